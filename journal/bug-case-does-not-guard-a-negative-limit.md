@@ -4,4 +4,4 @@
 - **Cause:** The binder checked each count that it knew.
 - **Fix:** Within a subquery of an expression, a negative count is left to the running query, as one from a subquery is.
 - **Test:** `guarded_negative_counts.sql`.
-- **Cost:** None. A count that cannot be computed, such as a bad cast, still fails at once.
+- **Cost:** None. A count that cannot be computed, such as a bad cast, [is left to it too](bug-case-does-not-guard-the-offset-of-a-frame.md).

@@ -1,9 +1,7 @@
-# A function cannot fetch from a portal (open)
+# A function could not fetch from a portal
 
-**Shows.** `EXECUTE 'FETCH p'` in PL/pgSQL gives 34000 if Bind made `p`. It works if DECLARE did.
-
-**Cause.** The connection keeps the portals, and [shares them only with the client's own statements](bug-portals-and-cursors-share-no-names.md).
-
-**Still open.** An independent review found it, and no fix has been tried. A function's FETCH is known only once it runs, so the session would have to keep the portals, or be lent them for each statement.
-
-**Test.** `promise/function-cannot-fetch-from-a-portal.py`, an expected failure.
+- **Seen:** `EXECUTE 'FETCH p'` in PL/pgSQL gave 34000 if Bind had made `p`. Nor could a function close it, and it could declare a cursor of the same name.
+- **Cause:** The connection kept the portals, and [shared them only with the client's own statements](bug-portals-and-cursors-share-no-names.md).
+- **Fix:** The session keeps them beside its cursors, so FETCH, CLOSE and DECLARE see both wherever they run. A portal that a SECURITY DEFINER function begins runs as the role that bound it, as a cursor does.
+- **Test:** The reproduction, and `every_exchange_goes_as_it_does_with_postgresql`.
+- **Cost:** None.

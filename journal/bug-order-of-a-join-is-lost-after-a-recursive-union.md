@@ -1,10 +1,7 @@
-# The order of a join is lost after a recursive UNION (open)
+# The order of a join was lost after a recursive UNION
 
-**Shows.** `r, (SELECT ... ORDER BY id DESC) q WHERE n = 1 LIMIT 3` gives 1, 2, 3 for 6, 5, 4. One row of `r` is left, so no plan of PostgreSQL's loses that order.
-
-**Cause.** `may_be_endless` in `plan` takes each recursion whose step drops no rows for endless, though a UNION ends once its rows repeat. A join with an endless first side has no order, since it cannot be sorted. So it is right with the sides swapped, or with a WHERE in the recursion's step.
-
-**Still open.** An independent review found it. No fix has been tried: to take every UNION for finite would sort the endless ones too, which a LIMIT ends today.
-A fix must prove that the step has few values, or keep the second side's order without a sort.
-
-**Test.** `wrong/order-of-a-join-is-lost-after-a-recursive-union.sql`, an expected failure.
+- **Seen:** `r, (SELECT ... ORDER BY id DESC) q WHERE n = 1 LIMIT 3` gave 1, 2, 3 for 100, 99, 98. One row of `r` is left, so no plan of PostgreSQL's loses that order. So it was for any other first side that was sorted or was cut for its limit.
+- **Cause:** A recursion whose step drops no rows was taken for endless, and so could not be sorted. And a join whose first side had an order ignored that of its second.
+- **Fix:** A UNION is finite if its step has only so many values, such as remainders or a table's (`plan/src/finite_recursion.rs`). One that nothing proves finite is [cut for its limit](recursion-limits.md), and then comes first, as in a nested loop. Without a limit it must end by itself, unless it plainly cannot. A sorted second side now breaks the ties of the first.
+- **Test:** The reproduction, and `order_after_recursion.sql`.
+- **Cost:** A join of two sorted sides has more sort keys. A cursor over such a join no longer streams a recursion that is endless but not plainly so.

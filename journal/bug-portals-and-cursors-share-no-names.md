@@ -5,4 +5,4 @@
 - **Fix.** A portal that SQL fetches from hands its rows to a cursor of its name, and Execute reads any cursor. CLOSE and the protocol's Close end either, and neither can take the other's name.
 - **Tests.** The reproduction; `every_exchange_goes_as_it_does_with_postgresql`.
 - **Cost.** None.
-- **Not mended.** A function's statements [do not see the client's portals](bug-function-cannot-fetch-from-a-portal.md).
+- **Later.** A function's statements [see the client's portals too](bug-function-cannot-fetch-from-a-portal.md).

@@ -1,9 +1,7 @@
-# A table made from a query folds only common calls (open)
+# A table made from a query folded only common calls
 
-**Shows.** `CASE WHEN sqrt(4) = 2 THEN price ELSE 0 END` makes a `numeric` column, where PostgreSQL makes `numeric(10,2)`. So does a condition with a user's IMMUTABLE function, with a cast of anything but a literal, or with `||` of anything but two quoted literals.
-
-**Cause.** [Only a list of functions is folded](bug-table-made-from-a-query-folds-no-call.md).
-
-**Still open.** It needs the volatility of each overload and cast as PostgreSQL has it.
-
-**Test.** `wrong/table-made-from-a-query-folds-only-common-calls.sql`, an expected failure.
+- **Seen:** `CASE WHEN sqrt(4) = 2 THEN price ELSE 0 END` made a `numeric` column, where PostgreSQL makes `numeric(10,2)`. So did a condition with a user's IMMUTABLE function, a computed cast or `||`.
+- **Cause:** [Only a list of functions was folded](bug-table-made-from-a-query-folds-no-call.md).
+- **Fix:** The list is gone. Each overload says whether PostgreSQL declares it stable, `is_immutable_cast` says so of casts, and the evaluator folds the rest. The binder counts the stable values that it turns into constants itself, such as `current_user`. CREATE TABLE AS calls an IMMUTABLE SQL function with constant arguments first, where it used to inline it.
+- **Test:** The reproduction, and `folded_conditions.sql`. Once, 898 calls, operators and casts from PostgreSQL's catalog were each put in a condition, and all columns agreed.
+- **Cost:** None.

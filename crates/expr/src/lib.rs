@@ -67,7 +67,7 @@ pub use sleep::Sleep;
 pub use time::zone::{check_time_zone, named_zones};
 pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
-pub use type_properties::{is_lossless_cast, needs_key};
+pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
     fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,

@@ -3,7 +3,7 @@
 use model::Type;
 
 use crate::functions::{Meaning, overloads, resolved};
-use crate::{ColumnId, CompareOp, Expr, is_lossless_cast};
+use crate::{ColumnId, CompareOp, Expr, is_immutable_cast, is_lossless_cast};
 
 impl CompareOp {
     /// The operator that says the same with the sides swapped.
@@ -57,6 +57,17 @@ impl Expr {
     /// Whether two evaluations on one row may differ, as `random()` does.
     pub fn is_volatile(&self) -> bool {
         self.any_node(|node| node.volatile_function().is_some())
+    }
+
+    /// Whether its value depends only on its columns, so that PostgreSQL would compute it while planning if it had none.
+    /// A cast of a constant may have been made already, and then leaves no trace here.
+    pub fn is_immutable(&self) -> bool {
+        !self.any_node(|node| match node {
+            Expr::Call { name, args, .. } => resolved(name, args).is_none_or(|it| it.is_volatile || it.is_stable),
+            Expr::Cast { input, to, .. } => !is_immutable_cast(input.ty(), *to),
+            Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => true,
+            _ => false,
+        })
     }
 
     /// The name of the function, if this node itself is a call of a volatile one.

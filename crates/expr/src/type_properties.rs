@@ -65,3 +65,19 @@ pub fn is_lossless_cast(from: Type, to: Type) -> bool {
 pub fn needs_key(ty: Type) -> bool {
     matches!(ty, Type::Char(None) | Type::Jsonb | Type::Record(_)) || ty.element().is_some_and(array::is_loose)
 }
+
+/// Whether PostgreSQL takes a cast for independent of the session. It reads a quoted literal once, when it parses.
+pub fn is_immutable_cast(from: Type, to: Type) -> bool {
+    let has_stable_text = |ty: Type| {
+        matches!(ty, Type::Date | Type::Timestamp | Type::Interval | Type::Reg(_) | Type::Record(_))
+            || ty.element().is_some()
+    };
+    match (from, to) {
+        (Type::Unknown, _) => true,
+        _ if from == to => true,
+        _ if let (Some(from), Some(to)) = (from.element(), to.element()) => is_immutable_cast(from, to),
+        (Type::TimestampTz, _) | (_, Type::TimestampTz) => false,
+        _ if from.is_string() => !has_stable_text(to) && to != Type::Time,
+        _ => !(to.is_string() && has_stable_text(from)),
+    }
+}

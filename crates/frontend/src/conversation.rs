@@ -5,7 +5,6 @@
 
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
-use std::sync::Arc;
 use std::time::Duration;
 
 use coordinator::ClientLease;
@@ -17,7 +16,7 @@ use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
 use pgwire::messages::startup::ParameterStatus;
-use session::{ENTRY_BYTES, Outcome, PortalStart, PortalUse, Prepared, Rows, Session, Status, Tag};
+use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
@@ -30,7 +29,6 @@ pub struct Conversation {
     session: Session,
     wire: Wire,
     lease: ClientLease,
-    portals: HashMap<String, Portal>,
     /// What the client was last told of each reported setting.
     reported: HashMap<&'static str, String>,
     is_skipping_to_sync: bool,
@@ -38,41 +36,15 @@ pub struct Conversation {
     idle_timeout: Option<Duration>,
 }
 
-struct Portal {
-    prepared: Arc<Prepared>,
-    parameters: Vec<(Value, Type)>,
-    formats: Vec<Format>,
-    progress: Progress,
-    start: PortalStart,
-    _memory: memory::Reservation,
-}
-
-enum Progress {
-    NotStarted,
-    Reading(Box<Rows>, Tag),
-    /// SQL has fetched from it, so its rows are with the session's cursor of the same name.
-    InCursor(Tag),
-    Done,
-}
-
 impl Conversation {
     pub fn new(session: Session, mut wire: Wire, lease: ClientLease) -> Self {
         wire.outgoing.session = Some(session.handle().clone());
-        Self {
-            session,
-            wire,
-            lease,
-            portals: HashMap::new(),
-            reported: HashMap::new(),
-            is_skipping_to_sync: false,
-            idle_timeout: None,
-        }
+        Self { session, wire, lease, reported: HashMap::new(), is_skipping_to_sync: false, idle_timeout: None }
     }
 
     pub async fn run(mut self) {
         let outcome = self.converse().await;
         // The locks go first, since the client may never read the error.
-        drop(self.portals);
         self.session.roll_back();
         if let Err(error) = outcome {
             self.wire.outgoing.error("FATAL", &error);
@@ -111,7 +83,6 @@ impl Conversation {
                     self.wire.outgoing.flush().await?;
                 }
             }
-            self.drop_closed_portals();
             if ends_exchange {
                 self.is_skipping_to_sync = false;
                 self.ready().await?;
@@ -161,10 +132,10 @@ impl Conversation {
             Request::Execute(execute) => {
                 let name = execute.name.unwrap_or_default();
                 let limit = (execute.max_rows > 0).then_some(execute.max_rows as u64);
-                match self.portals.remove(&name) {
+                match self.session.take_portal(&name) {
                     Some(mut portal) => {
                         let outcome = self.execute(&name, &mut portal, limit).await;
-                        self.portals.insert(name, portal);
+                        self.session.return_portal(name, portal);
                         outcome?;
                     }
                     None => {
@@ -179,7 +150,6 @@ impl Conversation {
                 if close.target_type == b'S' {
                     self.session.deallocate(&name)
                 } else {
-                    self.portals.remove(&name);
                     self.session.close_cursor(&name);
                 }
                 self.wire.outgoing.send(CloseComplete::new());
@@ -200,10 +170,7 @@ impl Conversation {
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
         for (position, statement) in statements.iter().enumerate() {
-            let outcome = match self.share_portals(PortalUse::of(statement)).await? {
-                Some(outcome) => outcome,
-                None => self.session.execute(statement, &[], &mut self.wire).await?,
-            };
+            let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
             self.send_notices().await?;
             let out = &mut self.wire.outgoing;
             let tag = match outcome {
@@ -226,8 +193,8 @@ impl Conversation {
 
     async fn bind(&mut self, bind: Bind) -> Result<()> {
         let name = bind.portal_name.unwrap_or_default();
-        if !name.is_empty() && (self.portals.contains_key(&name) || self.session.cursor_fields(&name).is_some()) {
-            return Err(name_is_taken(&name));
+        if !name.is_empty() {
+            self.session.check_cursor_name_is_free(&name)?;
         }
         let prepared = self.session.prepared(&bind.statement_name.unwrap_or_default())?;
         let given = bind.parameters.len();
@@ -242,12 +209,7 @@ impl Conversation {
             .iter()
             .map(|bytes| size_of::<(Value, Type)>() + bytes.as_ref().map_or(0, |bytes| bytes.len()));
         let value_bytes = 2 * values.sum::<usize>();
-        let mut start = self.session.begin_portal(&prepared).await?;
-        if let Some(PortalUse::Fetch { name, returns_rows: true }) = prepared.statement.as_ref().and_then(PortalUse::of)
-            && let Some(fetched) = self.portals.get(&name)
-        {
-            start.fields.clone_from(&fetched.start.fields);
-        }
+        let start = self.session.begin_portal(&prepared).await?;
         let bytes = ENTRY_BYTES + name.len() + value_bytes + start.bytes();
         let account = self.session.memory();
         let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
@@ -270,8 +232,8 @@ impl Conversation {
             .fields
             .as_ref()
             .map_or(Ok(Vec::new()), |fields| formats(&bind.result_column_format_codes, fields.len()))?;
-        self.portals
-            .insert(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory });
+        self.session
+            .add_portal(name, Portal { prepared, parameters, formats, progress: Progress::NotStarted, start, _memory });
         self.wire.outgoing.send(BindComplete::new());
         Ok(())
     }
@@ -284,7 +246,7 @@ impl Conversation {
                 .send(ParameterDescription::new(prepared.parameter_types.iter().copied().map(oids::oid).collect()));
             let formats = formats(&[], prepared.fields.as_ref().map_or(0, Vec::len))?;
             (prepared.fields.clone(), formats)
-        } else if let Some(portal) = self.portals.get(name) {
+        } else if let Some(portal) = self.session.portal(name) {
             (portal.start.fields.clone(), portal.formats.clone())
         } else {
             // A cursor is a portal too, and drivers describe one before they fetch from it.
@@ -297,70 +259,6 @@ impl Conversation {
             None => self.wire.outgoing.send(NoData::new()),
         }
         Ok(())
-    }
-
-    fn drop_closed_portals(&mut self) {
-        let is_open = self.session.open_portals();
-        self.portals.retain(|_, portal| is_open(&portal.start));
-    }
-
-    /// Lets a statement about cursors take effect on the portals too. Returns its outcome, if nothing is left to do.
-    async fn share_portals(&mut self, used: Option<PortalUse>) -> Result<Option<Outcome>> {
-        if used.is_some() {
-            // An earlier statement of the same query string may have ended some.
-            self.drop_closed_portals();
-        }
-        match used.filter(|_| self.session.status() != Status::Failed) {
-            Some(PortalUse::Declare(name)) if self.portals.contains_key(&name) => return Err(name_is_taken(&name)),
-            Some(PortalUse::Close(None)) => self.portals.clear(),
-            Some(PortalUse::Close(Some(name))) if self.portals.contains_key(&name) => {
-                self.portals.remove(&name);
-                self.session.close_cursor(&name);
-                return Ok(Some(Outcome::Done("CLOSE CURSOR".to_owned())));
-            }
-            Some(PortalUse::Fetch { name, .. }) => {
-                if let Some(mut portal) = self.portals.remove(&name) {
-                    let outcome = Box::pin(self.make_cursor(&name, &mut portal)).await;
-                    self.portals.insert(name, portal);
-                    outcome?;
-                }
-            }
-            _ => {}
-        }
-        Ok(None)
-    }
-
-    async fn make_cursor(&mut self, name: &str, portal: &mut Portal) -> Result<()> {
-        if matches!(portal.progress, Progress::InCursor(_)) {
-            return Ok(());
-        }
-        if portal.start.fields.is_some()
-            && let Outcome::Rows(rows, tag) = self.run_portal(portal).await?
-        {
-            self.session.adopt_portal(name, rows, &portal.start)?;
-            portal.progress = Progress::InCursor(tag);
-            return Ok(());
-        }
-        Err(cannot_be_run())
-    }
-
-    /// Begins a portal, or goes on with it. It can never run again unless the caller gives its rows back.
-    async fn run_portal(&mut self, portal: &mut Portal) -> Result<Outcome> {
-        let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
-        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
-            Progress::NotStarted => {
-                self.session.execute_portal(statement, &portal.parameters, &mut portal.start, &mut self.wire).await?
-            }
-            Progress::Reading(rows, tag) => {
-                self.session.resume_portal(statement).await?;
-                Outcome::Rows(*rows, tag)
-            }
-            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
-        };
-        if let Outcome::Rows(rows, _) = &outcome {
-            portal.start.check_result_type(&rows.fields)?;
-        }
-        Ok(outcome)
     }
 
     async fn execute_cursor(&mut self, name: &str, formats: &[Format], tag: Tag, limit: Option<u64>) -> Result<()> {
@@ -388,14 +286,7 @@ impl Conversation {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
         let limit = limit.unwrap_or(u64::MAX);
-        let is_new = matches!(portal.progress, Progress::NotStarted);
-        let outcome = match self.share_portals(PortalUse::of(statement).filter(|_| is_new)).await? {
-            Some(outcome) => {
-                portal.progress = Progress::Done;
-                outcome
-            }
-            None => self.run_portal(portal).await?,
-        };
+        let outcome = self.session.run_portal(portal, &mut self.wire).await?;
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {
@@ -448,14 +339,6 @@ impl Conversation {
         }
         Ok(())
     }
-}
-
-fn name_is_taken(name: &str) -> SqlError {
-    SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists"))
-}
-
-fn cannot_be_run() -> SqlError {
-    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
 }
 
 fn no_such_portal(name: &str) -> SqlError {

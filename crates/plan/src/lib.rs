@@ -7,6 +7,7 @@ mod checkpoint;
 mod columns;
 mod copy;
 mod disjunction;
+mod finite_recursion;
 mod format;
 mod grid;
 mod location;

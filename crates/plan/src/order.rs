@@ -9,6 +9,7 @@ use std::collections::HashMap;
 use expr::{Coercion, Expr, SortKey};
 use model::{Result, Type};
 
+use crate::finite_recursion::runs_out_of_values;
 use crate::logical::{CteId, JoinKind, Logical, Series};
 
 /// Where the order of some rows comes from. A later one is worth more work to keep.
@@ -85,13 +86,13 @@ impl RowOrders {
                 let of_left = self.of(left);
                 let of_right = self.of(right);
                 match kind {
-                    JoinKind::Full if may_be_endless(node) => Unspecified,
+                    JoinKind::Full if node.may_be_endless() => Unspecified,
                     JoinKind::Full => only_sorted(of_left.max(of_right)),
                     _ if left.has_at_most_one_row() => of_right,
                     _ if right.has_at_most_one_row() => of_left,
                     _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
                     // PostgreSQL keeps the order of the side that probes. If only one side is sorted, that one is meant.
-                    _ if of_right >= Windowed && !may_be_endless(left) => of_left.max(of_right),
+                    _ if of_right >= Windowed && !left.may_be_endless() => of_left.max(of_right),
                     _ => only_sorted(of_left),
                 }
             }
@@ -113,27 +114,27 @@ fn is_lateral(left: &Logical, right: &Logical) -> bool {
     left.outputs().iter().any(|column| free.contains(column))
 }
 
-/// Whether it seems to have no end but a limit above it, so that it cannot be sorted.
-fn may_be_endless(node: &Logical) -> bool {
-    match node {
-        Logical::Limit { limit: Some(_), .. }
-        | Logical::Sort { .. }
-        | Logical::Aggregate { .. }
-        | Logical::GroupingSets { .. } => false,
-        Logical::Recursive { step: (step, _), .. } => {
-            let mut drops_rows = false;
-            step.visit(&mut |it| {
-                drops_rows |= matches!(it, Logical::Filter { .. } | Logical::Join { kind: JoinKind::Inner, .. });
-            });
-            !drops_rows
-        }
-        Logical::Series { series, .. } if series.is_endless() => true,
-        Logical::With { body, .. } => may_be_endless(body),
-        _ => node.inputs().into_iter().any(may_be_endless),
-    }
-}
-
 impl Logical {
+    /// Whether it seems to have no end but a limit above it, so that it cannot be sorted.
+    pub fn may_be_endless(&self) -> bool {
+        match self {
+            Logical::Limit { limit: Some(_), .. }
+            | Logical::Sort { .. }
+            | Logical::Aggregate { .. }
+            | Logical::GroupingSets { .. } => false,
+            Logical::Recursive { cte, step: (step, outputs), distinct, .. } => {
+                let mut drops_rows = false;
+                step.visit(&mut |it| {
+                    drops_rows |= matches!(it, Logical::Filter { .. } | Logical::Join { kind: JoinKind::Inner, .. });
+                });
+                !(drops_rows || *distinct && runs_out_of_values(*cte, step, outputs))
+            }
+            Logical::Series { series, .. } if series.is_endless() => true,
+            Logical::With { body, .. } => body.may_be_endless(),
+            _ => self.inputs().into_iter().any(Logical::may_be_endless),
+        }
+    }
+
     /// The order of a whole plan's rows.
     pub fn row_order(&self) -> RowOrder {
         RowOrders::within(self).of(self)

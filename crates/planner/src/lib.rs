@@ -104,7 +104,9 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     constant_errors::check(&root, &outputs)?;
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
-    recursion_limits::end_recursions(&mut root, &mut columns);
+    if recursion_limits::end_recursions(&mut root, &mut columns) {
+        census = Census::of(&root);
+    }
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);

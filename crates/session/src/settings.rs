@@ -245,6 +245,10 @@ impl Settings {
         Overridden { settings: settings.iter().map(replace).collect(), identity }
     }
 
+    pub(crate) fn override_identity(&mut self, identity: Identity) -> Overridden {
+        Overridden { settings: Vec::new(), identity: Some(self.local_identity.replace(identity)) }
+    }
+
     pub(crate) fn restore(&mut self, Overridden { settings, identity }: Overridden) {
         for (name, earlier) in settings.into_iter().rev() {
             match earlier {

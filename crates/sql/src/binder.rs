@@ -100,8 +100,8 @@ pub(crate) struct Binder<'a> {
     pub shares_volatile_calls: bool,
     /// The name of the column of each scalar subquery that has been bound.
     pub subquery_names: HashMap<*const ast::Query, String>,
-    /// Whether a subquery of an expression is being bound, which no row may come to need.
-    pub is_in_subquery: bool,
+    /// Whether a query is being bound that no row may come to need: that of an expression, a WITH or a function.
+    may_be_unneeded: bool,
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
     pub usage: Usage,
@@ -164,7 +164,7 @@ impl<'a> Binder<'a> {
             unshared_calls: 0,
             shares_volatile_calls: false,
             subquery_names: HashMap::new(),
-            is_in_subquery: false,
+            may_be_unneeded: false,
             views: Vec::new(),
             usage: Usage::default(),
             calls: Calls::default(),
@@ -222,6 +222,24 @@ impl<'a> Binder<'a> {
         let bound = bind(self);
         (self.levels, self.ctes, self.referenced_levels) = outer;
         bound
+    }
+
+    pub fn perhaps_unneeded<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let outer = std::mem::replace(&mut self.may_be_unneeded, true);
+        let bound = bind(self);
+        self.may_be_unneeded = outer;
+        bound
+    }
+
+    /// Whether the failure of a constant is left to the running query, which fails only if a row needs that part of it.
+    pub fn leaves_to_query(&self, error: &SqlError) -> bool {
+        let is_about_value = !matches!(&error.state.as_str()[..2], "08" | "0A" | "40" | "53" | "54" | "57" | "XX");
+        self.may_be_unneeded && is_about_value
+    }
+
+    /// Like [`Self::constant`], for a value that the running query can compute too.
+    pub fn constant_if_valid(&mut self, expr: &Expr) -> Result<Option<Value>> {
+        self.constant(expr).or_else(|error| if self.leaves_to_query(&error) { Ok(None) } else { Err(error) })
     }
 
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {

@@ -563,10 +563,6 @@ impl Parsed {
         matches!(self.command(), Command::CreateMaterializedView(_))
     }
 
-    pub fn declared_cursor(&self) -> Option<&str> {
-        if let Command::Declare { cursor, .. } = self.command() { Some(cursor) } else { None }
-    }
-
     pub fn is_lock_table(&self) -> bool {
         matches!(self.command(), Command::Lock(..))
     }

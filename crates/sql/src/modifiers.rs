@@ -7,7 +7,7 @@
 //! PostgreSQL fills a new table from a plan, in which constants have been folded. So there a CASE or COALESCE has the
 //! modifier of the branches that are left. That is the *folded* modifier, and a view or a UNION does not see it.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::ptr::from_ref;
 
 use expr::{Column, ColumnId, Expr};
@@ -31,9 +31,28 @@ pub(crate) struct Modifiers {
     folded_of_subquery: Option<Modifier>,
     /// That of the field that was last taken from a row.
     pub of_field: Option<Modifier>,
+    /// How many values so far PostgreSQL would not fold, though they may have been bound to constants, as `current_user` is.
+    pub stable_values: usize,
+    /// The nodes that hold such a value.
+    stable_nodes: HashSet<*const ast::Expr>,
+    /// Set for a query whose folded modifiers become those of a table.
+    pub make_a_table: bool,
 }
 
 impl Modifiers {
+    /// A cast of a constant is made as it is bound.
+    pub fn note_cast(&mut self, from: Type, to: Type) {
+        self.stable_values += usize::from(!expr::is_immutable_cast(from, to));
+    }
+
+    /// Some functions cast their arguments to text.
+    pub fn note_call(&mut self, name: &str, args: &[Expr]) {
+        let joins_texts = name == "||" && args.iter().all(|arg| arg.ty().element().is_none());
+        if joins_texts || matches!(name, "quote_literal" | "quote_nullable") {
+            args.iter().for_each(|arg| self.note_cast(arg.ty(), Type::Text));
+        }
+    }
+
     pub fn set_folded(&mut self, column: Column, folded: Option<Modifier>, is_merged: bool) {
         match folded {
             Some(folded) => self.folded_of_columns.insert(column.id, (folded, is_merged)),
@@ -63,44 +82,22 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
     (ty != ty.unconstrained() || digits.is_some()).then_some((ty, digits))
 }
 
-/// Built-in functions of which PostgreSQL takes every form for immutable.
-const IMMUTABLE_FUNCTIONS: &[&str] = &[
-    "abs",
-    "ascii",
-    "btrim",
-    "ceil",
-    "ceiling",
-    "char_length",
-    "chr",
-    "floor",
-    "initcap",
-    "left",
-    "lower",
-    "lpad",
-    "ltrim",
-    "md5",
-    "mod",
-    "octet_length",
-    "repeat",
-    "replace",
-    "reverse",
-    "right",
-    "round",
-    "rpad",
-    "rtrim",
-    "sign",
-    "split_part",
-    "starts_with",
-    "strpos",
-    "substr",
-    "translate",
-    "trunc",
-    "upper",
-];
+/// The operands of an AND or an OR, with those in parentheses that have the same operator.
+fn flattened<'e>(node: &ast::Expr, operands: &'e [ast::Expr]) -> Vec<&'e ast::Expr> {
+    let own = |operand: &'e ast::Expr| match (node, operand) {
+        (ast::Expr::And(_), ast::Expr::And(inner)) | (ast::Expr::Or(_), ast::Expr::Or(inner)) => flattened(node, inner),
+        _ => vec![operand],
+    };
+    operands.iter().flat_map(own).collect()
+}
 
 impl Binder<'_> {
-    /// Call once a node and its operands have been bound.
-    pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr) {
+    /// Call once a node and its operands have been bound, with the count of stable values from before that.
+    pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr, earlier_stable_values: usize) {
+        match self.modifiers.stable_values > earlier_stable_values {
+            true => self.modifiers.stable_nodes.insert(node),
+            false => self.modifiers.stable_nodes.remove(&from_ref(node)),
+        };
         match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
             Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
             None => self.modifiers.of_nodes.remove(&from_ref(node)),
@@ -137,7 +134,7 @@ impl Binder<'_> {
                 for ((when, then), (condition, _)) in branches.iter().zip(bound) {
                     match self
                         .folded(when, condition)
-                        .filter(|_| operand.as_deref().is_none_or(|it| self.is_immutable(it)))
+                        .filter(|_| operand.as_deref().is_none_or(|it| !self.has_stable_value(it)))
                     {
                         None => live.push(then),
                         Some(Value::Bool(true)) => {
@@ -167,48 +164,27 @@ impl Binder<'_> {
         agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
     }
 
-    /// A call may be bound to a constant that PostgreSQL does not fold, as `current_user` is. A modifier that is wrongly
-    /// kept would round later rows, so only the calls that are known to be immutable are trusted.
-    fn is_immutable(&self, node: &ast::Expr) -> bool {
-        use ast::Expr as Node;
-        let holds = |operand: &Node| self.is_immutable(operand);
-        let is_quoted = |operand: &Node| matches!(operand, Node::Literal(ast::Literal::Text(_)));
-        match node {
-            Node::Literal(_) | Node::Parameter(_) | Node::Column(_) => true,
-            // These may call a type's input or output function, which can depend on the session, as a date's does.
-            Node::Cast(operand, _) => matches!(**operand, Node::Literal(_)),
-            Node::Infix(left, operator, right) if operator == "||" => is_quoted(left) && is_quoted(right),
-            Node::Prefix(_, operand) | Node::Not(operand) => holds(operand),
-            Node::IsNull { operand, .. } | Node::IsTruth { operand, .. } => holds(operand),
-            Node::Infix(left, _, right) | Node::IsDistinct { left, right, .. } => holds(left) && holds(right),
-            Node::And(operands) | Node::Or(operands) => operands.iter().all(holds),
-            Node::Between { value, low, high, .. } => holds(value) && holds(low) && holds(high),
-            Node::InList { value, items, .. } => holds(value) && items.iter().all(holds),
-            Node::Call(call) => {
-                let is_known = match (&*call.name, call.args.len()) {
-                    ("coalesce" | "nullif" | "greatest" | "least", _) | ("length", 1) => true,
-                    (name, _) => IMMUTABLE_FUNCTIONS.contains(&name),
-                };
-                is_known
-                    && self.candidate_routines(&call.name).is_ok_and(|routines| routines.is_empty())
-                    && call.args.iter().all(holds)
-            }
-            _ => false,
-        }
+    fn has_stable_value(&self, node: &ast::Expr) -> bool {
+        self.modifiers.stable_nodes.contains(&from_ref(node))
     }
 
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
     fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
-        let mut is_immutable = self.is_immutable(node) && !value.is_volatile();
-        value.visit(&mut |part| {
-            is_immutable &= match part {
-                Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => false,
-                Expr::Literal(..) | Expr::Column(_) => true,
-                _ => part.children().iter().all(|operand| operand.ty() != Type::TimestampTz),
-            };
-        });
-        match is_immutable.then(|| expr::simplify(value.clone(), self.environment.context()))? {
-            Expr::Literal(constant, _) => Some(constant),
+        if value.is_immutable() && !self.has_stable_value(node) {
+            let simple = expr::simplify(value.clone(), self.environment.context());
+            return if let Expr::Literal(constant, _) = simple { Some(constant) } else { None };
+        }
+        // One operand can decide, whatever the others are.
+        let decisive = Value::Bool(matches!(node, ast::Expr::Or(_)));
+        match (node, value) {
+            (ast::Expr::And(operands), Expr::And(parts)) | (ast::Expr::Or(operands), Expr::Or(parts)) => {
+                let mut constants = flattened(node, operands).into_iter().zip(parts).map(|it| self.folded(it.0, it.1));
+                constants.find(|constant| constant.as_ref() == Some(&decisive))?
+            }
+            (ast::Expr::Not(operand), Expr::Not(part)) => match self.folded(operand, part)? {
+                Value::Bool(holds) => Some(Value::Bool(!holds)),
+                null => Some(null),
+            },
             _ => None,
         }
     }

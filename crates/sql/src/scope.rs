@@ -160,6 +160,8 @@ pub(crate) struct Level {
     pub windows: Vec<Window>,
     /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
     pub window_error: Option<SqlError>,
+    /// The failure of a frame's offset, which is raised only if the query is run.
+    pub offset_error: Option<SqlError>,
     /// The functions in the select list that return sets.
     pub sets: Vec<Set>,
     /// Whether one of the sets is the result of a user's function.

@@ -129,6 +129,21 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![bind("p", "all", 0, &[]), SYNC],
         vec![query("ROLLBACK; BEGIN; FETCH p")],
         vec![query("ROLLBACK")],
+        // A function sees them too, begun or not.
+        vec![query("BEGIN")],
+        vec![bind("new", "all", 0, &[]), bind("begun", "all", 0, &[]), execute("begun", 1), SYNC],
+        vec![query(
+            "CREATE FUNCTION next_of(name text) RETURNS int LANGUAGE plpgsql SECURITY DEFINER
+                AS $$ DECLARE n int; BEGIN EXECUTE 'FETCH ' || name INTO n; RETURN n; END $$;
+            INSERT INTO t VALUES (-1, 'unseen'); SELECT next_of('new'); SELECT next_of('begun')",
+        )],
+        vec![execute("new", 1), execute("begun", 1), SYNC],
+        vec![query("DO $$ BEGIN EXECUTE 'MOVE new'; RAISE division_by_zero; EXCEPTION WHEN OTHERS THEN END $$")],
+        vec![bind("idle", "all", 0, &[]), execute("new", 1), SYNC],
+        vec![query("SAVEPOINT a; DO $$ BEGIN EXECUTE 'DECLARE idle CURSOR FOR SELECT 1'; END $$")],
+        vec![query("ROLLBACK TO a; DO $$ BEGIN EXECUTE 'CLOSE idle'; END $$")],
+        vec![execute("idle", 1), SYNC],
+        vec![query("ROLLBACK")],
         // A failed transaction refuses to run a portal, and keeps it. One that has itself failed cannot go on.
         vec![query("BEGIN")],
         vec![bind("new", "all", 0, &[]), bind("begun", "all", 0, &[]), execute("begun", 1), SYNC],

@@ -590,6 +590,8 @@ async fn a_call_that_no_row_needs_tells_nobody_its_hidden_argument() {
                 AS 'DECLARE w text := (TABLE hidden); BEGIN PERFORM CASE WHEN n = 2 THEN w::regclass END FROM t; END';
             CREATE FUNCTION by_frame() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'DECLARE w text := (TABLE hidden);
                 BEGIN PERFORM CASE WHEN n = 2 THEN (SELECT count(*) OVER (ORDER BY now() RANGE w::interval PRECEDING)) END FROM t; END';
+            CREATE FUNCTION by_count() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'DECLARE w text := (TABLE hidden);
+                BEGIN PERFORM CASE WHEN n = 2 THEN (TABLE t LIMIT w::int) END FROM t; END';
             CREATE FUNCTION greets() RETURNS void SECURITY DEFINER LANGUAGE plpgsql AS 'BEGIN PERFORM tell(''hello''); END';
             GRANT SELECT ON t, masked, part, by_cast, by_limit TO ann",
         )
@@ -604,12 +606,11 @@ async fn a_call_that_no_row_needs_tells_nobody_its_hidden_argument() {
         "TABLE by_cast",
         "SELECT guarded(false)",
         "SELECT by_variable()",
+        "TABLE by_limit",
+        "SELECT by_frame()",
+        "SELECT by_count()",
     ] {
         assert_eq!(messages_of(&mut wire, sql).await, "", "{sql}");
-    }
-    for sql in ["TABLE by_limit", "SELECT by_frame()"] {
-        let messages = messages_of(&mut wire, sql).await;
-        assert!(!messages.contains("swordfish"), "{sql}: {messages}");
     }
     let messages = messages_of(&mut wire, "SELECT tell('nosuch')::regclass FROM t").await;
     assert!(messages.contains("42P01"), "{messages}");

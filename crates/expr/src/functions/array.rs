@@ -79,7 +79,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls(),
     function(">any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Gt)).sees_nulls(),
     function(">=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::GtEq)).sees_nulls(),
-    writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string).optional(1).sees_nulls(),
+    writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string).stable().optional(1).sees_nulls(),
     writer("string_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, from_string).optional(1).sees_nulls(),
     // A record's fields are held as arrays of one element, end to end.
     function("(numbered)", &[ANY_ARRAY, Int8], ANY, |r| {

@@ -46,11 +46,12 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("encode", &[Bytea, Text], Text, encode),
     function("decode", &[Text, Text], Bytea, decode),
-    function("convert_to", &[Text, Text], Bytea, |r| check_utf8(r.text(1)).and_then(|()| ok(r.bytes(0)))),
+    function("convert_to", &[Text, Text], Bytea, |r| check_utf8(r.text(1)).and_then(|()| ok(r.bytes(0)))).stable(),
     function("convert_from", &[Bytea, Text], Text, |r| {
         check_utf8(r.text(1))?;
         ok(ValueReader::check_encoding(r.bytes(0))?)
-    }),
+    })
+    .stable(),
     function("to_hex", &[Int4], Text, |r| ok(format!("{:x}", r.int(0) as i32))).infallible(),
     function("to_hex", &[Int8], Text, |r| ok(format!("{:x}", r.int(0)))).infallible(),
     writer("md5", &[Text], Text, md5).infallible().means(super::Meaning::Excerpt),

@@ -36,11 +36,14 @@ pub const FUNCTIONS: &[Overload] = &[
         not_negative(r, "OFFSET", SqlState::INVALID_ROW_COUNT_IN_OFFSET)
     }),
     // It takes a SQLSTATE and a message. It is volatile so that the planner leaves it where the binder put it.
-    function("(fail)", &[Type::Text, Type::Text], Type::Bool, |r| {
-        Err(SqlError::new(SqlState::parse(r.text(0)).unwrap_or(SqlState::CHECK_VIOLATION), r.text(1)))
-    })
-    .volatile(),
+    function("(fail)", &[Type::Text, Type::Text], Type::Bool, raise).volatile(),
+    // The same, for a constant that is not valid. It keeps no subquery from being decorrelated.
+    function("(failure)", &[Type::Text, Type::Text], Type::Bool, raise),
 ];
+
+fn raise(r: Row) -> Result<Cell> {
+    Err(SqlError::new(SqlState::parse(r.text(0)).unwrap_or(SqlState::CHECK_VIOLATION), r.text(1)))
+}
 
 /// Checks a count of rows that was not known when the statement was bound.
 fn not_negative<'a>(r: Row<'a>, clause: &str, state: SqlState) -> Result<Cell<'a>> {

@@ -44,9 +44,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, r.interval(1))).kernel(later),
     function("+", &[Interval, Timestamp], Timestamp, |r| shifted(r, 1, r.interval(0))),
     function("-", &[Timestamp, Interval], Timestamp, |r| shifted(r, 0, negate(r.interval(1))?)).kernel(earlier),
-    function("+", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, r.interval(1))).kernel(later),
-    function("+", &[Interval, TimestampTz], TimestampTz, |r| shifted(r, 1, r.interval(0))),
-    function("-", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, negate(r.interval(1))?)).kernel(earlier),
+    function("+", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, r.interval(1))).stable().kernel(later),
+    function("+", &[Interval, TimestampTz], TimestampTz, |r| shifted(r, 1, r.interval(0))).stable(),
+    function("-", &[TimestampTz, Interval], TimestampTz, |r| shifted(r, 0, negate(r.interval(1))?))
+        .stable()
+        .kernel(earlier),
     function("-", &[Timestamp, Timestamp], Interval, |r| ok(interval::between(r.int(0), r.int(1))?)).kernel(elapsed),
     function("-", &[TimestampTz, TimestampTz], Interval, |r| ok(interval::between(r.int(0), r.int(1))?))
         .kernel(elapsed),
@@ -72,8 +74,9 @@ pub const FUNCTIONS: &[Overload] = &[
     function("age", &[TimestampTz, TimestampTz], Interval, |r| {
         ok(interval::age(r.zone().to_local(r.int(0)), r.zone().to_local(r.int(1)))?)
     }),
-    function("age", &[Timestamp], Interval, |r| ok(interval::age(today(r) * DAY, r.int(0))?)),
-    function("age", &[TimestampTz], Interval, |r| ok(interval::age(today(r) * DAY, r.zone().to_local(r.int(0)))?)),
+    function("age", &[Timestamp], Interval, |r| ok(interval::age(today(r) * DAY, r.int(0))?)).stable(),
+    function("age", &[TimestampTz], Interval, |r| ok(interval::age(today(r) * DAY, r.zone().to_local(r.int(0)))?))
+        .stable(),
     function("date_bin", &[Interval, Timestamp, Timestamp], Timestamp, date_bin).kernel(date_bin_all),
     function("date_bin", &[Interval, TimestampTz, TimestampTz], TimestampTz, date_bin).kernel(date_bin_all),
     function("isfinite", &[Date], Bool, |r| ok(is_finite_date(r.int(0)))),
@@ -90,6 +93,7 @@ pub const FUNCTIONS: &[Overload] = &[
         (Cell::Int(local), Cell::Int(instant)) if r.zone().to_instant(local)? == instant => Ok(Cell::Null),
         (first, _) => Ok(first),
     })
+    .stable()
     .sees_nulls(),
     function("make_date", &[Int4, Int4, Int4], Date, |r| ok(checked_date(make_date(r)?)?)),
     function("make_time", &[Int4, Int4, Float8], Time, |r| ok(make_time(r, 0)?)),
@@ -97,21 +101,23 @@ pub const FUNCTIONS: &[Overload] = &[
         ok(timestamp_at(make_date(r)?, make_time(r, 3)?)?)
     }),
     function("make_timestamptz", &[Int4, Int4, Int4, Int4, Int4, Float8, Text], TimestampTz, make_timestamptz)
+        .stable()
         .optional(1),
     function("make_interval", &[Int4, Int4, Int4, Int4, Int4, Int4, Float8], Interval, make_interval).optional(7),
     function("(round_seconds)", &[Time, Int4], Time, round_seconds).infallible(),
     function("(round_seconds)", &[Timestamp, Int4], Timestamp, round_seconds).infallible(),
     function("(round_seconds)", &[TimestampTz, Int4], TimestampTz, round_seconds).infallible(),
     function("to_timestamp", &[Float8], TimestampTz, from_epoch),
-    function("now transaction_timestamp current_timestamp", &[], TimestampTz, |r| ok(r.call.clock.transaction_start)),
-    function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start)),
+    function("now transaction_timestamp current_timestamp", &[], TimestampTz, |r| ok(r.call.clock.transaction_start))
+        .stable(),
+    function("statement_timestamp", &[], TimestampTz, |r| ok(r.call.clock.statement_start)).stable(),
     function("clock_timestamp", &[], TimestampTz, |_| {
         ok(SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_micros() as i64)
     })
     .volatile(),
-    function("current_date", &[], Date, |r| ok(today(r))),
-    function("localtimestamp", &[], Timestamp, |r| ok(r.call.clock.local_now())),
-    function("localtime", &[], Time, |r| ok(r.call.clock.local_now().rem_euclid(DAY))),
+    function("current_date", &[], Date, |r| ok(today(r))).stable(),
+    function("localtimestamp", &[], Timestamp, |r| ok(r.call.clock.local_now())).stable(),
+    function("localtime", &[], Time, |r| ok(r.call.clock.local_now().rem_euclid(DAY))).stable(),
 ];
 
 fn span(micros: i64) -> model::Interval {

@@ -33,6 +33,7 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible_if(is_finite_field)
         .means(CalendarField),
     function("extract", &[Text, TimestampTz], Numeric, extract)
+        .stable()
         .refined(field_type)
         .kernel(extract_all)
         .infallible_if(is_finite_field)
@@ -48,15 +49,16 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(date_part_all)
         .infallible()
         .means(CalendarField),
-    function("date_part", &[Text, TimestampTz], Float8, date_part).infallible().means(CalendarField),
+    function("date_part", &[Text, TimestampTz], Float8, date_part).stable().infallible().means(CalendarField),
     function("date_part", &[Text, Interval], Float8, date_part).infallible().means(DurationField),
     function("date_trunc", &[Text, Timestamp], Timestamp, |r| truncate(r, &Zone::Utc))
         .kernel(truncate_all)
         .means(PeriodStart),
     function("date_trunc", &[Text, TimestampTz], TimestampTz, |r| truncate(r, r.zone()))
+        .stable()
         .kernel(truncate_all)
         .means(PeriodStart),
-    function("date_trunc", &[Text, TimestampTz, Text], TimestampTz, truncate_in_zone).means(OtherTruncation),
+    function("date_trunc", &[Text, TimestampTz, Text], TimestampTz, truncate_in_zone).stable().means(OtherTruncation),
     function("date_trunc", &[Text, Interval], Interval, truncate_interval).means(OtherTruncation),
 ];
 

@@ -14,31 +14,37 @@ use crate::time::{self, checked_date};
 use crate::vector::cell::{Cell, Written, check_size};
 
 pub const FUNCTIONS: &[Overload] = &[
-    writer("to_char", &[Timestamp, Text], Text, |r, out| timestamp_to_char(r, None, out)).means(Meaning::TimestampText),
-    writer("to_char", &[TimestampTz, Text], Text, |r, out| timestamp_to_char(r, Some(r.zone()), out)),
+    writer("to_char", &[Timestamp, Text], Text, |r, out| timestamp_to_char(r, None, out))
+        .stable()
+        .means(Meaning::TimestampText),
+    writer("to_char", &[TimestampTz, Text], Text, |r, out| timestamp_to_char(r, Some(r.zone()), out)).stable(),
     writer("to_char", &[Interval, Text], Text, |r, out| match r.text(1) {
         "" => Ok(Written::Null),
         _ => template(r)?.write(&Fields::of_interval(r.interval(0)), out).and(WRITTEN),
-    }),
+    })
+    .stable(),
     function("to_date", &[Text, Text], Date, |r| {
         ok(checked_date(read_datetime::read(r.text(0), &*template(r)?)?.days)?)
-    }),
+    })
+    .stable(),
     function("to_timestamp", &[Text, Text], TimestampTz, |r| {
         let datetime = read_datetime::read(r.text(0), &*template(r)?)?;
         let zone = datetime.offset.map_or_else(|| r.zone().clone(), Zone::Fixed);
         ok(time::round_to_places(zone.instant_on(datetime.days, datetime.time)?, datetime.places, time::POSTGRES_EPOCH))
-    }),
-    function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)),
-    function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)),
-    function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
-    function("to_char", &[Float4, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 6)?)),
-    function("to_char", &[Float8, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 15)?)),
+    })
+    .stable(),
+    function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)).stable(),
+    function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)).stable(),
+    function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)).stable(),
+    function("to_char", &[Float4, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 6)?)).stable(),
+    function("to_char", &[Float8, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 15)?)).stable(),
     function("to_number", &[Text, Text], Numeric, |r| match r.text(1) {
         "" => Ok(Cell::Null),
         _ => ok(picture(r)?.read(r.text(0))?),
-    }),
-    function("format", &[Text], Text, format),
-    function("format", &[Text, ANY], Text, format).variadic().sees_nulls(),
+    })
+    .stable(),
+    function("format", &[Text], Text, format).stable(),
+    function("format", &[Text, ANY], Text, format).stable().variadic().sees_nulls(),
     function("pg_size_pretty", &[Int8], Text, |r| ok(pretty_size(r.int(0).into()))),
     function("pg_size_pretty", &[Numeric], Text, |r| match round(r.numeric(0), 0, Rounding::TowardsZero)?.mantissa {
         -10_239..=10_239 => ok(format!("{} bytes", spelled(r, 0).unwrap_or_default())),

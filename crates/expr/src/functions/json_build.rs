@@ -17,14 +17,14 @@ use crate::vector::cell::{Cell, Written, append};
 const TEXTS: Type = Type::TEXT_ARRAY;
 
 pub const FUNCTIONS: &[Overload] = &[
-    writer("to_json", &[ANY], Json, whole),
-    writer("to_jsonb", &[ANY], Jsonb, |r, out| normalized(r, whole, out)),
-    writer("row_to_json", &[ANY_RECORD, Bool], Json, whole).optional(1),
-    writer("array_to_json", &[ANY_ARRAY, Bool], Json, whole).optional(1),
-    of_any(writer("json_build_array", &[ANY], Json, build_array)),
-    of_any(writer("jsonb_build_array", &[ANY], Jsonb, |r, out| normalized(r, build_array, out))),
-    of_any(writer("json_build_object", &[ANY], Json, build_object)),
-    of_any(writer("jsonb_build_object", &[ANY], Jsonb, |r, out| normalized(r, build_object, out))),
+    writer("to_json", &[ANY], Json, whole).stable(),
+    writer("to_jsonb", &[ANY], Jsonb, |r, out| normalized(r, whole, out)).stable(),
+    writer("row_to_json", &[ANY_RECORD, Bool], Json, whole).stable().optional(1),
+    writer("array_to_json", &[ANY_ARRAY, Bool], Json, whole).stable().optional(1),
+    of_any(writer("json_build_array", &[ANY], Json, build_array).stable()),
+    of_any(writer("jsonb_build_array", &[ANY], Jsonb, |r, out| normalized(r, build_array, out)).stable()),
+    of_any(writer("json_build_object", &[ANY], Json, build_object).stable()),
+    of_any(writer("jsonb_build_object", &[ANY], Jsonb, |r, out| normalized(r, build_object, out)).stable()),
     writer("json_object", &[TEXTS, TEXTS], Json, object_of_texts).optional(1),
     writer("jsonb_object", &[TEXTS, TEXTS], Jsonb, |r, out| normalized(r, object_of_texts, out)).optional(1),
     // The aggregates collect an array of these members or of values, and the functions below join its elements.

@@ -2,6 +2,7 @@
 //!
 //! To add a function, add a line to its family's `FUNCTIONS`: the name, the parameters' types, the result's type, and
 //! what it computes for one row. NULLs, constants, dictionaries and the range of the result's type are seen to.
+//! Mark it `stable` or `volatile` if PostgreSQL does.
 
 mod arithmetic;
 mod array;
@@ -179,6 +180,8 @@ pub(crate) struct Overload {
     /// Whether a NULL argument makes the result NULL.
     pub is_strict: bool,
     pub is_volatile: bool,
+    /// Whether PostgreSQL declares it STABLE: its result may depend on the session or the clock.
+    pub is_stable: bool,
     /// Whether the blanks that pad its first argument count.
     pub sees_padding: bool,
     /// Whether its result starts at the same subscript as the array that it is given.
@@ -207,6 +210,7 @@ const fn overload(names: &'static str, parameters: &'static [Type], returns: Typ
         kernel: None,
         is_strict: true,
         is_volatile: false,
+        is_stable: false,
         sees_padding: false,
         keeps_lower_bound: false,
         is_infallible: |_, _| false,
@@ -254,6 +258,10 @@ impl Overload {
 
     const fn volatile(self) -> Self {
         Self { is_volatile: true, ..self }
+    }
+
+    const fn stable(self) -> Self {
+        Self { is_stable: true, ..self }
     }
 
     const fn infallible(self) -> Self {

@@ -27,7 +27,7 @@ pub const FUNCTIONS: &[Overload] = &[
     writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
         .kernel(concatenate_all)
         .infallible(),
-    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out)).variadic().sees_nulls().infallible(),
+    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out)).stable().variadic().sees_nulls().infallible(),
     writer(
         "concat_ws",
         &[Text, ANY],
@@ -36,6 +36,7 @@ pub const FUNCTIONS: &[Overload] = &[
             if r.is_null(0) { Ok(Written::Null) } else { join(r, 1, r.text(0), out) }
         },
     )
+    .stable()
     .variadic()
     .sees_nulls(),
     function("length char_length character_length", &[Text], Int4, |r| ok(r.text(0).chars().count()))

@@ -1,7 +1,8 @@
 //! Finds the keys of a join's order.
 //!
-//! A join has the order of its first side, or of its second if only that is sorted. Rows without a partner on that side come
-//! last. The rows that a LATERAL item makes of one row stay together, so the rows of its left side are told apart first.
+//! A join has the order of its first side, or of its second if only that is sorted. If both are, the second breaks the first's ties.
+//! Rows without a partner on that side come last.
+//! The rows that a LATERAL item makes of one row stay together, so the rows of its left side are told apart first.
 
 use expr::{Column, Expr, SortKey};
 use plan::logical::{JoinKind, Logical};
@@ -32,8 +33,12 @@ impl Pass<'_> {
             self.visit(left, false);
             return self.keys_of_side(right, *kind != JoinKind::Inner);
         }
-        let keys = self.keys_of_side(left, is_full);
-        self.visit(right, false);
+        let mut keys = self.keys_of_side(left, is_full);
+        if pairs_rows && self.is_sorted(right) {
+            append(&mut keys, self.keys_of_side(right, *kind != JoinKind::Inner));
+        } else {
+            self.visit(right, false);
+        }
         keys
     }
 

@@ -130,6 +130,7 @@ impl Session {
         self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;
         self.cursors.retain(|_, cursor| cursor.held_since.is_some_and(|since| committed || since < this));
+        self.portals.clear();
         self.transactions_ended += 1;
     }
 

@@ -8,7 +8,7 @@
 //! | `statements` | does what each kind of statement says |
 //! | `routines` | runs functions and procedures, whose statements go through the same steps |
 //! | `frames` | runs a function, a REFRESH or a check as the right role, with the right settings |
-//! | `portals` | begins the protocol's portals, and keeps cursors from going on past rows that were lost |
+//! | `portals` | holds the protocol's portals, and keeps cursors from going on past rows that were lost |
 //! | `explain`, `advisory_calls` | do so for EXPLAIN, and for a SELECT that takes or frees advisory locks |
 //! | `keys`, `hints` | check keys once rows have been written |
 //! | `sequences` | keeps running queries on the transaction's own counters |
@@ -49,7 +49,7 @@ use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
-pub use self::portals::{PortalStart, PortalUse};
+pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
@@ -87,13 +87,15 @@ pub struct Session {
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
     prepared: HashMap<String, Arc<Prepared>>,
     cursors: HashMap<String, Cursor>,
+    /// All but the one that is being executed.
+    portals: HashMap<String, Portal>,
     /// The cursor whose rows the running statement has taken, until they have been delivered.
     fetching: Option<String>,
     /// The view that the running portal took at its Bind, until its statement is bound.
     portal_view: Option<ReadView>,
     /// Likewise. It is set only while that statement is bound, and not while the functions that it calls are run.
     portal_names: Option<portals::Names>,
-    /// The earliest savepoint that has been rolled back to since the portals were last looked at.
+    /// The earliest savepoint that has been rolled back to since a portal was last executed.
     rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
     routines: Routines,
@@ -178,6 +180,7 @@ impl Session {
             advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),
             cursors: HashMap::new(),
+            portals: HashMap::new(),
             fetching: None,
             portal_view: None,
             portal_names: None,
@@ -290,10 +293,6 @@ impl Session {
         self.prepared.get(name).cloned().ok_or_else(|| {
             SqlError::new(SqlState::INVALID_SQL_STATEMENT_NAME, format!("prepared statement \"{name}\" does not exist"))
         })
-    }
-
-    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
-        Some(self.cursors.get(name)?.rows.fields.clone())
     }
 
     pub fn deallocate(&mut self, name: &str) {

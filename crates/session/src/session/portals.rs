@@ -3,21 +3,25 @@
 //! As in PostgreSQL, a portal's query sees what had been written at its Bind, with the rights and the search path of
 //! that moment. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
-//! Portals and cursors share their names. A portal that SQL fetches from hands its rows to a cursor, and Execute can read any cursor.
+//! Portals and cursors share their names. A portal that SQL fetches from, in a function too, hands its rows to a cursor, and Execute can read any cursor.
 //!
 //! Invariant: a cursor never goes on past rows that a failed statement took from it.
 
 use std::sync::Arc;
 
 use dispatch::{Field, Fields, ReadView, Rows};
+use expr::Format;
+use memory::Reservation;
 use model::catalog::{CatalogChange, Relation};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TransactionStatus as Status;
 use sql::{Fetch, Parsed, Statement};
 
 use super::execute::transaction_has_failed;
-use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session};
+use super::routines::NoClient;
+use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session, Tag};
 use crate::copy_in::CopySource;
+use crate::identity::Identity;
 
 /// What a portal keeps of the moment of its Bind.
 pub struct PortalStart {
@@ -26,32 +30,30 @@ pub struct PortalStart {
     /// For a query that has not begun.
     view: Option<ReadView>,
     names: Option<Names>,
+    identity: Identity,
     transactions_ended: u64,
-    savepoints_before: u64,
+    pub(super) savepoints_before: u64,
 }
 
-/// What a statement does with a name that a portal may have.
-pub enum PortalUse {
-    Declare(String),
-    Fetch {
-        name: String,
-        returns_rows: bool,
-    },
-    /// `None` closes them all.
-    Close(Option<String>),
+pub struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub parameters: Vec<(Value, Type)>,
+    pub formats: Vec<Format>,
+    pub progress: Progress,
+    pub start: PortalStart,
+    pub _memory: Reservation,
 }
 
-impl PortalUse {
-    pub fn of(parsed: &Parsed) -> Option<PortalUse> {
-        match parsed.as_session_statement() {
-            Some(Statement::Fetch(Fetch { cursor, skip, .. })) => {
-                Some(PortalUse::Fetch { name: cursor, returns_rows: !skip })
-            }
-            Some(Statement::Close(name)) => Some(PortalUse::Close(name)),
-            Some(Statement::DiscardAll) => Some(PortalUse::Close(None)),
-            _ => parsed.declared_cursor().map(|name| PortalUse::Declare(name.to_owned())),
-        }
-    }
+pub enum Progress {
+    NotStarted,
+    Reading(Box<Rows>, Tag),
+    /// SQL has fetched from it, so its rows are with the cursor of the same name.
+    InCursor(Tag),
+    Done,
+}
+
+fn cannot_be_run() -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
 }
 
 /// How a query's names are looked up, and whose rights to them are checked.
@@ -69,7 +71,7 @@ impl PortalStart {
     }
 
     /// The client will decode the rows by the description that it was given.
-    pub fn check_result_type(&self, fields: &Fields) -> Result<()> {
+    fn check_result_type(&self, fields: &Fields) -> Result<()> {
         check_result_type(self.fields.as_ref(), Some(fields))
     }
 }
@@ -106,21 +108,57 @@ impl Session {
             _ => prepared.fields.clone(),
         };
         let transactions_ended = self.transactions_ended;
-        Ok(PortalStart { fields, view, names, transactions_ended, savepoints_before: self.savepoints_made })
+        let identity = self.settings.identity().clone();
+        Ok(PortalStart { fields, view, names, identity, transactions_ended, savepoints_before: self.savepoints_made })
     }
 
-    /// A portal's first Execute.
-    pub async fn execute_portal(
-        &mut self,
-        parsed: &Parsed,
-        parameters: &[(Value, Type)],
-        start: &mut PortalStart,
-        client: &mut impl CopySource,
-    ) -> Result<Outcome> {
-        self.portal_view = start.view.take().map(|view| self.caught_up(view));
-        self.portal_names = start.names.take();
-        self.arm();
-        self.execute(parsed, parameters, client).await
+    pub fn add_portal(&mut self, name: String, portal: Portal) {
+        self.portals.insert(name, portal);
+    }
+
+    pub fn portal(&self, name: &str) -> Option<&Portal> {
+        self.portals.get(name)
+    }
+
+    /// Lends a portal for an Execute, after which [`Session::return_portal`] must follow.
+    pub fn take_portal(&mut self, name: &str) -> Option<Portal> {
+        self.rolled_back_to = None;
+        self.portals.remove(name)
+    }
+
+    /// Its own statement may have ended it.
+    pub fn return_portal(&mut self, name: String, portal: Portal) {
+        let is_rolled_back = self.rolled_back_to.is_some_and(|number| number <= portal.start.savepoints_before);
+        if portal.start.transactions_ended == self.transactions_ended && !is_rolled_back {
+            self.add_portal(name, portal);
+        }
+    }
+
+    /// Begins a portal, or goes on with it. It can never run again unless the caller gives its rows back.
+    pub async fn run_portal(&mut self, portal: &mut Portal, client: &mut impl CopySource) -> Result<Outcome> {
+        let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => {
+                self.return_to_bind(portal.start.view.take(), portal.start.names.take());
+                self.arm();
+                self.execute(statement, &portal.parameters, client).await?
+            }
+            Progress::Reading(rows, tag) => {
+                self.resume_portal(statement).await?;
+                Outcome::Rows(*rows, tag)
+            }
+            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
+        };
+        if let Outcome::Rows(rows, _) = &outcome {
+            portal.start.check_result_type(&rows.fields)?;
+        }
+        Ok(outcome)
+    }
+
+    /// Has the next statement bound as of a portal's Bind.
+    fn return_to_bind(&mut self, view: Option<ReadView>, names: Option<Names>) {
+        self.portal_view = view.map(|view| self.caught_up(view));
+        self.portal_names = names;
     }
 
     /// Sequences and roles are not read as of a snapshot, so a portal follows what its transaction has done to them since
@@ -143,7 +181,7 @@ impl Session {
     }
 
     /// A later Execute, for more of its rows. They are spelled by the settings of this moment.
-    pub async fn resume_portal(&mut self, parsed: &Parsed) -> Result<()> {
+    async fn resume_portal(&mut self, parsed: &Parsed) -> Result<()> {
         self.adopt_assignments().await?;
         self.context = self.next_context();
         self.arm();
@@ -162,18 +200,58 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the rest of a portal's rows a cursor of the same name, which ends when the portal would.
-    pub fn adopt_portal(&mut self, name: &str, rows: Rows, start: &PortalStart) -> Result<()> {
+    /// If a portal has this name, makes the rest of its rows a cursor, which ends when the portal would.
+    pub(super) async fn adopt_portal(&mut self, name: &str) -> Result<()> {
+        let Some(portal) = self.portals.get_mut(name).filter(|it| !matches!(it.progress, Progress::InCursor(_))) else {
+            return Ok(());
+        };
+        let fields = portal.start.fields.clone().ok_or_else(cannot_be_run)?;
+        let savepoints_before = portal.start.savepoints_before;
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => self.begin_for_fetch(name).await?,
+            Progress::Reading(rows, tag) => Outcome::Rows(*rows, tag),
+            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
+        };
+        let Outcome::Rows(rows, tag) = outcome else { return Err(cannot_be_run()) };
+        check_result_type(Some(&fields), Some(&rows.fields))?;
         let cursor = Cursor {
             rows,
             held_since: None,
-            savepoints_before: start.savepoints_before,
+            savepoints_before,
             assignments: self.assignments.clone(),
             has_failed: false,
             _memory: self.memory.require(ENTRY_BYTES)?,
         };
+        // Its own statement may have closed it.
+        self.portals.get_mut(name).ok_or_else(cannot_be_run)?.progress = Progress::InCursor(tag);
         self.cursors.insert(name.to_owned(), cursor);
         Ok(())
+    }
+
+    /// Runs a portal's statement as a part of a FETCH. Like a cursor's, it never has the rights of a function's owner.
+    async fn begin_for_fetch(&mut self, name: &str) -> Result<Outcome> {
+        let portal = self.portals.get_mut(name).expect("the caller has found it");
+        let prepared = portal.prepared.clone();
+        let statement = prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let parameters = std::mem::take(&mut portal.parameters);
+        let identity = portal.start.identity.clone();
+        let view = portal.start.view.take();
+        let names = portal.start.names.take();
+        self.return_to_bind(view, names);
+        let has_owners_rights = self.routines.scope.has_owners_rights;
+        let overridden = has_owners_rights.then(|| self.settings_to_change().override_identity(identity));
+        // A FETCH can be abandoned, so a procedure may not end the transaction within it.
+        let had_several = std::mem::replace(&mut self.script_has_several, true);
+        let outcome = match statement.is_call() {
+            true => Box::pin(self.call_for_client(statement, &parameters)).await,
+            false => Box::pin(self.execute_unguarded(statement, &parameters, &mut NoClient)).await,
+        };
+        self.script_has_several = had_several;
+        self.portal_view = None;
+        if let Some(overridden) = overridden {
+            self.settings.restore(overridden);
+        }
+        outcome
     }
 
     /// The protocol's Execute of a cursor. `None` asks for all of its rows.
@@ -186,15 +264,30 @@ impl Session {
             .await
     }
 
-    pub fn close_cursor(&mut self, name: &str) {
-        self.cursors.remove(name);
+    /// Closes a cursor or a portal, and says whether there was one.
+    pub fn close_cursor(&mut self, name: &str) -> bool {
+        let was_portal = self.portals.remove(name).is_some();
+        self.cursors.remove(name).is_some() || was_portal
     }
 
-    /// Returns the test of whether a portal is still open. Every portal must be put to it, after each message.
-    pub fn open_portals(&mut self) -> impl Fn(&PortalStart) -> bool + use<> {
-        let transactions_ended = self.transactions_ended;
-        let rolled_back_to = self.rolled_back_to.take().unwrap_or(u64::MAX);
-        move |portal| portal.transactions_ended == transactions_ended && portal.savepoints_before < rolled_back_to
+    pub(super) fn close_all_cursors(&mut self) {
+        self.portals.clear();
+        self.cursors.clear();
+    }
+
+    /// The columns of a cursor or a portal.
+    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
+        match self.cursors.get(name) {
+            Some(cursor) => Some(cursor.rows.fields.clone()),
+            None => self.portals.get(name)?.start.fields.clone(),
+        }
+    }
+
+    pub fn check_cursor_name_is_free(&self, name: &str) -> Result<()> {
+        if self.cursors.contains_key(name) || self.portals.contains_key(name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        Ok(())
     }
 
     /// The rows that were asked for have been passed on.

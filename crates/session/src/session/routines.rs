@@ -501,7 +501,7 @@ impl Host for SessionHost<'_> {
     }
 }
 
-struct NoClient;
+pub(super) struct NoClient;
 
 fn no_client() -> SqlError {
     SqlError::unsupported("COPY to or from the client, in a function,")

@@ -334,9 +334,7 @@ impl Session {
     }
 
     async fn declare(&mut self, name: String, query: Query, hold: bool, view: ReadView) -> Result<Outcome> {
-        if self.cursors.contains_key(&name) {
-            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
-        }
+        self.check_cursor_name_is_free(&name)?;
         let assignments = Assignments::default();
         let rows = if hold {
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
@@ -406,17 +404,21 @@ impl Session {
                 self.settings.reset_all();
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.prepared.clear();
-                self.cursors.clear();
+                self.close_all_cursors();
                 self.advisory.unlock_all();
                 self.drawn = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,
             Statement::Close(Some(name)) => {
-                self.cursors.remove(&name).ok_or_else(|| no_such_cursor(&name)).and(done("CLOSE CURSOR"))
+                if self.close_cursor(&name) {
+                    done("CLOSE CURSOR")
+                } else {
+                    Err(no_such_cursor(&name))
+                }
             }
             Statement::Close(None) => {
-                self.cursors.clear();
+                self.close_all_cursors();
                 done("CLOSE CURSOR ALL")
             }
             Statement::Prepare { name, statement, parameter_types } => {
@@ -452,6 +454,7 @@ impl Session {
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+        self.portals.retain(|_, portal| portal.start.savepoints_before < number);
         self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);
         self.update_sequences_of_running_queries();
@@ -472,6 +475,7 @@ impl Session {
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
+        self.adopt_portal(&cursor).await?;
         let Cursor { rows: source, assignments, has_failed, .. } =
             self.cursors.get_mut(&cursor).ok_or_else(|| no_such_cursor(&cursor))?;
         if *has_failed {

@@ -127,6 +127,7 @@ impl Binder<'_> {
             TableContent::Query { column_names, query, with_data } => {
                 self.may_write_in_with = true;
                 self.is_only_checked = !with_data;
+                self.modifiers.make_a_table = *with_data;
                 let mut rows = self.query(query)?;
                 if column_names.len() > rows.outputs.len() {
                     return Err(syntax_error("too many column names were specified"));

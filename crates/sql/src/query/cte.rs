@@ -57,8 +57,10 @@ impl Binder<'_> {
             let rows = match write {
                 Some(write) if may_write => self.write_in_with(write),
                 Some(_) => Err(misplaced_write()),
-                None if *recursive => self.beyond_row_locks(|binder| binder.recursive_definition(alias, query)),
-                None => self.beyond_row_locks(|binder| binder.query(query)),
+                None if *recursive => {
+                    self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.recursive_definition(alias, query)))
+                }
+                None => self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.query(query))),
             }?;
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();

@@ -429,9 +429,9 @@ impl Binder<'_> {
         let unsigned = |count| {
             u64::try_from(count).map_err(|_| SqlError::new(negative, format!("{} must not be negative", clause.name())))
         };
-        let known = self.constant(count)?.map(|value: Value| value.as_int().map(unsigned).transpose()).transpose();
-        // A subquery's negative count is left to the running query, which fails only if a row needs the subquery.
-        known.or_else(|error| if self.is_in_subquery { Ok(None) } else { Err(error) })
+        let known =
+            self.constant_if_valid(count)?.map(|value: Value| value.as_int().map(unsigned).transpose()).transpose();
+        known.or_else(|error| if self.leaves_to_query(&error) { Ok(None) } else { Err(error) })
     }
 
     pub fn number_rows(

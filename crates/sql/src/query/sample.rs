@@ -36,7 +36,7 @@ impl Binder<'_> {
         let fraction = expr::call("(sample_fraction)", vec![percentage])?;
         // A user's function is not called for a plan that will not run, and NULL stands for its result.
         if self.will_run() || !self.calls.has_any {
-            self.constant(&fraction)?;
+            self.constant_if_valid(&fraction)?;
         } else {
             self.infer_from(&fraction);
         }

@@ -12,6 +12,7 @@ use plan::logical::Logical;
 use super::Rows;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
+use crate::refusal::failing_rows;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level, unqualified_fields};
 use crate::set_functions::Set;
@@ -76,6 +77,7 @@ impl Binder<'_> {
                 mut sets,
                 presences,
                 has_users_set,
+                offset_error,
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
@@ -118,6 +120,9 @@ impl Binder<'_> {
                 }
             }
             plan = binder.filter(plan, having.unwrap_or(Expr::TRUE))?;
+            if let Some(error) = offset_error {
+                plan = failing_rows(plan.outputs(), &error)?;
+            }
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }

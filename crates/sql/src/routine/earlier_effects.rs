@@ -40,6 +40,7 @@ impl Binder<'_> {
         if !self.calls.are_made_first || self.recorder.is_some() || !self.needs_no_row(&value) {
             return Ok(value);
         }
+        self.modifiers.stable_values += 1;
         self.calls.effects += 1;
         let number = self.calls.effects;
         let is_its_own = |result: &mut CallResult| matches!(result, CallResult::Effect(made, _) if *made == number);

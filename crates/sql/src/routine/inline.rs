@@ -79,6 +79,14 @@ impl Binder<'_> {
         if has_from && (!allows_subqueries || needs_its_own_view && self.calls.are_made_first) {
             return Ok(None);
         }
+        // PostgreSQL makes such a call while it plans, whatever its body reads, and a new table's columns can show that.
+        if self.modifiers.make_a_table
+            && self.calls.are_made_first
+            && call.callee.routine.volatility == Volatility::Immutable
+            && call.arguments.iter().all(|argument| argument.columns().is_empty() && argument.is_immutable())
+        {
+            return Ok(None);
+        }
         let body = self.body(call, &query)?;
         if let Some(mut value) = as_expression(&body.rows) {
             if body.is_called != Expr::TRUE {
@@ -194,7 +202,7 @@ impl Binder<'_> {
         );
         let tables_before = self.calls.tables_read.len();
         self.calls.inlining.push(routine.id);
-        let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.query(query)));
+        let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.perhaps_unneeded(|it| it.query(query))));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views) = outer;
 

@@ -49,6 +49,7 @@ fn needs_constant_arguments(call: &Call) -> SqlError {
 impl Binder<'_> {
     pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
         let ty = call.callee.columns[0].1;
+        self.modifiers.stable_values += usize::from(call.callee.routine.volatility != Volatility::Immutable);
         Ok(match self.result_of(&call)? {
             CallResult::Rows(rows) => {
                 let value = Expr::Literal(rows.first().map_or(Value::Null, |row| row[0].clone()), ty);

@@ -84,6 +84,8 @@ impl Binder<'_> {
             CompareOp::Lt | CompareOp::LtEq => CompareOp::Lt,
             CompareOp::Gt | CompareOp::GtEq => CompareOp::Gt,
         };
+        // PostgreSQL never folds it.
+        self.modifiers.stable_values += usize::from(pairs.len() > 1);
         let (a, b) = pairs.next_back().expect("rows are not empty");
         pairs.try_rfold(expr::compare(op, a, b)?, |rest, (a, b)| {
             let a = self.evaluated_once(a);

@@ -162,6 +162,8 @@ impl Binder<'_> {
     }
 
     pub fn scalar_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
+        self.modifiers.note_call(name, &args);
+        self.modifiers.stable_values += usize::from(name == "pg_typeof");
         match (name, args.as_slice()) {
             ("coalesce", [_, ..]) => return self.without_sets("COALESCE", Expr::Coalesce(unify("COALESCE", args)?)),
             ("pg_typeof", [arg]) if let Some(oid) = self.row_type_oid(arg.ty()) => {
@@ -182,7 +184,9 @@ impl Binder<'_> {
             ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [arg])
                 if !matches!(arg.ty(), Type::Record(_)) =>
             {
-                return expr::coerce(args.remove(0), type_name::by_name(name, &[])?.ty, Coercion::Explicit);
+                let ty = type_name::by_name(name, &[])?.ty;
+                self.modifiers.note_cast(arg.ty(), ty);
+                return expr::coerce(args.remove(0), ty, Coercion::Explicit);
             }
             ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             _ => {}
@@ -211,6 +215,7 @@ impl Binder<'_> {
         if self.environment.session_function(name, &nulls).is_none() {
             return Ok(None);
         }
+        self.modifiers.stable_values += 1;
         let mut values = Vec::new();
         for arg in args {
             values.push((self.value_now(arg)?.unwrap_or(Value::Null), arg.ty()));

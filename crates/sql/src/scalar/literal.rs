@@ -48,6 +48,7 @@ impl Binder<'_> {
             ast::Expr::Array(items) => self.array(items, target.ty.element())?,
             _ => self.scalar(operand)?,
         };
+        self.modifiers.note_cast(input.ty(), target.ty);
         let is_computed = input.ty() != Type::Unknown && self.will_run();
         let cast = round_time(expr::coerce(input, target.ty, Coercion::Explicit)?, target.second_digits)?;
         // A quoted name that means nothing is an error even if no row comes to need it. A computed one waits for a row.

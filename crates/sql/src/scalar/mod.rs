@@ -98,9 +98,10 @@ impl Binder<'_> {
         {
             self.prepared_literals.note(text, self.environment.context());
         }
+        let stable_values = self.modifiers.stable_values;
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
         self.check_object_names(&value, 2)?;
-        self.note_modifier(expr, &value);
+        self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);
         Ok(self.sharing_keys(expr, value))
     }
@@ -234,6 +235,7 @@ impl Binder<'_> {
 
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {
         let args = self.scalars(args)?;
+        self.modifiers.note_call(name, &args);
         self.letter_cases.call(name, args)
     }
 

@@ -31,9 +31,7 @@ impl Binder<'_> {
 
     fn named_subquery(&mut self, query: &ast::Query) -> Result<(Logical, Vec<crate::scope::Field>)> {
         self.check_subquery_is_allowed()?;
-        let was_in_subquery = std::mem::replace(&mut self.is_in_subquery, true);
-        let rows = self.beyond_row_locks(|binder| binder.query(query));
-        self.is_in_subquery = was_in_subquery;
+        let rows = self.beyond_row_locks(|binder| binder.perhaps_unneeded(|binder| binder.query(query)));
         let (plan, fields) = self.materialize(rows?)?;
         self.modifiers.of_subquery = fields.first().and_then(|field| self.columns.modifier(field.column));
         self.modifiers.note_subquery(fields.first().map(|field| field.column));

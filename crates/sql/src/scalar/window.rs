@@ -1,6 +1,7 @@
 //! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
+use model::version::{self, FormatVersion};
 use model::{Interval, Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
@@ -268,7 +269,8 @@ impl Binder<'_> {
                         let count = self.frame_offset(&count, which)?.as_int().unwrap_or(0) as i64;
                         if count < 0 {
                             let message = format!("frame {which} offset must not be negative");
-                            return Err(SqlError::new(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, message));
+                            self.reject_offset(SqlError::new(SqlState::INVALID_PRECEDING_OR_FOLLOWING_SIZE, message))?;
+                            return Ok(FrameBound::Offset(0));
                         }
                         Ok(FrameBound::Offset(if is_before { -count } else { count }))
                     }
@@ -295,6 +297,9 @@ impl Binder<'_> {
         let mut offset =
             self.without_variables(Clause::FrameOffset, offset, |offset| range_offset(key.expr.ty(), offset))?;
         let size = self.frame_offset(&offset, which)?;
+        if self.level().offset_error.is_some() {
+            return widened(key.expr.clone());
+        }
         // A time of day ignores an interval's days and months.
         if let (Type::Time, &Value::Interval(Interval { micros, .. })) = (key.expr.ty(), &size) {
             offset = Expr::Literal(Value::Interval(Interval { months: 0, days: 0, micros }), Type::Interval);
@@ -321,7 +326,11 @@ impl Binder<'_> {
 
     /// The value of an offset, which must be a constant. It is NULL if it is not known until the plan is to run.
     fn frame_offset(&mut self, offset: &Expr, which: &str) -> Result<Value> {
-        match self.value_now(offset).map_err(|error| self.without_hidden_variables(error))? {
+        let value = match self.value_now(offset) {
+            Ok(value) => value,
+            Err(error) => return self.reject_offset(self.without_hidden_variables(error)).map(|()| Value::Null),
+        };
+        match value {
             None if offset.columns().is_empty() => Ok(Value::Null),
             None => Err(SqlError::unsupported("a frame offset that is not a constant")),
             // It may stand for a call of a user's function, which is not made while describing.
@@ -329,10 +338,20 @@ impl Binder<'_> {
             // Or for one that is to be made before the statement is bound again.
             Some(Value::Null) if self.calls.pending.is_some() => Ok(Value::Null),
             Some(Value::Null) => {
-                Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, format!("frame {which} offset must not be null")))
+                let message = format!("frame {which} offset must not be null");
+                self.reject_offset(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message)).map(|()| Value::Null)
             }
             Some(value) => Ok(value),
         }
+    }
+
+    /// Fails, now or when a row needs this query.
+    fn reject_offset(&mut self, error: SqlError) -> Result<()> {
+        if !self.leaves_to_query(&error) || !version::allows(FormatVersion::V3) {
+            return Err(error);
+        }
+        self.level().offset_error.get_or_insert(error);
+        Ok(())
     }
 }
 

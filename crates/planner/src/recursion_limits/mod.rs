@@ -9,32 +9,48 @@
 //! recursion and the limit. A round is followed by another only while some count is short. All this is an ordinary plan, so
 //! a correlated recursion gets a tally for each outer value when it is decorrelated.
 //!
+//! What a copy could not repeat, such as `random()` or a row's number, the recursion first [`absorb`]s.
+//!
 //! Invariant: a recursion is cut only between rounds, and its rows are then sorted in the order in which they were made. So
 //! every limit takes the rows that it would have taken from the whole.
 
+mod absorb;
+mod rounds;
+
 use std::collections::{HashMap, HashSet};
 
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr, SortKey};
+use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
+use self::absorb::{absorbed, numbers_rows};
+use self::rounds::{has_one_row_a_round, is_plainly_endless};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
-use crate::scalar::{ColumnSet, any, as_literal, ids, rename, uncast};
+use crate::scalar::{ColumnSet, any, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
 const MOST_DEMANDS: usize = 32;
 const MOST_COPIED_NODES: usize = 200;
 
-pub fn end_recursions(root: &mut Logical, columns: &mut Columns) {
-    if contains(root, &is_recursion) {
-        let orders = RowOrders::within(root);
-        Pass { columns, orders, outer: ColumnSet::new(), ctes: HashMap::new(), read_once: HashSet::new() }
-            .visit(root, None);
+/// Returns whether a volatile call may have gone into both the seed and the step of one.
+pub fn end_recursions(root: &mut Logical, columns: &mut Columns) -> bool {
+    if !contains(root, &is_recursion) {
+        return false;
     }
+    let mut pass = Pass {
+        columns,
+        orders: RowOrders::within(root),
+        outer: ColumnSet::new(),
+        ctes: HashMap::new(),
+        read_once: HashSet::new(),
+        has_absorbed: false,
+    };
+    pass.visit(root, None);
+    pass.has_absorbed
 }
 
 /// What one limit needs of a node.
@@ -42,8 +58,8 @@ pub fn end_recursions(root: &mut Logical, columns: &mut Columns) {
 struct Demand {
     /// So many rows must reach the limit.
     rows: Expr,
-    /// The scalar subqueries that `rows` uses.
-    subqueries: Vec<Logical>,
+    /// One row, of the subqueries that `rows` uses.
+    subqueries: Option<Logical>,
     /// The nodes that lead from the limit down to here, as far as they can drop or add rows.
     path: Vec<Hop>,
     /// Whether something on the way takes all rows before it passes one on.
@@ -58,13 +74,15 @@ struct Demand {
     is_whole: bool,
     /// Whether the limit becomes a window, which takes rows in their order only if they are sorted.
     is_numbered: bool,
+    /// Whether its rows may be endless and are joined with sorted ones. Only once they are cut can that order be kept.
+    leads_sorted_side: bool,
 }
 
 impl Demand {
     fn of(rows: Expr, is_blocked: bool) -> Demand {
         Demand {
             rows,
-            subqueries: Vec::new(),
+            subqueries: None,
             path: Vec::new(),
             is_blocked,
             is_stored: false,
@@ -72,6 +90,7 @@ impl Demand {
             is_dear: false,
             is_whole: false,
             is_numbered: false,
+            leads_sorted_side: false,
         }
     }
 
@@ -104,6 +123,7 @@ struct Pass<'a> {
     ctes: HashMap<CteId, Demands>,
     /// Those that have one scan. Their rows will stream to it, unless the rule that inlines them is off.
     read_once: HashSet<CteId>,
+    has_absorbed: bool,
 }
 
 impl Pass<'_> {
@@ -158,6 +178,13 @@ impl Pass<'_> {
                 *node = node.take().after(cte, definition);
                 self.visit(node, demands);
             }
+            _ if demands.iter().flatten().any(|demand| cannot_count_through(demand, node))
+                && let Some(plan) = absorbed(node, self.columns) =>
+            {
+                *node = plan;
+                self.has_absorbed = true;
+                self.visit(node, demands);
+            }
             _ => {
                 if let Some((demand, counted)) = computed_limit(node) {
                     return self.visit(counted, Some(vec![demand]));
@@ -171,7 +198,14 @@ impl Pass<'_> {
                         self.outer.extend(ids(&left.outputs()));
                     }
                     let mut input = node.inputs_mut()[position].take();
-                    let below = self.demands_on(node, position, &input, &demands);
+                    let mut below = self.demands_on(node, position, &input, &demands);
+                    if position == 0 && self.joins_sorted_side(node) && input.may_be_endless() {
+                        below.iter_mut().flatten().for_each(|demand| demand.leads_sorted_side = true);
+                        // With no limit to end it, it must end by itself. A sort without keys says so.
+                        if below.is_none() && !contains(&input, &is_plainly_endless) && !has_endless_series(&input) {
+                            input = input.keeping_order();
+                        }
+                    }
                     self.visit(&mut input, below);
                     *node.inputs_mut()[position] = input;
                 }
@@ -181,6 +215,11 @@ impl Pass<'_> {
                 }
             }
         }
+    }
+
+    fn joins_sorted_side(&self, node: &Logical) -> bool {
+        matches!(node, Logical::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. }
+            if self.orders.of(right) >= RowOrder::Windowed)
     }
 
     /// Whether it is a limit whose rows have no order but that in which a recursion made them.
@@ -239,10 +278,14 @@ impl Pass<'_> {
     fn should_end(&self, recursion: &Logical, demands: &[Demand]) -> bool {
         let own_arguments = ids(&recursion.free_columns());
         // Such a recursion can be given any work, since it would never have answered.
-        let is_endless = is_plainly_endless(recursion);
+        let is_endless = is_plainly_endless(recursion)
+            || recursion.may_be_endless() && demands.iter().any(|demand| demand.leads_sorted_side);
         let is_countable = |demand: &Demand| {
             let counted = along(&demand.path, no_rows(&recursion.outputs()), false);
-            let counted = with_subqueries(counted, demand.subqueries.clone()).filter(is_null(demand.rows.clone()));
+            let has_one_count = has_repeatable_count(&counted);
+            let wanted = demand.subqueries.clone().unwrap_or_else(Logical::unit).filter(is_null(demand.rows.clone()));
+            let is_exact = has_one_count && is_repeatable(&wanted);
+            let counted = counted.join(JoinKind::Single, wanted, Expr::TRUE);
             let arguments = ids(&counted.free_columns());
             // A recursion that all outer rows share would be made again for each.
             let is_shared = own_arguments.is_empty() && !arguments.is_empty();
@@ -250,7 +293,7 @@ impl Pass<'_> {
             let may_fail_needlessly = demand.is_stored && can_fail(&counted);
             let is_affordable =
                 is_endless || !(demand.is_dear || is_shared || needs_coordinator || may_fail_needlessly);
-            self.can_be_copied(&counted) && is_affordable && !(is_shared && recursion.is_volatile())
+            is_exact && self.can_be_copied(&counted) && is_affordable && !(is_shared && recursion.is_volatile())
         };
         // A join streams only if it builds its table from the other side, and does not spill.
         let is_joined = |demand: &Demand| demand.path.iter().any(|hop| matches!(hop.node, Logical::Join { .. }));
@@ -260,7 +303,7 @@ impl Pass<'_> {
             && demands.iter().all(is_countable)
     }
 
-    /// Whether a copy of a plan would have the same rows at the node that is being visited.
+    /// Whether a copy of a plan could stand at the node that is being visited.
     fn can_be_copied(&self, plan: &Logical) -> bool {
         let mut defined: Vec<_> = self.ctes.keys().copied().collect();
         let mut is_in_scope = ids(&plan.free_columns()).is_subset(&self.outer);
@@ -273,7 +316,7 @@ impl Pass<'_> {
                 _ => {}
             }
         });
-        is_in_scope && nodes <= MOST_COPIED_NODES && is_repeatable(plan)
+        is_in_scope && nodes <= MOST_COPIED_NODES
     }
 
     /// Gives a recursion its tallies. It keeps its columns.
@@ -335,7 +378,7 @@ impl Pass<'_> {
         for Demand { path, .. } in demands {
             let has_earlier = path.iter().any(|hop| hop.input > 0 && matches!(hop.node, Logical::UnionAll { .. }));
             let earlier = along(path, no_rows(outputs), true);
-            if !(counts_earlier && has_earlier && self.can_be_copied(&earlier)) {
+            if !(counts_earlier && has_earlier && self.can_be_copied(&earlier) && is_repeatable(&earlier)) {
                 counts.push(Expr::bigint(0));
                 continue;
             }
@@ -359,7 +402,11 @@ impl Pass<'_> {
         let mut parts = vec![(Logical::CteScan { cte: round.cte, columns }, carried)];
         for (demand, position) in demands.iter().zip(1..) {
             let rows = self.rows_of(round, outputs.iter().copied().zip(round.own.iter().copied()).collect());
-            parts.push((along(&demand.path, rows, false).duplicate(self.columns).0, one_at(position)));
+            let (mut counted, _) = along(&demand.path, rows, false).duplicate(self.columns);
+            if contains(&counted, &is_recursion) && !is_repeatable(&counted) {
+                self.visit(&mut counted, None);
+            }
+            parts.push((counted, one_at(position)));
         }
         // Without a key, a correlated tally would be made in every round for the outer values that have ended too.
         parts.iter_mut().for_each(|(_, terms)| terms.push(Expr::TRUE));
@@ -373,10 +420,10 @@ impl Pass<'_> {
         let mut shortages = Vec::new();
         for (count, demand) in sums[1..].iter().zip(demands) {
             let mut wanted = demand.rows.clone();
-            for subquery in &demand.subqueries {
+            if let Some(subquery) = &demand.subqueries {
                 let (copy, renamed) = subquery.duplicate(self.columns);
                 rename(&mut wanted, &renamed);
-                tally = with_subqueries(tally, [copy]);
+                tally = tally.join(JoinKind::Single, copy, Expr::TRUE);
             }
             shortages.push(compare(CompareOp::Lt, (*count).into(), wanted));
         }
@@ -462,8 +509,8 @@ fn pass(mut demand: Demand, node: &Logical, input: usize) -> Option<Demand> {
     match &mut node {
         Logical::Limit { offset: 0, limit: None, .. } => return Some(demand),
         Logical::Limit { offset, limit: None, .. } if only_counts => {
-            let rows = as_literal(&demand.rows)?.as_int()? + i128::from(*offset);
-            return Some(Demand { rows: Expr::bigint(rows.try_into().ok()?), ..demand });
+            let rows = sum_of_counts(demand.rows.clone(), Expr::bigint((*offset).try_into().ok()?))?;
+            return Some(Demand { rows, ..demand });
         }
         Logical::Sort { keys, .. } if keys.is_empty() => return Some(demand),
         Logical::Project { .. } if only_counts => return Some(demand),
@@ -493,21 +540,28 @@ fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
         found
     };
     let offset = Expr::Coalesce(vec![count("(offset)").unwrap_or(Expr::bigint(0)), Expr::bigint(0)]);
-    let half = Expr::bigint(i64::MAX / 2);
-    let bounded = |count| expr::call("least", vec![count, half.clone()]).ok();
-    let rows = expr::call("+", vec![bounded(count("(limit)")?)?, bounded(offset)?]).ok()?;
-    let mut demand = Demand { is_numbered: true, ..Demand::of(rows, true) };
+    let rows = sum_of_counts(count("(limit)")?, offset)?;
+    let mut joins = Vec::new();
     let mut numbered = &mut **input;
-    while let Logical::Join { kind: JoinKind::Single, left, right, .. } = numbered {
-        if contains(right, &|it| matches!(it, Logical::CteScan { .. }) || is_recursion(it)) {
+    while let Logical::Join { kind, left, right, .. } = numbered {
+        if !is_subquery(kind) || contains(right, &|it| matches!(it, Logical::CteScan { .. }) || is_recursion(it)) {
             return None;
         }
-        demand.subqueries.push(Logical::clone(right));
+        joins.push((kind.clone(), Logical::clone(right)));
         numbered = left;
     }
+    let join = |plan: Logical, (kind, subquery)| plan.join(kind, subquery, Expr::TRUE);
+    let subqueries = (!joins.is_empty()).then(|| joins.into_iter().rfold(Logical::unit(), join));
+    let demand = Demand { subqueries, is_numbered: true, ..Demand::of(rows, true) };
     let Logical::UnionAll { inputs, .. } = numbered else { return None };
     let Logical::Window { input: counted, window } = &mut inputs[0].0 else { return None };
     only_looks_back(window).then_some((demand, &mut **counted))
+}
+
+/// It cannot overflow, and NULL counts as more rows than there could be.
+fn sum_of_counts(first: Expr, second: Expr) -> Option<Expr> {
+    let bounded = |count| expr::call("least", vec![count, Expr::bigint(i64::MAX / 2)]).ok();
+    expr::call("+", vec![bounded(first)?, bounded(second)?]).ok()
 }
 
 /// Whether a window's results for its first rows do not depend on how many follow.
@@ -540,7 +594,17 @@ fn is_worth_copying(definition: &Logical) -> bool {
         && nodes <= MOST_COPIED_NODES
         && scans == 1
         && !definition.is_volatile()
-        && !contains(definition, &|node| !is_plain(node))
+        && (!contains(definition, &|node| !is_plain(node)) || has_one_order(definition))
+}
+
+/// Whether it only renames and filters a recursion that would make the same rows in the same order again.
+fn has_one_order(plan: &Logical) -> bool {
+    match plan {
+        Logical::Project { input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Limit { input, offset: 0, limit: None } => has_one_order(input),
+        _ => has_one_row_a_round(plan) && is_repeatable(plan),
+    }
 }
 
 /// Whether a join's right side must be computed first, so that the tallies of an endless recursion see the same rows as its reader.
@@ -552,41 +616,37 @@ fn is_worth_storing(kind: &JoinKind, left: &Logical, right: &Logical) -> bool {
         && right.free_columns().is_empty()
 }
 
-fn with_subqueries(plan: Logical, subqueries: impl IntoIterator<Item = Logical>) -> Logical {
-    subqueries.into_iter().fold(plan, |plan, subquery| plan.join(JoinKind::Single, subquery, Expr::TRUE))
-}
-
-/// Whether it is a recursion whose step makes a row of each row. A UNION ends when a row repeats, so it must also count.
-fn is_plainly_endless(node: &Logical) -> bool {
-    fn keeps_rows(node: &Logical) -> bool {
-        match node {
-            Logical::Project { input, .. } => keeps_rows(input),
-            Logical::Join { kind, left, .. } if is_subquery(kind) || *kind == JoinKind::Left => keeps_rows(left),
-            _ => matches!(node, Logical::CteScan { .. }),
-        }
+/// Whether the node would hold back a demand's rows, or keep its tally from counting them.
+fn cannot_count_through(demand: &Demand, node: &Logical) -> bool {
+    let needs_tally = demand.is_blocked || demand.is_stored || demand.is_sorted || demand.is_dear;
+    match node {
+        _ if demand.is_whole => false,
+        Logical::Window { window, .. } => numbers_rows(window) && !demand.path.is_empty(),
+        Logical::Limit { offset: 1.., limit: None, .. } => needs_tally && !demand.path.is_empty(),
+        Logical::Project { .. } if demand.path.is_empty() => false,
+        _ => demand.is_blocked && node.exprs().into_iter().any(Expr::is_volatile),
     }
-    let Logical::Recursive { columns, step: (step, outputs), distinct, .. } = node else { return false };
-    let counts = |(output, column): (&Column, &Column)| moves_on(step, *output, false, column.id);
-    keeps_rows(step) && (!distinct || outputs.iter().zip(columns).any(counts))
 }
 
-/// Whether a plan's `output` is the last round's `column` with a constant added, here or (if it `has_moved`) above.
-fn moves_on(plan: &Logical, output: Column, has_moved: bool, column: ColumnId) -> bool {
-    let is_stride = |it: &Expr| as_literal(uncast(it)).is_some_and(|it| !it.is_null() && it.as_int() != Some(0));
-    let never_repeats =
-        |ty: Type| ty.is_integer() || matches!(ty, Type::Numeric | Type::Date | Type::Timestamp | Type::TimestampTz);
+/// Whether each copy of a plan has as many rows, though a limit in it may take others.
+fn has_repeatable_count(plan: &Logical) -> bool {
     match plan {
-        Logical::Project { input, exprs } => match exprs.iter().find(|(made, _)| *made == output) {
-            Some((_, Expr::Column(source))) => moves_on(input, *source, has_moved, column),
-            Some((_, Expr::Call { name, args, ty })) if !has_moved && matches!(&**name, "+" | "-") => {
-                matches!(&args[..], [Expr::Column(source), stride]
-                    if never_repeats(*ty) && is_stride(stride) && moves_on(input, *source, true, column))
-            }
-            _ => false,
-        },
-        Logical::CteScan { columns, .. } => has_moved && columns.contains(&(output, column)),
-        _ => false,
+        Logical::Project { exprs, .. } if exprs.iter().any(|(_, value)| value.is_volatile()) => false,
+        Logical::Project { input, .. } | Logical::Limit { input, .. } => has_repeatable_count(input),
+        Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, condition }
+            if *condition == Expr::TRUE =>
+        {
+            let mut recursions = 0;
+            right.visit(&mut |node| recursions += usize::from(is_recursion(node)));
+            // Nested ones would double at each level.
+            is_repeatable(plan) || recursions <= 1 && is_repeatable(left) && has_repeatable_count(right)
+        }
+        _ => is_repeatable(plan),
     }
+}
+
+fn has_endless_series(plan: &Logical) -> bool {
+    contains(plan, &|node| matches!(node, Logical::Series { series, .. } if series.is_endless()))
 }
 
 fn is_recursion(node: &Logical) -> bool {

@@ -1,0 +1,20 @@
+-- A join keeps the written order of its second side, whatever kind of recursion its first is.
+CREATE TABLE t AS SELECT id, nullif(id / 2, 0) AS parent FROM generate_series(1, 100) id;
+CREATE VIEW sorted AS SELECT id FROM t ORDER BY id DESC;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 50 FROM r) SELECT id FROM r, sorted WHERE n = 1 LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 50 FROM r) SELECT string_agg(id::text, ',') FROM r, sorted WHERE n = 49;
+WITH RECURSIVE r (n) AS (SELECT 90 UNION SELECT n / 2 FROM r) SELECT id FROM r LEFT JOIN sorted ON id > n WHERE n = 11 LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT 90 UNION SELECT parent FROM r LEFT JOIN t ON id = n) SELECT id FROM r, sorted WHERE n = 5 LIMIT 3;
+
+-- Nothing shows that these end.
+WITH RECURSIVE r (n) AS (SELECT 6 UNION SELECT CASE n % 2 WHEN 0 THEN n / 2 ELSE 3 * n + 1 END FROM r)
+SELECT id FROM r, sorted WHERE n = 16 LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT 6 UNION SELECT CASE n % 2 WHEN 0 THEN n / 2 ELSE 3 * n + 1 END FROM r)
+SELECT string_agg(id::text, ',') FROM r, sorted WHERE n = 16;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT least(n + 1, 9) FROM r) SELECT id FROM r, sorted WHERE n = 9 LIMIT 2 OFFSET 3;
+WITH RECURSIVE r (n) AS (SELECT 4 UNION ALL SELECT generate_series(1, n - 1) FROM r) SELECT id FROM r, sorted WHERE n = 3 LIMIT 3;
+WITH RECURSIVE r (s) AS (SELECT text 'abc' UNION SELECT substr(s, 2) FROM r)
+SELECT id, i FROM (SELECT id, row_number() OVER () AS i FROM r, sorted WHERE s = 'c') q WHERE i < 3 ORDER BY i;
+
+-- A join of two sorted sides.
+SELECT b.id FROM (SELECT id FROM t ORDER BY parent) a, sorted b WHERE a.id = 7 LIMIT 3;

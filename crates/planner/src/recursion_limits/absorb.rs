@@ -1,0 +1,131 @@
+//! Has an endless recursion compute what its tally could not compute again: a volatile value, and a row's position.
+//!
+//! Each becomes one more column of the recursion, so the tally and the limit read the same value. What is left above the
+//! recursion is a filter and a projection of its columns.
+//!
+//! Invariant: each such value is still computed once for a row, and only if the filters beneath it keep that row.
+
+use expr::{Column, CompareOp, Expr};
+use model::Type;
+use plan::logical::Logical;
+use plan::{Columns, Window, WindowFunction};
+
+use super::rounds::{LARGEST_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
+use super::{case, compare};
+use crate::scalar::{only_if, size, substitute};
+
+/// The same rows, if nothing but filters, projections, numberings and offsets lead down to an endless recursion.
+pub(super) fn absorbed(node: &Logical, columns: &mut Columns) -> Option<Logical> {
+    let Absorbed { recursion, is_kept, outputs } = Absorbed::of(node, columns)?;
+    // The conditions above must not meet the rows that were dropped here.
+    Some(recursion.filter(is_kept).fenced().project(outputs))
+}
+
+pub(super) fn numbers_rows(window: &Window) -> bool {
+    let has_keys = !window.partition_by.is_empty() || !window.order_by.is_empty();
+    !has_keys && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber)
+}
+
+/// Some nodes, as expressions of the columns of the recursion beneath them.
+struct Absorbed {
+    recursion: Logical,
+    is_kept: Expr,
+    outputs: Vec<(Column, Expr)>,
+}
+
+impl Absorbed {
+    fn of(node: &Logical, columns: &mut Columns) -> Option<Absorbed> {
+        if node.exprs().into_iter().any(Expr::runs_even_if_unused) {
+            return None;
+        }
+        let mut below = match node {
+            Logical::Recursive { .. } => return Self::of_recursion(node),
+            Logical::Project { input, .. } | Logical::Filter { input, .. } => Self::of(input, columns)?,
+            Logical::Limit { input, limit: None, .. } => Self::of(input, columns)?,
+            Logical::Window { input, window } if numbers_rows(window) => Self::of(input, columns)?,
+            _ => return None,
+        };
+        match node {
+            Logical::Project { exprs, .. } => {
+                let outputs = exprs.iter().map(|(column, value)| Some((*column, below.value(value, columns)?)));
+                below.outputs = outputs.collect::<Option<_>>()?;
+            }
+            Logical::Filter { predicate, .. } => {
+                let holds = below.value(predicate, columns)?;
+                below.is_kept = only_if(&below.is_kept, holds);
+            }
+            Logical::Window { window, .. } => {
+                let position = below.position(columns)?;
+                below.outputs.extend(window.calls.iter().map(|(column, _)| (*column, position.into())));
+            }
+            Logical::Limit { offset: offset @ 1.., .. } => {
+                let offset = Expr::bigint((*offset).try_into().ok()?);
+                let is_past = compare(CompareOp::Gt, below.position(columns)?.into(), offset);
+                below.is_kept = only_if(&below.is_kept, is_past);
+            }
+            _ => {}
+        }
+        (size(&below.is_kept) <= LARGEST_EXPRESSION).then_some(below)
+    }
+
+    fn of_recursion(node: &Logical) -> Option<Absorbed> {
+        let mut recursion = node.clone();
+        let Logical::Recursive { distinct, .. } = &mut recursion else { return None };
+        // With another column, a UNION would no longer see equal rows as equal.
+        if !is_plainly_endless(node) || std::mem::take(distinct) && !never_repeats(node) {
+            return None;
+        }
+        let outputs = node.outputs().into_iter().map(|column| (column, column.into())).collect();
+        Some(Absorbed { recursion, is_kept: Expr::TRUE, outputs })
+    }
+
+    fn value(&mut self, value: &Expr, columns: &mut Columns) -> Option<Expr> {
+        let value = Some(substitute(value.clone(), &self.outputs)).filter(|it| size(it) <= LARGEST_EXPRESSION)?;
+        if !value.is_volatile() {
+            return Some(value);
+        }
+        let column = columns.add("drawn", value.ty());
+        let value = only_if(&self.is_kept, value);
+        self.add_column(column, [value.clone(), value], columns);
+        Some(column.into())
+    }
+
+    /// How many rows have been kept, up to and with this one.
+    fn position(&mut self, columns: &mut Columns) -> Option<Column> {
+        if !has_one_row_a_round(&self.recursion) {
+            return None;
+        }
+        let Logical::Recursive { step: (step, _), .. } = &mut self.recursion else { return None };
+        let position = columns.add("position", Type::Int8);
+        let last = columns.add_like(position);
+        carry(step, last, position);
+        let own = Expr::Coalesce(vec![case(self.is_kept.clone(), Expr::bigint(1)), Expr::bigint(0)]);
+        let next = expr::call("+", vec![last.into(), own.clone()]).ok()?;
+        self.add_column(position, [own, next], columns);
+        Some(position)
+    }
+
+    /// `values` are the seed's and the step's. In them a column of the recursion means that of the new row.
+    fn add_column(&mut self, column: Column, values: [Expr; 2], columns: &mut Columns) {
+        let Logical::Recursive { columns: own, seed, step, .. } = &mut self.recursion else {
+            unreachable!("it was made of a recursion")
+        };
+        for ((plan, outputs), value) in [seed, step].into_iter().zip(values) {
+            let names = Vec::from_iter(own.iter().copied().zip(outputs.iter().map(|it| Expr::Column(*it))));
+            let output = columns.add_like(column);
+            **plan = plan.take().extend(vec![(output, substitute(value, &names))]);
+            outputs.push(output);
+        }
+        own.push(column);
+    }
+}
+
+/// Has a step that makes one row of one row output that row's `column` too, as `name`.
+fn carry(step: &mut Logical, name: Column, column: Column) {
+    match step {
+        Logical::CteScan { columns, .. } => return columns.push((name, column.id)),
+        Logical::Project { exprs, .. } => exprs.push((name, name.into())),
+        _ => {}
+    }
+    carry(step.inputs_mut().remove(0), name, column);
+}
