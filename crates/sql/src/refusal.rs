@@ -15,8 +15,12 @@ pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
 
 /// A plan that raises an error as soon as it is asked for a row.
 pub(crate) fn failing_rows(columns: Vec<Column>, error: &SqlError) -> Result<Logical> {
-    let nulls = columns.iter().map(|column| Expr::null(column.ty)).collect();
-    Ok(Logical::Values { columns, rows: vec![nulls] }.filter(raising("(failure)", error)?).fenced())
+    let failure = raising("(failure)", error)?;
+    // Its values fail too. Otherwise a condition on them could show that it has no rows, and the error would be lost.
+    let value =
+        |ty| Expr::Case { branches: vec![(failure.clone(), Expr::null(ty))], otherwise: Box::new(Expr::null(ty)) };
+    let values = columns.into_iter().map(|column| (column, value(column.ty))).collect();
+    Ok(Logical::unit().filter(failure).project(values).fenced())
 }
 
 fn raising(function: &str, error: &SqlError) -> Result<Expr> {

@@ -1,20 +1,27 @@
-//! Has an endless recursion compute what its tally could not compute again: a volatile value, and a row's position.
+//! Has an endless recursion compute what its tally could not compute again: a volatile value, a subquery's, and a row's position.
 //!
 //! Each becomes one more column of the recursion, so the tally and the limit read the same value. What is left above the
 //! recursion is a filter and a projection of its columns.
 //!
 //! Invariant: each such value is still computed once for a row, and only if the filters beneath it keep that row.
 
+use std::collections::HashMap;
+
+use expr::system::FunctionId;
 use expr::{Column, CompareOp, Expr};
+use itertools::Itertools;
 use model::Type;
-use plan::logical::Logical;
+use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Window, WindowFunction};
 
 use super::rounds::{LARGEST_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
-use super::{case, compare};
-use crate::scalar::{only_if, size, substitute};
+use super::{MOST_COPIED_NODES, case, compare, is_recursion};
+use crate::decorrelate::is_repeatable;
+use crate::rewrite::contains;
+use crate::scalar::{only_if, rename, size, substitute};
+use crate::subquery_joins::is_subquery;
 
-/// The same rows, if nothing but filters, projections, numberings and offsets lead down to an endless recursion.
+/// The same rows, if nothing but filters, projections, subqueries, numberings and offsets lead down to an endless recursion.
 pub(super) fn absorbed(node: &Logical, columns: &mut Columns) -> Option<Logical> {
     let Absorbed { recursion, is_kept, outputs } = Absorbed::of(node, columns)?;
     // The conditions above must not meet the rows that were dropped here.
@@ -35,17 +42,24 @@ struct Absorbed {
 
 impl Absorbed {
     fn of(node: &Logical, columns: &mut Columns) -> Option<Absorbed> {
-        if node.exprs().into_iter().any(Expr::runs_even_if_unused) {
-            return None;
-        }
         let mut below = match node {
             Logical::Recursive { .. } => return Self::of_recursion(node),
             Logical::Project { input, .. } | Logical::Filter { input, .. } => Self::of(input, columns)?,
             Logical::Limit { input, limit: None, .. } => Self::of(input, columns)?,
             Logical::Window { input, window } if numbers_rows(window) => Self::of(input, columns)?,
+            Logical::Join { kind, left, right, .. } if is_subquery(kind) && can_run_in_each_round(right) => {
+                Self::of(left, columns)?
+            }
             _ => return None,
         };
+        // With one row a round and no outer rows, a call is made for just the rows that PostgreSQL makes it for.
+        let takes_effects = has_one_row_a_round(&below.recursion) && node.free_columns().is_empty();
+        let is_refused = |value: &Expr| value.runs_even_if_unused() && !(takes_effects && only_calls_routines(value));
+        if node.exprs().into_iter().any(is_refused) {
+            return None;
+        }
         match node {
+            Logical::Join { kind, right, .. } => below.join(kind, right, columns)?,
             Logical::Project { exprs, .. } => {
                 let outputs = exprs.iter().map(|(column, value)| Some((*column, below.value(value, columns)?)));
                 below.outputs = outputs.collect::<Option<_>>()?;
@@ -90,6 +104,36 @@ impl Absorbed {
         Some(column.into())
     }
 
+    /// The seed and the step each get a copy of the subquery.
+    fn join(&mut self, kind: &JoinKind, subquery: &Logical, columns: &mut Columns) -> Option<()> {
+        let Logical::Recursive { columns: own, seed, step, .. } = &mut self.recursion else { return None };
+        let joined = Logical::unit().join(kind.clone(), subquery.clone(), Expr::TRUE);
+        if joined.is_volatile() {
+            return None;
+        }
+        let read = joined.free_columns();
+        let arguments = Vec::from_iter(self.outputs.iter().filter(|(column, _)| read.contains(column)));
+        let results = joined.outputs();
+        for (plan, outputs) in [seed, step] {
+            let names = Vec::from_iter(own.iter().copied().zip(outputs.iter().map(|it| Expr::Column(*it))));
+            let if_kept = |value: Expr| substitute(only_if(&self.is_kept, value), &names);
+            let passed: HashMap<_, _> = arguments.iter().map(|it| (it.0.id, columns.add_like(it.0))).collect();
+            let values = arguments.iter().map(|(column, value)| (passed[&column.id], if_kept(value.clone()))).collect();
+            let (mut copy, renamed) = joined.duplicate(columns);
+            copy.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|value| rename(value, &passed)));
+            *copy.inputs_mut()[0] = plan.take().extend(values);
+            let kept = results.iter().map(|it| (columns.add_like(*it), if_kept(renamed[&it.id].into()))).collect_vec();
+            outputs.extend(kept.iter().map(|(column, _)| *column));
+            **plan = copy.extend(kept);
+        }
+        for result in results {
+            let column = columns.add_like(result);
+            own.push(column);
+            self.outputs.push((result, column.into()));
+        }
+        Some(())
+    }
+
     /// How many rows have been kept, up to and with this one.
     fn position(&mut self, columns: &mut Columns) -> Option<Column> {
         if !has_one_row_a_round(&self.recursion) {
@@ -118,6 +162,24 @@ impl Absorbed {
         }
         own.push(column);
     }
+}
+
+/// PostgreSQL runs an uncorrelated subquery only once, so it must give the same each time.
+fn can_run_in_each_round(subquery: &Logical) -> bool {
+    let mut nodes = 0;
+    subquery.visit(&mut |_| nodes += 1);
+    let is_same = is_repeatable(subquery) || !subquery.free_columns().is_empty();
+    is_same && nodes <= MOST_COPIED_NODES && !contains(subquery, &is_recursion)
+}
+
+/// Whether its only effects are those of users' functions.
+fn only_calls_routines(value: &Expr) -> bool {
+    let mut has_other = value.moves_sequence();
+    value.visit(&mut |part| {
+        has_other |= matches!(part, Expr::SystemFunctionCall { function, .. }
+            if function.is_volatile && function.id != FunctionId::ROUTINE);
+    });
+    !has_other
 }
 
 /// Has a step that makes one row of one row output that row's `column` too, as `name`.

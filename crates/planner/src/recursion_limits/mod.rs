@@ -29,12 +29,14 @@ use self::absorb::{absorbed, numbers_rows};
 use self::rounds::{has_one_row_a_round, is_plainly_endless};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
-use crate::scalar::{ColumnSet, any, ids, rename};
+use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
 const MOST_DEMANDS: usize = 32;
 const MOST_COPIED_NODES: usize = 200;
+/// A limit above may be met long before a later bound on a row's number is.
+const NEAR_ROW: i64 = 10_000;
 
 /// Returns whether a volatile call may have gone into both the seed and the step of one.
 pub fn end_recursions(root: &mut Logical, columns: &mut Columns) -> bool {
@@ -171,10 +173,7 @@ impl Pass<'_> {
                 self.sort_as_made(node);
             }
             Logical::Join { kind, left, right, .. } if demands.is_some() && is_worth_storing(kind, left, right) => {
-                let (definition, renamed) = right.duplicate(self.columns);
-                let cte = self.columns.add_cte();
-                let columns = right.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
-                **right = Logical::CteScan { cte, columns };
+                let (cte, definition) = self.store(right);
                 *node = node.take().after(cte, definition);
                 self.visit(node, demands);
             }
@@ -186,7 +185,16 @@ impl Pass<'_> {
                 self.visit(node, demands);
             }
             _ => {
+                if let Some((cte, definition)) = self.store_count(node) {
+                    *node = node.take().after(cte, definition);
+                    return self.visit(node, demands);
+                }
                 if let Some((demand, counted)) = computed_limit(node) {
+                    self.visit(counted, Some(vec![demand]));
+                    return subqueries_of_counts(node).into_iter().for_each(|it| self.visit(it, None));
+                }
+                let is_limited = demands.as_ref().is_some_and(|demands| demands.iter().all(|it| !it.is_whole));
+                if let Some((demand, counted)) = bounded_numbering(node, if is_limited { NEAR_ROW } else { i64::MAX }) {
                     return self.visit(counted, Some(vec![demand]));
                 }
                 let outer = self.outer.clone();
@@ -215,6 +223,21 @@ impl Pass<'_> {
                 }
             }
         }
+    }
+
+    /// Leaves a scan in a plan's place, and returns the definition that it reads.
+    fn store(&mut self, plan: &mut Logical) -> (CteId, Logical) {
+        let (definition, renamed) = plan.duplicate(self.columns);
+        let cte = self.columns.add_cte();
+        let columns = plan.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+        *plan = Logical::CteScan { cte, columns };
+        (cte, definition)
+    }
+
+    /// Stores a subquery of a computed limit, if its copy in the tally of an endless recursion might give another count.
+    fn store_count(&mut self, node: &mut Logical) -> Option<(CteId, Logical)> {
+        computed_limit(node).filter(|(_, counted)| contains(counted, &is_plainly_endless))?;
+        subqueries_of_counts(node).into_iter().find(|it| can_be_made_to_repeat(it)).map(|it| self.store(it))
     }
 
     fn joins_sorted_side(&self, node: &Logical) -> bool {
@@ -544,7 +567,7 @@ fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
     let mut joins = Vec::new();
     let mut numbered = &mut **input;
     while let Logical::Join { kind, left, right, .. } = numbered {
-        if !is_subquery(kind) || contains(right, &|it| matches!(it, Logical::CteScan { .. }) || is_recursion(it)) {
+        if !is_subquery(kind) || contains(right, &is_recursion) {
             return None;
         }
         joins.push((kind.clone(), Logical::clone(right)));
@@ -556,6 +579,44 @@ fn computed_limit(node: &mut Logical) -> Option<(Demand, &mut Logical)> {
     let Logical::UnionAll { inputs, .. } = numbered else { return None };
     let Logical::Window { input: counted, window } = &mut inputs[0].0 else { return None };
     only_looks_back(window).then_some((demand, &mut **counted))
+}
+
+/// Those of the filter that stands for a computed limit.
+fn subqueries_of_counts(filter: &mut Logical) -> Vec<&mut Logical> {
+    let mut subqueries = Vec::new();
+    let mut below = filter.inputs_mut().remove(0);
+    while let Logical::Join { left, right, .. } = below {
+        subqueries.push(&mut **right);
+        below = left;
+    }
+    subqueries
+}
+
+/// If this filter keeps only the first rows of an endless recursion by their numbers, as a LIMIT would: what it needs, and of
+/// which plan. PostgreSQL stops there too.
+fn bounded_numbering(node: &mut Logical, most_rows: i64) -> Option<(Demand, &mut Logical)> {
+    let Logical::Filter { input, predicate } = node else { return None };
+    let last_row = |conjunct: &Expr| match as_bound(conjunct)? {
+        (number, CompareOp::Lt | CompareOp::LtEq | CompareOp::Eq, last) => {
+            Some((number.as_column()?, i64::try_from(last.as_int()?).ok()?))
+        }
+        _ => None,
+    };
+    let mut bounds = predicate.clone().into_conjuncts().iter().filter_map(last_row).collect_vec();
+    let mut below = &mut **input;
+    while let Logical::Project { input, exprs } = below {
+        let source = |column: Column| exprs.iter().find(|(made, _)| *made == column)?.1.as_column();
+        bounds = bounds.into_iter().filter_map(|(column, last)| Some((source(column)?, last))).collect();
+        below = input;
+    }
+    let Logical::Window { input: counted, window } = below else { return None };
+    let is_number = |column: &Column| {
+        window.calls.iter().any(|(made, call)| made == column && call.function == WindowFunction::RowNumber)
+    };
+    let rows = bounds.into_iter().filter(|(column, _)| is_number(column)).map(|(_, last)| last).min()?;
+    let demand = Demand { is_numbered: true, ..Demand::of(Expr::bigint(rows), true) };
+    let can_end = rows <= most_rows && only_looks_back(window) && contains(counted, &is_plainly_endless);
+    can_end.then_some((demand, &mut **counted))
 }
 
 /// It cannot overflow, and NULL counts as more rows than there could be.
@@ -609,11 +670,12 @@ fn has_one_order(plan: &Logical) -> bool {
 
 /// Whether a join's right side must be computed first, so that the tallies of an endless recursion see the same rows as its reader.
 fn is_worth_storing(kind: &JoinKind, left: &Logical, right: &Logical) -> bool {
-    *kind != JoinKind::Full
-        && contains(left, &is_plainly_endless)
-        && !is_repeatable(right)
-        && !right.runs_even_if_unused()
-        && right.free_columns().is_empty()
+    *kind != JoinKind::Full && contains(left, &is_plainly_endless) && can_be_made_to_repeat(right)
+}
+
+/// Whether a plan could give other rows each time, and may be stored instead.
+fn can_be_made_to_repeat(plan: &Logical) -> bool {
+    !is_repeatable(plan) && !plan.runs_even_if_unused() && plan.free_columns().is_empty()
 }
 
 /// Whether the node would hold back a demand's rows, or keep its tally from counting them.
@@ -623,6 +685,7 @@ fn cannot_count_through(demand: &Demand, node: &Logical) -> bool {
         _ if demand.is_whole => false,
         Logical::Window { window, .. } => numbers_rows(window) && !demand.path.is_empty(),
         Logical::Limit { offset: 1.., limit: None, .. } => needs_tally && !demand.path.is_empty(),
+        Logical::Join { kind, right, .. } => is_subquery(kind) && !demand.path.is_empty() && !is_repeatable(right),
         Logical::Project { .. } if demand.path.is_empty() => false,
         _ => demand.is_blocked && node.exprs().into_iter().any(Expr::is_volatile),
     }

@@ -117,6 +117,7 @@ fn counter<'a>(
             }
             _ => None,
         },
+        Logical::Join { kind, left, .. } if is_subquery(kind) => counter(left, output, added, column),
         Logical::Filter { input, .. } => counter(input, output, added, column),
         Logical::CteScan { columns, .. } if columns.contains(&(output, column)) => {
             added.map(|(operator, stride)| Counter { column: output, operator, stride, first: None })
@@ -130,6 +131,7 @@ fn as_constant(plan: &Logical, value: Expr) -> Option<Expr> {
     match plan {
         _ if size(&value) > LARGEST_EXPRESSION => None,
         Logical::Project { input, exprs } => as_constant(input, substitute(value, exprs)),
+        Logical::Join { kind, left, .. } if is_subquery(kind) => as_constant(left, value),
         Logical::Values { columns, rows } if let [row] = rows.as_slice() => {
             Some(substitute(value, &Vec::from_iter(columns.iter().copied().zip(row.iter().cloned()))))
         }

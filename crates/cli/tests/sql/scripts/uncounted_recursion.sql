@@ -42,3 +42,29 @@ WITH RECURSIVE r (n) AS (SELECT NULL::int UNION SELECT n + 1 FROM r)
 SELECT n, i FROM (SELECT n, row_number() OVER () AS i FROM r) q WHERE i > 0 LIMIT 3;
 WITH RECURSIVE r (day) AS (SELECT timestamp '2024-01-01' UNION SELECT day + interval '0' FROM r)
 SELECT day, i FROM (SELECT day, row_number() OVER () AS i FROM r) q WHERE i > 0 LIMIT 3;
+
+-- Working days.
+CREATE TABLE holidays AS SELECT date '2024-01-08' + 2 * k AS day FROM generate_series(0, 3) k;
+CREATE VIEW days AS WITH RECURSIVE r (day) AS (SELECT date '2024-01-01' UNION ALL SELECT day + 1 FROM r) SELECT day FROM r;
+CREATE FUNCTION is_weekday(day date) RETURNS bool LANGUAGE plpgsql AS $$ BEGIN RETURN extract(isodow FROM day) < 6; END $$;
+SELECT day FROM days WHERE is_weekday(day) LIMIT (SELECT max(k) FROM t);
+SELECT day, row_number() OVER () FROM days WHERE is_weekday(day) LIMIT 2 OFFSET 4;
+SELECT day FROM (SELECT day, row_number() OVER () AS i FROM days WHERE is_weekday(day) AND day NOT IN (TABLE holidays)) q WHERE i = 10 LIMIT 1;
+SELECT k, (
+    SELECT day FROM (SELECT day, row_number() OVER () AS i FROM days WHERE NOT EXISTS (SELECT FROM holidays h WHERE h.day = days.day)) q
+    WHERE i = k + 3 LIMIT 1
+) FROM t ORDER BY k;
+SELECT day FROM days WHERE (SELECT h.day FROM holidays h WHERE h.day < days.day ORDER BY 1 DESC LIMIT 1) = '2024-01-10' LIMIT 2;
+SELECT n FROM naturals WHERE n > 2 AND (SELECT k / (n - 2) FROM t ORDER BY k LIMIT 1) < 2 LIMIT 2;
+
+-- A bound on the row's number is a limit too.
+SELECT day, i FROM (SELECT day, row_number() OVER () AS i FROM days) q WHERE i <= 3 ORDER BY i;
+SELECT day, i FROM (SELECT day, row_number() OVER () AS i FROM days) q WHERE i <= 3 LIMIT 10;
+SELECT day FROM (SELECT day, row_number() OVER () AS i FROM days WHERE day NOT IN (TABLE holidays)) q WHERE i = 10;
+SELECT sum(n), count(*) FROM (SELECT n, row_number() OVER () AS i FROM tens) q WHERE i BETWEEN 3 AND 5 AND n <> 40;
+
+-- The tally and the limit have one count.
+SELECT n FROM naturals LIMIT (SELECT k FROM t ORDER BY k LIMIT 1);
+WITH c AS (SELECT min(k) AS k FROM t) SELECT n FROM naturals LIMIT (TABLE c) OFFSET (TABLE c);
+SELECT count(*) BETWEEN 1 AND 4 FROM (SELECT n FROM naturals LIMIT (SELECT 1 + (random() * 3)::int)) q;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 20) SELECT n FROM r LIMIT (SELECT count(*) / 5 FROM r);
