@@ -33,6 +33,13 @@ pub(super) fn numbers_rows(window: &Window) -> bool {
     !has_keys && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber)
 }
 
+/// Whether it joins in a subquery of an expression, or a LATERAL item of one row at most.
+pub(super) fn looks_up(node: &Logical) -> bool {
+    let Logical::Join { kind, right, condition, .. } = node else { return false };
+    let is_plain = matches!(kind, JoinKind::Inner | JoinKind::Left) && *condition == Expr::TRUE;
+    is_subquery(kind) || is_plain && right.has_at_most_one_row()
+}
+
 /// Some nodes, as expressions of the columns of the recursion beneath them.
 struct Absorbed {
     recursion: Logical,
@@ -47,7 +54,7 @@ impl Absorbed {
             Logical::Project { input, .. } | Logical::Filter { input, .. } => Self::of(input, columns)?,
             Logical::Limit { input, limit: None, .. } => Self::of(input, columns)?,
             Logical::Window { input, window } if numbers_rows(window) => Self::of(input, columns)?,
-            Logical::Join { kind, left, right, .. } if is_subquery(kind) && can_run_in_each_round(right) => {
+            Logical::Join { left, right, .. } if looks_up(node) && can_run_in_each_round(right) => {
                 Self::of(left, columns)?
             }
             _ => return None,
@@ -59,6 +66,13 @@ impl Absorbed {
             return None;
         }
         match node {
+            Logical::Join { kind: JoinKind::Inner, right, .. } => {
+                let found = columns.add("found", Type::Bool);
+                below.join(&JoinKind::Single, &right.clone().extend(vec![(found, Expr::TRUE)]), columns)?;
+                below.is_kept = substitute(found.into(), &below.outputs);
+                below.outputs.retain(|(column, _)| *column != found);
+            }
+            Logical::Join { kind: JoinKind::Left, right, .. } => below.join(&JoinKind::Single, right, columns)?,
             Logical::Join { kind, right, .. } => below.join(kind, right, columns)?,
             Logical::Project { exprs, .. } => {
                 let outputs = exprs.iter().map(|(column, value)| Some((*column, below.value(value, columns)?)));

@@ -25,7 +25,7 @@ use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
-use self::absorb::{absorbed, numbers_rows};
+use self::absorb::{absorbed, looks_up, numbers_rows};
 use self::rounds::{has_one_row_a_round, is_plainly_endless};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
@@ -685,7 +685,7 @@ fn cannot_count_through(demand: &Demand, node: &Logical) -> bool {
         _ if demand.is_whole => false,
         Logical::Window { window, .. } => numbers_rows(window) && !demand.path.is_empty(),
         Logical::Limit { offset: 1.., limit: None, .. } => needs_tally && !demand.path.is_empty(),
-        Logical::Join { kind, right, .. } => is_subquery(kind) && !demand.path.is_empty() && !is_repeatable(right),
+        Logical::Join { right, .. } => looks_up(node) && !demand.path.is_empty() && !is_repeatable(right),
         Logical::Project { .. } if demand.path.is_empty() => false,
         _ => demand.is_blocked && node.exprs().into_iter().any(Expr::is_volatile),
     }

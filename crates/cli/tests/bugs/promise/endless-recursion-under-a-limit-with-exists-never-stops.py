@@ -1,6 +1,6 @@
 """A LIMIT does not end an endless recursion if its count depends on EXISTS, or if it is computed or correlated and an OFFSET lies beneath it.
 
-Cause: in crates/planner/src/recursion_limits.rs, `computed_limit` knows only scalar subqueries, and only a bare constant passes an offset.
+Cause: in crates/planner/src/recursion_limits, `computed_limit` knows only scalar subqueries, and only a bare constant passes an offset.
 """
 
 import rig

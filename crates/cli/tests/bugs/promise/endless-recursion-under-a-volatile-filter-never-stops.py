@@ -1,6 +1,6 @@
 """A LIMIT does not end an endless recursive WITH query whose rows cannot stream to it, if they cannot be counted on their way either.
 
-Cause: crates/planner/src/recursion_limits.rs counts the rows that reach the limit with a copy of the nodes between, within the recursion.
+Cause: crates/planner/src/recursion_limits counts the rows that reach the limit with a copy of the nodes between, within the recursion.
 """
 
 import rig

@@ -1,6 +1,6 @@
 """A LIMIT does not end an endless recursion that it reads through a volatile WITH query.
 
-Cause: crates/planner/src/recursion_limits.rs took the rows for stored, could not count them, and sorted them all.
+Cause: crates/planner/src/recursion_limits took the rows for stored, could not count them, and sorted them all.
 """
 
 import rig

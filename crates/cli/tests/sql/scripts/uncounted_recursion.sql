@@ -28,6 +28,8 @@ SELECT count(*), bool_and(v < 0.5) FROM (SELECT v FROM (SELECT n, random() AS v 
 
 WITH r AS (TABLE naturals) SELECT a.n, b.n FROM r a, LATERAL (SELECT n FROM r WHERE n > a.n + 5 LIMIT 2) b LIMIT 3;
 SELECT a.n, b.k FROM naturals a, LATERAL (SELECT k FROM t WHERE k < a.n ORDER BY k DESC LIMIT 1) b LIMIT 3;
+SELECT a.n, b.k FROM naturals a, LATERAL (SELECT k FROM t WHERE k < a.n ORDER BY k DESC LIMIT 1) b WHERE b.k > 5 OR a.n < 4 LIMIT 3;
+SELECT a.n, b.k FROM naturals a LEFT JOIN LATERAL (SELECT k FROM t WHERE k < a.n ORDER BY k DESC LIMIT 1) b ON true WHERE b.k > 5 OR a.n = 2 LIMIT 3;
 WITH RECURSIVE r (n) AS (SELECT min(k) FROM t UNION ALL SELECT n + 1 FROM r)
 SELECT k, (SELECT n FROM r WHERE n > k + 1 LIMIT 1), (SELECT n FROM r LIMIT 1) FROM t ORDER BY k;
 
