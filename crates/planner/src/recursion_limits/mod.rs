@@ -207,14 +207,13 @@ impl Pass<'_> {
                     }
                     let mut input = node.inputs_mut()[position].take();
                     let mut below = self.demands_on(node, position, &input, &demands);
-                    if position == 0 && self.joins_sorted_side(node) && input.may_be_endless() {
-                        below.iter_mut().flatten().for_each(|demand| demand.leads_sorted_side = true);
-                        // With no limit to end it, it must end by itself. A sort without keys says so.
-                        if below.is_none() && !contains(&input, &is_plainly_endless) && !has_endless_series(&input) {
-                            input = input.keeping_order();
-                        }
-                    }
+                    let hides_order = self.joins_sorted_side(node, position) && input.may_be_endless();
+                    below.iter_mut().flatten().for_each(|demand| demand.leads_sorted_side |= hides_order);
                     self.visit(&mut input, below);
+                    // If it has not been cut, it must end by itself. A sort without keys says so.
+                    if hides_order && input.may_be_endless() && !contains(&input, &cannot_end) {
+                        input = input.keeping_order();
+                    }
                     *node.inputs_mut()[position] = input;
                 }
                 self.outer = outer;
@@ -240,9 +239,14 @@ impl Pass<'_> {
         subqueries_of_counts(node).into_iter().find(|it| can_be_made_to_repeat(it)).map(|it| self.store(it))
     }
 
-    fn joins_sorted_side(&self, node: &Logical) -> bool {
-        matches!(node, Logical::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. }
-            if self.orders.of(right) >= RowOrder::Windowed)
+    /// Whether it is a join whose other side has an order, which is lost if this side may be endless.
+    fn joins_sorted_side(&self, node: &Logical, position: usize) -> bool {
+        let other = match (node, position) {
+            (Logical::Join { kind: JoinKind::Inner | JoinKind::Left | JoinKind::Full, right, .. }, 0) => right,
+            (Logical::Join { kind: JoinKind::Full, left, .. }, _) => left,
+            _ => return false,
+        };
+        self.orders.of(other) >= RowOrder::Windowed
     }
 
     /// Whether it is a limit whose rows have no order but that in which a recursion made them.
@@ -708,8 +712,8 @@ fn has_repeatable_count(plan: &Logical) -> bool {
     }
 }
 
-fn has_endless_series(plan: &Logical) -> bool {
-    contains(plan, &|node| matches!(node, Logical::Series { series, .. } if series.is_endless()))
+fn cannot_end(node: &Logical) -> bool {
+    is_plainly_endless(node) || matches!(node, Logical::Series { series, .. } if series.is_endless())
 }
 
 fn is_recursion(node: &Logical) -> bool {

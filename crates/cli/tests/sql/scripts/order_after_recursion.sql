@@ -15,6 +15,12 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT least(n + 1, 9) FROM r) SELECT id
 WITH RECURSIVE r (n) AS (SELECT 4 UNION ALL SELECT generate_series(1, n - 1) FROM r) SELECT id FROM r, sorted WHERE n = 3 LIMIT 3;
 WITH RECURSIVE r (s) AS (SELECT text 'abc' UNION SELECT substr(s, 2) FROM r)
 SELECT id, i FROM (SELECT id, row_number() OVER () AS i FROM r, sorted WHERE s = 'c') q WHERE i < 3 ORDER BY i;
+CREATE VIEW nine AS WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT CASE WHEN n < 9 THEN n + 1 ELSE n END FROM r) TABLE r;
+SELECT id FROM nine, sorted WHERE n = 9 AND random() < 2 LIMIT 3;
+SELECT id FROM (SELECT n, count(*) OVER () AS rounds FROM nine) q, sorted WHERE n = rounds LIMIT 3;
+SELECT id FROM nine FULL JOIN sorted ON n = id LIMIT 3;
+SELECT id FROM sorted FULL JOIN nine ON n = id LIMIT 3;
+WITH pairs AS (SELECT id FROM nine, sorted WHERE n = 9) SELECT (SELECT id FROM pairs LIMIT 1), (SELECT count(*) FROM pairs);
 
 -- A join of two sorted sides.
 SELECT b.id FROM (SELECT id FROM t ORDER BY parent) a, sorted b WHERE a.id = 7 LIMIT 3;
