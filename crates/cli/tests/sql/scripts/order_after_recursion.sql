@@ -1,5 +1,6 @@
 -- A join keeps the written order of its second side, whatever kind of recursion its first is.
 CREATE TABLE t AS SELECT id, nullif(id / 2, 0) AS parent FROM generate_series(1, 100) id;
+ANALYZE t;
 CREATE VIEW sorted AS SELECT id FROM t ORDER BY id DESC;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 50 FROM r) SELECT id FROM r, sorted WHERE n = 1 LIMIT 3;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT (n + 1) % 50 FROM r) SELECT string_agg(id::text, ',') FROM r, sorted WHERE n = 49;
