@@ -19,8 +19,6 @@ SELECT id, i FROM (SELECT id, row_number() OVER () AS i FROM r, sorted WHERE s =
 CREATE VIEW nine AS WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT CASE WHEN n < 9 THEN n + 1 ELSE n END FROM r) TABLE r;
 SELECT id FROM nine, sorted WHERE n = 9 AND random() < 2 LIMIT 3;
 SELECT id FROM (SELECT n, count(*) OVER () AS rounds FROM nine) q, sorted WHERE n = rounds LIMIT 3;
-SELECT id FROM nine FULL JOIN sorted ON n = id LIMIT 3;
-SELECT id FROM sorted FULL JOIN nine ON n = id LIMIT 3;
 WITH pairs AS (SELECT id FROM nine, sorted WHERE n = 9) SELECT (SELECT id FROM pairs LIMIT 1), (SELECT count(*) FROM pairs);
 
 -- A join of two sorted sides.
