@@ -18,4 +18,5 @@
 
 **Tried first:** On paper, never running such a statement again. That would fail statements that work, and make each with a serial column exact from the start.
 
-**Cost:** Up to 4,096 runs of values are kept for each sequence of a query, about 100 KB. Only other sessions' draws or a cycle split a run. Values beyond those, and those in flight when the leader fails, are still skipped.
+**Cost:** Up to 4,096 runs of values are kept for a query's latest attempt and as many for those before, about 100 KB each. An independent review found that the bound was for each sequence, so that many that cycle could take any amount of memory.
+Only other sessions' draws or a cycle split a run. Values beyond those, and those in flight when the leader fails, are still skipped.

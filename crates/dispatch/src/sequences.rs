@@ -18,7 +18,8 @@ use tokio_util::sync::CancellationToken;
 
 use crate::read_view::ReadView;
 
-/// Other sessions' draws can cut a query's values into any number of runs. Those beyond so many are skipped by a retry.
+/// Other sessions' draws can cut a query's values into any number of runs. A retry skips those beyond so many, over
+/// all its sequences.
 const MOST_KEPT_RUNS: usize = 4096;
 
 /// What `currval` and `lastval` give in one session.
@@ -66,6 +67,8 @@ struct Draws {
     /// The latest attempt that has asked for any.
     attempt: u32,
     sequences: HashMap<ObjectId, Taken>,
+    /// How many runs have been noted for that attempt.
+    given_runs: usize,
 }
 
 #[derive(Default)]
@@ -81,8 +84,11 @@ impl Draws {
     fn take_spare(&mut self, attempt: u32, sequence: ObjectId, mut count: u64) -> Option<Vec<Run>> {
         if attempt > self.attempt {
             self.attempt = attempt;
+            self.given_runs = 0;
+            let mut room = MOST_KEPT_RUNS;
             for Taken { given, spare } in self.sequences.values_mut() {
-                given.drain(..).rev().for_each(|run| spare.push_front(run));
+                *spare = std::mem::take(given).into_iter().chain(std::mem::take(spare)).take(room).collect();
+                room -= spare.len();
             }
         }
         let mut runs = Vec::new();
@@ -105,10 +111,12 @@ impl Draws {
     fn note_given(&mut self, sequence: ObjectId, runs: &[Run]) {
         let given = &mut self.sequences.entry(sequence).or_default().given;
         for run in runs {
-            let has_room = given.len() < MOST_KEPT_RUNS;
             match given.last_mut() {
                 Some(last) if last.following(run.count) == *run => last.count += run.count,
-                _ if has_room => given.push(*run),
+                _ if self.given_runs < MOST_KEPT_RUNS => {
+                    given.push(*run);
+                    self.given_runs += 1;
+                }
                 _ => {}
             }
         }
@@ -329,6 +337,19 @@ mod tests {
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![1, 3, 5, 11]));
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![13]));
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![]));
+    }
+
+    #[test]
+    fn many_sequences_share_that_bound() {
+        let mut draws = Draws::default();
+        for attempt in 0..3 {
+            for id in 100 * attempt..100 * (attempt + 1) {
+                draws.take_spare(attempt, ObjectId(id), 0);
+                draws.note_given(ObjectId(id), &[Run { first: 1, step: 1, count: 2 }; 1000]);
+            }
+        }
+        let kept = draws.sequences.values().map(|it| it.given.len() + it.spare.len()).sum::<usize>();
+        assert_eq!(kept, 2 * MOST_KEPT_RUNS);
     }
 
     #[test]
