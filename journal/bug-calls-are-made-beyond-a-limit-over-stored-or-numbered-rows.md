@@ -12,6 +12,9 @@
 - After 4,096 cuts, a limit tries its filters on a forecast of the sequence, and draws at once for as many rows as that says. A wrong forecast leaves a gap, and never a wrong row.
 - Pacing passes other limits. The demand passes `row_number() OVER ()`, a sort of rows that are so sorted already, and conditions with subqueries or outer columns.
 
+An independent review found that the count's query could run a WITH query's INSERT or DELETE, read a sequence before the statement had set it, raise 55000 for a branch that no row takes,
+and see another version of a volatile WITH query through a second one. A count that writes, is volatile, calls a function of the session or reads a system view is now left in its statement.
+
 **Test:** The reproduction, and `calls_up_to_limits.sql`.
 
 **Cost:** One more query for such a count, which EXPLAIN does not run or show. A subquery in the WHERE between the calls and the limit is computed twice. No format changes.

@@ -3,8 +3,8 @@
 //! The binder numbers the rows of such a limit, which reads them all. Once the counts are known, a plain limit takes
 //! its place, and [`crate::calls_on_demand`] spares the calls as it does for any other.
 //!
-//! Invariant: a count is computed beforehand only if that has no effect, and if nothing else can see another version of
-//! the rows that it reads.
+//! Invariant: a count is computed beforehand only if that has no effect, if it can see none of the statement's, and if
+//! nothing else can see another version of the rows that it reads.
 
 use expr::Expr;
 use model::{Type, Value};
@@ -93,20 +93,28 @@ fn search<'p>(
         let (row, outputs) = counts.clone().row(&mut columns);
         let (root, definitions) = with_definitions(row, ctes);
         // It may be in a branch that no row takes, so it must be sure to end.
-        let is_unfit = |it: &Logical| matches!(it, Logical::Recursive { .. } | Logical::CopyIn(_));
+        let may_not_end = |it: &Logical| matches!(it, Logical::Recursive { .. } | Logical::CopyIn(_));
+        // A WITH query that varies makes those that read it vary too.
+        let are_repeatable = definitions.iter().all(|(_, it)| is_repeatable(it));
         if root.free_columns().is_empty()
             && !root.runs_even_if_unused()
-            && !contains(&root, &is_unfit)
+            && !writes(&root)
+            && !contains(&root, &|it| may_not_end(it) || may_see_effects(it))
             && !contains(&root, &|it| matches!(it, Logical::CteScan { cte, .. } if !defines(&root, *cte)))
-            && definitions
-                .into_iter()
-                .all(|(cte, it)| is_repeatable(it) || scans_of(cte, &root) == scans_of(cte, &statement.root))
+            && (are_repeatable
+                || definitions.iter().all(|(cte, _)| scans_of(*cte, &root) == scans_of(*cte, &statement.root)))
         {
             let outputs = outputs.map(|column| ("count".to_owned(), column)).into();
             found.push(ComputedLimit { counts, query: Query { root, outputs, columns } });
         }
     }
     node.inputs().into_iter().for_each(|input| search(input, ctes, statement, found));
+}
+
+/// Whether it may read a sequence or a setting, which the statement may change before it needs the count.
+fn may_see_effects(node: &Logical) -> bool {
+    matches!(node, Logical::SystemScan(_))
+        || node.exprs().into_iter().any(|expr| expr.is_volatile() || expr.needs_coordinator())
 }
 
 pub(crate) fn scans_of(id: CteId, plan: &Logical) -> usize {

@@ -125,3 +125,29 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT coale
 SELECT nextval('s'), setval('s', 1, false);
 SELECT CASE WHEN id > 5 THEN (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT nextval('s'))) END FROM i ORDER BY id;
 SELECT nextval('s'), setval('s', 1, false);
+
+-- A count is not computed ahead of what it depends on, nor for a branch that no row takes.
+WITH a AS (SELECT setval('z', 3) AS v) SELECT (SELECT count(*) FROM (SELECT n + v FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT last_value FROM z)) q) FROM a;
+SELECT setval('s', 1, false);
+CREATE SEQUENCE unused;
+SELECT CASE WHEN id > 100 THEN (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT currval('unused'))) END FROM i;
+SELECT nextval('s'), setval('s', 1, false);
+CREATE FUNCTION not_ready() RETURNS int STABLE LANGUAGE plpgsql AS $$ BEGIN RAISE 'not ready' USING ERRCODE = '55000'; END $$;
+SELECT CASE WHEN id > 100 THEN (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT not_ready())) END FROM i;
+SELECT nextval('s'), setval('s', 1, false);
+CREATE TABLE copied (id int PRIMARY KEY);
+WITH added AS (INSERT INTO copied SELECT id FROM i RETURNING id) SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT count(*) FROM added);
+SELECT nextval('s'), setval('s', 1, false);
+WITH removed AS (DELETE FROM copied WHERE id > 1 RETURNING id) SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT count(*) FROM removed);
+SELECT nextval('s'), setval('s', 1, false);
+SELECT * FROM copied;
+WITH a AS (SELECT floor(random() * 1000)::int AS r), b AS MATERIALIZED (SELECT r FROM a UNION SELECT r FROM a)
+SELECT count(n) = (SELECT r FROM b) FROM (SELECT n FROM (SELECT nextval('z') AS n FROM generate_series(1, 1000)) x LIMIT (SELECT r FROM b)) q;
+CREATE TABLE ordered (amount int);
+CREATE TABLE made (n bigint);
+WITH added AS (INSERT INTO ordered SELECT random() * 999 RETURNING amount),
+  stored AS (INSERT INTO made SELECT n FROM (SELECT nextval('z') AS n FROM generate_series(1, 1000)) x LIMIT (SELECT amount FROM added))
+SELECT 1;
+SELECT count(*) = (SELECT amount FROM ordered) FROM made;
+DROP TABLE ordered, made;
+SELECT setval('z', 1);
