@@ -19,4 +19,5 @@ These depend on PostgreSQL's plan or on how its executor works, and not on the q
 - The left side of a correlated IN, NOT IN, ANY or ALL is computed for each inner row until one decides, but only once if PostgreSQL hashes the subquery.
 - A window function's argument is computed each time that PostgreSQL looks at its row: never for a row that `lag` does not reach, and again for each frame. Here a row has one value.
 - Under ORDER BY with LIMIT, a subquery in the select list is computed before the sort if PostgreSQL estimates it to be cheap. Here one that draws always waits for the limit.
+  That is what its manual promises of volatile outputs (SELECT, "SELECT List"). An independent review saw a few `+ 0*id` more in the subquery make PostgreSQL wait too.
 - WITH TIES computes one row more, to see that it does not tie.
