@@ -3,6 +3,7 @@
 **Shows.** A WHERE tests the drawn value, and the sequence moves further than in PostgreSQL. The test has a subquery, or a window lies between, or the WITH query that draws has several readers. The rows are right.
 If the limit is in a correlated subquery, the later outer rows also get higher values. No value is given twice.
 The sequence also moves too far if the limit is over a UNION ALL, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are.
+So it does under `FETCH FIRST (subquery) ROWS WITH TIES`, and if a WHERE over a UNION ALL has a subquery that can both fail and vary, where the rows also get higher values.
 
 **Cause.** Only the calls can tell how many rows are needed, and a limit paces them only through filters, projections and limits. A join, a window or a spool reads all its rows first, and a correlated limit is a window.
 

@@ -11,4 +11,5 @@ A subquery that might give two results is stored if two copies of it would be re
 
 **Tried first:** On paper, moving only the join. The subquery then lost the guard of the conditions before it.
 
-**Cost:** Only a statement with effects pays. Its subquery may be computed once for each branch of a union. A stored one has no guard.
+**Cost:** Only a statement with effects pays. Its subquery may be computed once for each branch of a union. A stored one has no guard,
+and an independent review had it fail in a branch that no row takes. So one that could fail is not stored, and its condition [stays above the calls](bug-calls-are-made-beyond-a-limit-over-joined-rows.md).

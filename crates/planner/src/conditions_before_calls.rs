@@ -16,7 +16,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use crate::condition::{Condition, results_of, store};
-use crate::decorrelate::is_repeatable;
+use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, equal_means_same, ids, is_swayed_by_order, rejects_nulls, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
@@ -145,11 +145,14 @@ impl Pass<'_> {
         let is_of_array = matches!(kind, JoinKind::Mark { mark, test }
             if self.columns.array_tests.contains(&mark.id) && !test.is_volatile())
             && (is_uncorrelated || is_made_of_expressions(right));
-        if !is_constant && !is_of_array {
+        let must_store = self.must_store && !self.varying.is_disjoint(&ids(&results));
+        // Once stored, it would fail even if no row needs it. One with effects keeps its guard.
+        let needs_guard = must_store && can_fail(right) && !right.runs_even_if_unused();
+        if !is_constant && !is_of_array || needs_guard {
             return self.visit_input(left, without(&results, &sinking), right.runs_even_if_unused());
         }
         let mut stored = None;
-        if self.must_store && !self.varying.is_disjoint(&ids(&results)) {
+        if must_store {
             // EXISTS needs one row of what may be very many.
             if is_constant && *kind != JoinKind::Single {
                 **right = Logical::Limit { input: Box::new(right.take()), offset: 0, limit: Some(1) }.keep([]);

@@ -14,3 +14,6 @@ SELECT (SELECT n FROM (SELECT id, nextval('fourth') AS n FROM t ORDER BY id) d W
 CREATE SEQUENCE fifth;
 SELECT count(*) FROM (SELECT nextval('fifth') FROM t UNION ALL SELECT nextval('fifth') FROM t LIMIT 14) q;
 SELECT nextval('fifth'), nextval('first'), nextval('second'), nextval('third'), nextval('fourth');
+-- A subquery that can both fail and vary is not tested before the calls of a union.
+CREATE SEQUENCE sixth;
+SELECT max(n) FROM (SELECT id, nextval('sixth') AS n FROM t UNION ALL SELECT id, nextval('sixth') FROM t) u WHERE id = (SELECT 3 / id FROM t ORDER BY id LIMIT 1);

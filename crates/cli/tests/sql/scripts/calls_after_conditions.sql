@@ -136,3 +136,7 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d WHERE id NO
 SELECT nextval('s'), setval('s', 1, false);
 SELECT count(*), max(n) FROM (SELECT id, n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d UNION ALL SELECT id, n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d) u WHERE id = ANY (ARRAY(SELECT id FROM t ORDER BY id LIMIT 2)) AND EXISTS (SELECT FROM t LIMIT 1 OFFSET 1);
 SELECT nextval('s'), setval('s', 1, false);
+
+-- A subquery that two branches of a union would share does not fail unless a row needs it.
+SELECT count(*) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d UNION ALL SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d) u WHERE CASE WHEN id > 100 THEN id = (SELECT 1 / (id - id) FROM t ORDER BY id LIMIT 1) ELSE id = 3 END;
+SELECT setval('s', 1, false);
