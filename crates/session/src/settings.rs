@@ -245,8 +245,9 @@ impl Settings {
         Overridden { settings: settings.iter().map(replace).collect(), identity }
     }
 
-    pub(crate) fn override_identity(&mut self, identity: Identity) -> Overridden {
-        Overridden { settings: Vec::new(), identity: Some(self.local_identity.replace(identity)) }
+    pub(crate) fn override_as(&mut self, identity: Identity, search_path: String) -> Overridden {
+        let overridden = self.override_with(&[("search_path".to_owned(), search_path)], None);
+        Overridden { identity: Some(self.local_identity.replace(identity)), ..overridden }
     }
 
     pub(crate) fn restore(&mut self, Overridden { settings, identity }: Overridden) {
@@ -326,7 +327,11 @@ impl Settings {
     }
 
     pub(crate) fn search_path(&self, user: &str, temp_schema: &str) -> Vec<String> {
-        let schemas = expr::split_identifiers(self.text("search_path")).into_iter().filter(|schema| !schema.is_empty());
+        Self::schemas_of(self.text("search_path"), user, temp_schema)
+    }
+
+    pub(crate) fn schemas_of(search_path: &str, user: &str, temp_schema: &str) -> Vec<String> {
+        let schemas = expr::split_identifiers(search_path).into_iter().filter(|schema| !schema.is_empty());
         let resolve = |schema: String| match schema.as_str() {
             "$user" => user.to_owned(),
             "pg_temp" => temp_schema.to_owned(),

@@ -144,6 +144,14 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![query("ROLLBACK TO a; DO $$ BEGIN EXECUTE 'CLOSE idle'; END $$")],
         vec![execute("idle", 1), SYNC],
         vec![query("ROLLBACK")],
+        // A write has the search path of its Bind, and the rights of its Execute.
+        vec![query("BEGIN; CREATE SCHEMA other; CREATE TABLE other.t (LIKE t); CREATE ROLE nobody")],
+        vec![parse("", "INSERT INTO t VALUES (0)", &[]), bind("p", "", 0, &[]), bind("q", "", 0, &[]), SYNC],
+        vec![query("SET LOCAL search_path = other")],
+        vec![execute("p", 0), SYNC],
+        vec![query("SELECT count(*) FROM other.t; SET LOCAL ROLE nobody")],
+        vec![execute("q", 0), SYNC],
+        vec![query("ROLLBACK")],
         // A failed transaction refuses to run a portal, and keeps it. One that has itself failed cannot go on.
         vec![query("BEGIN")],
         vec![bind("new", "all", 0, &[]), bind("begun", "all", 0, &[]), execute("begun", 1), SYNC],
@@ -186,6 +194,53 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         assert!(problem.is_none(), "after {sent:#?}\n{}", problem.unwrap_or_default());
     }
     cluster.assert_nothing_panicked();
+}
+
+async fn bind_portal(wire: &mut Wire, name: &str, sql: &str) {
+    for (kind, body) in [parse("", sql, &[]), bind(name, "", 0, &[]), SYNC] {
+        wire.send(kind, &body).await;
+    }
+    let replies = wire.until_ready().await;
+    assert!(!replies.iter().any(|reply| matches!(reply, Reply::Error { .. })), "{replies:?}");
+}
+
+#[tokio::test]
+async fn a_portal_that_a_definer_begins_has_the_role_and_the_search_path_of_its_bind() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    wire.query(
+        "CREATE ROLE ann; CREATE ROLE eve; CREATE SCHEMA eves; GRANT USAGE ON SCHEMA eves TO public;
+        CREATE TABLE log (line text); GRANT ALL ON log TO ann;
+        CREATE FUNCTION who() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN current_user; END';
+        CREATE FUNCTION eves.who() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN ''trap''; END';
+        CREATE FUNCTION asks() RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN who(); END';
+        CREATE PROCEDURE tells(OUT name text) LANGUAGE plpgsql AS 'BEGIN name := who(); END';
+        CREATE FUNCTION fetches() RETURNS text LANGUAGE plpgsql SECURITY DEFINER SET search_path = eves, public
+            AS $$ DECLARE s text; BEGIN EXECUTE 'FETCH p' INTO s; RETURN concat_ws(' ', s, current_user, who()); END $$;
+        ALTER FUNCTION fetches OWNER TO eve",
+    )
+    .await;
+    for sql in ["SELECT asks()", "INSERT INTO log VALUES (who()) RETURNING line", "CALL tells(NULL)"] {
+        wire.query("BEGIN; SET LOCAL ROLE ann").await;
+        bind_portal(&mut wire, "p", sql).await;
+        let replies = wire.query("SELECT fetches(); ROLLBACK").await;
+        assert!(replies.contains(&Reply::Row(vec![Some(b"ann eve trap".to_vec())])), "{sql}: {replies:?}");
+    }
+}
+
+#[tokio::test]
+async fn a_long_chain_of_portals_that_fetch_from_each_other_is_refused() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let mut wire = Wire::connect(cluster.port(), "").await;
+    wire.query("BEGIN").await;
+    bind_portal(&mut wire, "p0", "SELECT 1").await;
+    for link in 1..=3000 {
+        bind_portal(&mut wire, &format!("p{link}"), &format!("FETCH p{}", link - 1)).await;
+    }
+    let replies = wire.query("SAVEPOINT a; FETCH p3000").await;
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "54001")), "{replies:?}");
+    let replies = wire.query("ROLLBACK TO a; FETCH p3").await;
+    assert!(replies.contains(&Reply::Row(vec![Some(b"1".to_vec())])), "{replies:?}");
 }
 
 #[tokio::test]

@@ -9,7 +9,7 @@ use model::{ObjectId, Result, RoleId, Type, Value};
 
 use super::Session;
 use crate::provisions::Supply;
-use crate::settings::{self, SERVER_VERSION};
+use crate::settings::{self, SERVER_VERSION, Settings};
 use crate::transaction::Transaction;
 use crate::xact_id;
 
@@ -42,7 +42,8 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn current_role(&self) -> RoleId {
-        self.session.portal_names.as_ref().map_or_else(|| self.session.current_role(), |names| names.role)
+        let names = self.session.portal_names.as_ref().filter(|names| names.has_rights);
+        names.map_or_else(|| self.session.current_role(), |names| names.role)
     }
 
     fn session_role(&self) -> RoleId {
@@ -54,7 +55,7 @@ impl sql::Environment for Environment<'_> {
         let user = self.current_role();
         let temp_schema = &self.session.temp_schema;
         let mut schemas = match &self.session.portal_names {
-            Some(names) => names.search_path.clone(),
+            Some(names) => Settings::schemas_of(&names.search_path, &catalog.roles().name_of(names.role), temp_schema),
             None => self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema),
         };
         schemas.retain(|name| {

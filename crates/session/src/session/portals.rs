@@ -1,7 +1,7 @@
 //! What a session does for the protocol's portals, and for cursors whose rows may not have reached the client.
 //!
 //! As in PostgreSQL, a portal's query sees what had been written at its Bind, with the rights and the search path of
-//! that moment. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
+//! that moment. A write has that search path too. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
 //! Portals and cursors share their names. A portal that SQL fetches from, in a function too, hands its rows to a cursor, and Execute can read any cursor.
 //!
@@ -23,6 +23,9 @@ use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session, Tag};
 use crate::copy_in::CopySource;
 use crate::identity::Identity;
 
+/// A portal may be a FETCH from another that has not begun, and each of those takes much of the stack.
+const DEEPEST_NESTING: usize = 16;
+
 /// What a portal keeps of the moment of its Bind.
 pub struct PortalStart {
     /// `None` if it returns no rows.
@@ -31,6 +34,8 @@ pub struct PortalStart {
     view: Option<ReadView>,
     names: Option<Names>,
     identity: Identity,
+    /// The setting.
+    search_path: String,
     transactions_ended: u64,
     pub(super) savepoints_before: u64,
 }
@@ -56,18 +61,20 @@ fn cannot_be_run() -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
 }
 
-/// How a query's names are looked up, and whose rights to them are checked.
+/// How the names of a query or a write are looked up.
 pub(super) struct Names {
     pub role: RoleId,
-    pub search_path: Vec<String>,
+    /// The setting.
+    pub search_path: String,
+    /// Whether it is that role whose rights are checked. A write's are checked when it is executed.
+    pub has_rights: bool,
 }
 
 impl PortalStart {
     /// About what it takes beside itself.
     pub fn bytes(&self) -> usize {
         let fields = self.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len());
-        let schemas = self.names.iter().flat_map(|names| &names.search_path);
-        fields.chain(schemas.map(|schema| size_of_val(schema) + schema.len())).sum()
+        fields.sum::<usize>() + 2 * self.search_path.len()
     }
 
     /// The client will decode the rows by the description that it was given.
@@ -97,10 +104,11 @@ impl Session {
             self.begin_statement(None)?;
             view = Some(self.guard().run(self.view_for(query)).await?);
         }
-        let names = view.as_ref().map(|view| {
-            let role = self.current_role();
-            let search_path = self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema);
-            Names { role, search_path }
+        let search_path = self.settings.text("search_path").to_owned();
+        let names = prepared.statement.as_ref().filter(|parsed| parsed.is_query_or_write()).map(|parsed| Names {
+            role: self.current_role(),
+            search_path: search_path.clone(),
+            has_rights: parsed.is_query(),
         });
         let fields = match prepared.statement.as_ref().and_then(Parsed::as_session_statement) {
             // The cursor may have been declared since the FETCH was prepared.
@@ -109,7 +117,8 @@ impl Session {
         };
         let transactions_ended = self.transactions_ended;
         let identity = self.settings.identity().clone();
-        Ok(PortalStart { fields, view, names, identity, transactions_ended, savepoints_before: self.savepoints_made })
+        let savepoints_before = self.savepoints_made;
+        Ok(PortalStart { fields, view, names, identity, search_path, transactions_ended, savepoints_before })
     }
 
     pub fn add_portal(&mut self, name: String, portal: Portal) {
@@ -229,23 +238,30 @@ impl Session {
     }
 
     /// Runs a portal's statement as a part of a FETCH. Like a cursor's, it never has the rights of a function's owner.
+    /// Nor has it that function's search path, by which the owner could have her code run as another role.
     async fn begin_for_fetch(&mut self, name: &str) -> Result<Outcome> {
+        if self.routines.scope.portals >= DEEPEST_NESTING {
+            return Err(plpgsql::too_deep());
+        }
         let portal = self.portals.get_mut(name).expect("the caller has found it");
         let prepared = portal.prepared.clone();
         let statement = prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
         let parameters = std::mem::take(&mut portal.parameters);
         let identity = portal.start.identity.clone();
+        let search_path = portal.start.search_path.clone();
         let view = portal.start.view.take();
         let names = portal.start.names.take();
         self.return_to_bind(view, names);
         let has_owners_rights = self.routines.scope.has_owners_rights;
-        let overridden = has_owners_rights.then(|| self.settings_to_change().override_identity(identity));
+        let overridden = has_owners_rights.then(|| self.settings_to_change().override_as(identity, search_path));
         // A FETCH can be abandoned, so a procedure may not end the transaction within it.
         let had_several = std::mem::replace(&mut self.script_has_several, true);
+        self.routines.scope.portals += 1;
         let outcome = match statement.is_call() {
             true => Box::pin(self.call_for_client(statement, &parameters)).await,
             false => Box::pin(self.execute_unguarded(statement, &parameters, &mut NoClient)).await,
         };
+        self.routines.scope.portals -= 1;
         self.script_has_several = had_several;
         self.portal_view = None;
         if let Some(overridden) = overridden {

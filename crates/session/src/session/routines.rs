@@ -49,6 +49,8 @@ pub(super) struct Scope {
     half_written: Vec<ObjectId>,
     may_end_transaction: bool,
     loops_over_writes: usize,
+    /// How many portals are being begun by a FETCH, each within the last.
+    pub portals: usize,
     pub has_owners_rights: bool,
     pub is_in_security_definer: bool,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
