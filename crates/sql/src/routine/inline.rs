@@ -80,15 +80,24 @@ impl Binder<'_> {
             return Ok(None);
         }
         // PostgreSQL makes such a call while it plans, whatever its body reads, and a new table's columns can show that.
-        if self.modifiers.make_a_table
+        let must_fold = self.modifiers.make_a_table
             && self.calls.are_made_first
             && call.callee.routine.volatility == Volatility::Immutable
-            && call.arguments.iter().all(|argument| argument.columns().is_empty() && argument.is_immutable())
-        {
+            && call.arguments.iter().all(|argument| argument.columns().is_empty() && argument.is_immutable());
+        if must_fold && has_from {
             return Ok(None);
         }
+        let stable_values = self.modifiers.stable_values;
         let body = self.body(call, &query)?;
-        if let Some(mut value) = as_expression(&body.rows) {
+        let value = as_expression(&body.rows);
+        // Each call that is made first has the statement bound again, so a body that folds by itself is inlined.
+        if must_fold
+            && !(value.as_ref().is_some_and(Expr::is_immutable) && self.modifiers.stable_values == stable_values)
+        {
+            self.modifiers.stable_values = stable_values;
+            return Ok(None);
+        }
+        if let Some(mut value) = value {
             if body.is_called != Expr::TRUE {
                 let otherwise = Box::new(Expr::null(value.ty()));
                 value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };

@@ -238,7 +238,7 @@ impl Request<'_, '_> {
 
     /// An array of percentiles, one for each fraction. They share one sort.
     fn percentiles(&mut self, name: &str, fractions: Expr, mut key: SortKey) -> Result<Expr> {
-        let constant = if fractions.is_volatile() { None } else { self.binder.constant_if_valid(&fractions)? };
+        let constant = if fractions.is_volatile() { None } else { self.binder.constant(&fractions)? };
         // Only the type matters in a plan that will not run, and there no user's function is called for the fractions.
         let has_no_value = constant.as_ref().is_none_or(|value| value.is_null() && self.binder.calls.has_any);
         let is_unknown = has_no_value && fractions.columns().is_empty() && !fractions.is_volatile();

@@ -60,3 +60,10 @@ CREATE TABLE made AS SELECT
     coalesce(nullif(kept(1), 1), n) AS by_coalesce
 FROM fare;
 SELECT attname, format_type(atttypid, atttypmod) FROM pg_attribute WHERE attrelid = 'made'::regclass AND attnum > 0 ORDER BY attnum;
+
+-- Thousands of calls with constant arguments do not have the statement bound thousands of times.
+CREATE FUNCTION doubled(int) RETURNS int LANGUAGE sql IMMUTABLE AS 'SELECT 2 * $1';
+DO $$ BEGIN
+    EXECUTE 'CREATE TABLE many (n) AS VALUES ' || (SELECT string_agg(format('(doubled(%s))', i), ',') FROM generate_series(1, 10000) i);
+END $$;
+SELECT sum(n) FROM many;

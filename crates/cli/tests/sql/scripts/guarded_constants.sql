@@ -42,3 +42,4 @@ SELECT by_variable(true, 'all', 2);
 SELECT by_variable(true, 'all', 3);
 SELECT by_variable(true, 'all', 4);
 SELECT by_variable(true, 'all', 5);
+WITH w AS (SELECT percentile_cont(ARRAY[1 / 0]::float8[]) WITHIN GROUP (ORDER BY id) FROM t) TABLE w;
