@@ -14,6 +14,7 @@ QUERIES = {
     f"{NATURALS} SELECT b.n FROM r a, r b WHERE a.n = 1 AND b.n = 2 LIMIT 1": [(2,)],
     f"{PAIRS} SELECT n FROM (SELECT n, row_number() OVER () AS i FROM r) q WHERE i > 4 LIMIT 1": [(3,)],
     f"{PAIRS} SELECT (SELECT n FROM r WHERE n > t.k LIMIT 1), (SELECT n FROM r LIMIT 1) FROM t WHERE k = 5": [(6, 1)],
+    f"{NATURALS} SELECT n FROM r WHERE n < 3 OR (SELECT k / (n - 2) FROM t ORDER BY k LIMIT 1) > 1 LIMIT 3": [(1,), (2,), (3,)],
 }
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
