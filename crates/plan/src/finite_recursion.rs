@@ -7,6 +7,9 @@ use model::Type;
 
 use crate::logical::{CteId, Logical};
 
+/// Going through so many values takes minutes. A generator of pseudo-random numbers is not meant to come round.
+const LARGEST_MODULUS: u128 = 1_000_000;
+
 /// Which values a column of the step can take, over all rounds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Range {
@@ -52,11 +55,23 @@ fn range_of(value: &Expr, ranges: &Ranges) -> Range {
         _ if value.volatile_function().is_some() => Range::Open,
         _ => match (value.meaning(), Vec::from_iter(value.children().into_iter().map(of)).as_slice()) {
             (_, operands) if operands.iter().all(|operand| *operand == Range::Fixed) => Range::Fixed,
-            (Some(Meaning::Remainder), [_, Range::Fixed]) if value.ty().is_integer() => Range::Fixed,
+            (Some(Meaning::Remainder), [_, Range::Fixed])
+                if value.ty().is_integer() && !is_large(value.children()[1]) =>
+            {
+                Range::Fixed
+            }
             // None of these is further from zero than what it is made of.
             (Some(Meaning::IntegerQuotient | Meaning::FirstOrNull), [first, _]) => Range::Carried.max(*first),
             (Some(Meaning::Extreme), operands) => operands.iter().copied().fold(Range::Carried, Range::max),
             _ => Range::Open,
         },
+    }
+}
+
+fn is_large(modulus: &Expr) -> bool {
+    match modulus {
+        Expr::Literal(value, _) => value.as_int().is_some_and(|value| value.unsigned_abs() > LARGEST_MODULUS),
+        Expr::Cast { input, .. } => is_large(input),
+        _ => false,
     }
 }

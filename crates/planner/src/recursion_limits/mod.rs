@@ -26,7 +26,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
 use self::absorb::{absorbed, looks_up, numbers_rows};
-use self::rounds::{has_one_row_a_round, is_plainly_endless};
+use self::rounds::{has_one_row_a_round, is_plainly_endless, keeps_growing};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
 use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
@@ -240,13 +240,10 @@ impl Pass<'_> {
     }
 
     /// Whether it is a join whose other side has an order, which is lost if this side may be endless.
+    /// No limit can cut a side of a full join, so that must go on streaming.
     fn joins_sorted_side(&self, node: &Logical, position: usize) -> bool {
-        let other = match (node, position) {
-            (Logical::Join { kind: JoinKind::Inner | JoinKind::Left | JoinKind::Full, right, .. }, 0) => right,
-            (Logical::Join { kind: JoinKind::Full, left, .. }, _) => left,
-            _ => return false,
-        };
-        self.orders.of(other) >= RowOrder::Windowed
+        matches!(node, Logical::Join { kind: JoinKind::Inner | JoinKind::Left, right, .. }
+            if position == 0 && self.orders.of(right) >= RowOrder::Windowed)
     }
 
     /// Whether it is a limit whose rows have no order but that in which a recursion made them.
@@ -713,7 +710,9 @@ fn has_repeatable_count(plan: &Logical) -> bool {
 }
 
 fn cannot_end(node: &Logical) -> bool {
-    is_plainly_endless(node) || matches!(node, Logical::Series { series, .. } if series.is_endless())
+    is_plainly_endless(node)
+        || keeps_growing(node)
+        || matches!(node, Logical::Series { series, .. } if series.is_endless())
 }
 
 fn is_recursion(node: &Logical) -> bool {

@@ -31,6 +31,35 @@ pub(super) fn is_plainly_endless(node: &Logical) -> bool {
     keeps_rows(step, &counters) && !(*distinct && counters.is_empty())
 }
 
+/// Whether its step only keeps columns or makes them larger or longer, as `2 * n` and `a + b` do.
+pub(super) fn keeps_growing(node: &Logical) -> bool {
+    fn bare(value: &Expr) -> &Expr {
+        if let Expr::Cast { input, .. } = value { bare(input) } else { value }
+    }
+    /// `None` if it neither grows nor is copied from the last round.
+    fn grows(plan: &Logical, value: Expr, column: ColumnId) -> Option<bool> {
+        match (plan, bare(&value)) {
+            _ if size(&value) > LARGEST_EXPRESSION => None,
+            (Logical::Project { input, exprs }, _) => grows(input, substitute(value, exprs), column),
+            (Logical::CteScan { .. }, Expr::Column(_) | Expr::Literal(..)) => Some(false),
+            (Logical::CteScan { columns, .. }, Expr::Call { name, args, ty }) if let [a, b] = &args[..] => {
+                let is_own = |it: &Expr| bare(it).as_column().is_some_and(|it| columns.contains(&(it, column)));
+                let is_stride = |it: &Expr| match (&**name, as_literal(bare(it))) {
+                    ("+" | "||", Some(stride)) => !stride.is_null() && stride.as_int() != Some(0),
+                    ("+", None) => bare(it).as_column().is_some(),
+                    ("*", Some(factor)) => ty.is_integer() && factor.as_int() > Some(1),
+                    _ => false,
+                };
+                (is_own(a) && is_stride(b) || is_own(b) && is_stride(a)).then_some(true)
+            }
+            _ => None,
+        }
+    }
+    let Logical::Recursive { columns, step: (step, outputs), .. } = node else { return false };
+    let growths = outputs.iter().zip(columns).map(|(output, column)| grows(step, (*output).into(), column.id));
+    growths.collect::<Option<Vec<_>>>().is_some_and(|growths| growths.contains(&true))
+}
+
 /// Then its rows have one order, however it is run.
 pub(super) fn has_one_row_a_round(node: &Logical) -> bool {
     fn adds_no_rows(node: &Logical, own: &impl Fn(&Logical) -> bool) -> bool {
