@@ -7,6 +7,9 @@ The limit had nothing to do with it. Any subquery in such an output lost its gua
 
 **Fix:** Such an output takes its subqueries along. If all its calls are inside subqueries and there is no LIMIT, it does not wait at all, as in PostgreSQL.
 
+An independent review found that the rows of a series under `LIMIT (subquery)` then drew in the join's order. A computed limit now keeps the order of a series or VALUES list.
+A recursion without ORDER BY has no order to keep, and its rows may draw in any.
+
 **Test:** The reproduction, and `calls_in_guarded_outputs.sql`.
 
 **Tried first:** Keeping the columns' ids. IN, EXISTS and a computed limit still lost their guards.

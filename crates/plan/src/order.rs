@@ -79,6 +79,14 @@ impl RowOrders {
             // It may be endless, so it is not sorted for a limit or for the client. It gives them its rows as they come.
             Logical::Recursive { seed: (seed, _), .. } if self.of(seed) >= Windowed => Positional,
             Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),
+            // A limit whose count is computed numbers its rows, and adds one of NULLs that it drops again.
+            Logical::UnionAll { inputs, .. }
+                if let [(numbered @ Logical::Window { .. }, _), (Logical::Values { rows, .. }, _)] = &inputs[..]
+                    && rows.len() == 1
+                    && !numbered.may_be_endless() =>
+            {
+                self.of(numbered)
+            }
             Logical::UnionAll { inputs, .. } => {
                 only_sorted(inputs.iter().map(|(input, _)| self.of(input)).max().unwrap_or(Unspecified))
             }

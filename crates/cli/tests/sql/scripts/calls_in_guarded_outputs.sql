@@ -64,3 +64,10 @@ SELECT nextval('s'), setval('s', 1, false);
 CREATE TABLE checked (v bigint CHECK (v <> 2));
 INSERT INTO checked SELECT nextval('z') + (SELECT 12 / b.id - 12 / b.id FROM i b WHERE b.id = a.id) FROM i a;
 SELECT count(*) FROM checked;
+
+-- The rows of a series draw in their order, though a subquery is joined in after a computed limit.
+SELECT setval('s', 1, false);
+SELECT x, nextval('s') + (SELECT count(*) FROM i WHERE id < x) FROM generate_series(1, 9) x LIMIT (SELECT 4);
+SELECT nextval('s'), setval('s', 1, false);
+SELECT x, CASE WHEN x > 0 THEN nextval('s') + (SELECT count(*) FROM i WHERE id < x) END FROM (VALUES (1), (3), (2), (5), (4)) v (x) LIMIT (SELECT 3) OFFSET (SELECT 1);
+SELECT nextval('s'), setval('s', 1, false);
