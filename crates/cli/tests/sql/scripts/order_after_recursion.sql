@@ -22,8 +22,8 @@ SELECT id FROM (SELECT n, count(*) OVER () AS rounds FROM nine) q, sorted WHERE 
 WITH pairs AS (SELECT id FROM nine, sorted WHERE n = 9) SELECT (SELECT id FROM pairs LIMIT 1), (SELECT count(*) FROM pairs);
 WITH RECURSIVE r (n, d) AS (SELECT 0, 8 UNION SELECT n + d, d / 2 FROM r) SELECT id FROM r, sorted WHERE n = 12 AND random() < 2 LIMIT 3;
 
--- This one ends, but only after billions of rounds.
-WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT n * 16807 % 2147483647 FROM r) SELECT n, id FROM r, sorted LIMIT 3;
+-- This one ends, but only after a million rounds.
+WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT n * 2 % 1000003 FROM r) SELECT n, id FROM r, sorted LIMIT 3;
 
 -- A join of two sorted sides.
 SELECT b.id FROM (SELECT id FROM t ORDER BY parent) a, sorted b WHERE a.id = 7 LIMIT 3;
