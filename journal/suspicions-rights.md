@@ -76,6 +76,6 @@ A fifth review found that [an external table's error quoted a hidden column](bug
 | External tables | No file is reached by COPY in a function, `LIKE`, `ATTACH`, a view of her own, or altering an external table that she owns. |
 | Error logs | The table's reader cannot read or empty its log. A planted log gets no rows, even after a rename, and a table of hers that takes the old name does not take the log. |
 | Old snapshots | A right that came after a TRUNCATE, a dropped or retyped column, a REFRESH, or a replaced view or function gives `40001`, whether by grant, membership, ownership or schema. |
-| Portals | One that was bound before `NOSUPERUSER` alters no role and sets no role or setting. A function's query is checked anew when the caller runs it after a SECURITY DEFINER function has. |
+| Portals | One that was bound before `NOSUPERUSER` alters no role and sets no role or setting. A function's query is checked anew when the caller runs it after a SECURITY DEFINER function has. Her portal or cursor, fetched by a superuser's SECURITY DEFINER function, runs as her, and a REFRESH cannot fetch his. |
 
 PostgreSQL 15 was seen to reveal these too: rows that were deleted before a grant, to a snapshot older than both; an added column's first default, in `attmissingval`; and `pg_authid`, to a portal bound before `NOSUPERUSER`.
