@@ -2,7 +2,8 @@
 //! PostgreSQL reads it.
 //!
 //! Each statement is drawn from its own seed. An expression is built well typed and then written without its
-//! parentheses, so what it means is up to the grammar. Many come out ill typed or malformed, and must fail on both sides.
+//! parentheses, so what it means is up to the grammar. Many come out ill typed or malformed, and must fail on both sides,
+//! with the same SQLSTATE unless they are shown to have several mistakes.
 //!
 //! ```text
 //! FUZZ_SEED=1000000 FUZZ_SYNTAX_STATEMENTS=200000 cargo test --workspace --test fuzz syntax -- --nocapture
@@ -114,14 +115,22 @@ async fn random_text_is_read_as_postgresql_reads_it() {
     let mut outcomes = BTreeMap::<&str, usize>::new();
     let mut findings = Vec::new();
     for seed in first..first + count {
-        let sql = statement(&Dice::new(seed as u64, &[]), &keywords);
+        let pieces = statement(&Dice::new(seed as u64, &[]), &keywords);
+        let sql = pieces.concat();
         let (expected, got) = tokio::join!(reference.query(&sql), ours.query(&sql));
         let outcome = match (error_code(&expected), error_code(&got), difference(&sql, &expected, &got)) {
             (None, _, None) => "same answer",
             (Some(SYNTAX_ERROR), _, None) => "same syntax error",
+            (Some(_), _, None) => "same other error",
+            (theirs, Some(NOT_SUPPORTED), _) if theirs != Some(SYNTAX_ERROR) => "refused",
+            (None, Some(OUT_OF_RANGE), _) => "refused",
             // Which of several mistakes is reported is not a matter of syntax.
-            (Some(theirs), Some(ours), _) if ![theirs, ours].contains(&SYNTAX_ERROR) => "other errors",
-            (None, Some(NOT_SUPPORTED | OUT_OF_RANGE), _) => "refused",
+            (Some(theirs), Some(own), _)
+                if ![theirs, own].contains(&SYNTAX_ERROR)
+                    && has_several_mistakes(&pieces, [(&mut reference, &got), (&mut ours, &expected)]).await =>
+            {
+                "several mistakes"
+            }
             (_, _, difference) => {
                 findings.push(format!("seed {seed}: {sql}\n{}", difference.unwrap_or_default()));
                 "different"
@@ -135,7 +144,22 @@ async fn random_text_is_read_as_postgresql_reads_it() {
     findings.extend(crate::faults(&cluster).await);
     assert!(findings.is_empty(), "{}", findings.join("\n\n"));
     assert!(outcomes["same answer"] >= count * 4 / 10, "too few statements were answered");
-    assert!(outcomes.get("refused").is_none_or(|refused| *refused <= count / 100), "too many statements were refused");
+    assert!(outcomes.get("refused").is_none_or(|refused| *refused <= count / 1000), "too many statements were refused");
+}
+
+/// Each server comes with the other's error. Returns whether one of them gives that very error once a token is taken out,
+/// or replaced by NULL.
+async fn has_several_mistakes(pieces: &[String], servers: [(&mut Wire, &[Reply]); 2]) -> bool {
+    for (server, replies) in servers {
+        let others_error = replies.iter().find(|reply| matches!(reply, Reply::Error { .. })).expect("it failed");
+        for (position, replacement) in (0..pieces.len()).flat_map(|position| [(position, " "), (position, " NULL ")]) {
+            let sql = [&pieces[..position].concat(), replacement, &pieces[position + 1..].concat()].concat();
+            if server.query(&sql).await.contains(others_error) {
+                return true;
+            }
+        }
+    }
+    false
 }
 
 async fn keywords(postgres: &mut Wire) -> Vec<String> {
@@ -153,27 +177,31 @@ fn error_code(replies: &[Reply]) -> Option<&str> {
     replies.iter().find_map(|reply| if let Reply::Error { code, .. } = reply { Some(code.as_str()) } else { None })
 }
 
-fn statement(dice: &Dice, keywords: &[String]) -> String {
+/// Each piece is a token, with the gap before it.
+fn statement(dice: &Dice, keywords: &[String]) -> Vec<String> {
     if dice.chance(15) {
-        return dice.pick(KEYWORD_PLACES).replace('?', &dice.pick(keywords));
+        return vec![dice.pick(KEYWORD_PLACES).replace('?', &dice.pick(keywords))];
     }
     let mut tokens = Vec::new();
     expression(dice, dice.pick(&["N", "N", "B", "B", "T"]), 1 + dice.below(3), &mut tokens);
     if dice.chance(3) {
         tokens.remove(dice.below(tokens.len()));
     }
-    let mut sql = "SELECT ".to_owned();
+    let mut pieces = vec!["SELECT ".to_owned()];
     let is_word = |character: char| character.is_alphanumeric() || character == '$';
     for token in tokens {
-        let would_merge = sql.ends_with(is_word) && token.starts_with(is_word);
-        if dice.chance(8) {
-            sql += dice.pick(GAPS);
+        let would_merge = pieces.last().is_some_and(|last| last.ends_with(is_word)) && token.starts_with(is_word);
+        let gap = if dice.chance(8) {
+            dice.pick(GAPS)
         } else if dice.chance(if would_merge { 98 } else { 50 }) {
-            sql.push(' ');
-        }
-        sql += token;
+            " "
+        } else {
+            ""
+        };
+        pieces.push(format!("{gap}{token}"));
     }
-    format!("{sql}\n{FROM}")
+    pieces.push(format!("\n{FROM}"));
+    pieces
 }
 
 fn expression(dice: &Dice, kind: &str, depth: usize, tokens: &mut Vec<&'static str>) {

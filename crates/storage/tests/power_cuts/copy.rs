@@ -49,7 +49,8 @@ impl Process {
     }
 
     pub fn follow(&mut self, heartbeat: &Heartbeat, bug: Option<Bug>) -> std::result::Result<Report, Declined> {
-        if bug == Some(Bug::DiscardBeforeApplying) {
+        let is_behind = self.store.applied() < heartbeat.after;
+        if bug == Some(Bug::DiscardBeforeApplying) || bug == Some(Bug::DiscardWhileBehind) && is_behind {
             (&*self.store).discard_ended(&heartbeat.open);
         }
         self.replica.follow(heartbeat, &mut &*self.store)?;

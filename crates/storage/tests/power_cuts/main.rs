@@ -14,6 +14,7 @@ mod clients;
 mod copy;
 mod disk;
 mod rows;
+mod staged;
 mod world;
 
 use testbed::{assert_some_seed_fails, run_seeds};
@@ -31,6 +32,7 @@ pub enum Bug {
     SkipFlushesAtStart,
     AnswerBeforeTheFlush,
     DiscardBeforeApplying,
+    DiscardWhileBehind,
     CountAnUnheardAttempt,
     PrepareWithoutTheLock,
 }

@@ -39,6 +39,8 @@ pub struct Host {
     declined: Option<Watermark>,
     /// What the disk may go back to.
     backup: Image,
+    /// Whether it will never start again. No random fault does that.
+    pub is_lost: bool,
 }
 
 /// A call that may arrive long after it was made, and more than once.
@@ -69,6 +71,8 @@ pub struct World {
     pub part_bytes: usize,
     /// Whether most of a member's attempts to fetch a manifest come to nothing, until the faults end.
     pub has_slow_manifests: bool,
+    /// Whether a disk went back while no other was sure to have every commit.
+    may_lack_commits: bool,
     chance_of_fault: f64,
     tally: Tally,
 }
@@ -77,14 +81,16 @@ impl World {
     pub fn new(seed: u64, bug: Option<Bug>) -> World {
         let mut random = StdRng::seed_from_u64(seed);
         let host = |number| {
-            let (process, promises, report, is_report_void, declined, backup) = Default::default();
-            Host { disk: SimulatedDisk::new(number, bug), process, promises, report, is_report_void, declined, backup }
+            let (process, promises, report, is_report_void, declined, backup, is_lost) = Default::default();
+            let disk = SimulatedDisk::new(number, bug);
+            Host { disk, process, promises, report, is_report_void, declined, backup, is_lost }
         };
         let mut world = World {
             inline_budget_bytes: *[0, 0, 50, 50, 200, 1 << 20].choose(&mut random).unwrap(),
             short_tail_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
             part_bytes: Settings::default().part_bytes,
             has_slow_manifests: false,
+            may_lack_commits: false,
             chance_of_fault: *[0.01, 0.02, 0.04].choose(&mut random).unwrap(),
             random,
             bug,
@@ -114,6 +120,10 @@ impl World {
                 self.kill(death.host, death.cuts_power);
             }
         }
+        self.finish()
+    }
+
+    pub fn finish(mut self) -> Tally {
         self.recover();
         self.tally
     }
@@ -192,14 +202,15 @@ impl World {
         }
     }
 
-    /// Only to a copy that is no member, while the primary's disk has everything.
-    fn put_back_an_old_disk(&mut self, host: usize) {
+    /// Only to a copy that is no member, while the primary has reported that its disk has everything. That disk may
+    /// itself have gone back since.
+    pub fn put_back_an_old_disk(&mut self, host: usize) {
         let membership = self.state.membership(SEGMENT);
         let has_role =
             [membership.primary, membership.mirror].iter().flatten().any(|it| it.place.host.0 == host as u16);
-        let is_true = |report: &Report| !self.hosts[usize::from(report.by.place.host.0)].is_report_void;
-        let primarys = self.report_of(membership.primary).filter(is_true);
-        if !has_role && primarys.is_some_and(|report| report.durable >= membership.base) {
+        let primarys = self.report_of(membership.primary).filter(|report| report.durable >= membership.base);
+        if !has_role && let Some(primarys) = primarys {
+            self.may_lack_commits |= self.hosts[usize::from(primarys.by.place.host.0)].is_report_void;
             let Host { disk, process, promises, is_report_void, backup, .. } = &mut self.hosts[host];
             *is_report_void = true;
             *process = None;
@@ -209,8 +220,8 @@ impl World {
         }
     }
 
-    fn start(&mut self, host: usize) {
-        if self.hosts[host].process.is_some() {
+    pub fn start(&mut self, host: usize) {
+        if self.hosts[host].process.is_some() || self.hosts[host].is_lost {
             return;
         }
         let place = *self.state.membership(SEGMENT).copies.iter().find(|it| it.host.0 == host as u16).unwrap();
@@ -282,7 +293,7 @@ impl World {
         }
     }
 
-    fn write_log(&mut self, host: usize, most_jobs: usize) {
+    pub fn write_log(&mut self, host: usize, most_jobs: usize) {
         self.hosts[host].process.take_if(|process| !process.write_log(most_jobs));
     }
 
@@ -309,18 +320,25 @@ impl World {
 
     /// Asks a copy for any snapshot that it could still have, and leaves it to the copy to refuse.
     fn read(&mut self, host: usize) {
-        let membership = self.state.membership(SEGMENT);
         let snapshot = CommitNumber(self.random.random_range(self.state.horizon().0..=self.state.commit().0));
-        let Some(process) = &self.hosts[host].process else { return };
+        self.read_at(host, snapshot);
+    }
+
+    /// Returns whether the copy answered.
+    fn read_at(&mut self, host: usize, snapshot: CommitNumber) -> bool {
+        let membership = self.state.membership(SEGMENT);
+        let Some(process) = &self.hosts[host].process else { return false };
         let me = process.replica.me();
         let mirror = (membership.primary != Some(me)).then_some(me.incarnation.0);
         let epoch = if mirror.is_some() { membership.epoch } else { membership.tenure };
         let stamp = SegmentStamp { term: self.term, epoch, snapshot, last_commit: snapshot, own: None, mirror };
-        if process.may_run(&stamp) {
-            let statement = Statement::begin(&process.store, stamp).unwrap();
-            rows::assert_sees(&statement, &self.history[snapshot.0 as usize]).unwrap();
-            self.count("reads");
+        if !process.may_run(&stamp) {
+            return false;
         }
+        let statement = Statement::begin(&process.store, stamp).unwrap();
+        rows::assert_sees(&statement, &self.history[snapshot.0 as usize]).unwrap();
+        self.count("reads");
+        true
     }
 
     fn report_of(&self, member: Option<Member>) -> Option<Report> {
@@ -338,22 +356,31 @@ impl World {
     fn change_membership(&mut self) {
         let reports: Vec<_> = self.hosts.iter().filter_map(|host| host.report).collect();
         let [Some(primary), Some(mirror)] = [(); 2].map(|()| reports.choose(&mut self.random)) else { return };
-        let from = self.state.membership(SEGMENT).epoch;
-        let whole_at = primary.has_every_file.then_some(primary.applied);
-        let change = Command::Reconfigure {
-            segment: SEGMENT,
-            from,
-            primary: Some(primary.by),
-            whole_at,
-            mirror: Some(mirror.by),
-        };
+        let change = self.reconfiguration(primary, mirror);
         let are_running = [primary.by, mirror.by].into_iter().all(|member| self.host_of(Some(member)).is_some());
         if (are_running || self.random.random_bool(0.1)) && self.state.apply(self.term, &change).is_ok() {
             self.count("changes of members");
         }
     }
 
-    fn tidy_the_log(&mut self) {
+    /// Gives the two hosts' copies their roles, on their last reports.
+    pub fn appoint(&mut self, primary: usize, mirror: usize) {
+        let [primary, mirror] = [primary, mirror].map(|host| self.hosts[host].report.expect("it has reported"));
+        let change = self.reconfiguration(&primary, &mirror);
+        self.state.apply(self.term, &change).unwrap();
+    }
+
+    fn reconfiguration(&self, primary: &Report, mirror: &Report) -> Command {
+        Command::Reconfigure {
+            segment: SEGMENT,
+            from: self.state.membership(SEGMENT).epoch,
+            primary: Some(primary.by),
+            whole_at: primary.has_every_file.then_some(primary.applied),
+            mirror: Some(mirror.by),
+        }
+    }
+
+    pub fn tidy_the_log(&mut self) {
         let membership = self.state.membership(SEGMENT);
         let durable = |member| self.report_of(member).map_or(CommitNumber(0), |report| report.durable);
         let settled = durable(membership.primary).min(durable(membership.mirror));
@@ -361,7 +388,7 @@ impl World {
         self.state.apply(self.term, &Command::Tidy { horizon, settled, except: RoaringBitmap::new() }).unwrap();
     }
 
-    /// No disk that was needed has been destroyed, so two members must come to hold every commit, and nothing else.
+    /// Two members must come to hold every commit, and nothing else. If a commit is on no disk, every copy must refuse.
     fn recover(&mut self) {
         self.has_slow_manifests = false;
         self.transactions.clear();
@@ -384,6 +411,11 @@ impl World {
             }
         }
         let Some(members) = self.whole_members() else {
+            if self.may_lack_commits {
+                let commit = self.state.commit();
+                assert!(!(0..HOSTS).any(|host| self.read_at(host, commit)), "a segment that never recovered answered");
+                return self.count("refused segments");
+            }
             let reports: Vec<_> = self.hosts.iter().map(|host| host.report).collect();
             panic!(
                 "it never recovered commit {}: {reports:?} {:?}",
