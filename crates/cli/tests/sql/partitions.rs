@@ -37,6 +37,20 @@ async fn partitions_read(session: &Session, sql: &str) -> String {
 }
 
 #[tokio::test]
+async fn a_range_without_a_start_or_an_end_meets_its_neighbour_in_whatever_order_they_are_written() {
+    let (_cluster, session) = with_sales().await;
+    let [low, middle, high, other] =
+        ["PARTITION low END (5)", "PARTITION middle START (5)", "PARTITION high START (9)", "DEFAULT PARTITION other"];
+    for list in [[low, middle, other, high], [high, middle, low, other], [middle, other, low, high]] {
+        session.run(&format!("CREATE TABLE t (n int) PARTITION BY RANGE (n) ({})", list.join(", "))).await;
+        session.run("INSERT INTO t VALUES (4), (5), (8), (9)").await;
+        let homes = session.value("SELECT string_agg(tableoid::regclass::text, ' ' ORDER BY n) FROM t").await;
+        assert_eq!(homes, "t_1_prt_low t_1_prt_middle t_1_prt_middle t_1_prt_high");
+        session.run("DROP TABLE t").await;
+    }
+}
+
+#[tokio::test]
 async fn greenplums_clauses_add_split_exchange_rename_truncate_and_drop_partitions() {
     let (cluster, session) = with_sales().await;
     insta::assert_snapshot!("as_created", layout(&session, "sales").await);

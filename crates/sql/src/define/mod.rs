@@ -163,6 +163,6 @@ fn derived_name(table: &str, columns: &[String], suffix: &str, is_taken: impl Fn
     (0..).map(candidate).find(|name| !is_taken(name)).expect("numbers do not run out")
 }
 
-fn is_reserved(schema: &str) -> bool {
+pub(crate) fn is_reserved(schema: &str) -> bool {
     schema.starts_with("pg_") || schema == "information_schema"
 }

@@ -143,8 +143,12 @@ impl Binder<'_> {
         }
         // A dump is restored without a search path. A check whose function needs one fails only if a row comes to it.
         let is_in_check = self.levels.last().is_some_and(|level| level.clause == Clause::Check);
-        let lacks_name =
-            |error: SqlError| matches!(error.state, SqlState::UNDEFINED_FUNCTION | SqlState::UNDEFINED_TABLE);
+        let lacks_name = |error: SqlError| {
+            matches!(
+                error.state,
+                SqlState::UNDEFINED_FUNCTION | SqlState::UNDEFINED_TABLE | SqlState::INVALID_SCHEMA_NAME
+            )
+        };
         if is_in_check
             && !self.environment.checks_function_bodies()
             && self.check_body(callee.clone()).is_err_and(lacks_name)

@@ -2,12 +2,14 @@
 
 use expr::{Coercion, CompareOp, Expr};
 use itertools::Itertools;
+use model::catalog::no_such_schema;
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::json::path_operator;
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::Binder;
+use crate::define::is_reserved;
 use crate::refusal::refuse;
 use crate::sequence_uses::uses_sequence;
 use crate::set_functions::{has_defined_columns, returns_set};
@@ -192,6 +194,14 @@ impl Binder<'_> {
             && let Some(value) = self.session_function(name, &args)?
         {
             return Ok(value);
+        }
+        if let Some((schema, own_name)) = name.split_once('.')
+            && !own_name.contains('.')
+            && !is_reserved(schema)
+            && !expr::has_function(name)
+            && !self.catalog.has_schema(schema)
+        {
+            return Err(no_such_schema(schema));
         }
         self.any_function(name, args)
     }

@@ -31,3 +31,8 @@ SELECT NULL::bool = (a / 0 > 1) FROM (VALUES (3)) t (a);
 SELECT |/ a > 1 OR true FROM (VALUES (-3)) t (a);
 SELECT true OR |/ a > 1 FROM (VALUES (-3)) t (a);
 SELECT ||/ 6, ||/ 27;
+
+-- A schema that is not there is blamed before the function that it would hold.
+SELECT nowhere.length('a');
+SELECT * FROM nowhere.length('a');
+SELECT public.nothing('a');

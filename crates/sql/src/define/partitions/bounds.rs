@@ -129,10 +129,14 @@ impl Binder<'_> {
         for element in elements {
             all.push(self.bounds(&element.bounds, key, strategy)?);
         }
+        let open = all.clone();
+        let order = order_of_ranges(elements, &open);
+        for (rank, &position) in order.iter().enumerate() {
+            let [before, after] = [order[..rank].last(), order.get(rank + 1)].map(|it| it.map(|it| &open[*it]));
+            close_at_neighbours(&mut all[position], &elements[position].bounds, before, after);
+        }
         let mut planned = Vec::new();
-        for (position, element) in elements.iter().enumerate() {
-            let mut bounds = all[position].clone();
-            close_at_neighbours(&mut bounds, &element.bounds, all[..position].last(), all.get(position + 1));
+        for (element, bounds) in elements.iter().zip(all) {
             let Element { label, name, every, subpartitions, .. } = element;
             let one = |label, bounds| Planned { label, name: name.as_deref(), bounds, subpartitions };
             match every {
@@ -182,6 +186,18 @@ impl Binder<'_> {
         }
         Ok(ranges)
     }
+}
+
+/// The positions of the ranges among these, lowest first. One that was written without a start is placed by its end.
+fn order_of_ranges(elements: &[Element], bounds: &[Bounds]) -> Vec<usize> {
+    let mut edges = Vec::new();
+    for (position, (element, bounds)) in elements.iter().zip(bounds).enumerate() {
+        if let (WrittenBounds::Range { start, .. }, Bounds::Range { from, to }) = (&element.bounds, bounds) {
+            edges.push((if start.is_some() { from } else { to }, start.is_some(), position));
+        }
+    }
+    edges.sort_by(|a, b| RangeBound::compare_all(a.0, b.0).then(a.1.cmp(&b.1)));
+    edges.into_iter().map(|(_, _, position)| position).collect()
 }
 
 /// A range that was written without a start begins where the one before it ends, and likewise for its end.
