@@ -18,13 +18,13 @@ The log is written when the simulation says, and not by a thread. A process dies
 
 `crates/storage/tests/power_cuts` has the rest. After every start, a copy is held to all that its disk's last process had told anyone. Every statement is held to the rows that it should see.
 
-Ten bugs are planted, and each is caught: six kinds of flush left out, an answer before its flush, a discard before the chain is applied, an unheard attempt that is counted, and two writers without the lock.
+Eleven bugs are planted, and each is caught: six kinds of flush left out, an answer before its flush, a discard before the chain is applied, one by a copy that is only behind (in a staged history), an unheard attempt that is counted, and two writers without the lock.
 
 **It found one bug.** If the flush of a folder failed after a file had got its name, as it may on a full disk, nothing knew of the file and it kept its room until the next start.
 
 **The simulation was itself wrong twice.** It ended a run before the members had heard of the last horizon, and so compared their files too early. And in 5 of its first 400,000 seeds it destroyed the segment:
 it put back an old disk, the leader promoted that copy on its report from before, and the simulation took the same report as leave to put back the other disk too. The segment was refused, as it should be.
-Its faults now go by what is true of the disks.
+That may still happen, and the run then checks that every copy refuses. One test stages it.
 
 ## Attempts
 

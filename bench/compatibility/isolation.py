@@ -7,9 +7,10 @@ Ledgerline locks tables where PostgreSQL locks rows, so a step may wait longer, 
 permutation therefore passes if PostgreSQL gives the same either for the steps as they are written, or in the order in which Ledgerline
 ended them. A step that Ledgerline refuses (0A000), or fails with a retryable error, is made to fail on PostgreSQL too, so that the
 rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses, or a
-setting that Ledgerline lacks, or the columns that locate a row. PostgreSQL is not given the setup's foreign keys.
+setting that Ledgerline lacks, or the columns that locate a row. PostgreSQL is not given the setup's foreign keys, and random() is a constant.
+Writers do not wait for each other's keys. The list may demand that a permutation agrees when PostgreSQL runs whole sessions in the order of their commits.
 
-It prints each difference and the count of each verdict, and exits with 1 if a spec differs that isolation-differences.txt does not list.
+It prints each difference and the count of each verdict, and exits with 1 if more of a spec's permutations differ than isolation-differences.txt allows.
 The specs' expected outputs are not used. PostgreSQL is used by a role that is no superuser.
 """
 
@@ -32,6 +33,7 @@ import servers
 
 DIFFERENCES = Path(__file__).with_name("isolation-differences.txt")
 RETRYABLE, REFUSED = {"40001", "40P01"}, "0A000"
+SERIAL = "DIFFERENT, but same as the transactions in the order of their commits"
 # A step is taken to wait once it has been seen to for so many looks in a row, or has run for this long.
 LOOKS, LOOK_SECONDS, LONGEST_STEP_SECONDS = 6, 0.02, 3
 TOKEN = re.compile(r'#[^\n]*|(\{.*?\}(?=[ \t]*(?:#[^\n]*)?(?:\n|$))|"[^"]*"|\([^)]*\)|\w+)', re.DOTALL)
@@ -188,6 +190,25 @@ def without_unknown_settings(text, ours):
     return re.sub(r"(?<=[{;])\s*SET (?:LOCAL )?(\w+_\w+) *(?:=|TO) *[^;}]+(?:;|(?=}))", lambda it: it[0] if is_known(it[1]) else "", text, flags=re.IGNORECASE)
 
 
+def in_order_of_commits(spec, ends):
+    """Each session's steps together, up to its COMMIT. What it does afterwards comes last."""
+    is_commit = lambda name: re.fullmatch(r"(COMMIT|END);?", spec.steps[name][1], re.IGNORECASE)
+    commits = {spec.steps[name][0]: position for position, (_, name) in reversed(list(enumerate(ends))) if is_commit(name)}
+    turn = lambda position, name: commit if position <= (commit := commits.get(spec.steps[name][0], -1)) else len(ends)
+    return [step for _, step in sorted(enumerate(ends), key=lambda it: turn(it[0], it[1][1]))]
+
+
+def is_serial(spec, steps, got, expected):
+    """The same sessions must fail in the same way, though at other steps. The other sessions and the tables must agree in everything."""
+
+    def failures(answers):
+        return {(spec.steps[name][0], answers[number]) for number, name in steps if isinstance(answers[number], str) and answers[number] != "25P02"}
+
+    losers = {session for session, _ in failures(got)}
+    is_compared = lambda key: isinstance(key, str) or spec.steps[steps[key][1]][0] not in losers
+    return failures(got) == failures(expected) and all(got.get(key) == expected.get(key) for key in {**got, **expected} if is_compared(key))
+
+
 def compare(spec, names, ours, theirs):
     """Returns the verdict, and lines that describe a difference."""
     steps = list(enumerate(names))
@@ -210,7 +231,7 @@ def compare(spec, names, ours, theirs):
     lines = [f"ended in the order {' '.join(name for _, name in ends)}; failed: { {names[it]: state for it, state in failures.items()} }"]
     for key in [key for key in {**got, **expected} if got.get(key) != expected.get(key)]:
         lines += [label(key), f"  Ledgerline: {str(got.get(key))[:400]}", f"  PostgreSQL: {str(expected.get(key))[:400]}"]
-    return "DIFFERENT", lines
+    return SERIAL if is_serial(spec, steps, got, theirs.run(spec, in_order_of_commits(spec, ends), failures)) else "DIFFERENT", lines
 
 
 def main():
@@ -221,7 +242,9 @@ def main():
     servers.add_cluster_options(parser)
     parser.set_defaults(hosts="3", segments_per_host="1")
     args = parser.parse_args()
-    listed = {line.split()[0] for line in DIFFERENCES.read_text().splitlines() if line and not line.startswith("#")}
+    entries = [line.split() for line in DIFFERENCES.read_text().splitlines() if line and not line.startswith("#")]
+    listed = Counter({name: int(count) for name, count, *_ in entries})
+    must_be_serial = {name for name, *rest in entries if "serial" in rest}
     totals = Counter()
     with servers.ledgerline(args) as cluster, servers.postgres() as superuser_dsn:
         with psycopg.connect(superuser_dsn, autocommit=True) as superuser:
@@ -229,11 +252,12 @@ def main():
             superuser.execute("CREATE DATABASE ledgerline OWNER ledgerline")
         ours, theirs = Server(cluster.dsn, False), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline", True)
         for file in sorted(file for file in args.specs.glob("*.spec") if not args.only or file.stem in args.only):
-            spec, verdicts = Spec(without_unknown_settings(file.read_text().replace(" tableoid::regclass, ctid,", ""), ours)), Counter()
+            text = file.read_text().replace(" tableoid::regclass, ctid,", "").replace("random()", "(0.5::float8)")
+            spec, verdicts = Spec(without_unknown_settings(text, ours)), Counter()
             keep_portable_setup(spec, ours, theirs)
             for names in spec.permutations(args.most):
                 verdict, lines = compare(spec, names, ours, theirs)
-                if lines and file.stem in listed:
+                if lines and verdicts["listed"] < listed[file.stem] and (verdict == SERIAL or file.stem not in must_be_serial):
                     verdict = "listed"
                 elif lines:
                     print(f"{file.stem}: {' '.join(names)}", *lines, sep="\n    ")
@@ -242,7 +266,7 @@ def main():
             totals += verdicts
         faults = cluster.panics() + ["a process died"] * cluster.has_lost_a_process()
     print(dict(totals), *faults, sep="\n")
-    sys.exit(bool(totals["DIFFERENT"] or faults))
+    sys.exit(bool(totals["DIFFERENT"] or totals[SERIAL] or faults))
 
 
 if __name__ == "__main__":

@@ -5,7 +5,7 @@
 
 It prints each difference and then the count of each verdict, and exits with 1 if any verdict is DIFFERENT. The statements that
 regression/differences.txt lists, each under its reason, are counted apart and may differ.
-The suites' expected outputs are not used. regression/comparison.py has the rules.
+regression/comparison.py has the rules. Expected files are used only for what is Greenplum's own (regression/cloudberry.py).
 
 The suites hold shell commands, programs and C functions. None is run: backslash commands are only read, only the
 kinds of statement in regression/portable.py are sent, and PostgreSQL is used by a role without privileges.
@@ -25,7 +25,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
-from regression import portable, psql
+from regression import cloudberry, portable, psql
 from regression.client import Client
 from regression.comparison import BROKEN, Outcome, Pair
 
@@ -76,12 +76,13 @@ def run_file(file, our_dsn, superuser_dsn, timeout):
         empty_databases(our_dsn, superuser_dsn)
         their_dsn = f"{superuser_dsn} user=ledgerline dbname=ledgerline"
         with closing(Client(our_dsn, timeout)) as ours, closing(Client(their_dsn, timeout)) as theirs:
-            pair = Pair(ours, theirs)
+            pair = Pair(ours, theirs, is_cloudberrys(file))
             for statement in prerequisites(statements, suite):
                 pair.run(statement)
             theirs.require("ANALYZE")
+            expected = cloudberry.expectations(file) if is_cloudberrys(file) else {}
             for statement in statements:
-                yield statement, pair.run(statement)
+                yield statement, pair.run(statement, expected.get(statement.last_line))
     except ConnectionError as error:
         yield statement, Outcome(BROKEN, f"The rest of the file was not run. {error}")
 
@@ -106,9 +107,13 @@ def work(args, index, files, results):
         results.put(None)
 
 
+def is_cloudberrys(file):
+    return file.with_name("olap_setup.sql").exists()
+
+
 def name_of(file):
     """Both suites have most of the files."""
-    return f"{'cloudberry' if file.with_name('olap_setup.sql').exists() else 'postgresql'}/{file.name}"
+    return f"{'cloudberry' if is_cloudberrys(file) else 'postgresql'}/{file.name}"
 
 
 def listed_differences():

@@ -219,6 +219,9 @@ def under_load(old, new):
     return [f"{count} times: {fault}" for fault, count in faults.items() if count]
 
 
+HUNG = "a minute without an answer"
+
+
 def statements(script):
     """Each ends with a semicolon at the end of a line, outside dollar quotes. Those that copy through the client are left out."""
     text = ""
@@ -231,7 +234,7 @@ def statements(script):
 
 
 def answers(cluster, host, script):
-    """They end after a minute's statement, since the old program may never finish the rest either."""
+    """They end at a statement that has run for a minute and failed, since the old program may never finish the rest either."""
 
     def answer(sql):
         with suppress(Exception):
@@ -244,8 +247,8 @@ def answers(cluster, host, script):
         for sql in statements(script):
             began = time.monotonic()
             found.append(answer(sql))
-            if time.monotonic() - began > 59:
-                break
+            if time.monotonic() - began > 59 and found[-1] in ("57014", "disconnected", None):
+                return [*found[:-1], HUNG]
         return found
 
 
@@ -265,15 +268,18 @@ def by_scripts(old, new, pattern):
 
     of_old = run(old, old)
     of_new = run(new, new)
-    faults = []
+    faults = [f"{script.name}: the new program hangs by itself" for script, will_be in zip(scripts, of_new) if HUNG in will_be]
     for through, programs in [("new", (new, old)), ("old", (old, new))]:
         for script, *outcomes in zip(scripts, of_old, of_new, run(*programs)):
             for sql, was, will_be, mixed in zip(statements(script), *outcomes):
+                if was == HUNG:
+                    print(f"{script.name} is compared only up to where the old program hangs: {sql[:300]}")
+                    break
                 # Version 2 cannot keep a partition's own order of columns. The rest of the script then differs too.
                 if was == will_be and mixed == "55000" and "ATTACH PARTITION" in sql:
                     print(f"{script.name} waits for the raise at: {sql}")
                     break
-                if was == will_be != mixed and was != "0A000":
+                if mixed == HUNG or was == will_be != mixed and was != "0A000":
                     faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:200]}, not {str(was)[:200]}")
     return faults
 

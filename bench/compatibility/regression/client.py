@@ -21,6 +21,8 @@ class Answer:
     message: str = ""
     position: int = 0
     """The character that the error points at, counted from 1."""
+    is_of_written_table: bool = False
+    """Whether the columns and rows are those that a write has left in its table."""
 
     def __str__(self):
         return f"{self.error} {self.message}" if self.error else f"{self.tag} {self.columns}"

@@ -14,7 +14,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from decimal import Decimal
 
-from . import catalogs, portable
+from . import catalogs, cloudberry, portable
 from .client import HANG, LOST, Answer
 from .psql import words
 
@@ -41,19 +41,20 @@ PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 IN_TRANSACTION = "not comparable: PostgreSQL does nothing CONCURRENTLY in the transaction that each statement gets here"
 HINT = "not comparable: PostgreSQL enforces a key that is a hint here"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
-ONLY_GREENPLUM = "not comparable: Greenplum's own clause or function, which PostgreSQL lacks; NO ROW was compared"
+PLAN = "not comparable: a function returns the text of a plan; NO ROW was compared"
+OWN_COLUMNS = "not comparable: some columns read the clock, or the server's sizes, statistics or version; the others agree"
+ONLY_OWN_COLUMNS = "not comparable: every column reads the clock, or the server's sizes, statistics or version; ONLY THE NUMBER OF ROWS was compared"
 FETCH_MAY_FAIL = "not comparable: PostgreSQL fails on the same FETCH, with the same SQLSTATE, when the rows are in another order"
 WITH_ALIASES = "once PostgreSQL's subqueries were given aliases"
 WITH_ARRAY_KEYS = "once PostgreSQL's FULL JOIN on IS NOT DISTINCT FROM was written as an equality of arrays"
 WITH_BARE_WINDOW = "once PostgreSQL's OVER (w) was written as OVER w"
-# These apply only to a statement whose answers differ, and look also at the definitions of whatever it names.
-CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|random|gen_random_uuid|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
-INSTALLATION = r"\b(?:pg_stat\w+|pg_locks|pg_settings|pg_(?:\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id\b)"
-EXCUSES = [
-    ("not comparable: reads the clock or random numbers", CLOCK),
-    ("not comparable: reads the server's sizes, statistics, locks, settings or version", INSTALLATION),
-    ("not comparable: a function returns the text of a plan", r"'explain\b|\bexplain\s*\("),
-]
+# These excuse a column whose values differ. Random numbers need no excuse, since they change PostgreSQL's own answer.
+CLOCK = r"'[^']*\b(?:now|today|tomorrow|yesterday)\b|\b(?:now|timeofday|(?:clock|statement|transaction)_timestamp)\s*\(|\b(?:current_date|current_time|localtime)(?:stamp)?\b"
+INSTALLATION = r"\b(?:pg_(?:stat_get_\w+|\w+_size|backend_pid|relation_file\w+)|relpages|reltuples|relallvisible|relfilenode|version\s*\(|txid_\w+|pg_current_xact_id)"
+# The columns of pg_stats, pg_statistic and pg_stat_*_tables that hold estimates and counts.
+STATISTICS = r"\b(?:null_frac|avg_width|n_distinct|most_common_\w+|histogram_bounds|correlation|elem_count_histogram|sta(?:nullfrac|width|distinct|(?:kind|op|coll|numbers|values)\d)|n_(?:tup_\w+|\w+_tup|\w+_since_\w+)|(?:seq|idx)_(?:scan|tup_\w+)|last_\w*(?:vacuum|analyze)|\w*(?:vacuum|analyze)_count)\b"
+TEXT_OF_PLAN = re.compile(r"'explain\b|\bexplain\s*\(", re.IGNORECASE)
+TEMPORAL_TYPES = (1082, 1083, 1114, 1184, 1186, 1266)
 CATALOG = re.compile(r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|reg(?:class|namespace))", re.IGNORECASE)
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
 FLOAT_AGGREGATE = re.compile(r"\b(?:sum|avg|stddev\w*|var_\w+|variance|corr|covar_\w+|regr_\w+)\b", re.IGNORECASE)
@@ -80,6 +81,7 @@ class Outcome:
     detail: str = ""
     rewriting: str = ""
     """How the statement was changed so that PostgreSQL could run it."""
+    theirs: Answer | None = None
 
     def heading(self):
         """What the statement is counted under."""
@@ -89,9 +91,14 @@ class Outcome:
 class Pair:
     """A session on each server."""
 
-    def __init__(self, ours, theirs):
+    def __init__(self, ours, theirs, is_cloudberrys):
         self.ours = ours
         self.theirs = theirs
+        self.is_cloudberrys = is_cloudberrys
+        # The tables with Greenplum's partitions, which are plain in PostgreSQL, and the names whose contents are not the same there.
+        self.partitioned = set()
+        self.unlike_postgresql = set()
+        self.unlike_cloudberry = set()
         self.definitions = {}
         self.refused_names = set()
         # Each cursor's FETCH and MOVE statements so far.
@@ -103,8 +110,10 @@ class Pair:
         self.relations_only_ours = our_relations - their_relations
         self.functions = {row[0].decode() for row in ours.require("SELECT DISTINCT proname FROM pg_proc").rows}
 
-    def run(self, statement):
+    def run(self, statement, expected=None):
+        """`expected` is what Cloudberry's expected file shows."""
         if reason := portable.reason_not_to_run(statement.sql):
+            self.follow_cloudberry(statement.sql, expected, False)
             return Outcome(f"not run: {reason}")
         our_sql, sql = portable.rewrite(statement.sql)
         if portable.controls_transaction(sql):
@@ -113,8 +122,19 @@ class Pair:
         self.on_both(begin)
         self.theirs.require("SAVEPOINT unchanged")
         self.sequences = state_of_sequences(self.theirs)
-        outcome = self.compare(our_sql, sql, statement.data)
+        ours = answer_of(self.ours, our_sql, statement.data)
+        outcome = self.compare(ours, our_sql, sql, statement.data)
         is_kept = outcome.verdict in (SAME, QUOTIENT, FLOAT_SUM)
+        if self.is_greenplums_own(our_sql, outcome):
+            if not is_kept:
+                self.theirs.require("ROLLBACK TO unchanged")
+            outcome = self.judge_by_cloudberry(our_sql, ours, outcome, expected)
+            if not is_kept and not ours.error and outcome.verdict in (cloudberry.SAME, cloudberry.DIVERGED, cloudberry.UNRECORDED):
+                is_kept = True
+                self.keep_without_postgresql(sql, statement.data)
+        elif is_kept and (name := portable.defined_name(sql)):
+            self.unlike_postgresql.discard(name)
+        self.follow_cloudberry(our_sql, expected, is_kept)
         try:
             self.on_both(keep if is_kept else undo)
         except ConnectionError as error:
@@ -135,6 +155,69 @@ class Pair:
         if not is_kept and outcome.verdict not in (UNDETERMINED, ONLY_COUNT, NOT_EVEN_COUNT):
             self.forget_untransactional(sql, name in self.refused_names)
         return outcome
+
+    def is_greenplums_own(self, sql, outcome):
+        """Whether PostgreSQL lacks the statement's grammar, function or setting, or has its tables in another form."""
+        if not self.is_cloudberrys or outcome.verdict in (REFUSED, LACKING, BROKEN, TOO_SLOW, PLAN):
+            return False
+        is_unknown = re.match(r"42601 syntax error|42704 unrecognized configuration|42883 function (?:median|decode)\(", str(outcome.theirs))
+        # Greenplum names a table's partitions, which PostgreSQL has not got.
+        is_unknown = is_unknown or self.partitioned and outcome.theirs.error == "42P01"
+        if is_unknown and outcome.verdict != SAME_ERROR or portable.makes_greenplums_partitions(sql):
+            return True
+        stands_alone = re.match(rf"(?is){portable.CREATE}table\b(?!.*\b(?:as|like|of)\b)", sql)
+        return not stands_alone and bool(self.names_used(sql) & (self.partitioned | self.unlike_postgresql))
+
+    def names_used(self, sql):
+        text = self.with_definitions(sql)
+        known = self.partitioned | self.unlike_postgresql | self.unlike_cloudberry
+        return cloudberry.roots(text) | (cloudberry.matching_names(sql, known) if CATALOG.search(text) else set())
+
+    def judge_by_cloudberry(self, sql, ours, outcome, expected):
+        """PostgreSQL's verdict on rows stands if it has the same rows to go by. It cannot tell whether a statement should fail."""
+        text = self.with_definitions(sql)
+        names = self.names_used(sql) - {portable.defined_name(sql)}
+        has_rows = not ours.error and not outcome.theirs.error
+        knows_rows = not names & self.unlike_postgresql and not CATALOG.search(text) and "tableoid" not in names and not re.search(r"(?i)\bonly\b", sql)
+        agrees = outcome.verdict in (SAME, SAME_ERROR) or has_rows and not outcome.verdict.startswith("DIFFERENT")
+        if has_rows and knows_rows and not agrees:
+            return outcome
+        if not expected or names & self.unlike_cloudberry:
+            return outcome if agrees else Outcome(cloudberry.DIVERGED if expected else cloudberry.UNRECORDED, outcome.detail)
+        if ours.error and self.is_lacking(ours):
+            return Outcome(LACKING, outcome.detail)
+        if agrees and bool(ours.error) == bool(expected.error):
+            return outcome
+        if not ours.error and not expected.error and TEXT_OF_PLAN.search(text) and expected.count is not None:
+            return Outcome(PLAN)
+        return Outcome(*cloudberry.compare(expected, ours))
+
+    def keep_without_postgresql(self, sql, data):
+        """PostgreSQL does what it can of a statement that is kept here, so that names come and go on both."""
+        if self.theirs.ask(sql, data).error:
+            self.theirs.require("ROLLBACK TO unchanged")
+        # A new partition or index changes no row.
+        if not re.match(rf"(?is){portable.CREATE}index\b|alter\s+table\b[^;]*\b(?:add|split)\s+(?:default\s+)?partition\b", sql):
+            self.unlike_postgresql |= cloudberry.changed_names(sql)
+        functions = [self.definitions[name] for name in words(sql) & self.definitions.keys()]
+        for function in filter(re.compile(rf"(?is){portable.CREATE}function.*\b(?:insert|update|delete)\b").match, functions):
+            self.unlike_postgresql |= words(f"{sql} {function}") & self.definitions.keys()
+
+    def follow_cloudberry(self, sql, expected, is_kept):
+        """Notes which names no longer stand for what they do in the expected file."""
+        changed = cloudberry.changed_names(sql)
+        name = portable.defined_name(sql)
+        if name and is_kept:
+            self.unlike_cloudberry.discard(name)
+            self.partitioned.discard(name)
+            if portable.makes_greenplums_partitions(sql):
+                self.partitioned.add(name)
+                self.unlike_postgresql.discard(name)
+        is_kept_there = not expected.error if expected else is_kept or not re.match(r"(?i)drop\b", sql)
+        if is_kept != is_kept_there or is_kept and cloudberry.roots(sql) & self.unlike_cloudberry:
+            self.unlike_cloudberry |= changed
+        if is_kept and re.search(r"(?i)\brename\s+to\b", sql) and changed & self.partitioned:
+            self.partitioned |= changed
 
     def put_back_sequences(self, client):
         if not self.sequences:
@@ -173,8 +256,7 @@ class Pair:
             self.on_both("ROLLBACK")
         return outcome
 
-    def compare(self, our_sql, sql, data):
-        ours = answer_of(self.ours, our_sql, data)
+    def compare(self, ours, our_sql, sql, data):
         if refusal := self.refusal(ours):
             return refusal
         theirs = answer_of(self.theirs, sql, data)
@@ -198,7 +280,7 @@ class Pair:
             theirs = answer_of(self.theirs, sql, data)
         if not theirs.error:
             theirs = self.error_in_distribution(our_sql) or theirs
-        return replace(self.compare_answers(sql, data, ours, theirs), rewriting=rewriting)
+        return replace(self.compare_answers(sql, data, ours, theirs), rewriting=rewriting, theirs=theirs)
 
     def error_in_distribution(self, our_sql):
         """PostgreSQL has made the table without its DISTRIBUTED BY, and now judges that clause's list of columns.
@@ -226,14 +308,27 @@ class Pair:
         if outcome.verdict != OTHER_ROWS:
             return outcome
         text = self.with_definitions(sql)
-        excuse = next((excuse for excuse, pattern in EXCUSES if re.search(pattern, text, re.IGNORECASE)), None)
-        # A view's text does not change with the clock that the view reads.
-        if excuse and "pg_get_viewdef" not in words(sql):
-            return Outcome(excuse, outcome.detail)
+        if TEXT_OF_PLAN.search(text):
+            return Outcome(PLAN, outcome.detail)
+        columns = [column for column in range(len(theirs.columns)) if not self.is_each_servers_own(sql, theirs, column)]
+        if len(columns) < len(theirs.columns) and ours.tag == theirs.tag:
+            if compare_rows(text, projection(ours, columns), projection(theirs, columns), False):
+                return Outcome(OWN_COLUMNS if columns else ONLY_OWN_COLUMNS, outcome.detail)
         if CATALOG.search(text):
             rule = catalogs.explaining_rule(self, sql, ours, theirs)
             return Outcome(rule or OTHER_CATALOG, outcome.detail)
         return Outcome(self.compare_where_determined(sql, data, ours, theirs), outcome.detail)
+
+    def is_each_servers_own(self, sql, answer, column):
+        """Whether a column shows the clock, a size or a statistic, as its values, its name or its expression says."""
+        name, oid = answer.columns[column]
+        is_moment = oid in TEMPORAL_TYPES or any(re.match(rb"\d{4}-\d\d-\d\d \d\d:", row[column] or b"") for row in answer.rows)
+        if is_moment and re.search(CLOCK, self.with_definitions(sql), re.IGNORECASE):
+            return True
+        outputs = portable.outputs(sql)
+        expression = self.with_definitions(outputs[column]) if len(outputs) == len(answer.columns) else ""
+        # A view's text does not change with the clock that the view reads.
+        return "pg_get_viewdef" not in expression and bool(re.search(f"{CLOCK}|{INSTALLATION}|{STATISTICS}", f"{name} {expression}", re.IGNORECASE))
 
     def refusal(self, ours):
         if ours.error in ("0A000", "53200") or ours.error.startswith("54") or ours.message == "value overflows numeric format":
@@ -245,7 +340,7 @@ class Pair:
             return ours.error == "42883" and function[1] not in self.functions
         if ours.error == "42703":
             return bool(re.search(rf"\b(?:{SYSTEM_COLUMNS})\b", ours.message))
-        return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|information_schema", ours.message)))
+        return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|gp_|information_schema", ours.message)))
 
     def is_hint(self, theirs):
         """Whether the key that PostgreSQL names is one that Ledgerline says it does not enforce."""
@@ -268,8 +363,6 @@ class Pair:
         missing = re.fullmatch(r'relation "(?:pg_catalog\.)?(\w+)" does not exist', theirs.message)
         if not ours.error and missing and missing[1] in self.relations_only_ours:
             return Outcome(ONLY_OURS, detail)
-        if not ours.error and is_greenplums_own(sql, theirs):
-            return Outcome(ONLY_GREENPLUM, detail)
         if theirs.error == "25001" and "concurrently" in words(sql):
             return Outcome(IN_TRANSACTION, detail)
         if theirs.error == "42501":
@@ -386,14 +479,6 @@ def state_of_sequences(client):
     return states
 
 
-def is_greenplums_own(sql, theirs):
-    """Whether PostgreSQL failed only at something that Ledgerline takes from Greenplum."""
-    if theirs.error == "42883":
-        return bool(re.match(r"function (?:median|decode)\(", theirs.message))
-    partitions = r"alter\s+table\b.*\b(?:(?:add|alter|drop|exchange|rename|split|truncate)\s+(?:default\s+)?partition|subpartition\s+template|set\s+with)\b"
-    return theirs.error == "42601" and bool(re.match(rf"(?is){partitions}|copy\b.*\bfill\s+missing\s+fields", sql))
-
-
 def has_known_answer(sql, answer):
     return answer.rows == ANSWERS_BEYOND_POSTGRESQL.get(sql.strip().removesuffix(";"))
 
@@ -423,6 +508,7 @@ def answer_of(client, sql, data):
         contents = client.ask(f"SELECT * FROM {table} LIMIT {most + 1}")
         if contents.error:
             return contents
+        answer.is_of_written_table = True
         answer.columns = contents.columns
         answer.rows = contents.rows if len(contents.rows) <= most else []
     return answer

@@ -35,6 +35,7 @@ DISTRIBUTION = re.compile(r"\bdistributed\s+(?:by\s*\(~*\)|randomly|replicated)"
 STORAGE = re.compile(r"(?<!values\s)\bwith\s*\(~*\)|\bwithout\s+oids|\busing\s+\w+|\btablespace\s+\w+")
 # Greenplum's spelling lists the partitions too. PostgreSQL gets a plain table for it.
 GREENPLUMS_PARTITIONS = re.compile(r"\bpartition\s+by\s+\w+\s*\(~*\)\s*(?:\(|,?\s*subpartition\b|partitions\b).*?(?=\bdistributed\b|$)")
+GREENPLUMS_FUNCTION_OPTIONS = re.compile(r"\b(?:(?:no|contains)\s+sql|(?:reads|modifies)\s+sql\s+data|execute\s+on\s+(?:any|master|coordinator))\b")
 BARE_RANDOM = re.compile(r"(?:\bselect|,)\s*random\s*\(~*\)(?=\s*(?:,|$))")
 ENCODINGS = re.compile(rf"(?:,\s*(?:default\s+)?column\s+(?:\w+\s+)?|\s)encoding\s*{LIST}", FLAGS)
 WRITE = re.compile(
@@ -63,17 +64,33 @@ def defined_name(sql):
 
 
 def rewrite(sql):
-    """Returns the statement for Ledgerline and for PostgreSQL. They differ only in Greenplum's DISTRIBUTED and PARTITION BY."""
+    """Returns the statement for Ledgerline and for PostgreSQL. They differ only in Greenplum's own clauses."""
+    if re.match(rf"{CREATE}(?:function|procedure)\b", sql, FLAGS):
+        return sql, remove(GREENPLUMS_FUNCTION_OPTIONS, sql)
+    if re.match(rf"{CREATE}view\b", sql, FLAGS):
+        return sql, remove(DISTRIBUTION, sql)
+    if re.match(rf"{CREATE}index\b", sql, FLAGS):
+        return sql, re.sub(r"(?i)\busing\s+bitmap\b", "", sql)
     if written_table(sql):
         sql = without_random(sql)
     if re.match(r"(?i)alter\s+table\b", sql):
-        sql = re.sub(rf"(?i)\sencoding\s*{LIST}", " ", sql)
+        sql = re.sub(rf"(?i)\sencoding\s*{LIST}", " ", without_random(sql))
     if not re.match(rf"{CREATE}table\b", sql, FLAGS):
         return sql, sql
     query = re.search(r"\bas\b", outline(sql))
     split = query.start() if query else len(sql)
     sql = ENCODINGS.sub("", remove(STORAGE, sql[:split])) + sql[split:]
     return sql, remove(DISTRIBUTION, remove(GREENPLUMS_PARTITIONS, sql))
+
+
+def makes_greenplums_partitions(sql):
+    return bool(re.match(rf"{CREATE}table\b", sql, FLAGS) and GREENPLUMS_PARTITIONS.search(outline(sql)))
+
+
+def outputs(sql):
+    """The text of each item in a query's own SELECT list."""
+    items = re.match(r"(?:with\b.*?)?select\b(.*?)(?:\b(?:from|where|union|except|intersect|order)\b|$)", outline(sql))
+    return [sql[items.start(1) + item.start() : items.start(1) + item.end()] for item in re.finditer(r"[^,]+", items[1])] if items else []
 
 
 def without_random(sql):

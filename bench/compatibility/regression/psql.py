@@ -22,6 +22,8 @@ class Statement:
     line: int
     sql: str
     data: bytes = b""
+    last_line: int | None = None
+    """None if another statement ends on it too."""
 
 
 def read_text(path):
@@ -39,6 +41,7 @@ def statements(path, suite):
     pending = []
     depth = position = counted = 0
     line = 1
+    earlier_end = 0
     while token := TOKEN.match(script, position):
         position = token.end()
         kind, text = token.lastgroup, token[0]
@@ -64,6 +67,10 @@ def statements(path, suite):
             continue
         if pending:
             statement = Statement(line, "".join(pending).strip())
+            is_followed = not re.match(r"[ \t]*(?:--|\r?\n|$)", script[position : position + 200])
+            last_line = line + script.count("\n", counted, token.start())
+            statement.last_line = None if is_followed or last_line == earlier_end else last_line
+            earlier_end = last_line
             position = attach_data(statement, script, position, suite)
             yield statement
         pending = []

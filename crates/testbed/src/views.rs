@@ -18,14 +18,21 @@ pub async fn view_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str,
     let outcome = try_round_trip(ours, reference, query, their_query).await.unwrap_or(RoundTrip::Skipped);
     ours.query("ROLLBACK").await;
     reference.query("ROLLBACK").await;
+    if query.contains("_advisory_") {
+        ours.query(UNLOCK).await;
+        reference.query(UNLOCK).await;
+    }
     outcome
 }
 
 async fn try_round_trip(ours: &mut Wire, reference: &mut Wire, query: &str, their_query: &str) -> Option<RoundTrip> {
-    let restarts = match query.contains("nextval(") {
+    let mut restarts = match query.contains("nextval(") {
         true => texts(reference.query(RESTARTS).await).concat().concat(),
         false => String::new(),
     };
+    if query.contains("_advisory_") {
+        restarts += UNLOCK;
+    }
     let described = succeeded(without_effects(reference, &restarts, their_query).await)?;
     let Reply::Columns(columns) = described.first()? else { return None };
     let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
@@ -80,7 +87,10 @@ async fn read_after(wire: &mut Wire, steps: &[&str], restarts: &str, read: &str)
 const RESTARTS: &str = "SELECT format('ALTER SEQUENCE %I.%I RESTART;', current_schema, relname) FROM pg_class
     WHERE relkind = 'S' AND relnamespace = to_regnamespace(current_schema) AND pg_has_role(relowner, 'USAGE')";
 
-/// A query may call `set_config` or `nextval`, and each run of it must start from the same settings and counters.
+/// No rollback frees a session's advisory locks, or gives them back.
+const UNLOCK: &str = "SELECT pg_advisory_unlock_all();";
+
+/// A query may call `set_config` or `nextval` or take locks, and each run of it must start from the same state.
 async fn without_effects(wire: &mut Wire, restarts: &str, query: &str) -> Vec<Reply> {
     wire.query(&format!("SAVEPOINT reading; {restarts}")).await;
     let replies = wire.query(query).await;

@@ -39,6 +39,20 @@ async fn of_two_changes_that_break_each_other_the_second_to_commit_fails() {
 }
 
 #[tokio::test]
+async fn a_function_and_the_drop_of_its_schema_wait_for_each_other() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let (one, other) = tokio::join!(cluster.connect(), cluster.connect());
+    one.run("CREATE SCHEMA s; CREATE FUNCTION f() RETURNS int LANGUAGE sql AS 'SELECT 1'").await;
+    other.run("SET lock_timeout = 100").await;
+    let arrivals = ["CREATE FUNCTION s.g() RETURNS int LANGUAGE sql AS 'SELECT 1'", "ALTER FUNCTION f SET SCHEMA s"];
+    for [first, second] in arrivals.into_iter().flat_map(|it| [[it, "DROP SCHEMA s"], ["DROP SCHEMA s", it]]) {
+        one.run(&format!("BEGIN; {first}")).await;
+        assert!(other.error(second).await.starts_with("55P03"), "{second} after {first}");
+        one.run("ROLLBACK").await;
+    }
+}
+
+#[tokio::test]
 async fn a_change_to_something_else_or_to_what_was_rolled_back_fails_no_commit() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (one, other) = tokio::join!(cluster.connect(), cluster.connect());

@@ -5,6 +5,32 @@ use testbed::Cluster;
 use crate::LEDGERLINE;
 
 #[tokio::test]
+async fn decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    let session = cluster.connect().await;
+    session
+        .run(
+            "CREATE TABLE notes (n int);
+             CREATE FUNCTION note(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO notes VALUES (n) RETURNING n';
+             CREATE SEQUENCE s",
+        )
+        .await;
+    assert_eq!(session.value("SELECT decode(note(1), note(1), 'same')").await, "same");
+    assert_eq!(session.value("SELECT decode(2, note(2), 'first', note(3), 'second', note(4)::text)").await, "first");
+    assert_eq!(session.rows("SELECT n FROM notes ORDER BY n").await, ["1", "1", "2"]);
+    let arms = "SELECT sum(decode(n, 0, 0, 1, (SELECT 6 / n), nextval('s'))) FROM generate_series(0, 2) n";
+    assert_eq!(session.value(arms).await, "7");
+
+    assert_eq!(session.value(r#"SELECT "decode"(2, 2, 3)"#).await, "3");
+    session.run("CREATE FUNCTION decode(int, int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 * $2 * $3'").await;
+    session.run(r#"CREATE VIEW v AS SELECT decode(2, 2, 3) AS own, "decode"(2, 2, 3) AS users"#).await;
+    assert_eq!(
+        session.value(r#"SELECT ARRAY[decode(2, 2, 3), "decode"(2, 2, 3), own, users] FROM v"#).await,
+        "{3,12,3,12}"
+    );
+}
+
+#[tokio::test]
 async fn median_decode_and_a_framed_window_in_parentheses_mean_what_they_do_in_greenplum() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let session = cluster.connect().await;

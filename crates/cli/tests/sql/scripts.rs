@@ -174,7 +174,6 @@ async fn can_be_view(sql: &str, reference: &mut Wire) -> bool {
     let is_outside = Reply::Row(vec![Some(b"t".to_vec())]);
     is_query
         && sql.matches(';').count() == 1
-        && !sql.contains("_advisory_")
         && reference.query("SELECT now() = statement_timestamp()").await.contains(&is_outside)
 }
 

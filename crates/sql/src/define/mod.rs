@@ -51,8 +51,16 @@ impl Binder<'_> {
             _ => {}
         }
         // DROP SCHEMA must wait for this definition to commit, or it would not see what depends on the schema.
-        if let CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } = &change {
-            new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
+        match &change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
+                new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
+            }
+            CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. }
+                if let Some(schema) = self.catalog.schema_id(&new.name.schema) =>
+            {
+                self.lock(schema, LockMode::Append);
+            }
+            _ => {}
         }
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;

@@ -39,7 +39,7 @@ impl Binder<'_> {
     }
 
     /// Notes that a function of this name is called, and says whether a user has defined one.
-    fn may_be_users(&mut self, name: &str) -> Result<bool> {
+    pub fn may_be_users(&mut self, name: &str) -> Result<bool> {
         self.calls.names.insert(name.rsplit('.').next().unwrap_or(name).to_owned());
         Ok(!self.candidate_routines(name)?.is_empty())
     }

@@ -125,9 +125,10 @@ fn is_null(expr: &Expr) -> bool {
     }
 }
 
-/// Those of the common forms. Of a CASE, only what comes first.
+/// Those of the common forms. Of a CASE, or the `decode` that stands for one, only what comes first.
 fn operands(expr: &Expr) -> Vec<&Expr> {
     match expr {
+        Expr::Call(call) if call.name == "decode" => call.args.iter().take(2).collect(),
         Expr::Call(call) => call.args.iter().collect(),
         Expr::Cast(operand, _) | Expr::Prefix(_, operand) | Expr::Not(operand) | Expr::NamedArgument(_, operand) => {
             vec![operand]

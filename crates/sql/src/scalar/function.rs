@@ -65,7 +65,11 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
-            ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases),
+            ("decode", [value, cases @ ..])
+                if cases.len() >= 2 && !(call.is_quoted_decode && self.may_be_users(name)?) =>
+            {
+                self.decode(value, cases)
+            }
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
                 self.path_of_array(name, operator, json, path)

@@ -411,7 +411,18 @@ impl Writer {
     }
 
     fn call(&mut self, call: &ast::Call) -> Result<()> {
-        let ast::Call { name, is_built_in: _, args, star, distinct, order_by, within_group, filter, over } = call;
+        let ast::Call {
+            name,
+            is_built_in: _,
+            is_quoted_decode: _,
+            args,
+            star,
+            distinct,
+            order_by,
+            within_group,
+            filter,
+            over,
+        } = call;
         if call.aggregate_syntax().is_none() && over.is_none() {
             return self.function(name, args);
         }

@@ -119,7 +119,12 @@ SELECT proname, pg_get_function_arguments(oid), pg_get_function_identity_argumen
   provolatile, proisstrict, proretset, prokind, pronargs, pronargdefaults, proargnames, proargmodes, obj_description(oid, 'pg_proc'),
   oid::regprocedure::text, pg_function_is_visible(oid)
 FROM pg_proc WHERE pronamespace = current_schema()::regnamespace ORDER BY 1, 2;
+-- On one line these are not run as views, which are refused.
 SELECT pg_get_functiondef('since'::regproc); SELECT pg_get_functiondef('or_zero(int)'::regprocedure);
+-- expect: 0A000
+CREATE VIEW named_function AS SELECT pg_get_functiondef('since'::regproc);
+-- expect: 0A000
+CREATE VIEW named_function AS SELECT pg_get_functiondef('or_zero(int)'::regprocedure);
 -- expect: 0A000
 CREATE VIEW named_function AS SELECT 'since'::regproc::oid;
 SELECT routine_name, routine_type, data_type, external_language, is_deterministic FROM information_schema.routines
