@@ -190,10 +190,9 @@ def without_unknown_settings(text, ours):
     return re.sub(r"(?<=[{;])\s*SET (?:LOCAL )?(\w+_\w+) *(?:=|TO) *[^;}]+(?:;|(?=}))", lambda it: it[0] if is_known(it[1]) else "", text, flags=re.IGNORECASE)
 
 
-def in_order_of_commits(spec, ends):
-    """Each session's steps together, up to its COMMIT. What it does afterwards comes last."""
-    is_commit = lambda name: re.fullmatch(r"(COMMIT|END);?", spec.steps[name][1], re.IGNORECASE)
-    commits = {spec.steps[name][0]: position for position, (_, name) in reversed(list(enumerate(ends))) if is_commit(name)}
+def in_order_of_commits(spec, ends, got):
+    """Each session's steps together, up to its COMMIT. What it does afterwards comes last, as does a session that did not commit."""
+    commits = {spec.steps[name][0]: position for position, (number, name) in reversed(list(enumerate(ends))) if got[number] == (b"COMMIT", [])}
     turn = lambda position, name: commit if position <= (commit := commits.get(spec.steps[name][0], -1)) else len(ends)
     return [step for _, step in sorted(enumerate(ends), key=lambda it: turn(it[0], it[1][1]))]
 
@@ -231,7 +230,7 @@ def compare(spec, names, ours, theirs):
     lines = [f"ended in the order {' '.join(name for _, name in ends)}; failed: { {names[it]: state for it, state in failures.items()} }"]
     for key in [key for key in {**got, **expected} if got.get(key) != expected.get(key)]:
         lines += [label(key), f"  Ledgerline: {str(got.get(key))[:400]}", f"  PostgreSQL: {str(expected.get(key))[:400]}"]
-    return SERIAL if is_serial(spec, steps, got, theirs.run(spec, in_order_of_commits(spec, ends), failures)) else "DIFFERENT", lines
+    return SERIAL if is_serial(spec, steps, got, theirs.run(spec, in_order_of_commits(spec, ends, got), failures)) else "DIFFERENT", lines
 
 
 def main():
