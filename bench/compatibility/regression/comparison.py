@@ -54,6 +54,7 @@ INSTALLATION = r"\b(?:pg_(?:stat_get_\w+|\w+_size|backend_pid|relation_file\w+)|
 # The columns of pg_stats, pg_statistic and pg_stat_*_tables that hold estimates and counts.
 STATISTICS = r"\b(?:null_frac|avg_width|n_distinct|most_common_\w+|histogram_bounds|correlation|elem_count_histogram|sta(?:nullfrac|width|distinct|(?:kind|op|coll|numbers|values)\d)|n_(?:tup_\w+|\w+_tup|\w+_since_\w+)|(?:seq|idx)_(?:scan|tup_\w+)|last_\w*(?:vacuum|analyze)|\w*(?:vacuum|analyze)_count)\b"
 TEXT_OF_PLAN = re.compile(r"'explain\b|\bexplain\s*\(", re.IGNORECASE)
+UNKNOWN_TO_POSTGRESQL = re.compile(r'42601 syntax error|42704 unrecognized configuration|22023 unrecognized parameter "appendonly|42883 function (?:median|decode)\(')
 TEMPORAL_TYPES = (1082, 1083, 1114, 1184, 1186, 1266)
 CATALOG = re.compile(r"\b(?:pg_(?!typeof|catalog|temp|size_pretty|size_bytes)\w+|information_schema|reg(?:class|namespace))", re.IGNORECASE)
 INEXACT_NUMERIC = re.compile(r"[/^]|\b(?:avg|stddev\w*|var_\w+|variance|sqrt|ln|log\w*|exp|pow\w*)\b", re.IGNORECASE)
@@ -160,7 +161,7 @@ class Pair:
         """Whether PostgreSQL lacks the statement's grammar, function or setting, or has its tables in another form."""
         if not self.is_cloudberrys or outcome.verdict in (REFUSED, LACKING, BROKEN, TOO_SLOW, PLAN):
             return False
-        is_unknown = re.match(r"42601 syntax error|42704 unrecognized configuration|42883 function (?:median|decode)\(", str(outcome.theirs))
+        is_unknown = UNKNOWN_TO_POSTGRESQL.match(str(outcome.theirs))
         # Greenplum names a table's partitions, which PostgreSQL has not got.
         is_unknown = is_unknown or self.partitioned and outcome.theirs.error == "42P01"
         if is_unknown and outcome.verdict != SAME_ERROR or portable.makes_greenplums_partitions(sql):
@@ -199,9 +200,10 @@ class Pair:
         # A new partition or index changes no row.
         if not re.match(rf"(?is){portable.CREATE}index\b|alter\s+table\b[^;]*\b(?:add|split)\s+(?:default\s+)?partition\b", sql):
             self.unlike_postgresql |= cloudberry.changed_names(sql)
-        functions = [self.definitions[name] for name in words(sql) & self.definitions.keys()]
-        for function in filter(re.compile(rf"(?is){portable.CREATE}function.*\b(?:insert|update|delete)\b").match, functions):
-            self.unlike_postgresql |= words(f"{sql} {function}") & self.definitions.keys()
+        definitions = self.with_definitions(sql).removeprefix(sql)
+        if re.search(rf"(?is){portable.CREATE}function.*\b(?:insert|update|delete|create\s+(?:temp\w*\s+)?table)\b", definitions):
+            tables = cloudberry.roots(" ".join(cloudberry.CHANGED_NAME.findall(definitions)))
+            self.unlike_postgresql |= tables | words(sql + definitions) & self.definitions.keys()
 
     def follow_cloudberry(self, sql, expected, is_kept):
         """Notes which names no longer stand for what they do in the expected file."""
