@@ -58,10 +58,11 @@ def expectations(script):
 
 
 def parse(lines, null):
-    if error := next((line for line in lines if line.startswith("ERROR:")), None):
-        return None if "current transaction is aborted" in error else Expected(error=error)
     rule = next((position for position, line in enumerate(lines) if re.fullmatch(r"-+(?:\+-+)*", line)), None)
     end = next((position for position, line in enumerate(lines) if re.fullmatch(r"\(\d+ rows?\)", line)), None)
+    # An error after the rows is that of a line which the expected file spells otherwise.
+    if error := next((line for line in lines[:end] if line.startswith("ERROR:")), None):
+        return None if "current transaction is aborted" in error else Expected(error=error)
     if rule is None or end is None:
         return Expected()
     count = int(lines[end].split()[0][1:])

@@ -578,3 +578,8 @@ fn check_depth(plan: &Logical, depth: usize) -> Result<()> {
     }
     plan.inputs().into_iter().try_for_each(|input| check_depth(input, depth + 1))
 }
+
+/// Whether a schema's name is one of those that are kept for the system.
+pub(crate) fn is_reserved(schema: &str) -> bool {
+    schema.starts_with("pg_") || schema == "information_schema"
+}

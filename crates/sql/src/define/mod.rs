@@ -28,7 +28,7 @@ use model::catalog::{
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::binder::{Binder, is_reserved};
 use crate::syntax::RoleName;
 
 /// The schemas that PostgreSQL always has, and that are not in the catalog.
@@ -169,8 +169,4 @@ fn derived_name(table: &str, columns: &[String], suffix: &str, is_taken: impl Fn
         [table, columns, &suffix].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
     };
     (0..).map(candidate).find(|name| !is_taken(name)).expect("numbers do not run out")
-}
-
-pub(crate) fn is_reserved(schema: &str) -> bool {
-    schema.starts_with("pg_") || schema == "information_schema"
 }
