@@ -4,6 +4,8 @@
 
 **Cause.** The search for calls that are made exactly once took `decode` for a plain function, so all its arguments counted. The binder never looked for a user's `decode`.
 
-**Fix.** Only the first two arguments count, as in a CASE. A later call that writes is not made if its arm is not reached, and is refused (0A000) if it is, as in a CASE. In quotes the name is the user's function, if there is one.
+**Fix.** Only the first two arguments count at first. The binder adds each later one when the conditions before it, with their calls made, show that it is reached. If a condition is known only as the statement runs, such as a subquery, a later call that writes is refused (0A000) when it is reached, as in a CASE. In quotes the name is the user's function, if there is one, and a view prints it in quotes.
+
+**What failed.** Counting only the first two refused `decode(1, 1, f(5), 0)`, which had been answered rightly. An independent review found that.
 
 **Test.** `greenplum::decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users`.

@@ -18,6 +18,15 @@ async fn decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users() {
     assert_eq!(session.value("SELECT decode(note(1), note(1), 'same')").await, "same");
     assert_eq!(session.value("SELECT decode(2, note(2), 'first', note(3), 'second', note(4)::text)").await, "first");
     assert_eq!(session.rows("SELECT n FROM notes ORDER BY n").await, ["1", "1", "2"]);
+    session.run("TRUNCATE notes").await;
+    assert_eq!(session.value("SELECT decode(1, 1, note(5), note(0))").await, "5");
+    assert_eq!(session.value("SELECT decode(note(6), 1, note(0), note(7), note(0), note(8))").await, "8");
+    session
+        .run(
+            "DO $$ DECLARE k text := 'b'; BEGIN PERFORM decode(k, 'a', note(0), 'b', decode(1, 2, 0, note(9))); END $$",
+        )
+        .await;
+    assert_eq!(session.rows("SELECT n FROM notes ORDER BY n").await, ["5", "6", "7", "8", "9"]);
     let arms = "SELECT sum(decode(n, 0, 0, 1, (SELECT 6 / n), nextval('s'))) FROM generate_series(0, 2) n";
     assert_eq!(session.value(arms).await, "7");
 
@@ -28,6 +37,8 @@ async fn decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users() {
         session.value(r#"SELECT ARRAY[decode(2, 2, 3), "decode"(2, 2, 3), own, users] FROM v"#).await,
         "{3,12,3,12}"
     );
+    assert_eq!(session.value(r#"SELECT "decode"(2, 2, note(3))"#).await, "12");
+    assert!(session.value("SELECT pg_get_viewdef('v')").await.contains(r#""decode"(2, 2, 3) AS users"#));
 }
 
 #[tokio::test]

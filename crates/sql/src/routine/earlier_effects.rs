@@ -26,7 +26,7 @@ pub(super) fn uses_session_state(name: &str) -> bool {
 impl Binder<'_> {
     /// Takes a call of a built-in function that has been bound to `value`. Returns its result, if it has been made.
     pub fn in_order_of_calls(&mut self, call: &ast::Call, value: Expr) -> Result<Expr> {
-        let is_effect = uses_session_state(&call.name) && self.calls.made_once.contains(&call.name.as_ptr());
+        let is_effect = uses_session_state(&call.name) && self.is_made_once(call);
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 

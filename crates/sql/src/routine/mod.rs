@@ -38,6 +38,15 @@ impl Binder<'_> {
         }
     }
 
+    pub fn is_made_once(&self, call: &ast::Call) -> bool {
+        self.calls.made_once.contains(&call.name.as_ptr())
+    }
+
+    /// Notes that an expression, which is yet to be bound, will be computed exactly once.
+    pub fn note_computed_once(&mut self, expr: &ast::Expr) {
+        self.calls.made_once.extend(once::calls_in_expr(expr, &self.catalog));
+    }
+
     /// Notes that a function of this name is called, and says whether a user has defined one.
     pub fn may_be_users(&mut self, name: &str) -> Result<bool> {
         self.calls.names.insert(name.rsplit('.').next().unwrap_or(name).to_owned());

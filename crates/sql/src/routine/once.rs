@@ -37,6 +37,13 @@ pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> Names {
     search.found
 }
 
+/// The same for an expression that is itself computed once.
+pub(super) fn calls_in_expr(expr: &Expr, catalog: &Catalog) -> Names {
+    let mut search = Search::new(catalog);
+    search.expr(expr);
+    search.found
+}
+
 /// The names themselves, without their schemas, of the calls in that query's expressions.
 pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> HashSet<&'a str> {
     let mut search = Search::new(catalog);
@@ -112,6 +119,8 @@ fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
         Expr::And(_) | Expr::Or(_) => 1,
         Expr::Call(call) if call.filter.is_some() => 0,
         Expr::Call(call) if call.name == "coalesce" => 1,
+        // The binder adds the others as it finds that they are reached.
+        Expr::Call(call) if call.name == "decode" => 2,
         _ => operands.len(),
     };
     operands.truncate(kept);
@@ -125,10 +134,9 @@ fn is_null(expr: &Expr) -> bool {
     }
 }
 
-/// Those of the common forms. Of a CASE, or the `decode` that stands for one, only what comes first.
+/// Those of the common forms. Of a CASE, only what comes first.
 fn operands(expr: &Expr) -> Vec<&Expr> {
     match expr {
-        Expr::Call(call) if call.name == "decode" => call.args.iter().take(2).collect(),
         Expr::Call(call) => call.args.iter().collect(),
         Expr::Cast(operand, _) | Expr::Prefix(_, operand) | Expr::Not(operand) | Expr::NamedArgument(_, operand) => {
             vec![operand]

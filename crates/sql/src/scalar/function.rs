@@ -57,6 +57,10 @@ impl Binder<'_> {
             self.scalar_function(name, args)?;
             return Err(wrong_use(format!("{part} specified, but {name} is not an aggregate function")));
         }
+        let is_users_decode = call.is_quoted_decode && self.may_be_users(name)?;
+        if is_users_decode && self.is_made_once(call) {
+            call.args.iter().for_each(|arg| self.note_computed_once(arg));
+        }
         match (name, call.args.as_slice()) {
             ("overlaps", [start1, end1, start2, end2]) => self.overlaps([start1, end1], [start2, end2]),
             // They look through domains, of which there are none.
@@ -64,10 +68,8 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
-            ("decode", [value, cases @ ..])
-                if cases.len() >= 2 && !(call.is_quoted_decode && self.may_be_users(name)?) =>
-            {
-                self.decode(value, cases)
+            ("decode", [value, cases @ ..]) if cases.len() >= 2 && !is_users_decode => {
+                self.decode(value, cases, self.is_made_once(call))
             }
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
@@ -129,20 +131,45 @@ impl Binder<'_> {
     }
 
     /// Greenplum's `decode(value, sought, result, ..., default)`, in which NULL finds NULL.
-    fn decode(&mut self, value: &ast::Expr, cases: &[ast::Expr]) -> Result<Expr> {
+    fn decode(&mut self, value: &ast::Expr, cases: &[ast::Expr], mut is_reached_once: bool) -> Result<Expr> {
         let value = self.scalar(value)?;
         let value = self.evaluated_once(value);
         let (pairs, default) = cases.as_chunks::<2>();
         let mut conditions = Vec::new();
-        let mut results = vec![default.first().map_or(Ok(Expr::null(Type::Unknown)), |default| self.scalar(default))?];
+        let mut results = vec![Expr::null(Type::Unknown)];
         for [sought, result] in pairs {
-            conditions.push(expr::compare(CompareOp::NotDistinct, self.copy_of(&value)?, self.scalar(sought)?)?);
-            results.push(self.scalar(result)?);
+            let condition =
+                expr::compare(CompareOp::NotDistinct, self.copy_of(&value)?, self.arm(sought, is_reached_once)?)?;
+            let [is_taken, is_passed] = if is_reached_once { self.ways_from(&condition) } else { [false; 2] };
+            conditions.push(condition);
+            results.push(self.arm(result, is_taken)?);
+            is_reached_once = is_passed;
+        }
+        if let [default] = default {
+            results[0] = self.arm(default, is_reached_once)?;
         }
         self.record_unused([&value]);
         let mut results = unify("DECODE", results)?;
         let otherwise = Box::new(results.remove(0));
         self.without_sets("DECODE", Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
+    }
+
+    fn arm(&mut self, arm: &ast::Expr, is_reached_once: bool) -> Result<Expr> {
+        if is_reached_once {
+            self.note_computed_once(arm);
+        }
+        self.scalar(arm)
+    }
+
+    /// Whether a condition is known to be true, and whether it is known to be false. A binding that makes no further
+    /// call goes both ways, and leaves the choice to the next.
+    fn ways_from(&mut self, condition: &Expr) -> [bool; 2] {
+        if self.is_describing() || self.calls.pending.is_some() {
+            return [true; 2];
+        }
+        // If it fails, it does so again when the statement runs.
+        let known = if condition.is_volatile() { None } else { self.constant(condition).ok().flatten() };
+        [true, false].map(|truth| known == Some(Value::Bool(truth)))
     }
 
     /// `make_interval(days => 3)`: the one function that is usually called with names.

@@ -108,7 +108,11 @@ impl Printer<'_> {
                     } else if !self.reader.is_on_search_path(*id) {
                         sql += &format!("{}.", quote_identifier(&name.schema));
                     }
-                    sql += &quote_identifier(&name.name);
+                    // Without quotes, this name is Greenplum's syntax.
+                    match name.name.as_str() {
+                        "decode" => sql += "\"decode\"",
+                        name => sql += &quote_identifier(name),
+                    }
                 }
                 Term::Constant(Value::Int(oid), Type::Reg(registry)) => {
                     sql += &self.object(*registry, ObjectId(*oid as u32));
