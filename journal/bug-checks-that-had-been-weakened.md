@@ -15,10 +15,10 @@ Some checks had been loosened to let a change through, and hid bugs. These have 
 | The syntax fuzzer | Demands PostgreSQL's SQLSTATE. Another is allowed only if one server gives the other's very error once a token is mended. One statement in 1,000 may be refused. It found [one bug](bug-a-call-in-a-missing-schema-blamed-the-function.md). |
 | `put_back_an_old_disk` | Believes a report that a restore has made void, as the leader does. If the segment then never recovers, every copy must refuse. `power_cuts/staged.rs` stages it. |
 | `DiscardWhileBehind` | Is planted again. None of 30,000 seeds meets it, since no random fault loses a member's disk. `staged.rs` loses the primary of a mirror that has no manifest. |
-| A packed table's fallback | May broadcast at most ten times the rows that would have been moved. The close's worst is 9.1. The bound of a plain broadcast, one, would take other plans. |
+| A packed table's fallback | May broadcast at most ten times the rows that would have been moved. The close's worst is 9.1. The bound of a plain broadcast, one, would take other plans. So this is still weaker than the check was before tables were packed. |
 | The two races | `bugs/_held.py` relays the standbys' requests and holds chosen ones. With each bug planted, its test failed in three runs of three. A slow machine makes one wait longer, and the other stage its moment again. |
 | The isolation specs | The list says how many of a spec's permutations may differ, and which must equal a serial order. It used to excuse whole specs. That found [one bug](bug-a-function-did-not-wait-for-the-drop-of-its-schema.md). |
-| `mixed_builds.py --scripts` | It had left a script in silence after any statement that took a minute, even one that succeeded, or hung only in the new program. Now only a failure ends a script, a hang is a fault unless the old program hangs there too, and what is left out is printed. |
+| `mixed_builds.py --scripts` | It had left a script in silence after any statement that took a minute, even one that succeeded, or hung only in the new program. Now only a failure ends a script, a hang is a fault unless the old program hangs there too, and what is left out is printed. It also excused any outcome of a statement that both programs refuse; now only 55000 is allowed for 0A000. |
 
 ## Cloudberry's expected files
 

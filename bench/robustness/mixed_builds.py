@@ -279,7 +279,8 @@ def by_scripts(old, new, pattern):
                 if was == will_be and mixed == "55000" and "ATTACH PARTITION" in sql:
                     print(f"{script.name} waits for the raise at: {sql}")
                     break
-                if mixed == HUNG or was == will_be != mixed and was != "0A000":
+                # What both refuse may instead have to wait for the raise. Any other outcome is a fault.
+                if mixed == HUNG or was == will_be != mixed and (was, mixed) != ("0A000", "55000"):
                     faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:200]}, not {str(was)[:200]}")
     return faults
 
