@@ -1,7 +1,8 @@
 //! Refuses what PostgreSQL accepts and Ledgerline does not implement.
 
-use expr::Expr;
+use expr::{Column, Expr};
 use model::{Result, SqlError, Type, Value};
+use plan::logical::Logical;
 
 pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
     if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
@@ -9,6 +10,20 @@ pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
 
 /// A condition that raises an error for any row that evaluates it.
 pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
+    raising("(fail)", error)
+}
+
+/// A plan that raises an error as soon as it is asked for a row.
+pub(crate) fn failing_rows(columns: Vec<Column>, error: &SqlError) -> Result<Logical> {
+    let failure = raising("(failure)", error)?;
+    // Its values fail too. Otherwise a condition on them could show that it has no rows, and the error would be lost.
+    let value =
+        |ty| Expr::Case { branches: vec![(failure.clone(), Expr::null(ty))], otherwise: Box::new(Expr::null(ty)) };
+    let values = columns.into_iter().map(|column| (column, value(column.ty))).collect();
+    Ok(Logical::unit().filter(failure).project(values).fenced())
+}
+
+fn raising(function: &str, error: &SqlError) -> Result<Expr> {
     let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
-    expr::call("(fail)", vec![text(error.state.as_str()), text(&error.message)])
+    expr::call(function, vec![text(error.state.as_str()), text(&error.message)])
 }

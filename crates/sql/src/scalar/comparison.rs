@@ -84,6 +84,8 @@ impl Binder<'_> {
             CompareOp::Lt | CompareOp::LtEq => CompareOp::Lt,
             CompareOp::Gt | CompareOp::GtEq => CompareOp::Gt,
         };
+        // PostgreSQL never folds it.
+        self.modifiers.stable_values += usize::from(pairs.len() > 1);
         let (a, b) = pairs.next_back().expect("rows are not empty");
         pairs.try_rfold(expr::compare(op, a, b)?, |rest, (a, b)| {
             let a = self.evaluated_once(a);
@@ -218,7 +220,8 @@ impl Binder<'_> {
             ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
                 // A row is one value here, as an element is.
                 let fields = row_fields(value).filter(|_| self.row_reading.is_earlier());
-                self.quantified_subquery(value, fields, symbol, query, all)
+                let test = self.quantified_subquery(value, fields, symbol, query, all)?;
+                Ok(self.as_array_test(test))
             }
             ast::QuantifiedSet::Array(array) => {
                 let value = self.scalar(value)?;
