@@ -37,6 +37,13 @@ pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> Names {
     search.found
 }
 
+/// The same for an expression that is itself computed once.
+pub(super) fn calls_in_expr(expr: &Expr, catalog: &Catalog) -> Names {
+    let mut search = Search::new(catalog);
+    search.expr(expr);
+    search.found
+}
+
 /// The names themselves, without their schemas, of the calls in that query's expressions.
 pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> HashSet<&'a str> {
     let mut search = Search::new(catalog);
@@ -112,6 +119,8 @@ fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
         Expr::And(_) | Expr::Or(_) => 1,
         Expr::Call(call) if call.filter.is_some() => 0,
         Expr::Call(call) if call.name == "coalesce" => 1,
+        // The binder adds the others as it finds that they are reached.
+        Expr::Call(call) if call.name == "decode" => 2,
         _ => operands.len(),
     };
     operands.truncate(kept);
