@@ -77,18 +77,18 @@ def add_cluster_options(parser):
     parser.add_argument("--secure", action="store_true", help="with passwords and TLS, as on real machines")
 
 
-def up(args, folder):
+def up(args, folder, *options):
     layout = ["--hosts", args.hosts, "--segments-per-host", args.segments_per_host, "--port", args.port]
     layout += ["--authentication", "--tls"] if args.secure else []
-    subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, "--detach"], check=True, stdout=subprocess.DEVNULL)
+    subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, *options, "--detach"], check=True, stdout=subprocess.DEVNULL)
 
 
 @contextmanager
-def ledgerline(args):
-    """Starts the cluster that `add_cluster_options` describes."""
+def ledgerline(args, *options):
+    """Starts the cluster that `add_cluster_options` describes. `options` go to `up` as they are."""
     with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
         folder = args.dir or f"{scratch}/cluster"
-        up(args, folder)
+        up(args, folder, *options)
         try:
             yield Cluster(args.ledgerline, folder)
         finally:

@@ -5,4 +5,4 @@
 - **Fix:** Every call on a folder, even closing a file, runs on one of at most 32 threads. Further statements wait without a thread, and can be cancelled. A job gives up its minimum when it ends, and no more work on a folder begins while stuck work holds 24 MiB.
 - **Test:** The reproduction of this name, and `hang/a-hung-load-folder-takes-every-thread-by-exports-and-listings.py`.
 - **Found by an independent review:** Work on a folder that met a stopping process failed with XX000, where it may be tried again. A unit test shows that.
-- **Cost:** A change of thread for each piece that is read or batch that is written. An export that hangs while it publishes its files still waits for the folder, since that step is its commit.
+- **Cost:** A change of thread for each piece that is read or batch that is written.

@@ -6,4 +6,4 @@
 - **Fix:** It borrows nothing beyond the half of the pool that it was promised, and spills instead. That alone left 2 errors in 789, so it is also spared while it holds at most 4 MiB more than that.
 - **Tests:** Two in `memory/src/broker.rs`. The same nine clients then had no error in 1,086 queries.
 - **Cost:** A second chance spills sooner.
-- **Left:** At 96 MiB that promise is only 10 MiB. A query that needs more than 14 which it cannot spill counts as at fault, and can still be cancelled twice beside others.
+- **Left:** At 96 MiB that promise is only 10 MiB. A query that needs more than 14 which it cannot spill counts as at fault, and could still be cancelled twice beside others. It now has [a last chance](bug-a-query-that-fits-alone-fails-beside-another.md).

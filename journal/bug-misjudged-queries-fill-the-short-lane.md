@@ -1,7 +1,11 @@
-# Misjudged queries fill the short lane
+# Misjudged queries filled the short lane
 
-- **Seen:** 300 joins of six small tables, each estimated as short, slept for minutes. About 270 were admitted, and every other query of a table then waited until they ended. Cancels and `pg_stat_activity` still work.
-- **Cause:** A query that overstays leaves the short lane only while the long lane has memory for it. In the end the minimums of such queries are the whole pool.
-- **Open.** Keeping more memory back does not help: a misjudged query looks like a short one when it arrives, and would take that too. Admission must take a promise back, by stopping a query and running it again in the long lane, which not every statement allows.
-  Ending the admission once the segments have reported would help only queries that are slow on their coordinator, and a drain relies on the same lease.
-- **Test:** The reproduction of this name.
+- **Seen:** 300 joins of six small tables, each estimated as short, slept for minutes. About 270 were admitted, and every other query of a table then waited until they ended.
+- **Cause:** A query that overstays left the short lane only while the long lane had memory for it. No reserve helps, since a misjudged query looks like a short one when it arrives.
+- **Fix:** A query that has waited a second for memory [recalls](../crates/admission/src/recall.rs) those that have run 64 times their estimate: all in the short lane, and in the long lane those beyond half of it.
+  One whose segments have finished gives up its promise and goes on. One that can start again unseen does so, as a long query. Any other stays, until the lane has started nothing for a minute,
+  or for 5 s if such queries hold most of the pool. Then the youngest is stopped as by a failover. Meanwhile every second start in the short lane goes to the query that is least like the others that wait.
+- **Tests:** The reproduction of this name, `hang/misjudged-queries-that-cannot-start-again-stop-the-others.py`, and those in `recall.rs`.
+- **Cost:** Two calls to the leader, from cluster version 3. Below it nothing is recalled. A recalled query loses its work, so in the long lane it is spared until the wait is a sixteenth of its age.
+  A misjudged statement that has had an effect, or has sent rows that cannot be resumed, can fail with 40001 where it would have kept everyone waiting.
+- **Not chosen:** Letting a recalled query go on without a promise. Hundreds that really use their minimums would then be let in together, and cancel each other.

@@ -17,6 +17,5 @@ A thread that waits for a turn gives back its dead stack and its cached blocks, 
 **Limits.**
 
 - Tokio does not say whether a thread has been replaced. So a session that has left offers its place again, for a millisecond, at least every 16 turns.
-- Admission goes by estimates. Enough queries that are estimated as short, and then run for minutes, still [fill the short lane](bug-misjudged-queries-fill-the-short-lane.md) until they are cancelled.
 - A function that recurs and runs a query at each level still slows with the square of its depth, since each wake-up polls every level on a fresh stack.
   It is no hang: the depth is at most 200, it can be cancelled, and it took 30 s at that depth in a development build on a saturated machine.

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use executor::MemoryNeed;
 
-use crate::Demand;
+use crate::{Demand, Recall};
 
 model::formats! {
     struct Demand {
@@ -15,4 +15,6 @@ model::formats! {
         4 => is_probe: bool,
         #[advisory(V3)] 5 => is_memory_retry: bool,
     }
+
+    enum Recall { #[since(V3)] 0 => Asked, #[since(V3)] 1 => Forced }
 }

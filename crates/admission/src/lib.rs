@@ -18,7 +18,9 @@
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
 //!   never waits for much larger ones to end.
 //!
-//! A query that is run again for want of memory asks for half of the pool. While one such runs, the others stand aside, so
+//! Misjudged queries could still come to hold all the memory, so those that wait can [`recall`] it.
+//!
+//! A query that is run again for want of memory asks for half of the pool, or more. While one such runs, the others stand aside, so
 //! that they do not hold up their lanes.
 //!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
@@ -28,6 +30,7 @@
 //! nobody else can start. It has no place in the order of arrival or in a class, so no query waits for its turn behind one.
 
 mod format;
+mod recall;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -36,11 +39,15 @@ use std::time::{Duration, Instant};
 use executor::MemoryNeed;
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
-use tokio::sync::oneshot;
+use tokio::sync::{oneshot, watch};
+
+use recall::Stays;
+pub use recall::{EARLIEST_RECALL, Recall};
 
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);
-const CLASS_RATIO: u128 = 4;
+const CLASS_RATIO: u64 = 4;
+const CLASSES: usize = u64::MAX.ilog(CLASS_RATIO) as usize + 1;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 6;
 /// While fewer of its own class than this are running, a long query may start however many others are.
@@ -52,6 +59,8 @@ const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
 const MOST_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
+/// However many queries wait, the whole queue is looked through again only so often.
+const LEAST_RECHECK: Duration = Duration::from_millis(100);
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -79,6 +88,7 @@ struct Running {
     demand: Demand,
     lane: Lane,
     since: Instant,
+    recall: Option<Recall>,
 }
 
 impl Running {
@@ -96,15 +106,38 @@ struct Queue<T> {
     arrivals: u64,
     /// What long queries leave free for the next load.
     load_room: usize,
+    /// Set from a recall in the short lane until no short query waits. Those that wait may be misjudged too, and each
+    /// would take a second to show it, so the oldest and the [`recall::rarest`] start in turn.
+    is_rarests_turn: Option<bool>,
 }
 
-fn class(work: Duration) -> u32 {
-    (work.as_nanos() / SHORT_WORK.as_nanos()).max(1).ilog(CLASS_RATIO)
+/// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
+#[derive(Default)]
+struct Tally {
+    /// The minimums in each lane.
+    short: usize,
+    loads: usize,
+    long: usize,
+    places: usize,
+    places_by_class: [usize; CLASSES],
+    has_memory_retry: bool,
+    stays: Stays,
+}
+
+fn class(work: Duration) -> usize {
+    (work.div_duration_f64(SHORT_WORK) as u64).max(1).ilog(CLASS_RATIO) as usize
 }
 
 impl<T> Queue<T> {
     fn new(pool: usize) -> Self {
-        Self { pool, running: BTreeMap::new(), waiting: BTreeMap::new(), arrivals: 0, load_room: 0 }
+        Self {
+            pool,
+            running: BTreeMap::new(),
+            waiting: BTreeMap::new(),
+            arrivals: 0,
+            load_room: 0,
+            is_rarests_turn: None,
+        }
     }
 
     fn join(&mut self, demand: Demand, waiter: T) -> u64 {
@@ -122,17 +155,24 @@ impl<T> Queue<T> {
     }
 
     /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
+    /// The exception is one that should end long before the queries that hold that memory.
     fn start_next(&mut self, now: Instant) -> Option<T> {
         self.demote(now);
-        let long_or_load = self.first_in(Lane::Load, now).or_else(|| self.first_in(Lane::Long, now));
-        let firsts = [self.first_in(Lane::Short, now), long_or_load];
+        let tally = &self.tally(now);
+        let long_or_load = self.first_in(Lane::Load, tally).or_else(|| self.first_in(Lane::Long, tally));
+        let short = self.first_in(Lane::Short, tally);
+        self.is_rarests_turn = short.and(self.is_rarests_turn);
+        let firsts = [short, long_or_load, long_or_load.and_then(|first| self.first_to_pass(first, tally))];
         let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe).map(|(place, _)| *place);
         let place = firsts.into_iter().flatten().chain(probes).find(|place| {
             let (demand, _) = &self.waiting[place];
-            self.has_memory(self.lane(demand), demand.memory.minimum)
+            self.has_memory(self.lane(demand), demand.memory.minimum, tally)
         })?;
         let (demand, waiter) = self.waiting.remove(&place)?;
-        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now });
+        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
+        if Some(place) == short {
+            self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
+        }
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
             "the running queries were promised more memory than a segment has"
@@ -140,18 +180,40 @@ impl<T> Queue<T> {
         Some(waiter)
     }
 
+    fn tally(&self, now: Instant) -> Tally {
+        let mut tally = Tally::default();
+        for running in self.running.values() {
+            let minimum = running.demand.memory.minimum;
+            match running.lane {
+                Lane::Short => tally.short += minimum,
+                Lane::Load => tally.loads += minimum,
+                Lane::Long => tally.long += minimum,
+            }
+            tally.has_memory_retry |= running.demand.is_memory_retry;
+            if running.lane == Lane::Long && !running.demand.is_probe {
+                tally.places += 1;
+                tally.places_by_class[class(running.work(now))] += 1;
+            }
+        }
+        tally.stays = Stays::of(self.running_in(Lane::Long), now);
+        tally
+    }
+
     /// The waiting query that is next in a lane, if it is the turn of any.
-    fn first_in(&self, lane: Lane, now: Instant) -> Option<u64> {
+    fn first_in(&self, lane: Lane, tally: &Tally) -> Option<u64> {
         let mut due = self
             .waiting
             .iter()
-            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, now));
+            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally));
         let first = due.next()?;
         let (&oldest, (oldest_demand, _)) = first;
         let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));
         let mut near = due.clone().take_while(|(place, _)| place - oldest <= MOST_PASSED);
         if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
             return Some(place);
+        }
+        if lane == Lane::Short && self.is_rarests_turn == Some(true) {
+            return recall::rarest(due);
         }
         if lane != Lane::Long {
             return Some(oldest);
@@ -163,9 +225,24 @@ impl<T> Queue<T> {
         };
         // Only a query that leaves memory for the oldest may pass it.
         let may_start = |&(place, demand): &(u64, &Demand)| {
-            place == oldest || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum)
+            place == oldest || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum, tally)
         };
         due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
+    }
+
+    /// The oldest load or long query that may start while `first` waits for far longer ones to end.
+    fn first_to_pass(&self, first: u64, tally: &Tally) -> Option<u64> {
+        let (blocked, _) = &self.waiting[&first];
+        let may_pass = |demand: &Demand| {
+            let held = tally.stays.held_by_far_longer_than(if demand.is_load { Duration::ZERO } else { demand.work });
+            held > 0
+                && !self.fits_beside(held, blocked, tally)
+                && self.fits_beside(held, demand, tally)
+                && !demand.is_probe
+                && self.lane(demand) != Lane::Short
+                && self.has_turn(demand, tally)
+        };
+        self.waiting.iter().find(|(_, (demand, _))| may_pass(demand)).map(|(place, _)| *place)
     }
 
     /// Moves the short queries that have overstayed to the long lane, which frees their memory for other short ones.
@@ -173,9 +250,10 @@ impl<T> Queue<T> {
     fn demote(&mut self, now: Instant) {
         let has_overstayed = |running: &Running| running.lane == Lane::Short && running.work(now) >= SHORT_WORK;
         while let Some((&place, running)) = self.running.iter().find(|(_, running)| has_overstayed(running))
-            && self.has_memory(Lane::Long, running.demand.memory.minimum)
-            && self.first_in(Lane::Load, now).is_none()
-            && self.first_in(Lane::Long, now).is_none_or(|first| place < first)
+            && let tally = &self.tally(now)
+            && self.has_memory(Lane::Long, running.demand.memory.minimum, tally)
+            && self.first_in(Lane::Load, tally).is_none()
+            && self.first_in(Lane::Long, tally).is_none_or(|first| place < first)
         {
             self.running.entry(place).and_modify(|running| running.lane = Lane::Long);
         }
@@ -189,44 +267,42 @@ impl<T> Queue<T> {
         }
     }
 
-    fn has_turn(&self, demand: &Demand, now: Instant) -> bool {
-        if demand.is_memory_retry && self.running.values().any(|running| running.demand.is_memory_retry) {
+    fn has_turn(&self, demand: &Demand, tally: &Tally) -> bool {
+        if demand.is_memory_retry && tally.has_memory_retry {
             return false;
         }
         match self.lane(demand) {
             Lane::Short => true,
-            Lane::Load => {
-                let held = self.held_by(Lane::Load);
-                held == 0 || held + demand.memory.minimum <= self.main_pool() / 2
-            }
+            Lane::Load => tally.loads == 0 || tally.loads + demand.memory.minimum <= self.main_pool() / 2,
             Lane::Long => {
-                let others = || self.running_in(Lane::Long).filter(|running| !running.demand.is_probe);
-                let peers = others().filter(|running| class(running.work(now)) == class(demand.work));
-                let has_place = others().count() < PLACES || peers.count() < PLACES_OF_A_CLASS;
+                let has_place = tally.places < PLACES || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
-                (demand.blocks_others || has_place)
-                    && self.held_by(Lane::Load) + demand.memory.minimum <= self.main_pool()
+                (demand.blocks_others || has_place) && tally.loads + demand.memory.minimum <= self.main_pool()
             }
         }
     }
 
-    fn has_memory(&self, lane: Lane, minimum: usize) -> bool {
-        let loads = self.held_by(Lane::Load);
-        let long = self.held_by(Lane::Long);
+    fn has_memory(&self, lane: Lane, minimum: usize, tally: &Tally) -> bool {
+        let Tally { short, loads, long, .. } = *tally;
         match lane {
-            Lane::Short => self.held_by(Lane::Short) + minimum <= self.pool - self.main_pool(),
+            Lane::Short => short + minimum <= self.pool - self.main_pool(),
             // Only a long query that runs alone may take the room kept for loads. Otherwise it might never run.
             Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
             _ => loads + long + minimum <= self.main_pool(),
         }
     }
 
-    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &Running> {
-        self.running.values().filter(move |running| running.lane == lane)
+    /// Whether a load or a long query could start if long queries held only so much.
+    fn fits_beside(&self, long: usize, demand: &Demand, tally: &Tally) -> bool {
+        self.has_memory(
+            self.lane(demand),
+            demand.memory.minimum,
+            &Tally { long, loads: tally.loads, ..Tally::default() },
+        )
     }
 
-    fn held_by(&self, lane: Lane) -> usize {
-        self.running_in(lane).map(|running| running.demand.memory.minimum).sum()
+    fn running_in(&self, lane: Lane) -> impl Iterator<Item = &Running> {
+        self.running.values().filter(move |running| running.lane == lane)
     }
 
     /// The part of the pool that loads and long queries share.
@@ -239,6 +315,9 @@ pub struct Admission {
     queue: Mutex<Queue<oneshot::Sender<()>>>,
     /// Held by the one query that is running again, on a coordinator alone, after it was refused memory.
     memory_retry: Arc<tokio::sync::Mutex<()>>,
+    /// Changes whenever some query has been recalled.
+    recalls: watch::Sender<()>,
+    rechecked_at: Mutex<Instant>,
 }
 
 /// The right to run again after being refused memory. One query holds it at a time.
@@ -255,7 +334,12 @@ pub struct Ticket {
 impl Admission {
     /// `pool` is the memory that one segment can lend to queries, in bytes.
     pub fn new(pool: usize) -> Arc<Self> {
-        Arc::new(Self { queue: Mutex::new(Queue::new(pool)), memory_retry: Arc::default() })
+        Arc::new(Self {
+            queue: Mutex::new(Queue::new(pool)),
+            memory_retry: Arc::default(),
+            recalls: watch::Sender::new(()),
+            rechecked_at: Mutex::new(Instant::now()),
+        })
     }
 
     pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
@@ -273,9 +357,13 @@ impl Admission {
             Ok(queue.join(demand, admit))
         })?;
         let ticket = Ticket { admission: self.clone(), place };
+        let arrived = Instant::now();
         // Time alone can bring a turn, when a running query overstays.
         while tokio::time::timeout(RECHECK, &mut admitted).await.is_err() {
-            self.change(|_| ());
+            self.recheck();
+            if self.queue.lock().recall_for(place, arrived.elapsed(), Instant::now()) {
+                self.recalls.send_replace(());
+            }
         }
         Ok(ticket)
     }
@@ -290,8 +378,20 @@ impl Admission {
         self.queue.lock().pool / 2
     }
 
+    /// The most that any query may be promised. Only short queries then run beside it.
+    pub fn largest_minimum(&self) -> usize {
+        self.queue.lock().main_pool()
+    }
+
     pub fn has_waiters(&self) -> bool {
         self.queue.lock().waiting.values().any(|(demand, _)| !demand.is_probe)
+    }
+
+    fn recheck(&self) {
+        if let Some(mut rechecked_at) = self.rechecked_at.try_lock().filter(|at| at.elapsed() >= LEAST_RECHECK) {
+            self.change(|_| ());
+            *rechecked_at = Instant::now();
+        }
     }
 
     fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
@@ -304,9 +404,29 @@ impl Admission {
     }
 }
 
+impl Ticket {
+    /// Resolves once the query's memory is wanted back at least so urgently.
+    pub fn recalled(&self, urgency: Recall) -> impl Future<Output = ()> + use<> {
+        let admission = self.admission.clone();
+        let place = self.place;
+        async move {
+            let mut recalls = admission.recalls.subscribe();
+            let recall = || admission.queue.lock().running.get(&place).and_then(|running| running.recall);
+            while recall() < Some(urgency) {
+                recalls.changed().await.expect("the sender is the admission's own");
+            }
+        }
+    }
+
+    /// For a query that no longer holds anything on the segments.
+    pub fn give_back(&self) {
+        self.admission.change(|queue| queue.leave(self.place));
+    }
+}
+
 impl Drop for Ticket {
     fn drop(&mut self) {
-        self.admission.change(|queue| queue.leave(self.place));
+        self.give_back();
     }
 }
 
@@ -314,7 +434,7 @@ impl Drop for Ticket {
 mod tests {
     use super::*;
 
-    fn demand(minimum: usize, work_ms: u64) -> Demand {
+    pub fn demand(minimum: usize, work_ms: u64) -> Demand {
         Demand {
             memory: MemoryNeed { minimum, wanted: minimum },
             work: Duration::from_millis(work_ms),
@@ -325,13 +445,13 @@ mod tests {
         }
     }
 
-    fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
+    pub fn queue_of(demands: &[(Demand, &'static str)]) -> Queue<&'static str> {
         let mut queue = Queue::new(100);
         demands.iter().for_each(|&(demand, name)| _ = queue.join(demand, name));
         queue
     }
 
-    fn started(queue: &mut Queue<&'static str>, now: Instant) -> Vec<&'static str> {
+    pub fn started(queue: &mut Queue<&'static str>, now: Instant) -> Vec<&'static str> {
         std::iter::from_fn(|| queue.start_next(now)).collect()
     }
 
@@ -484,6 +604,19 @@ mod tests {
         assert_eq!(started(&mut queue, Instant::now()), ["slow", "probe"]);
         (0..PLACES).for_each(|_| _ = queue.join(demand(1, 1000), "later"));
         assert_eq!(started(&mut queue, Instant::now()), ["later"; PLACES - 1]);
+    }
+
+    /// It took the product of the two counts, which here would be hours.
+    #[test]
+    fn a_decision_among_thousands_looks_at_each_query_once() {
+        let mut queue = Queue::new(1 << 30);
+        let now = Instant::now();
+        for _ in 0..200_000 {
+            let place = queue.join(demand(1, 1000), "waiting");
+            let running = Running { demand: demand(1, 1000), lane: Lane::Long, since: now, recall: None };
+            queue.running.insert(u64::MAX - place, running);
+        }
+        assert!(started(&mut queue, now).is_empty());
     }
 
     #[test]

@@ -8,15 +8,15 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, Recall};
 use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
-use leader::{Admitted, ReadPreference, Route};
+use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{NodeActuals, Planned};
-use tokio::sync::{mpsc, oneshot};
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
@@ -33,8 +33,13 @@ const GRACE_DIVISOR: u32 = 5;
 const LONGEST_GRACE: Duration = Duration::from_millis(100);
 /// An attempt that has run for longer waits to see whether a silent host comes back, rather than lose its work.
 const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
+/// How long a query that was refused memory waits for half of the pool, and after a second refusal for all that it may have.
+const SECOND_CHANCES_PATIENCE: Duration = Duration::from_secs(15);
+const LAST_CHANCES_PATIENCE: Duration = Duration::from_secs(30);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
+
+const RECALLED: &str = "the statement was stopped to free its memory for others";
 
 /// The data of a COPY FROM STDIN.
 pub(crate) type ClientData = mpsc::Receiver<Result<Batch>>;
@@ -51,14 +56,24 @@ pub(crate) struct Attempt<'a> {
     pub delivery: &'a Delivery<'a>,
     /// Whether it does something that giving it up would not undo.
     pub has_effect: bool,
+    /// Whether the query may be run again from its start, while its client has seen no row.
+    pub is_repeatable: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
     pub is_load: bool,
     pub is_probe: bool,
-    /// Whether an earlier attempt was refused memory.
-    pub is_memory_retry: bool,
+    pub hindsight: Hindsight,
     /// Is told when the attempt has been admitted, if somebody watches it.
     pub watcher: Option<oneshot::Sender<Started>>,
+}
+
+/// What earlier attempts have shown of a query's needs.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct Hindsight {
+    /// How many of them were refused memory.
+    pub refusals: u32,
+    /// How long the query had run when admission last recalled it.
+    pub least_work: Duration,
 }
 
 /// An attempt that succeeded. Its reports are complete unless its rows were streamed.
@@ -107,6 +122,14 @@ impl Finished {
     }
 }
 
+/// The memory that an attempt is sure of, for as long as it keeps this.
+struct Promise {
+    need: MemoryNeed,
+    /// A query that runs only on the coordinator need not be admitted.
+    admitted: Option<Admitted>,
+    _permit: Option<Lease>,
+}
+
 /// The segments that take part, and the route to a member of each, in the same order.
 struct Participants {
     segments: Vec<SegmentId>,
@@ -121,10 +144,7 @@ impl Attempt<'_> {
         let need = self.memory_need(&sent_plan, sent_memory.size());
 
         self.record.queue(&planned, segments.len());
-        let admitted = self.admit(&planned, need, &segments).await?;
-        // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
-        let needs_permit = self.is_memory_retry && admitted.is_none();
-        let _permit = if needs_permit { Some(self.view.leader.permit_memory_retry().await?) } else { None };
+        let Promise { need, admitted, _permit } = self.admit(&planned, need, &segments).await?;
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
@@ -145,7 +165,7 @@ impl Attempt<'_> {
         drop(own_memory);
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
-        let (reports, have_all_reported) = self.wait(root, &mut calls, &participants).await?;
+        let (reports, have_all_reported) = self.wait(query, root, &mut calls, &participants, admitted.as_ref()).await?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
@@ -163,27 +183,49 @@ impl Attempt<'_> {
     }
 
     fn memory_need(&self, plan: &Plan, plan_bytes: usize) -> MemoryNeed {
-        let mut need = executor::memory_need(plan, plan_bytes, &self.tuning.for_plan(plan));
-        let generous = self.view.leader.generous_minimum();
+        let need = executor::memory_need(plan, plan_bytes, &self.tuning.for_plan(plan));
         let with_tables = need.minimum + executor::packed_table_bytes(plan);
-        need.minimum = need.minimum.max(if self.is_memory_retry { generous } else { with_tables.min(generous) });
-        need.wanted = need.wanted.max(need.minimum);
-        need
+        need.at_least(with_tables.min(self.view.leader.generous_minimum()))
     }
 
-    /// A query that runs only on the coordinator need not be admitted.
-    async fn admit(&self, planned: &Planned, memory: MemoryNeed, segments: &[SegmentId]) -> Result<Option<Admitted>> {
-        if segments.is_empty() {
-            return Ok(None);
+    /// A query that has been refused memory asks for more than its estimate. Whoever holds that may never end, so after a
+    /// while it makes do with less.
+    async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<Promise> {
+        let leader = &self.view.leader;
+        let generous = need.at_least(leader.generous_minimum());
+        let (wished, patience, lesser) = match self.hindsight.refusals {
+            0 => return self.wait_for_turn(planned, need, segments, false).await,
+            1 => (generous, SECOND_CHANCES_PATIENCE, need),
+            _ if segments.is_empty() => (generous, SECOND_CHANCES_PATIENCE, need),
+            _ => (need.at_least(leader.largest_minimum()), LAST_CHANCES_PATIENCE, generous),
+        };
+        match tokio::time::timeout(patience, self.wait_for_turn(planned, wished, segments, true)).await {
+            Ok(promise) => promise,
+            Err(_) => self.wait_for_turn(planned, lesser, segments, lesser.minimum > need.minimum).await,
         }
-        let work =
-            Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
-        let Attempt { is_load, is_probe, is_memory_retry, .. } = *self;
-        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
+    }
+
+    async fn wait_for_turn(
+        &self,
+        planned: &Planned,
+        memory: MemoryNeed,
+        segments: &[SegmentId],
+        is_memory_retry: bool,
+    ) -> Result<Promise> {
         let ReadView { leader, snapshot, txn, .. } = self.view;
+        if segments.is_empty() {
+            // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
+            let permit = if is_memory_retry { Some(leader.permit_memory_retry().await?) } else { None };
+            return Ok(Promise { need: memory, admitted: None, _permit: permit });
+        }
+        let estimate =
+            Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
+        let work = estimate.max(self.hindsight.least_work);
+        let Attempt { is_load, is_probe, .. } = *self;
+        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
-        Ok(Some(admitted))
+        Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
     }
 
     fn job(
@@ -202,7 +244,7 @@ impl Attempt<'_> {
             plan,
             plan_bytes,
             minimum: need.minimum,
-            most_workers: if self.is_memory_retry { 1 } else { usize::MAX },
+            most_workers: if self.hindsight.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),
             context: self.context.clone(),
         }
@@ -274,10 +316,14 @@ impl Attempt<'_> {
     /// Returns the reports that have arrived, and whether those are all.
     async fn wait(
         &self,
+        query: QueryId,
         root: impl Future<Output = Result<JobReport>> + Unpin,
         calls: &mut (impl Stream<Item = Result<Reports>> + Unpin),
         participants: &Participants,
+        admitted: Option<&Admitted>,
     ) -> Result<(Reports, bool)> {
+        let segments_done = watch::Sender::new(false);
+        let mut stopped = Box::pin(self.answer_recalls(query, admitted, segments_done.subscribe()).fuse());
         let mut root = root.fuse();
         let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
         let may_use_other_copies = self.read_preference != ReadPreference::Primary && !self.has_effect;
@@ -293,7 +339,10 @@ impl Attempt<'_> {
                 biased;
                 reply = calls.try_next(), if !have_all_reported => match reply? {
                     Some(reply) => reports.extend(reply),
-                    None => have_all_reported = true,
+                    None => {
+                        have_all_reported = true;
+                        segments_done.send_replace(true);
+                    }
                 },
                 report = &mut root => {
                     reports.push((Site::Coordinator, report?));
@@ -310,9 +359,36 @@ impl Attempt<'_> {
                         None => SqlError::interrupted("the leading coordinator was lost"),
                     });
                 },
+                outcome = &mut stopped => outcome?,
             }
         }
         Ok((reports, have_all_reported))
+    }
+
+    /// Gives the query's memory back when admission asks for it. Fails if the attempt must stop for that.
+    async fn answer_recalls(
+        &self,
+        query: QueryId,
+        admitted: Option<&Admitted>,
+        mut segments_done: watch::Receiver<bool>,
+    ) -> Result<()> {
+        let Some(admitted) = admitted else { return Ok(()) };
+        admitted.recalled(Recall::Asked).await;
+        let must_stop = async {
+            let can_start_again =
+                self.is_repeatable && !self.delivery.has_begun() && self.dispatcher.sequences.try_stop(query);
+            if !can_start_again {
+                admitted.recalled(Recall::Forced).await;
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = segments_done.wait_for(|is_done| *is_done).map(drop) => {}
+            () = must_stop => return Err(recalled()),
+        }
+        self.dispatcher.executor.give_up_minimum(query);
+        admitted.give_back_memory().await;
+        Ok(())
     }
 }
 
@@ -326,6 +402,16 @@ impl Participants {
         assert_eq!(self.segments.len(), self.routes.len());
         self.segments.iter().copied().zip(&self.routes)
     }
+}
+
+fn recalled() -> SqlError {
+    SqlError::interrupted(RECALLED)
+        .detail("It had run far longer than was estimated, as had others, and no query could start beside them.")
+        .hint("Run it again, and fewer of its kind at once.")
+}
+
+pub(crate) fn is_recall(error: &SqlError) -> bool {
+    error.message == RECALLED
 }
 
 fn has_long_plan(job: &Job) -> bool {

@@ -17,7 +17,7 @@ use model::Result;
 use planner::{Feedback, Prober, Rewritten};
 use tokio::sync::Semaphore;
 
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, Hindsight};
 use crate::query::Dispatch;
 use crate::rows::Delivery;
 use crate::status::QueryRecord;
@@ -123,7 +123,7 @@ impl Dispatch {
     async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
         let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
         let (planned, _plan_memory) = self.plan_in(&self.context, options, Some(query), &Feedback::default()).await?;
-        let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, false) };
+        let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, Hindsight::default()) };
         let finished = attempt.run(planned.into(), None).await?;
         Ok(finished.spool.rows_pushed() == 0)
     }

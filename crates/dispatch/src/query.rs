@@ -1,10 +1,11 @@
 //! Plans a bound query and runs it, again if need be.
 //!
 //! A query is run again if a segment or the leader was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
-//! leaves those out. For five more reasons, it is run again only while its client has seen none:
+//! leaves those out. For six more reasons, it is run again only while its client has seen none:
 //!
-//! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried once, with one
-//!   worker and a generous minimum.
+//! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried with one worker
+//!   and a generous minimum, and if only its neighbours stopped that, once more with the largest minimum.
+//! - It ran far past its estimate, and admission recalled its memory. It queues again as the long query that it is.
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
@@ -29,7 +30,7 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::attempt::{Attempt, ClientData, Finished};
+use crate::attempt::{Attempt, ClientData, Finished, Hindsight, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::outlet::Resumption;
@@ -51,6 +52,8 @@ pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 /// A statement may itself be what makes its long attempts fail, so only this many earn it another minute.
 const MOST_LONG_ATTEMPTS: u32 = 5;
+/// A query that has been refused memory so often has had its last chance.
+const MOST_REFUSALS: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
 
@@ -169,7 +172,7 @@ impl Dispatch {
         let mut give_up_at = None;
         let mut long_attempts = 0;
         let mut pause = FIRST_PAUSE;
-        let mut is_memory_retry = false;
+        let mut hindsight = Hindsight::default();
         let mut latest = None;
         let progress = |latest: &Option<ChosenPlan>| {
             delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.checkpoints.rounds() as u64)
@@ -179,20 +182,22 @@ impl Dispatch {
             let began = Instant::now();
             let attempt = async {
                 let Some(replay) = &mut replay else {
-                    return self.attempt(options, delivery, client_data.take(), is_memory_retry, &mut latest).await;
+                    return self.attempt(options, delivery, client_data.take(), hindsight, &mut latest).await;
                 };
                 let latest = &mut latest;
-                Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), is_memory_retry, latest))).await
+                Box::pin(replay.feed(|data| self.attempt(options, delivery, Some(data), hindsight, latest))).await
             };
             let error = match attempt.await {
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                Err(error) if error.retry == Retry::WithMoreMemory && !is_memory_retry => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && hindsight.refusals < MOST_REFUSALS => error,
                 outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
             if progress(&latest) > progress_before {
                 give_up_at = None;
                 pause = Duration::ZERO;
+            } else if is_recall(&error) {
+                give_up_at = None;
             } else if began.elapsed() > LONG_ATTEMPT
                 && error.state != SqlState::CANNOT_CONNECT_NOW
                 && long_attempts < MOST_LONG_ATTEMPTS
@@ -213,7 +218,11 @@ impl Dispatch {
                 if let Some(replay) = &mut replay {
                     replay.gather().await?;
                 }
-                is_memory_retry = true;
+                hindsight.refusals += 1;
+            }
+            if is_recall(&error) {
+                let status = self.record.status();
+                hindsight.least_work = status.elapsed().saturating_sub(status.queued());
             }
             if error.retry == Retry::WithoutCheckpoints {
                 options.checkpointing = None;
@@ -330,7 +339,7 @@ impl Dispatch {
         options: planner::Options,
         delivery: &Delivery<'_>,
         mut client_data: Option<ClientData>,
-        is_memory_retry: bool,
+        hindsight: Hindsight,
         latest: &mut Option<ChosenPlan>,
     ) -> Result<Finished> {
         latest.take_if(|chosen| !delivery.has_begun() && chosen.checkpoints.rounds() == 0);
@@ -363,7 +372,7 @@ impl Dispatch {
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {
                     checkpoints: chosen.checkpoints.clone(),
-                    ..self.attempt_of(&self.record, delivery, is_memory_retry)
+                    ..self.attempt_of(&self.record, delivery, hindsight)
                 };
                 // The sizes that a continued plan shows are those of only a part of its work.
                 if is_continued || !self.may_replan(&planned, &history) {
@@ -417,7 +426,7 @@ impl Dispatch {
         &'a self,
         record: &'a Arc<QueryRecord>,
         delivery: &'a Delivery<'a>,
-        is_memory_retry: bool,
+        hindsight: Hindsight,
     ) -> Attempt<'a> {
         Attempt {
             dispatcher: &self.dispatcher,
@@ -429,10 +438,11 @@ impl Dispatch {
             record,
             delivery,
             has_effect: self.query.root.has_effect(),
+            is_repeatable: self.is_repeatable(),
             checkpoints: Arc::default(),
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
-            is_memory_retry,
+            hindsight,
             watcher: None,
         }
     }

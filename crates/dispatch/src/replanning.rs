@@ -19,7 +19,7 @@ use plan::physical::{NodeId, NodeObservation};
 use planner::{Feedback, Findings, Planned, Revision, Rewritten, Sensitivity};
 use tokio::sync::oneshot;
 
-use crate::attempt::Attempt;
+use crate::attempt::{Attempt, Hindsight};
 use crate::copy_files;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
@@ -173,7 +173,7 @@ impl Dispatch {
         let running = Running { options, rewritten, history: &history, planned: Arc::new(planned) };
         let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
         let tuning = Tuning { reports_observations: true, ..self.tuning };
-        let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, false) };
+        let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, Hindsight::default()) };
         let began = Instant::now();
         let finished =
             tokio::time::timeout(LONGEST_TRIAL, attempt.run(running.planned.clone(), None)).await.ok()?.ok()?;

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, Recall};
 use coordinator::{Attestation, Changes, HeldLocks, ReadPreference};
 use model::catalog::{Position, Role, Sequence, Table};
 use model::{
@@ -62,6 +62,8 @@ model::formats! {
     #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
     #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }
     #[since(V2)] call PermitMemoryRetry { 0 => link: LinkId, 1 => lease: LeaseId }
+    #[since(V3)] call AwaitRecall { 0 => link: LinkId, 1 => lease: LeaseId, 2 => urgency: Recall }
+    #[since(V3)] call GiveBackMemory { 0 => link: LinkId, 1 => lease: LeaseId }
     #[since(V2)] call FindPrimaries { 0 => link: LinkId, 1 => segments: Vec<SegmentId>, 2 => txn: Option<TxnId> }
     #[since(V2)] call GetExport { 0 => number: u64 }
     #[since(V2)] call GetRoster { 0 => link: LinkId }

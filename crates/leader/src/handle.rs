@@ -7,12 +7,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, EARLIEST_RECALL, Recall};
 use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
 use model::catalog::{Catalog, Position, Role, Run, Table};
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
 use tokio::time::{Instant, sleep, timeout};
@@ -76,7 +77,28 @@ pub struct Seat {
 pub struct Admitted {
     /// A member of each segment that was asked for, in the same order.
     pub routes: Vec<Route>,
-    _lease: Lease,
+    link: Arc<Link>,
+    lease: Lease,
+}
+
+impl Admitted {
+    /// Resolves once admission wants the query's memory back at least so urgently. Most queries end before this asks.
+    pub async fn recalled(&self, urgency: Recall) {
+        sleep(EARLIEST_RECALL).await;
+        self.insist(|| AwaitRecall { link: self.link.id, lease: self.lease.id, urgency }).await;
+    }
+
+    /// For a query whose segments have finished.
+    pub async fn give_back_memory(&self) {
+        self.insist(|| GiveBackMemory { link: self.link.id, lease: self.lease.id }).await;
+    }
+
+    /// Never resolves once the link has ended, which has ended the admission too.
+    async fn insist<R: Request>(&self, request: impl Fn() -> R) {
+        while !version::allows(FormatVersion::V3) || self.link.call(request()).await.is_err() {
+            sleep(EARLIEST_RECALL).await;
+        }
+    }
 }
 
 /// The time in which a request that fails is made again.
@@ -238,8 +260,8 @@ impl LeaderHandle {
     ) -> Result<Admitted> {
         let ask =
             |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
-        let (routes, _, lease) = self.ask_for_lease(ask).await?;
-        Ok(Admitted { routes, _lease: lease })
+        let (routes, link, lease) = self.ask_for_lease(ask).await?;
+        Ok(Admitted { routes, link, lease })
     }
 
     pub async fn permit_memory_retry(&self) -> Result<Lease> {
@@ -248,6 +270,10 @@ impl LeaderHandle {
 
     pub fn generous_minimum(&self) -> usize {
         self.locator.admission.generous_minimum()
+    }
+
+    pub fn largest_minimum(&self) -> usize {
+        self.locator.admission.largest_minimum()
     }
 
     pub fn has_queued_queries(&self) -> bool {

@@ -48,7 +48,7 @@ pub(crate) type SharedTransaction = Arc<RwLock<Option<Transaction>>>;
 pub(crate) enum Leased {
     Session(SessionEntry),
     Transaction(TxnId, SharedTransaction),
-    Query { _ticket: Ticket, _routes: Vec<Route> },
+    Query { ticket: Ticket, _routes: Vec<Route> },
     MemoryRetry { _permit: MemoryRetryPermit },
 }
 
@@ -121,6 +121,14 @@ impl LeaseTable {
             _ => None,
         };
         self.state.lock().leased.values().rev().find_map(find).ok_or_else(transaction_lost)
+    }
+
+    /// Fails if the query has ended.
+    pub fn with_ticket<T>(&self, lease: LeaseId, work: impl FnOnce(&Ticket) -> T) -> Result<T> {
+        match self.state.lock().leased.get(&lease) {
+            Some(Leased::Query { ticket, .. }) => Ok(work(ticket)),
+            _ => Err(link_lost()),
+        }
     }
 
     pub fn sessions(&self) -> Vec<SessionEntry> {

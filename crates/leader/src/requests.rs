@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, Recall, Ticket};
 use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
@@ -183,8 +183,19 @@ requests! {
             ReadPreference::Mirror => vec![true; segments.len()],
         };
         let routes = find_routes(server, table, &segments, preference, txn, &prefers_mirror).await?;
-        table.keep(lease, Leased::Query { _ticket: ticket, _routes: routes.clone() })?;
+        table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
         Ok(routes)
+    }
+
+    /// Waits until admission wants a running query's memory back at least so urgently.
+    "leader.await_recall": AwaitRecall { lease: LeaseId, urgency: Recall } -> () = |_, table| {
+        table.with_ticket(lease, |ticket| ticket.recalled(urgency))?.await;
+        Ok(())
+    }
+
+    /// Says that a query's segments have finished. It keeps its routes, since its last rows may still be on their way.
+    "leader.give_back_memory": GiveBackMemory { lease: LeaseId } -> () = |_, table| {
+        table.with_ticket(lease, Ticket::give_back)
     }
 
     "leader.permit_memory_retry": PermitMemoryRetry { lease: LeaseId } -> () = |server, table| {

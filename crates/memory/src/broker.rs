@@ -10,6 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, Waker};
+use std::time::{Duration, Instant};
 
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -22,6 +23,8 @@ use crate::spill_quota::SpillOwner;
 
 /// The ledger hears of a query's blocks when they have changed by this much.
 const REPORT_STRIDE: usize = 1 << 20;
+/// While clients hold much, what the process really holds is compared with the ledger this often.
+const AUDIT_EVERY: Duration = Duration::from_millis(50);
 /// The caches of one query may take this part of the pool.
 const POOL_PER_CACHES: usize = 8;
 
@@ -42,6 +45,7 @@ struct AccountRegistry {
     ledger: Ledger,
     lines: HashMap<u64, Line>,
     next_id: u64,
+    audited_at: Option<Instant>,
 }
 
 struct Line {
@@ -64,6 +68,15 @@ impl AccountRegistry {
         self.ledger = self.ledger.with(before, after);
     }
 
+    fn audit(&mut self) {
+        if self.audited_at.is_none_or(|at| at.elapsed() >= AUDIT_EVERY) {
+            let held =
+                self.lines.values().map(|line| Holding { seen: line.allocations.bytes(), ..line.holding }.held());
+            self.ledger.unaccounted = guard::pool_in_use().saturating_sub(held.sum());
+            self.audited_at = Some(Instant::now());
+        }
+    }
+
     /// Cancels queries, those most at fault first, until the cancelled ones hold this much.
     fn cancel(&mut self, bytes: usize) {
         // The query at fault may be in a long step, and not have reported what it took.
@@ -71,7 +84,10 @@ impl AccountRegistry {
             let after = Holding { seen: line.allocations.bytes(), ..line.holding };
             self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
         }
-        let is_spared = |line: &Line| line.holding.is_spared() && !line.allocations.is_cancelled();
+        let spares_all = self.ledger.is_mostly_clients();
+        let is_spared = |line: &Line| {
+            (spares_all || line.holding.is_frugal) && line.holding.is_modest() && !line.allocations.is_cancelled()
+        };
         let lines = self.lines.values().filter(|line| line.canceller.is_some() && !is_spared(line));
         let mut lines: Vec<_> = lines.map(|line| (line.allocations.is_cancelled(), line)).collect();
         lines.sort_by_key(|(is_cancelled, line)| (!is_cancelled, line.holding.cancellation_rank()));
@@ -103,7 +119,12 @@ impl Broker {
     }
 
     fn with_pool(pool: usize, tolerance: usize, spill_dir: PathBuf) -> Arc<Broker> {
-        let registry = Mutex::new(AccountRegistry { ledger: Ledger::new(pool), lines: HashMap::new(), next_id: 0 });
+        let registry = Mutex::new(AccountRegistry {
+            ledger: Ledger::new(pool),
+            lines: HashMap::new(),
+            next_id: 0,
+            audited_at: None,
+        });
         Arc::new(Broker { tolerance, registry, spill_area: SpillArea::new(spill_dir) })
     }
 
@@ -113,7 +134,7 @@ impl Broker {
         self.open(Holding { minimum, ..Holding::default() }, stingy)
     }
 
-    /// The same for a query's second chance. It has no third, so it spills sooner than be cancelled for what it borrowed.
+    /// The same for a query's second or last chance. It spills sooner than be cancelled for what it borrowed.
     pub fn frugal_account(self: &Arc<Self>, minimum: usize, stingy: bool) -> Account {
         self.open(Holding { minimum, is_frugal: true, ..Holding::default() }, stingy)
     }
@@ -205,6 +226,9 @@ impl Holder {
         let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
         self.reported.store(before.seen, Relaxed);
         registry.set(self.id, before);
+        if before.is_client && purpose.is_some() && registry.ledger.has_crowd_beside(before) {
+            registry.audit();
+        }
         let mut after = before;
         change(&mut after);
         let is_promised = after.borrowed + after.required <= after.minimum && purpose != Some(Purpose::Scratch);
@@ -218,7 +242,7 @@ impl Holder {
     }
 
     fn refusal(&self, more: usize) -> SqlError {
-        let (holding, _) = self.position();
+        let (holding, ledger) = self.position();
         let wanted = self.allocations.as_deref().map_or(0, QueryAllocations::wanted);
         let mebibytes =
             holding.held().saturating_add(more).max(wanted).saturating_sub(holding.borrowed).div_ceil(1 << 20);
@@ -228,10 +252,11 @@ impl Holder {
                 .detail(format!("The session needs {mebibytes} MiB on the coordinator, which has less to spare."))
                 .hint("Send bulk data with COPY, join to a table in place of a long list, and close unused cursors and prepared statements.");
         }
+        let is_hopeless = holding.is_frugal && mebibytes > ledger.pool() >> 20;
         error
             .detail(format!("The query needs {mebibytes} MiB in one process that it cannot spill to disk."))
             .hint("Make its largest single values smaller: shorter strings, or a string_agg over fewer rows.")
-            .retry(Retry::WithMoreMemory)
+            .retry(if is_hopeless { Retry::Never } else { Retry::WithMoreMemory })
     }
 }
 
@@ -515,6 +540,28 @@ mod tests {
         registry.cancel(20 * MIB);
         drop(registry);
         assert_eq!(accounts.each_ref().map(|account| account.cancellation().is_some()), [false, true]);
+    }
+
+    #[test]
+    fn a_modest_query_is_not_cancelled_for_what_clients_hold() {
+        let broker = broker();
+        let _kept = broker.client_account().require(100 * MIB).unwrap();
+        let accounts = [broker.account(MIB, false), broker.account(MIB, false)];
+        let _held = [accounts[0].require(2 * MIB), accounts[1].require(10 * MIB)];
+        let mut registry = broker.registry.lock();
+        let queries = registry.lines.values_mut().filter(|line| !line.holding.is_client);
+        queries.for_each(|line| line.canceller = Some(Waker::noop().clone()));
+        registry.cancel(50 * MIB);
+        drop(registry);
+        assert_eq!(accounts.each_ref().map(|account| account.cancellation().is_some()), [false, true]);
+    }
+
+    #[test]
+    fn a_second_chance_gets_another_only_if_it_would_have_fitted_alone() {
+        let broker = broker();
+        let _neighbour = broker.account(60 * MIB, false);
+        let retry_after = |bytes| broker.frugal_account(80 * MIB, false).require(bytes).err().map(|error| error.retry);
+        assert_eq!([110 * MIB, 170 * MIB].map(retry_after), [Some(Retry::WithMoreMemory), Some(Retry::Never)]);
     }
 
     #[test]

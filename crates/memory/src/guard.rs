@@ -145,6 +145,14 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
     near.map_or(0, |limits| limits.shed(&limits.take_turn(), about_to_take))
 }
 
+/// The bytes of the pool that the process really uses, whoever holds them. It is slow to find out.
+pub(crate) fn pool_in_use() -> usize {
+    LIMITS.get().map_or(0, |limits| {
+        let set_aside = limits.shed_above.saturating_sub(crate::lendable_bytes(limits.cap_bytes));
+        limits.footprint().saturating_sub(heap::freed_bytes() + set_aside)
+    })
+}
+
 /// For what no account covers: whether the process could take so much more, and still have a quarter of its margin.
 pub fn has_room_for(bytes: usize) -> bool {
     LIMITS.get().is_none_or(|limits| excess_after(bytes) <= margin(limits.cap_bytes) / 4 * 3)

@@ -69,8 +69,9 @@ impl Holding {
         (self.held() - self.borrowed).saturating_sub(self.minimum + BENEFIT_OF_THE_DOUBT)
     }
 
-    pub fn is_spared(self) -> bool {
-        self.is_frugal && self.held() <= self.minimum + BENEFIT_OF_THE_DOUBT
+    /// Whether it holds little more than its minimum.
+    pub fn is_modest(self) -> bool {
+        self.held() <= self.minimum + BENEFIT_OF_THE_DOUBT
     }
 
     /// The query with the lowest rank is cancelled first. Queries that hold unspillable memory well beyond their
@@ -98,25 +99,39 @@ pub(crate) struct Ledger {
     pool: usize,
     pub claimed: usize,
     claimed_by_clients: usize,
+    /// What the process was last found to hold beyond its accounts and its usual overhead: connections, threads, and the
+    /// errors of thousands of estimates.
+    pub unaccounted: usize,
 }
 
 impl Ledger {
     pub fn new(pool: usize) -> Self {
-        Self { pool, claimed: 0, claimed_by_clients: 0 }
+        Self { pool, claimed: 0, claimed_by_clients: 0, unaccounted: 0 }
     }
 
     #[must_use]
     pub fn with(self, before: Holding, after: Holding) -> Self {
         let by_client = |holding: Holding| if holding.is_client { holding.claim() } else { 0 };
         Self {
-            pool: self.pool,
             claimed: self.claimed - before.claim() + after.claim(),
             claimed_by_clients: self.claimed_by_clients - by_client(before) + by_client(after),
+            ..self
         }
+    }
+
+    /// Whether clients hold so much that no modest query can be the reason for a shortage.
+    pub fn is_mostly_clients(self) -> bool {
+        self.claimed_by_clients > self.pool / 2
     }
 
     pub fn pool(self) -> usize {
         self.pool
+    }
+
+    /// Whether clients other than this holding's have so much that what no account covers must count against them.
+    pub fn has_crowd_beside(self, holding: Holding) -> bool {
+        let own = if holding.is_client { holding.claim() } else { 0 };
+        self.claimed_by_clients - own > self.pool / 4
     }
 
     fn free(self) -> usize {
@@ -146,7 +161,9 @@ impl Ledger {
     /// What small clients keep between statements stays within seven eighths, however many they are.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
         let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
-        let as_large_client = free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE);
+        let unaccounted = if self.has_crowd_beside(holding) { self.unaccounted } else { 0 };
+        let really_free_of = |part: usize| free_of(part).saturating_sub(unaccounted);
+        let as_large_client = really_free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE);
         let for_superusers = if holding.is_superuser { 0 } else { self.pool / POOL_PER_SUPERUSERS_ROOM };
         holding.held()
             <= match purpose {
@@ -155,7 +172,7 @@ impl Ledger {
                 }
                 Purpose::Hoard => as_large_client,
                 _ if holding.held() > MODEST_CLIENT_BYTES => as_large_client,
-                Purpose::Keep => as_large_client.max(free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE),
+                Purpose::Keep => as_large_client.max(really_free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE),
                 _ => free_of(self.pool - for_superusers).saturating_mul(APPETITE),
             }
     }
@@ -175,6 +192,17 @@ impl Ledger {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn what_no_account_covers_is_taken_from_what_a_crowd_may_keep_and_not_from_statements() {
+        let client = |required| Holding { is_client: true, required, ..Holding::default() };
+        let allows = |others, own, purpose| {
+            let ledger = Ledger { unaccounted: 320 << 20, ..Ledger::new(800 << 20) };
+            ledger.with(client(0), client(others)).with(client(0), client(own)).allows(client(own), purpose)
+        };
+        assert!(!allows(400 << 20, 1 << 20, Purpose::Keep) && !allows(400 << 20, 1 << 20, Purpose::Hoard));
+        assert!(allows(400 << 20, 1 << 20, Purpose::Require) && allows(0, 400 << 20, Purpose::Require));
+    }
 
     #[test]
     fn a_query_that_holds_what_it_never_reserved_is_cancelled_before_a_larger_borrower() {

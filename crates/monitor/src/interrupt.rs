@@ -123,7 +123,8 @@ impl Guard {
         memory::watching(&|| self.check(), work)
     }
 
-    pub async fn run<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
+    /// Resolves once the statement is cancelled, terminated or timed out, even while interruptions are deferred.
+    pub async fn interrupted(&self) -> SqlError {
         let expired = async {
             match self.deadline {
                 Some(deadline) => tokio::time::sleep_until(deadline).await,
@@ -132,12 +133,19 @@ impl Guard {
         };
         let mut interruption = self.interruption.clone();
         let interrupted = async { interruption.wait_for(Option::is_some).await.ok()?.clone() };
+        tokio::select! {
+            biased;
+            Some(error) = interrupted => error,
+            () = expired => timed_out(),
+        }
+    }
+
+    pub async fn run<T>(self, work: impl Future<Output = Result<T>>) -> Result<T> {
         let mut work = pin!(work);
         let mut work = pin!(std::future::poll_fn(|context| self.watch(|| work.as_mut().poll(context))));
         let error = tokio::select! {
             biased;
-            Some(error) = interrupted => error,
-            () = expired => timed_out(),
+            error = self.interrupted() => error,
             outcome = &mut work => return outcome,
         };
         let is_deferred = || self.is_deferred.load(Relaxed);

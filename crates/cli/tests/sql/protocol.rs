@@ -187,6 +187,15 @@ async fn a_client_of_the_printed_jdbc_url_hears_heartbeats_while_its_statement_w
     assert!(client.until_ready().await.contains(&Reply::Complete("SELECT 1".to_owned())));
 }
 
+/// Before 0.7.19 it read that limit in seconds.
+#[tokio::test]
+async fn tokio_postgres_reads_the_printed_dsns_limits_on_silence_as_libpq_does() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let read: tokio_postgres::Config = cluster.config().dsn().parse().unwrap();
+    assert_eq!(read.get_tcp_user_timeout(), Some(&Duration::from_secs(25)));
+    assert_eq!((read.get_keepalives(), read.get_keepalives_idle()), (true, Duration::from_secs(10)));
+}
+
 #[tokio::test]
 async fn a_client_that_vanishes_in_the_middle_of_a_copy_leaves_no_row_and_no_lock() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;

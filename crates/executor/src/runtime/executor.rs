@@ -7,7 +7,7 @@ use std::time::Duration;
 use expr::{Context, Sleep};
 use interconnect::Network;
 use memory::{Account, Broker, Interest};
-use model::{Result, Rule, Site};
+use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
@@ -46,6 +46,11 @@ impl Executor {
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
         self.jobs.list(question)
+    }
+
+    /// For a job that goes on though admission has promised its minimum to another. It then claims only what it holds.
+    pub fn give_up_minimum(&self, query: QueryId) {
+        self.jobs.get(query).inspect(|(run, _)| run.local.memory.give_up_minimum());
     }
 
     /// The total time that queries' tasks have spent running or waiting for a worker, since the process started.

@@ -92,6 +92,11 @@ fn for_columns(columns: usize, each: usize, widest: usize) -> usize {
 }
 
 impl MemoryNeed {
+    #[must_use]
+    pub fn at_least(self, bytes: usize) -> Self {
+        self.with(Self::exactly(bytes), usize::max)
+    }
+
     fn exactly(bytes: usize) -> Self {
         Self { minimum: bytes, wanted: bytes }
     }

@@ -3,9 +3,11 @@
 //! Invariant: files appear only once every row has been written, and the drafts are removed however the statement ends.
 //!
 //! Publishing the files is a commit of its own, and the statement's point of no return. It is the statement's last step,
-//! no cancel reaches it, and after it no error in that transaction tells the client that it is safe to try again.
+//! no cancel undoes it, and after it no error in that transaction tells the client that it is safe to try again.
+//! If its folder hangs, a cancel ends only the wait for it, and the client is told that the outcome is unknown.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use copy::{Exporter, FolderThread, LoadFolder};
 use dispatch::{Delivery, Dispatch, Finished, ReadView, Rows, fields};
@@ -17,6 +19,9 @@ use plan::{Export, bucket_and_key};
 
 use super::Session;
 use crate::written::Written;
+
+/// How long a statement that has been interrupted still waits to learn whether its files were published.
+const PUBLISHING_GRACE: Duration = Duration::from_secs(15);
 
 impl Session {
     /// Starts a query. One that may leave rows out is run to its end first, since only then is it known if it may.
@@ -97,7 +102,17 @@ impl Session {
         let thread = Thread::acquire(&drafts.export).await;
         self.guard.check()?;
         self.guard.defer_interruptions(true);
-        let outcome = drafts.publish(thread).await;
+        let folder = drafts.export.folder.clone();
+        let given_up = async {
+            let reason = self.guard.interrupted().await;
+            tokio::time::sleep(PUBLISHING_GRACE).await;
+            reason
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = drafts.publish(thread) => outcome,
+            reason = given_up => Err(still_publishing(&folder, &reason)),
+        };
         // A routine has more to do, and must be stoppable. A client's statement has only its result left to send.
         self.guard.defer_interruptions(!self.routines.is_running());
         outcome?;
@@ -124,6 +139,13 @@ fn failed_after_export(error: SqlError) -> SqlError {
     SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, "the transaction failed after it had exported files")
         .detail(format!("It failed with: {error}."))
         .hint(FILES_STAY)
+}
+
+fn still_publishing(folder: &str, reason: &SqlError) -> SqlError {
+    let message = format!("the export to \"{folder}\" has not finished moving its files, which may yet appear");
+    SqlError::new(SqlState::TRANSACTION_RESOLUTION_UNKNOWN, message)
+        .detail(format!("The statement stopped waiting for it after: {reason}."))
+        .hint("Look at the folder, once it answers, before you run it again.")
 }
 
 /// An export's folder of drafts, which is removed when this is dropped.

@@ -1,0 +1,222 @@
+//! Takes promises back from queries that have run far longer than their estimates.
+//!
+//! Such a query looks like a cheap one when it arrives, so no reserve can be kept from it, and enough of them would hold
+//! the whole pool. A query that is waiting for memory therefore *recalls* them. They are first asked, and give their
+//! memory back if nobody would notice: their segments have finished, or they can start again with their true work as
+//! their estimate. Only if that frees nothing for a long time is the youngest forced to stop.
+//!
+//! Invariant: a promise stands until its holder has given it back, so a recall never lets memory be promised twice.
+
+use std::cmp::Reverse;
+use std::collections::HashMap;
+use std::time::{Duration, Instant};
+
+use crate::{Demand, Lane, OVERSTAY, Queue, Running, Tally};
+
+/// A query is far longer than some work once it has run for so many times that.
+const FAR_LONGER: u32 = 4 * OVERSTAY;
+/// No query is recalled before it has run for this long.
+pub const EARLIEST_RECALL: Duration = Duration::from_secs(1);
+/// A lane that has started nothing for this long forces a query to stop.
+const PATIENCE: Duration = Duration::from_secs(60);
+/// The same for the short lane, while misjudged queries hold most of the pool.
+const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+/// A query that has run for this long may well run for hours.
+const LONG_STAY: Duration = Duration::from_secs(10);
+
+/// How urgently a running query's memory is wanted back.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Recall {
+    Asked,
+    Forced,
+}
+
+impl Running {
+    fn is_far_longer_than(&self, work: Duration, now: Instant) -> bool {
+        now - self.since >= work.saturating_mul(FAR_LONGER).max(EARLIEST_RECALL)
+    }
+
+    fn is_misjudged(&self, now: Instant) -> bool {
+        self.is_far_longer_than(self.demand.work, now)
+    }
+}
+
+/// How long each query has run that may run for hours, the longest first, and what it holds together with those before it.
+#[derive(Default)]
+pub(crate) struct Stays(Vec<(Duration, usize)>);
+
+impl Stays {
+    pub fn of<'a>(running: impl Iterator<Item = &'a Running>, now: Instant) -> Self {
+        let stays = running.map(|running| (now - running.since, running.demand.memory.minimum));
+        let mut stays: Vec<_> = stays.filter(|(stay, _)| *stay >= LONG_STAY).collect();
+        stays.sort_by_key(|(stay, _)| Reverse(*stay));
+        let mut held = 0;
+        for (_, minimum) in &mut stays {
+            held += *minimum;
+            *minimum = held;
+        }
+        Self(stays)
+    }
+
+    pub fn held_by_far_longer_than(&self, work: Duration) -> usize {
+        let far_longer = work.saturating_mul(FAR_LONGER);
+        let count = self.0.partition_point(|(stay, _)| *stay >= far_longer);
+        self.0[..count].last().map_or(0, |(_, held)| *held)
+    }
+}
+
+/// The waiting query that is least likely to be one of a misjudged crowd: the newest of those whose minimum, which
+/// follows from the shape of the plan, the fewest share.
+pub(crate) fn rarest<'a>(waiting: impl Iterator<Item = (u64, &'a Demand)> + Clone) -> Option<u64> {
+    let mut alike = HashMap::<usize, usize>::new();
+    waiting.clone().for_each(|(_, demand)| *alike.entry(demand.memory.minimum).or_default() += 1);
+    waiting.min_by_key(|(place, demand)| (alike[&demand.memory.minimum], Reverse(*place))).map(|(place, _)| place)
+}
+
+impl<T> Queue<T> {
+    /// Recalls what keeps a waiting query from its memory, and returns whether that is news to any query.
+    pub(crate) fn recall_for(&mut self, place: u64, waited: Duration, now: Instant) -> bool {
+        let Some(&(demand, _)) = self.waiting.get(&place) else { return false };
+        let own_lane = self.lane(&demand);
+        let tally = &self.tally(now);
+        if demand.is_probe || !self.has_turn(&demand, tally) || self.has_memory(own_lane, demand.memory.minimum, tally)
+        {
+            return false;
+        }
+        let (lane, recalled) = match own_lane {
+            Lane::Short => (Lane::Short, self.misjudged_in(Lane::Short, now)),
+            Lane::Load | Lane::Long => (Lane::Long, self.surplus_in_long_lane(&demand, waited, tally, now)),
+        };
+        let Some(&youngest) = recalled.last() else { return false };
+        let stalled = self.running_in(lane).map(|running| now - running.since).fold(waited, Duration::min);
+        let is_stuck = stalled >= self.patience(lane, now);
+        let mut is_news = false;
+        for place in recalled {
+            let recall = if is_stuck && place == youngest { Recall::Forced } else { Recall::Asked };
+            if let Some(running) = self.running.get_mut(&place).filter(|running| running.recall < Some(recall)) {
+                running.recall = Some(recall);
+                is_news = true;
+            }
+        }
+        if is_news && lane == Lane::Short {
+            self.is_rarests_turn = Some(true);
+        }
+        is_news
+    }
+
+    /// The one that started first comes first.
+    fn misjudged_in(&self, lane: Lane, now: Instant) -> Vec<u64> {
+        let misjudged = self.running.iter().filter(|(_, running)| running.lane == lane && running.is_misjudged(now));
+        let mut starts: Vec<_> = misjudged.map(|(place, running)| (running.since, *place)).collect();
+        starts.sort();
+        starts.into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// The oldest misjudged queries keep half of the lane's memory. The more work another has done, the longer it is spared.
+    fn surplus_in_long_lane(&self, waiter: &Demand, waited: Duration, tally: &Tally, now: Instant) -> Vec<u64> {
+        let mut kept = 0;
+        let mut surplus = Vec::new();
+        for place in self.misjudged_in(Lane::Long, now) {
+            let running = &self.running[&place];
+            let minimum = running.demand.memory.minimum;
+            let is_within_share = kept == 0 || kept + minimum <= self.main_pool() / 2;
+            let is_worth_it = waiter.is_load || running.is_far_longer_than(waiter.work, now);
+            if is_within_share || !is_worth_it || waited < (now - running.since) / OVERSTAY {
+                kept += minimum;
+            } else {
+                surplus.push(place);
+            }
+        }
+        if self.fits_beside(kept, waiter, tally) { surplus } else { Vec::new() }
+    }
+
+    fn patience(&self, lane: Lane, now: Instant) -> Duration {
+        let misjudged = self.running.values().filter(|running| running.lane != Lane::Load && running.is_misjudged(now));
+        let held: usize = misjudged.map(|running| running.demand.memory.minimum).sum();
+        if lane == Lane::Short && held > self.pool / 2 { SHORT_PATIENCE } else { PATIENCE }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::tests::{demand, queue_of, started};
+
+    const SECOND: Duration = Duration::from_secs(1);
+
+    fn recalled(queue: &Queue<&str>) -> Vec<(u64, Recall)> {
+        queue.running.iter().filter_map(|(place, running)| Some((*place, running.recall?))).collect()
+    }
+
+    /// Eight queries that were taken for short fill the pool, of which the last two are in the short lane. Four more wait.
+    fn filled() -> (Queue<&'static str>, Instant) {
+        let mut queue = queue_of(&[(demand(12, 1), "endless"); 12]);
+        let start = Instant::now();
+        let count: usize = (0..4).map(|seconds| started(&mut queue, start + seconds * SECOND).len()).sum();
+        assert_eq!(count, 8);
+        (queue, start + 4 * SECOND)
+    }
+
+    #[test]
+    fn a_short_query_recalls_the_misjudged_ones_of_its_lane_and_passes_those_that_wait() {
+        let (mut queue, now) = filled();
+        let place = queue.join(demand(11, 1), "short");
+        queue.join(demand(12, 1), "endless");
+        assert!(queue.recall_for(place, SECOND, now));
+        assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Asked)]);
+        assert!(started(&mut queue, now).is_empty(), "a promise stands until it is given back");
+        queue.leave(7);
+        queue.leave(8);
+        assert_eq!(started(&mut queue, now), ["short", "endless"]);
+    }
+
+    #[test]
+    fn only_the_youngest_is_forced_and_only_once_the_lane_is_stuck() {
+        let (mut queue, now) = filled();
+        queue.recall_for(9, 100 * SECOND, now);
+        assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Asked)]);
+        queue.recall_for(9, 100 * SECOND, now + SHORT_PATIENCE);
+        assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Forced)]);
+    }
+
+    #[test]
+    fn a_medium_query_leaves_the_oldest_misjudged_ones_half_of_the_long_lane() {
+        let (mut queue, now) = filled();
+        let place = queue.join(demand(20, 50), "medium");
+        queue.recall_for(place, SECOND, now + 3600 * SECOND);
+        assert_eq!(recalled(&queue), [], "an hour's work is not lost to a second's wait");
+        queue.recall_for(place, 10 * SECOND, now + 10 * SECOND);
+        assert_eq!(recalled(&queue), [4, 5, 6].map(|place| (place, Recall::Asked)));
+    }
+
+    #[test]
+    fn nothing_is_recalled_for_a_query_that_is_as_long_or_would_still_not_fit() {
+        for waiter in [demand(20, 10_000), demand(50, 50)] {
+            let (mut queue, now) = filled();
+            let place = queue.join(waiter, "long");
+            assert!(!queue.recall_for(place, 10 * SECOND, now + 10 * SECOND));
+        }
+    }
+
+    #[test]
+    fn a_query_that_was_estimated_well_is_not_recalled() {
+        let mut queue = queue_of(&[(demand(25, 60_000), "heavy"); 3]);
+        let now = Instant::now();
+        started(&mut queue, now);
+        let place = queue.join(demand(20, 50), "medium");
+        assert!(!queue.recall_for(place, 600 * SECOND, now + 600 * SECOND));
+    }
+
+    #[test]
+    fn a_large_query_that_waits_for_an_endless_one_lets_only_far_smaller_ones_pass() {
+        let large = demand(50, 1000);
+        let mut queue = queue_of(&[(large, "endless"), (large, "large")]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["endless"]);
+        queue.join(demand(10, 1000), "heavy");
+        queue.join(demand(40, 50), "too large");
+        queue.join(demand(10, 50), "medium");
+        assert!(started(&mut queue, now + SECOND).is_empty());
+        assert_eq!(started(&mut queue, now + LONG_STAY), ["medium"]);
+    }
+}
