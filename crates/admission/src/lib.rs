@@ -61,6 +61,9 @@ const MOST_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
 /// However many queries wait, the whole queue is looked through again only so often.
 const LEAST_RECHECK: Duration = Duration::from_millis(100);
+/// One session's cursors can make a queue far longer than this. Only the end of a running query then has it looked
+/// through at once, and those that have waited for a while ask less often.
+const LONG_QUEUE: usize = 500;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
@@ -149,9 +152,10 @@ impl<T> Queue<T> {
         self.arrivals
     }
 
-    fn leave(&mut self, place: u64) {
-        self.running.remove(&place);
+    /// Returns whether it was running.
+    fn leave(&mut self, place: u64) -> bool {
         self.waiting.remove(&place);
+        self.running.remove(&place).is_some()
     }
 
     /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
@@ -344,7 +348,8 @@ impl Admission {
 
     pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
         let (admit, mut admitted) = oneshot::channel();
-        let place = self.change(|queue| {
+        let place = {
+            let mut queue = self.queue.lock();
             if demand.memory.minimum > queue.main_pool() {
                 let needs = demand.memory.minimum >> 20;
                 let has = queue.main_pool() >> 20;
@@ -354,14 +359,18 @@ impl Admission {
                     ))
                     .hint("Split it into steps, with temporary tables between them."));
             }
-            Ok(queue.join(demand, admit))
-        })?;
+            queue.join(demand, admit)
+        };
         let ticket = Ticket { admission: self.clone(), place };
+        self.start_due_soon();
         let arrived = Instant::now();
+        let mut pause = RECHECK;
         // Time alone can bring a turn, when a running query overstays.
-        while tokio::time::timeout(RECHECK, &mut admitted).await.is_err() {
+        while tokio::time::timeout(pause, &mut admitted).await.is_err() {
             self.recheck();
-            if self.queue.lock().recall_for(place, arrived.elapsed(), Instant::now()) {
+            let mut queue = self.queue.lock();
+            pause = (arrived.elapsed() / 2).clamp(RECHECK, RECHECK * (1 + queue.waiting.len() / LONG_QUEUE) as u32);
+            if queue.recall_for(place, arrived.elapsed(), Instant::now()) {
                 self.recalls.send_replace(());
             }
         }
@@ -389,18 +398,21 @@ impl Admission {
 
     fn recheck(&self) {
         if let Some(mut rechecked_at) = self.rechecked_at.try_lock().filter(|at| at.elapsed() >= LEAST_RECHECK) {
-            self.change(|_| ());
+            self.start_due();
             *rechecked_at = Instant::now();
         }
     }
 
-    fn change<R>(&self, change: impl FnOnce(&mut Queue<oneshot::Sender<()>>) -> R) -> R {
+    fn start_due_soon(&self) {
+        let is_long = self.queue.lock().waiting.len() > LONG_QUEUE;
+        if is_long { self.recheck() } else { self.start_due() }
+    }
+
+    fn start_due(&self) {
         let mut queue = self.queue.lock();
-        let outcome = change(&mut queue);
         while let Some(admit) = queue.start_next(Instant::now()) {
             let _ = admit.send(());
         }
-        outcome
     }
 }
 
@@ -420,7 +432,8 @@ impl Ticket {
 
     /// For a query that no longer holds anything on the segments.
     pub fn give_back(&self) {
-        self.admission.change(|queue| queue.leave(self.place));
+        let was_running = self.admission.queue.lock().leave(self.place);
+        if was_running { self.admission.start_due() } else { self.admission.start_due_soon() }
     }
 }
 
@@ -617,6 +630,18 @@ mod tests {
             queue.running.insert(u64::MAX - place, running);
         }
         assert!(started(&mut queue, now).is_empty());
+    }
+
+    /// Each arrival and departure looked through the whole queue, which here would take hours.
+    #[tokio::test]
+    async fn the_cursors_of_one_session_join_and_leave_a_long_queue_cheaply() {
+        let admission = Admission::new(100);
+        let _running = admission.admit(demand(75, 1)).await.unwrap();
+        let mut cursors = Vec::from_iter((0..200_000).map(|_| Box::pin(admission.admit(demand(75, 1)))));
+        let mut context = std::task::Context::from_waker(std::task::Waker::noop());
+        assert!(cursors.iter_mut().all(|cursor| cursor.as_mut().poll(&mut context).is_pending()));
+        drop(cursors);
+        assert!(!admission.has_waiters());
     }
 
     #[test]
