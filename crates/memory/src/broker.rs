@@ -226,7 +226,7 @@ impl Holder {
         let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
         self.reported.store(before.seen, Relaxed);
         registry.set(self.id, before);
-        if before.is_client && purpose.is_some() && registry.ledger.has_crowd_beside(before) {
+        if matches!(purpose, Some(Purpose::Keep | Purpose::Hoard)) && registry.ledger.has_crowd_beside(before) {
             registry.audit();
         }
         let mut after = before;

@@ -161,7 +161,8 @@ impl Ledger {
     /// What small clients keep between statements stays within seven eighths, however many they are.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
         let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
-        let unaccounted = if self.has_crowd_beside(holding) { self.unaccounted } else { 0 };
+        let is_for_statement = !matches!(purpose, Purpose::Keep | Purpose::Hoard);
+        let unaccounted = if is_for_statement || !self.has_crowd_beside(holding) { 0 } else { self.unaccounted };
         let really_free_of = |part: usize| free_of(part).saturating_sub(unaccounted);
         let as_large_client = really_free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE);
         let for_superusers = if holding.is_superuser { 0 } else { self.pool / POOL_PER_SUPERUSERS_ROOM };
@@ -201,7 +202,7 @@ mod tests {
             ledger.with(client(0), client(others)).with(client(0), client(own)).allows(client(own), purpose)
         };
         assert!(!allows(400 << 20, 1 << 20, Purpose::Keep) && !allows(400 << 20, 1 << 20, Purpose::Hoard));
-        assert!(allows(400 << 20, 1 << 20, Purpose::Require) && allows(0, 400 << 20, Purpose::Require));
+        assert!(allows(400 << 20, 100 << 20, Purpose::Require) && allows(0, 400 << 20, Purpose::Keep));
     }
 
     #[test]
