@@ -11,7 +11,7 @@ use std::cmp::Reverse;
 use std::collections::HashMap;
 use std::time::{Duration, Instant};
 
-use crate::{Demand, Lane, OVERSTAY, Queue, Running, Tally};
+use crate::{Demand, LONG_QUEUE, Lane, OVERSTAY, PLACES, Queue, Running, Tally};
 
 /// A query is far longer than some work once it has run for so many times that.
 const FAR_LONGER: u32 = 4 * OVERSTAY;
@@ -84,12 +84,14 @@ impl<T> Queue<T> {
             return false;
         }
         let (lane, recalled) = match own_lane {
-            Lane::Short => (Lane::Short, self.misjudged_in(Lane::Short, now)),
+            Lane::Short => (Lane::Short, self.surplus_in_short_lane(now)),
             Lane::Load | Lane::Long => (Lane::Long, self.surplus_in_long_lane(&demand, waited, tally, now)),
         };
         let Some(&youngest) = recalled.last() else { return false };
         let stalled = self.running_in(lane).map(|running| now - running.since).fold(waited, Duration::min);
-        let is_stuck = stalled >= self.patience(lane, now);
+        // A few long queries are what the long lane is for, however poor their estimates.
+        let may_force = lane == Lane::Short || self.misjudged_in(Lane::Long, now).len() > PLACES;
+        let is_stuck = may_force && stalled >= self.patience(lane, now);
         let mut is_news = false;
         for place in recalled {
             let recall = if is_stuck && place == youngest { Recall::Forced } else { Recall::Asked };
@@ -110,6 +112,19 @@ impl<T> Queue<T> {
         let mut starts: Vec<_> = misjudged.map(|(place, running)| (running.since, *place)).collect();
         starts.sort();
         starts.into_iter().map(|(_, place)| place).collect()
+    }
+
+    /// A query that is like no other is no part of a crowd, and may only be slowed by one. It is spared for longer, since
+    /// it would start again behind all of that crowd.
+    fn surplus_in_short_lane(&self, now: Instant) -> Vec<u64> {
+        let mut surplus = self.misjudged_in(Lane::Short, now);
+        surplus.retain(|place| {
+            let own = &self.running[place];
+            let running = self.running.iter().filter(|(other, _)| *other != place).map(|(_, running)| &running.demand);
+            let mut others = running.chain(self.waiting.values().take(LONG_QUEUE).map(|(demand, _)| demand));
+            now - own.since >= LONG_STAY || others.any(|other| other.memory.minimum == own.demand.memory.minimum)
+        });
+        surplus
     }
 
     /// The oldest misjudged queries keep half of the lane's memory. The more work another has done, the longer it is spared.
@@ -177,6 +192,32 @@ mod tests {
         assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Asked)]);
         queue.recall_for(9, 100 * SECOND, now + SHORT_PATIENCE);
         assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Forced)]);
+    }
+
+    #[test]
+    fn a_short_query_that_a_crowd_has_slowed_is_not_recalled_with_it() {
+        let (mut queue, now) = filled();
+        queue.leave(8);
+        queue.is_rarests_turn = Some(true);
+        let place = queue.join(demand(11, 1), "short");
+        assert_eq!(started(&mut queue, now), ["short"]);
+        queue.recall_for(9, 2 * SECOND, now + 2 * SECOND);
+        assert_eq!(recalled(&queue), [(7, Recall::Asked)]);
+        queue.recall_for(9, 2 * SECOND, now + LONG_STAY);
+        assert_eq!(recalled(&queue), [(7, Recall::Asked), (place, Recall::Asked)]);
+    }
+
+    #[test]
+    fn long_queries_are_forced_only_if_they_are_more_than_the_places() {
+        for (count, expected) in [(2, Recall::Asked), (PLACES + 1, Recall::Forced)] {
+            let mut queue = queue_of(&vec![(demand(70 / count, 100), "report"); count]);
+            let start = Instant::now();
+            let all: usize = [0, 60].map(|seconds| started(&mut queue, start + seconds * SECOND).len()).iter().sum();
+            assert_eq!(all, count);
+            let place = queue.join(demand(20, 50), "medium");
+            queue.recall_for(place, 600 * SECOND, start + 1000 * SECOND);
+            assert_eq!(recalled(&queue).last(), Some(&(count as u64, expected)));
+        }
     }
 
     #[test]
