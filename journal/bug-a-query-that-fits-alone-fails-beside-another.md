@@ -5,4 +5,4 @@
 - **Fix:** If a second chance is refused less than the pool, the query has a last one, with the three quarters that are the most that any query may have. It waits 30 s for those, and then for half.
 - **Tests:** The reproduction of this name, and `a_second_chance_gets_another_only_if_it_would_have_fitted_alone`.
 - **Cost:** Beside others, a query that will never fit may fail three times. Other long queries wait while a last chance runs.
-- **The limit:** What a query cannot spill beyond those three quarters, or beyond half beside a query that runs on for over 30 s, it gets only if it happens to be free.
+- **Left:** What a query cannot spill beyond those three quarters it gets only if it happens to be free. Beside a query that runs on for over 30 s, [the same holds beyond half](bug-a-large-aggregate-fails-beside-a-long-query.md).

@@ -189,14 +189,14 @@ impl Attempt<'_> {
     }
 
     /// A query that has been refused memory asks for more than its estimate. Whoever holds that may never end, so after a
-    /// while it makes do with less.
+    /// while it makes do with less. Only its last chance waits for half of the pool however long that takes.
     async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<Promise> {
         let leader = &self.view.leader;
         let generous = need.at_least(leader.generous_minimum());
         let (wished, patience, lesser) = match self.hindsight.refusals {
             0 => return self.wait_for_turn(planned, need, segments, false).await,
             1 => (generous, SECOND_CHANCES_PATIENCE, need),
-            _ if segments.is_empty() => (generous, SECOND_CHANCES_PATIENCE, need),
+            _ if segments.is_empty() => return self.wait_for_turn(planned, generous, segments, true).await,
             _ => (need.at_least(leader.largest_minimum()), LAST_CHANCES_PATIENCE, generous),
         };
         match tokio::time::timeout(patience, self.wait_for_turn(planned, wished, segments, true)).await {
