@@ -375,8 +375,7 @@ impl Attempt<'_> {
         let Some(admitted) = admitted else { return Ok(()) };
         admitted.recalled(Recall::Asked).await;
         let must_stop = async {
-            let can_start_again =
-                self.is_repeatable && !self.delivery.has_begun() && self.dispatcher.sequences.try_stop(query);
+            let can_start_again = self.is_repeatable && !self.delivery.has_begun();
             if !can_start_again {
                 admitted.recalled(Recall::Forced).await;
             }

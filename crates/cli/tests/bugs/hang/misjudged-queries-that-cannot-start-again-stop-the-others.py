@@ -1,6 +1,6 @@
 """Crowds of queries that are estimated as short fill admission, from a standby. Others should be served, be they short or long, reads or writes.
 The first crowd writes, and should write each row once. The second is slow only on its coordinator, after a call with an effect, and
-should be neither failed nor run again. The third has drawn from a sequence on the segments, so only force stops it.
+should be neither failed nor run again. The third has an effect, and is slow on the segments, so only force stops it.
 Cause: admission took no promise back (crates/admission/src/recall.rs).
 """
 
@@ -37,7 +37,7 @@ with rig.Cluster("--segment-memory", "96MiB", hosts=3, segments_per_host=1) as c
     session = cluster.connect(options=f"-c statement_timeout={PATIENCE}s")
     session.execute("""CREATE TABLE t AS SELECT n, n AS k FROM generate_series(1, 10) n DISTRIBUTED BY (n);
         CREATE TABLE other AS SELECT n, n AS k FROM generate_series(1, 400000) n DISTRIBUTED BY (n);
-        CREATE TABLE sink (n int) DISTRIBUTED BY (n); CREATE SEQUENCE draws""")
+        CREATE TABLE sink (n int) DISTRIBUTED BY (n)""")
 
     # They sleep until a moment that is the same for every attempt.
     (end,) = session.execute("SELECT now() + interval '8 s'").fetchone()
@@ -53,8 +53,10 @@ with rig.Cluster("--segment-memory", "96MiB", hosts=3, segments_per_host=1) as c
         expect(sql, right)
     expect("SELECT count(pg_terminate_backend(pid)) FROM pg_stat_activity WHERE application_name = 'callers' AND state = 'active'", [(CROWD,)])
 
-    drawers = start_crowd("drawers", f"INSERT INTO sink SELECT length(pg_sleep(600 + nextval('draws'))::text) {JOINS}")
+    slow = f"SELECT max(length(pg_sleep(600 + t0.n)::text)) AS n {JOINS}"
+    setters = start_crowd("setters", f"SELECT set_config('app.n', n::text, false) FROM ({slow}) slow")
     # It needs more than they can have left over.
     expect(f"SELECT count(*) {JOINS} JOIN t t6 ON t6.k = t5.n JOIN t t7 ON t7.k = t6.n JOIN t t8 ON t8.k = t7.n", [(10,)])
+    print(session.execute("SELECT state, count(*) FROM gp_stat_queries WHERE query LIKE 'SELECT set_config%' GROUP BY 1").fetchall())
     cluster.signal(cluster.processes())
 rig.verdict(False, "the others were served")

@@ -26,10 +26,11 @@ with ThreadPoolExecutor() as pool, rig.Cluster(hosts=3, segments_per_host=1) as 
     admin = cluster.connect()
     admin.execute("CREATE SEQUENCE first; CREATE SEQUENCE second")
     first = cluster.connect()
-    sleeps_when_run_again = "CASE nextval('first') WHEN 1 THEN 'x' ELSE pg_sleep(600)::text END"
+    first.execute("SELECT nextval('first')")
+    sleeps_when_run_again = "CASE WHEN currval('first') = 1 THEN left('x', nextval('first')::int) ELSE pg_sleep(600)::text END"
     start_and_await(first, wide(80, sleeps_when_run_again), "attempt = 2 AND state = 'running'")
     # It is too wide for the other half of the pool, until the sequence is set.
-    outcome = start_and_await(cluster.connect(), wide(32, "CASE WHEN nextval('second') < 1000 THEN 'x' ELSE '' END"), "attempt = 3")
+    outcome = start_and_await(cluster.connect(), wide(32, "CASE WHEN (SELECT is_called FROM second) THEN '' ELSE 'x' END"), "attempt = 3")
     wait([outcome], 20)
     admin.execute("SELECT setval('second', 1000)")
     first.cancel()
