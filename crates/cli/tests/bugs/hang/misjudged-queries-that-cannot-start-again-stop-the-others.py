@@ -57,6 +57,5 @@ with rig.Cluster("--segment-memory", "96MiB", hosts=3, segments_per_host=1) as c
     setters = start_crowd("setters", f"SELECT set_config('app.n', n::text, false) FROM ({slow}) slow")
     # It needs more than they can have left over.
     expect(f"SELECT count(*) {JOINS} JOIN t t6 ON t6.k = t5.n JOIN t t7 ON t7.k = t6.n JOIN t t8 ON t8.k = t7.n", [(10,)])
-    print(session.execute("SELECT state, count(*) FROM gp_stat_queries WHERE query LIKE 'SELECT set_config%' GROUP BY 1").fetchall())
     cluster.signal(cluster.processes())
 rig.verdict(False, "the others were served")
