@@ -15,6 +15,7 @@
 
 mod cluster;
 mod comparison;
+pub mod dumps;
 mod ports;
 mod postgres;
 mod seeds;

@@ -122,7 +122,9 @@ impl Scope<'_> {
             1 => format!("id = nullif(id, {})", dice.below(12)),
             _ => format!("c = c || repeat('x', {})", 30 + dice.below(30)),
         };
-        format!("UPDATE {} SET {assignment} WHERE id % 5 = {}", table.relation.sql, dice.below(5))
+        // A row that broke the CHECK would raise a second SQLSTATE.
+        let unchecked = table.checked_rows.as_ref().map(|rows| format!(" AND NOT {rows}")).unwrap_or_default();
+        format!("UPDATE {} SET {assignment} WHERE id % 5 = {}{unchecked}", table.relation.sql, dice.below(5))
     }
 
     /// An integer function of the `bigint` `x` that fails for some small values.

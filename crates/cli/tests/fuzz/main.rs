@@ -3,7 +3,7 @@
 //! A seed decides a [round](round): its cluster, tables, switches and statements. Each statement has exactly one
 //! right answer, which for some is [an error](errors). One on which the systems differ is shrunk, and printed with its
 //! seed and a script. Rules are disabled at random, and a long run fails unless it sees every rule fire.
-//! A round ends with statements that read [a subquery's order and count their calls](ordered).
+//! A round ends with statements that read [a subquery's order and count their calls](ordered), and with [a dump](dump).
 //!
 //! ```text
 //! FUZZ_SEED=1000 FUZZ_ROUNDS=220 cargo test --workspace --test fuzz -- --nocapture
@@ -19,7 +19,9 @@
 //! ```
 
 mod aggregate;
+mod constraints;
 mod dice;
+mod dump;
 mod errors;
 mod fallible;
 mod from;
@@ -59,7 +61,7 @@ async fn random_statements_give_postgresqls_answers() {
     let start = |(hosts, segments)| Cluster::start(&program, hosts, segments);
     let (clusters, postgres) = tokio::join!(futures::future::join_all(SHAPES.map(start)), Postgres::start());
     let run = |seed: usize| {
-        let round = Round::run(seed as u64, clusters[seed % clusters.len()].port(), postgres.port());
+        let round = Round::run(seed as u64, &clusters[seed % clusters.len()], postgres.port());
         // A round that panics, as when a server hangs up, must not keep the clusters from being checked.
         AssertUnwindSafe(round).catch_unwind().map(move |outcome| {
             outcome.unwrap_or_else(|panic| Tally::of_finding(format!("FUZZ_SEED={seed}: {}", message_of(&*panic))))

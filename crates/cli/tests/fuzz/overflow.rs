@@ -4,8 +4,9 @@
 //!
 //! - A `numeric` holds 38 digits. So PostgreSQL runs the statement with `+`, `-` and `*` that fail beyond that.
 //! - SQL lets a plan compute a subquery in FROM whole, even if a join then needs few of its rows or none. So PostgreSQL
-//!   computes each such subquery by itself. Only the columns that the statement names count. Nothing inside a subquery
-//!   in an expression does, since Ledgerline promises to compute that only for the rows that reach it.
+//!   computes each such subquery by itself. Only the columns that the statement names count, and only the rows that
+//!   pass what the enclosing WHERE asks of that subquery alone, since such a filter must sink. Nothing inside a subquery
+//!   in an expression counts, since Ledgerline promises to compute that only for the rows that reach it.
 //!
 //! Invariant: an error is excused only if PostgreSQL then raises the same SQLSTATE with the same message.
 
@@ -24,6 +25,7 @@ const TOO_MANY_DIGITS: &str = "numeric field overflow";
 /// PostgreSQL may now compute what its own plan skipped. If it runs out of time, nothing is proved.
 const PROOF_TIMEOUT: &str = "'60s'";
 const SET_OPERATORS: [&str; 3] = ["UNION", "INTERSECT", "EXCEPT"];
+const AFTER_WHERE: [&str; 7] = ["GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "OFFSET", "FETCH"];
 
 #[derive(Debug, PartialEq)]
 pub enum Proof {
@@ -37,25 +39,32 @@ pub async fn prove(postgres: &mut Wire, sql: &str, failure: (&str, &str)) -> Opt
         return None;
     }
     let sql = sql.replace(FENCE, "OFFSET 0");
-    let mut queries = subqueries_in_from(&sql);
-    if any_fails(postgres, "", &queries, failure).await {
+    let subqueries = subqueries_in_from(&sql);
+    if any_fails(postgres, "", &subqueries, failure).await {
         return Some(Proof::UnneededRows);
     }
-    queries.insert(0, sql);
-    let is_too_long = failure.1 == TOO_MANY_DIGITS && any_fails(postgres, &narrow_operators(), &queries, failure).await;
+    let narrow = narrow_operators();
+    let is_too_long = failure.1 == TOO_MANY_DIGITS
+        && (fails(postgres, &narrow, &sql, failure).await || any_fails(postgres, &narrow, &subqueries, failure).await);
     is_too_long.then_some(Proof::Over38Digits)
 }
 
-async fn any_fails(postgres: &mut Wire, setup: &str, statements: &[String], failure: (&str, &str)) -> bool {
-    for sql in statements {
-        must(postgres, &format!("BEGIN; SET LOCAL statement_timeout = {PROOF_TIMEOUT}; {setup}")).await;
-        let replies = postgres.query(sql).await;
-        must(postgres, "ROLLBACK").await;
-        if error(&replies) == Some(failure) {
+/// A subquery must also fail without its filters, or the overflow would be theirs.
+async fn any_fails(postgres: &mut Wire, setup: &str, subqueries: &[Subquery<'_>], failure: (&str, &str)) -> bool {
+    for subquery in subqueries {
+        let filtered = subquery.filtered(postgres).await;
+        if fails(postgres, setup, &filtered, failure).await && fails(postgres, setup, &subquery.query, failure).await {
             return true;
         }
     }
     false
+}
+
+async fn fails(postgres: &mut Wire, setup: &str, sql: &str, failure: (&str, &str)) -> bool {
+    must(postgres, &format!("BEGIN; SET LOCAL statement_timeout = {PROOF_TIMEOUT}; {setup}")).await;
+    let replies = postgres.query(sql).await;
+    must(postgres, "ROLLBACK").await;
+    error(&replies) == Some(failure)
 }
 
 /// Hides PostgreSQL's own `+`, `-` and `*` of numerics until the transaction ends.
@@ -76,10 +85,30 @@ fn narrow_operators() -> String {
     format!("{} SELECT set_config('search_path', current_schema() || ', pg_catalog', true)", operators.concat())
 }
 
-/// A query for each subquery in FROM. That of a correlated one is invalid, and so proves nothing.
-///
+/// A subquery in FROM.
+struct Subquery<'a> {
+    /// A query that computes it. That of a correlated one is invalid, and so proves nothing.
+    query: String,
+    /// Those of the enclosing WHERE that have no subquery of their own.
+    conjuncts: Vec<&'a str>,
+}
+
+impl Subquery<'_> {
+    /// The query, with the conjuncts that name no other table.
+    async fn filtered(&self, postgres: &mut Wire) -> String {
+        let mut filtered = format!("{} WHERE true", self.query);
+        for conjunct in &self.conjuncts {
+            let narrower = format!("{filtered} AND ({conjunct})");
+            if error(&postgres.query(&format!("PREPARE narrower AS {narrower}; DEALLOCATE narrower")).await).is_none() {
+                filtered = narrower;
+            }
+        }
+        filtered
+    }
+}
+
 /// This relies on how the generator writes: keywords in capitals, aliases in lower case, and no bracket in a string.
-fn subqueries_in_from(sql: &str) -> Vec<String> {
+fn subqueries_in_from(sql: &str) -> Vec<Subquery<'_>> {
     let groups = bracketed(sql);
     let is_outside_expressions = |inner: &Range<usize>| {
         let mut enclosing = groups.iter().filter(|outer| outer.contains(&inner.start));
@@ -92,9 +121,59 @@ fn subqueries_in_from(sql: &str) -> Vec<String> {
         let definitions: Vec<_> = earlier.filter_map(|other| with_query(sql, other)).collect();
         let with = if definitions.is_empty() { "" } else { "WITH RECURSIVE " };
         let counts: String = columns_named(sql, alias).map(|column| format!(", count({column})")).collect();
-        Some(format!("{with}{} SELECT count(*){counts} FROM {} {alias}", definitions.join(", "), &sql[group.clone()]))
+        let enclosing = groups.iter().find(|outer| outer.start < group.start && outer.contains(&group.start));
+        let level = enclosing.map_or(0..sql.len(), |outer| outer.start + 1..outer.end - 1);
+        let words = outermost_words(sql, level.clone());
+        let (before, after) = words.split_at(words.partition_point(|(start, _)| *start < group.start));
+        let ends_with = |keywords: &[&str]| before.iter().map(|(_, word)| word).rev().take(2).eq(keywords.iter().rev());
+        let is_padded = ends_with(&["LEFT", "JOIN"])
+            || ends_with(&["FULL", "JOIN"])
+            || after.iter().any(|(_, word)| ["RIGHT", "FULL"].contains(word));
+        // Only a filter that refuses NULLs can sink into a side that an outer join pads with them.
+        let (outer, on) = if is_padded { ("(SELECT) one LEFT JOIN ", " ON true") } else { ("", "") };
+        let from = format!("{outer}{} {alias}{on}", &sql[group.clone()]);
+        let query = format!("{with}{} SELECT count(*){counts} FROM {from}", definitions.join(", "));
+        let mut conjuncts = conjuncts_of_where(sql, after, level.end);
+        conjuncts.retain(|conjunct| !conjunct.contains("SELECT"));
+        Some(Subquery { query, conjuncts })
     };
     groups.iter().filter_map(query).collect()
+}
+
+/// The words in this range that are inside no bracket and no CASE, with their positions.
+fn outermost_words(sql: &str, range: Range<usize>) -> Vec<(usize, &str)> {
+    let mut words = Vec::new();
+    let mut depth = 0;
+    let mut start = range.start;
+    for piece in sql[range].split_inclusive(|character: char| !character.is_ascii_alphanumeric() && character != '_') {
+        let word = first_name(piece);
+        depth += i32::from(word == "CASE");
+        if depth == 0 && !word.is_empty() {
+            words.push((start, word));
+        }
+        depth += i32::from(piece.ends_with('(')) - i32::from(piece.ends_with(')')) - i32::from(word == "END");
+        start += piece.len();
+    }
+    words
+}
+
+/// `words` are the outermost ones from within a FROM clause to the `end` of its query.
+fn conjuncts_of_where<'a>(sql: &'a str, words: &[(usize, &str)], end: usize) -> Vec<&'a str> {
+    let length = words.iter().position(|(_, word)| AFTER_WHERE.contains(word) || SET_OPERATORS.contains(word));
+    let end = length.map_or(end, |length| words[length].0);
+    let mut words = words[..length.unwrap_or(words.len())].iter().skip_while(|(_, word)| *word != "WHERE");
+    let Some(mut start) = words.next().map(|(start, word)| start + word.len()) else { return Vec::new() };
+    let mut conjuncts = Vec::new();
+    let mut is_in_between = false;
+    for &(position, word) in words {
+        if word == "AND" && !std::mem::take(&mut is_in_between) {
+            conjuncts.push(&sql[start..position]);
+            start = position + word.len();
+        }
+        is_in_between |= word == "BETWEEN";
+    }
+    conjuncts.push(&sql[start..end]);
+    conjuncts
 }
 
 /// Each pair of brackets with what it encloses, inner ones first.
@@ -148,14 +227,18 @@ async fn an_overflow_is_excused_only_if_postgresql_shows_it_in_that_statement() 
     let doubled = "(SELECT a + a AS c1, a AS c2 FROM t) r1";
     let shared = "WITH w1 AS (SELECT a FROM t)";
     for (sql, failure, proof) in [
-        (format!("SELECT r1.c1 FROM {doubled} WHERE false"), SMALLINT, Some(Proof::UnneededRows)),
+        (format!("SELECT r1.c1 FROM {doubled} WHERE false"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM {doubled}, t WHERE a < 0 AND r1.c2 > 0"), SMALLINT, Some(Proof::UnneededRows)),
+        (format!("SELECT r1.c1 FROM {doubled}, t WHERE a < 0 AND r1.c2 BETWEEN 1 AND 2 ORDER BY 1"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM {doubled} WHERE CASE WHEN r1.c2 > 0 AND r1.c2 < 9 THEN true END"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM t LEFT JOIN {doubled} ON true WHERE r1.c2 < 0"), SMALLINT, None),
         (format!("(SELECT r1.c1 FROM {doubled} LIMIT 0) UNION (SELECT 1)"), SMALLINT, Some(Proof::UnneededRows)),
         (
             format!("{shared} SELECT r1.c1 FROM (SELECT a + a AS c1 FROM w1) r1 LIMIT 0"),
             SMALLINT,
             Some(Proof::UnneededRows),
         ),
-        (format!("SELECT r1.c1 FROM {doubled} WHERE false"), ("22003", "bigint out of range"), None),
+        (format!("SELECT r1.c1 FROM {doubled} LIMIT 0"), ("22003", "bigint out of range"), None),
         (format!("SELECT r1.c2 FROM {doubled}"), SMALLINT, None),
         (format!("SELECT CASE WHEN a < 0 THEN (SELECT r1.c1 FROM {doubled}) END FROM t"), SMALLINT, None),
         (format!("SELECT a < 0 AND a > ALL (SELECT r1.c1 FROM {doubled}) FROM t"), SMALLINT, None),

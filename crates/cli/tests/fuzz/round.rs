@@ -2,12 +2,16 @@
 //!
 //! Invariant: between statements both systems hold the same rows. A write commits only if they agreed about it.
 
+use std::panic::AssertUnwindSafe;
 use std::time::Duration;
 
+use futures::FutureExt;
 use model::{Rule, RuleSet};
-use testbed::{Reply, RoundTrip, Wire, difference, view_round_trip};
+use testbed::{Cluster, Reply, RoundTrip, Wire, difference, view_round_trip};
 
+use crate::constraints;
 use crate::dice::{Dice, Part};
+use crate::dump;
 use crate::errors::{Mistake, without_mistake};
 use crate::from::parenthesized;
 use crate::ordered::{self, Streams};
@@ -33,10 +37,10 @@ const STATEMENTS_PER_RESUMING: usize = 40;
 /// Likewise for checkpoints, which only a long query has.
 const STATEMENTS_PER_CHECKPOINTING: usize = 20;
 /// A statement that PostgreSQL answers within `REFERENCE_OPTIONS`' timeout, and Ledgerline not within this, has hung.
-const HANG: Duration = Duration::from_secs(120);
+pub const HANG: Duration = Duration::from_secs(120);
 /// A statement that is about to time out is asked twice, this far apart, how many rows it has made.
 const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
-const TIMED_OUT: &str = "57014";
+pub const TIMED_OUT: &str = "57014";
 /// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
 const LONGEST_STATEMENT: usize = 5000;
@@ -44,6 +48,8 @@ const LONGEST_STATEMENT: usize = 5000;
 const EXPLAINED_PERCENT: usize = 10;
 /// Unless `FUZZ_VIEWS_ONE_IN` says otherwise, one in so many queries also makes the round trip as a view.
 const VIEWS_ONE_IN: usize = 25;
+/// Without the probes, only a statement on tables of at most so many rows is sure to end in time.
+const MOST_ROWS_WITHOUT_PROBES: f64 = 120.0;
 const MOST_FINDINGS: usize = 5;
 
 /// How many statements of each sort a round has. `FUZZ_STATEMENTS=0` leaves only the ordered ones.
@@ -64,6 +70,8 @@ pub struct Round {
     disabled: RuleSet,
     /// Whether it has come to its [`ordered`] statements.
     is_ordered: bool,
+    /// The queries that have made the round trip as views.
+    viewed: Vec<String>,
 }
 
 struct Statement {
@@ -73,7 +81,15 @@ struct Statement {
     commits: bool,
     purpose: Purpose,
     is_explained: bool,
+    needs_probes: bool,
     parts: Vec<Part>,
+}
+
+impl Statement {
+    fn plain(sql: String, check: Option<String>) -> Statement {
+        let purpose = Purpose::Answer;
+        Statement { sql, check, commits: false, purpose, is_explained: false, needs_probes: true, parts: Vec::new() }
+    }
 }
 
 /// See [`crate::errors`].
@@ -123,7 +139,8 @@ enum Outcome {
 }
 
 impl Round {
-    pub async fn run(seed: u64, port: u16, reference_port: u16) -> Tally {
+    pub async fn run(seed: u64, cluster: &Cluster, reference_port: u16) -> Tally {
+        let port = cluster.port();
         let (dice, schema) = (Dice::new(seed, &[]), format!("-c search_path=round_{seed}"));
         let mut ours = Wire::connect(port, &format!("{schema} -c statement_timeout={}s", HANG.as_secs())).await;
         let reference = Wire::connect(reference_port, &format!("{schema} {REFERENCE_OPTIONS}")).await;
@@ -138,9 +155,12 @@ impl Round {
             history: Vec::new(),
             disabled: RuleSet::default(),
             is_ordered: false,
+            viewed: Vec::new(),
         };
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
+        round.constrain(&mut tally).await;
+        let probes = Dice::new(seed.rotate_left(8), &[]);
         let (unordered, ordered) = statements();
         for number in 0..unordered + ordered {
             if number == unordered {
@@ -160,10 +180,17 @@ impl Round {
             }
             let mut seeds = std::iter::repeat_with(|| dice.seed());
             let seed = seeds.find(|&seed| round.statement(seed, &[]).sql.len() <= LONGEST_STATEMENT).unwrap();
-            round.try_one(seed, &switches, &mut tally).await;
+            if probes.chance(30) && !round.statement(seed, &[]).needs_probes {
+                round.try_one_without_probes(seed, &switches, &mut tally).await;
+            } else {
+                round.try_one(seed, &switches, &mut tally).await;
+            }
             if tally.findings.len() >= MOST_FINDINGS {
                 break;
             }
+        }
+        if round.is_ordered {
+            round.try_dump(cluster, &mut tally).await;
         }
         for wire in [&mut round.ours, &mut round.reference] {
             must(wire, &format!("DROP SCHEMA round_{seed} CASCADE")).await;
@@ -191,6 +218,61 @@ impl Round {
         for sql in &self.history {
             must(&mut self.ours, sql).await;
         }
+    }
+
+    /// Gives some tables a CHECK, and tries the keys that Ledgerline must refuse.
+    async fn constrain(&mut self, tally: &mut Tally) {
+        let dice = Dice::new(self.seed.rotate_left(24), &[]);
+        for position in 0..self.tables.len() {
+            for sql in constraints::refused_keys(&self.tables[position]) {
+                let replies = self.ours.query(&format!("BEGIN; {sql}")).await;
+                must(&mut self.ours, "ROLLBACK").await;
+                match error(&replies) {
+                    Some(("0A000", _)) => tally.count("keys of jsonb that were refused"),
+                    other => tally.findings.push(self.report(0, "", &sql, &format!("Not refused: {other:?}"))),
+                }
+            }
+            let Some((sql, rows)) = dice.maybe(40, || constraints::check(&self.tables[position], &dice)) else {
+                continue;
+            };
+            let check = Some(digest(&self.tables[position].relation));
+            let statement = Statement::plain(sql, check);
+            match self.compare(&statement, true).await {
+                Outcome::Agreed { .. } => {
+                    tally.count("tables with a CHECK");
+                    self.tables[position].checked_rows = Some(rows);
+                }
+                Outcome::Differed(how) | Outcome::TimedOut(how) => {
+                    tally.findings.push(self.report(position as u64, "", &statement.sql, &how));
+                }
+                _ => tally.count("checks that could not be added"),
+            }
+        }
+    }
+
+    async fn try_dump(&mut self, cluster: &Cluster, tally: &mut Tally) {
+        let schema = format!("round_{}", self.seed);
+        let form = dump::form(self.seed);
+        let round_trip =
+            dump::assert_round_trips(cluster, &schema, form, &self.tables, &self.viewed, &mut self.history);
+        match AssertUnwindSafe(round_trip).catch_unwind().await {
+            Ok(()) => tally.count(&format!("round trips of dumps: {form:?}")),
+            Err(panic) => {
+                let what = format!("-- A dump ({form:?})");
+                tally.findings.push(self.report(self.seed, "", &what, crate::message_of(&*panic)));
+            }
+        }
+    }
+
+    async fn try_one_without_probes(&mut self, seed: u64, switches: &str, tally: &mut Tally) {
+        let others = self.disabled;
+        self.disabled.insert(Rule::EmptinessProbes);
+        let switches_without = format!("{switches}; SET ledgerline.disabled_rules = '{}'", self.disabled);
+        must(&mut self.ours, &switches_without).await;
+        self.try_one(seed, &switches_without, tally).await;
+        tally.count("statements without the probes");
+        self.disabled = others;
+        must(&mut self.ours, switches).await;
     }
 
     async fn load_for_ordered(&mut self) {
@@ -304,7 +386,10 @@ impl Round {
     async fn try_as_view(&mut self, sql: &str, tally: &mut Tally) {
         match view_round_trip(&mut self.ours, &mut self.reference, sql, &sql.replace(FENCE, "OFFSET 0")).await {
             RoundTrip::Skipped => tally.count("round trips of views that PostgreSQL could not make"),
-            RoundTrip::Agreed => tally.count("round trips of views"),
+            RoundTrip::Agreed => {
+                tally.count("round trips of views");
+                self.viewed.push(sql.to_owned());
+            }
             RoundTrip::Differed(how) => tally.findings.push(format!("FUZZ_SEED={}\n{sql}\n{how}", self.seed)),
         }
     }
@@ -314,15 +399,12 @@ impl Round {
         if self.is_ordered {
             let (sql, is_in_order) = Streams::new(&dice).statement();
             return Statement {
-                sql: format!("{}; {sql}", ordered::RESET),
-                check: Some(ordered::CHECK.to_owned()),
-                commits: false,
                 purpose: if is_in_order { Purpose::OrderedAnswer } else { Purpose::Answer },
-                is_explained: false,
                 parts: dice.parts(),
+                ..Statement::plain(format!("{}; {sql}", ordered::RESET), Some(ordered::CHECK.to_owned()))
             };
         }
-        let most_rows = match dice.below(100) {
+        let mut most_rows = match dice.below(100) {
             0..30 => 50.0,
             30..55 => 120.0,
             55..78 => 600.0,
@@ -353,13 +435,17 @@ impl Round {
             (14..22, None) => {
                 is_explained = true;
                 // Some rules are only for large tables.
-                let scope = Scope { most_rows: if dice.chance(25) { 200_000.0 } else { most_rows }, ..scope.clone() };
+                if dice.chance(25) {
+                    most_rows = 200_000.0;
+                }
+                let scope = Scope { most_rows, ..scope.clone() };
                 (digest(&parenthesized(dice.part(|| scope.pattern()))), Purpose::Answer)
             }
             _ => (ordinary(), Purpose::Answer),
         };
         let commits = dice.chance(50) && matches!(purpose, Purpose::Answer);
-        Statement { sql, check, commits, purpose, is_explained, parts: dice.parts() }
+        let needs_probes = most_rows > MOST_ROWS_WITHOUT_PROBES;
+        Statement { sql, check, commits, purpose, is_explained, needs_probes, parts: dice.parts() }
     }
 
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
@@ -559,8 +645,7 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
 
 /// Mostly none or a few, since a rule is tested only while it is enabled, and often only after others have fired.
 ///
-/// The probes stay on, since a plan without other rules needs them most. They leave a quick statement alone unless they
-/// are forced, so `ledgerline.force_probes` is the switch that is varied for them.
+/// A plan without other rules needs the probes most, so they are disabled apart, for single statements on small tables.
 fn disabled_rules(dice: &Dice) -> RuleSet {
     let percent = dice.pick(&[0, 0, 0, 3, 3, 3, 10, 10, 10, 25, 50, 100]);
     Rule::ALL.iter().copied().filter(|rule| *rule != Rule::EmptinessProbes && dice.chance(percent)).collect()
@@ -578,7 +663,7 @@ fn loses_track_of_using(message: &str) -> bool {
 }
 
 /// Whether an error comes from a value or a row: a cardinality violation, a data exception or a broken constraint.
-fn is_caused_by_data(code: &str) -> bool {
+pub fn is_caused_by_data(code: &str) -> bool {
     ["21", "22", "23"].contains(&&code[..2])
 }
 

@@ -40,8 +40,10 @@ pub struct Table {
     pub distribution: String,
     /// CREATE TABLE, without the distribution.
     pub definition: String,
-    /// The positions of the columns of its unique key, if it has one. They are `id` and the distribution key.
+    /// The positions of the columns of its unique key, if it has one. They are `id`, the distribution key and any `jsonb`.
     pub key: Vec<usize>,
+    /// If it has a CHECK, a condition that holds for the only rows that can break it.
+    pub checked_rows: Option<String>,
     /// Several inserts, for several files, and perhaps a delete and an update. Half of the tables are written
     /// from re-encoded batches.
     pub filling: Vec<String>,
@@ -117,10 +119,11 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
     }
     let mut key = Vec::new();
     let hashed: Vec<_> = distribution.split(['(', ')', ',', ' ']).collect();
-    // Equal documents may hash apart, so such a table is refused a key.
+    // Equal documents may hash apart, so such a table is refused a key, which `constraints` checks.
     let hashes_json = columns.iter().any(|column| column.kind == Kind::Jsonb && hashed.contains(&column.sql.as_str()));
     if distribution != "RANDOMLY" && !hashes_json && (rows + files) % 5 < 2 {
-        key.extend((0..columns.len()).filter(|at| *at == 0 || hashed.contains(&columns[*at].sql.as_str())));
+        let is_in_key = |column: &Column| column.kind == Kind::Jsonb || hashed.contains(&column.sql.as_str());
+        key.extend((0..columns.len()).filter(|at| *at == 0 || is_in_key(&columns[*at])));
         let names: Vec<_> = key.iter().map(|at| columns[*at].sql.as_str()).collect();
         let nulls = if files == 3 { "NULLS NOT DISTINCT " } else { "" };
         let constraint = format!("UNIQUE {nulls}({})", names.join(", "));
@@ -137,6 +140,7 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         distribution,
         definition,
         key,
+        checked_rows: None,
         filling,
     }
 }

@@ -1,42 +1,13 @@
 //! PostgreSQL's own `pg_dump` and `pg_restore`.
 
 use futures::StreamExt;
+use testbed::dumps::{Contents, Form, assert_same, run, sorted_dump};
 use testbed::{Cluster, Postgres, Session};
 
 use crate::{LEDGERLINE, REPOSITORY};
 
-async fn run(program: &str, arguments: &[&str]) -> String {
-    let output =
-        tokio::process::Command::new(program).args(arguments).output().await.expect("scripts/test installs it");
-    let complaints = String::from_utf8_lossy(&output.stderr);
-    assert!(output.status.success() && !complaints.contains("warning"), "{program} {arguments:?}:\n{complaints}");
-    String::from_utf8(output.stdout).unwrap()
-}
-
 async fn run_file(dsn: &str, file: &str) {
     run("psql", &["-Xq", "-v", "ON_ERROR_STOP=on", "-f", file, dsn]).await;
-}
-
-/// The lines of a dump, in order of their text, since a table's rows have no order.
-async fn sorted_dump(dsn: &str, flags: &[&str]) -> Vec<String> {
-    let dump = run("pg_dump", &[flags, &[dsn]].concat()).await;
-    let is_statement = |line: &&str| !["--", "\\restrict", "\\unrestrict"].iter().any(|start| line.starts_with(start));
-    let mut table = "";
-    let with_table = |line| match line {
-        "\\." => std::mem::take(&mut table).to_owned(),
-        _ if line.starts_with("COPY ") => std::mem::replace(&mut table, line).to_owned(),
-        _ => format!("{table}{line}"),
-    };
-    let mut lines: Vec<_> = dump.lines().filter(is_statement).map(with_table).collect();
-    lines.sort();
-    lines
-}
-
-fn assert_same(one: &[String], other: &[String]) {
-    let only_in = |a: &[String], b: &[String]| {
-        a.iter().filter(|line| b.binary_search(line).is_err()).cloned().collect::<Vec<_>>()
-    };
-    assert!(one == other, "{:#?}\nagainst {:#?}", only_in(one, other), only_in(other, one));
 }
 
 const ROLES: &str = "CREATE ROLE analysts; CREATE ROLE loader";
@@ -131,34 +102,6 @@ async fn each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words
     copy.assert_nothing_panicked();
 }
 
-/// What the catalogs say that a dump might forget, and so a second dump would not show.
-async fn catalogs(session: &Session) -> Vec<String> {
-    let mut rows = Vec::new();
-    for query in [
-        "SELECT table_schema, table_name, column_name, rank() OVER (PARTITION BY table_schema, table_name ORDER BY ordinal_position),
-            udt_name, is_nullable, is_identity, column_default, character_maximum_length, numeric_precision, numeric_scale, datetime_precision
-            FROM information_schema.columns WHERE table_schema NOT LIKE 'pg_temp%'",
-        "SELECT schemaname, tablename, partitiontablename, partitionname, parentpartitionname, partitionboundary FROM pg_partitions
-            WHERE schemaname NOT LIKE 'pg_temp%'",
-        "SELECT c.oid::regclass, relkind, relpersistence, pg_get_userbyid(relowner), pg_get_table_distributedby(c.oid), obj_description(c.oid)
-            FROM pg_class c WHERE relpersistence <> 't'",
-        "SELECT conrelid::regclass, conname, convalidated, pg_get_constraintdef(k.oid)
-            FROM pg_constraint k JOIN pg_class c ON c.oid = conrelid WHERE relpersistence <> 't'",
-    ] {
-        rows.extend(session.rows(query).await);
-    }
-    rows.sort();
-    rows
-}
-
-/// In an INSERT, `pg_dump` writes a float's `-0` without quotes, so PostgreSQL too reads it as an integer.
-fn with_plain_zeros(dump: &[String]) -> Vec<String> {
-    let plain = |line: &String| Vec::from_iter(line.split('\t').map(|it| if it == "-0" { "0" } else { it })).join("\t");
-    let mut lines: Vec<_> = dump.iter().map(|line| plain(&line.replace("stdin;", "stdin;\t"))).collect();
-    lines.sort();
-    lines
-}
-
 /// The schemas whose rows PostgreSQL cannot restore from its own dump. A check may have come to fail, say, or call a function
 /// that needs a search path.
 pub async fn unrestorable_schemas(postgres: &Postgres) -> Vec<String> {
@@ -183,7 +126,6 @@ pub async fn unrestorable_schemas(postgres: &Postgres) -> Vec<String> {
 /// the rows of large tables are left out, as are those of the schemas `without_rows`.
 pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
     const MOST_ROWS: u32 = 5000;
-    let from = original.dsn();
     let session = original.connect().await;
     let large = format!(
         "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND reltuples > {MOST_ROWS}"
@@ -192,36 +134,9 @@ pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
         session.rows(&large).await.into_iter().chain(without_rows.iter().map(|schema| format!("{schema}.*")));
     let left_out: Vec<_> = left_out.map(|tables| format!("--exclude-table-data={tables}")).collect();
     let left_out: Vec<_> = left_out.iter().map(String::as_str).collect();
-    let roles = "SELECT format('CREATE ROLE %I', rolname) FROM pg_roles WHERE rolname NOT LIKE 'pg\\_%' AND rolname <> current_user";
-    let roles = session.rows(roles).await.join(";");
-    let expected = (sorted_dump(&from, &left_out).await, catalogs(&session).await);
-
-    let round_trip = async |(name, dumping, restoring): (&str, &[&str], Option<&str>)| {
-        let copy = with_load_folder().await;
-        let to = copy.dsn();
-        let file = original.scratch(name).display().to_string();
-        run("pg_dump", &[dumping, &left_out, &["--file", &file, &from]].concat()).await;
-        let session = copy.connect().await;
-        session.run(&roles).await;
-        match restoring {
-            Some(jobs) => run("pg_restore", &[jobs, "--exit-on-error", "--dbname", &to, &file]).await,
-            None => run("psql", &["-Xq", "-v", "ON_ERROR_STOP=on", "-f", &file, &to]).await,
-        };
-        let restored = sorted_dump(&to, &left_out).await;
-        match name {
-            "inserts" => assert_same(&with_plain_zeros(&expected.0), &with_plain_zeros(&restored)),
-            _ => assert_same(&expected.0, &restored),
-        }
-        assert_same(&expected.1, &catalogs(&session).await);
-        copy.assert_nothing_panicked();
-    };
-    let forms: [(_, &[_], _); 4] = [
-        ("plain", &["--quote-all-identifiers"], None),
-        ("custom", &["--format=custom"], Some("--jobs=1")),
-        ("parallel", &["--format=directory", "--jobs=3"], Some("--jobs=3")),
-        ("inserts", &["--inserts", "--rows-per-insert=1000"], None),
-    ];
-    futures::stream::iter(forms).for_each_concurrent(None, round_trip).await;
+    let contents = Contents::of(original, None, &left_out).await;
+    let round_trip = async |form| contents.assert_restored(form, &with_load_folder().await).await;
+    futures::stream::iter(Form::ALL).for_each_concurrent(None, round_trip).await;
     original.assert_nothing_panicked();
 }
 

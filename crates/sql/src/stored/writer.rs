@@ -151,7 +151,7 @@ impl Writer {
     pub fn merged(&mut self, value: &Expr) -> Result<()> {
         match value {
             Expr::Column(column) => self.reference(column.id),
-            Expr::Cast { input, to, .. } => self.between("(", &format!(")::{}", spell_type(*to)?), |w| w.merged(input)),
+            Expr::Cast { input, to, .. } => self.between("", &format!("::{}", spell_type(*to)?), |w| w.merged(input)),
             Expr::Coalesce(sides) => self.between("COALESCE(", ")", |w| w.list(sides, ", ", Self::merged)),
             _ => Err(SqlError::internal("USING merged two columns in an unknown way")),
         }

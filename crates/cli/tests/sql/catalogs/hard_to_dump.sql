@@ -29,3 +29,4 @@ CREATE WRITABLE EXTERNAL TABLE outgoing (id int DEFAULT 1) LOCATION ('out') FORM
 CREATE VIEW arrivals AS SELECT id FROM incoming;
 COMMENT ON TABLE incoming IS 'each night';
 GRANT SELECT ON incoming TO PUBLIC;
+CREATE VIEW widened AS SELECT id FROM shipper JOIN (SELECT 1::bigint AS id) other USING (id) FULL JOIN (SELECT 1.5 AS id) third USING (id);
