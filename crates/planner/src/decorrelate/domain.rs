@@ -28,7 +28,7 @@ use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
-use crate::scalar::equal_means_same;
+use crate::scalar::{equal_means_same, is_swayed_by_order};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 struct Domain<'a> {
@@ -84,7 +84,18 @@ fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], is_exact: bool, kept
         kept.push(Kept::new(*cte, definition.take()));
         *plan = body.take();
     }
+    let has_all = |input: &Logical| {
+        let outputs = input.outputs();
+        columns.iter().all(|column| outputs.contains(column))
+    };
     let candidates = match plan {
+        // Stored rows keep no order, so nothing may be stored between calls and the sort that orders them.
+        Logical::Project { input, exprs }
+            if exprs.iter().any(|(_, expr)| is_swayed_by_order(expr))
+                && sort_beneath_projections(input).is_some_and(|sort| !has_all(sort)) =>
+        {
+            0
+        }
         Logical::Join { kind: JoinKind::Inner, condition, .. } if *condition == Expr::TRUE && !is_exact => 2,
         Logical::Join { kind: JoinKind::Left | JoinKind::Single | JoinKind::Mark { .. }, .. }
         | Logical::Project { .. }
@@ -92,13 +103,16 @@ fn source_of<'p>(plan: &'p mut Logical, columns: &[Column], is_exact: bool, kept
         | Logical::Sort { .. } => 1,
         _ => 0,
     };
-    let has_all = |input: &Logical| {
-        let outputs = input.outputs();
-        columns.iter().all(|column| outputs.contains(column))
-    };
     match plan.inputs().into_iter().take(candidates).position(has_all) {
         Some(position) => source_of(plan.inputs_mut().swap_remove(position), columns, is_exact, kept),
         None => plan,
+    }
+}
+
+fn sort_beneath_projections(plan: &Logical) -> Option<&Logical> {
+    match plan {
+        Logical::Project { input, .. } => sort_beneath_projections(input),
+        _ => matches!(plan, Logical::Sort { .. }).then_some(plan),
     }
 }
 
