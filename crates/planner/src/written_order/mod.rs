@@ -135,6 +135,21 @@ fn is_windowed_by(node: &Logical, keys: Vec<Expr>) -> bool {
     }
 }
 
+/// A count does not show which rows a limit keeps, so the limit needs no sort that was not written for it. Returns the part
+/// of the count's input whose readers must still be served.
+fn rows_to_count(input: &mut Logical) -> &mut Logical {
+    fn is_limit(node: &Logical) -> bool {
+        match node {
+            Logical::Project { input, .. } => is_limit(input),
+            _ => matches!(node, Logical::Limit { .. }),
+        }
+    }
+    if is_limit(input) && !input.is_volatile() && !has_recursion(input) {
+        return rows_to_count(input.inputs_mut().swap_remove(0));
+    }
+    input
+}
+
 fn counts_rows(limit: &Logical) -> bool {
     !matches!(limit, Logical::Limit { offset: 0, limit: None, .. })
 }
@@ -200,6 +215,11 @@ impl Pass<'_> {
                 let keys = if needs_sorted_input { self.sort(input, is_wanted) } else { self.visit(input, is_wanted) };
                 pass_on(node, &keys);
                 keys
+            }
+            Logical::Aggregate { input, keys, aggregates }
+                if keys.is_empty() && columns_of(aggregates.iter().flat_map(|(_, call)| call.exprs())).is_empty() =>
+            {
+                self.visit(rows_to_count(input), false)
             }
             Logical::Aggregate { input, aggregates, .. } | Logical::GroupingSets { input, aggregates, .. } => {
                 self.aggregate(input, aggregates);
