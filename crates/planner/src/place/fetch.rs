@@ -154,6 +154,10 @@ impl Planner<'_> {
                 break;
             }
             let operator = &step.path.operator;
+            // A set keeps its input's order, but no keys describe the order of its own rows, so a fetch could not restore it.
+            if matches!(operator, Operator::Series { .. }) && !below.path.order.is_empty() {
+                break;
+            }
             has_moved |= matches!(operator, Operator::Motion(_));
             has_stopped |= is_stopped_by(operator, below.position);
             is_null_extended |= is_null_extended_by(operator, below.position);
