@@ -43,7 +43,7 @@ A query can still wait for the memory of that one probe.
 A statement with a volatile function is never probed, and nothing that writes is run or dropped. A WITH query with a LIMIT, a window or a sum of floats may give
 other rows the next time, so it is not probed for one reader while another remains.
 
-Its switch is the rule `emptiness_probes`, the only rule that the fuzzer never disables. Seven of the 17 timeouts had every rule disabled,
+Its switch is the rule `emptiness_probes`, which the fuzzer disables only for statements on small tables. Seven of the 17 timeouts had every rule disabled,
 which is just when plans are worst, and they would time out again without it. The fuzzer forces the probes for a tenth of its statements instead, since few are slow enough to reach them.
 
 The wrong cross product had a cause of its own. A subquery that can fail waits for the joins beneath it, a cross join among them. The greedy search took the smallest

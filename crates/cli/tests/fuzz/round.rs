@@ -223,6 +223,8 @@ impl Round {
     /// Gives some tables a CHECK, and tries the keys that Ledgerline must refuse.
     async fn constrain(&mut self, tally: &mut Tally) {
         let dice = Dice::new(self.seed.rotate_left(24), &[]);
+        // Otherwise a busy machine would give the round other tables.
+        must(&mut self.reference, "SET statement_timeout = 0").await;
         for position in 0..self.tables.len() {
             for sql in constraints::refused_keys(&self.tables[position]) {
                 let replies = self.ours.query(&format!("BEGIN; {sql}")).await;
@@ -245,9 +247,11 @@ impl Round {
                 Outcome::Differed(how) | Outcome::TimedOut(how) => {
                     tally.findings.push(self.report(position as u64, "", &statement.sql, &how));
                 }
-                _ => tally.count("checks that could not be added"),
+                Outcome::FailedAlike(_) | Outcome::DependsOnOrder { .. } => tally.count("checks that a row broke"),
+                _ => tally.count("checks that could not be compared"),
             }
         }
+        must(&mut self.reference, "RESET statement_timeout").await;
     }
 
     async fn try_dump(&mut self, cluster: &Cluster, tally: &mut Tally) {
