@@ -300,3 +300,15 @@ This was the first long run with partitions, keys, MERGE and `jsonb` together. I
    - Seed 16007050 timed out with 57014 under its switches, while it was making rows. Under default settings it takes 0.3 s.
 
 So twelve long runs have not given one that is clean. The fuzzer makes no functions, procedures, materialized views or external tables, and puts no whole row in a join's condition, where an independent review found wrong rows.
+
+### The thirteenth run failed, and was not a million
+
+This was the first with ordered statements, checks and [a dump after each round](../crates/cli/tests/fuzz/dump.rs). It ran development builds on about 8 busy cores, from seeds between 27000000 and 27070007.
+171,285 statements agreed, about 370 for each minute of a core, and 240 dumps were restored. Seven statements did not agree, for four causes:
+
+- Three had [calls that lost their order under a subquery](bug-calls-lose-their-order-under-a-subquery.md).
+- In one, [a late fetch shuffled a set](bug-a-late-fetch-shuffles-a-set-over-a-sorted-limit.md).
+- One [counted a limit's rows](bug-a-count-of-a-limit-sorts-every-row.md), and timed out.
+- In seeds 27000029 and 27030053, a drawn value broke a CHECK. The INSERT was run again with exact subqueries, drew later values, and succeeded.
+
+The last 75,952 statements ran after the first three causes were mended, and had no finding. Six of the seven were ordered statements, so `FUZZ_STATEMENTS=0` is the quickest way to more.
