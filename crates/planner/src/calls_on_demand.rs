@@ -4,7 +4,7 @@
 //! be asked of each node, its *demand*, are worked out from the top, and the others are dropped beneath the calls that
 //! have effects. The demand on a WITH query is the greatest among its scans.
 //!
-//! A demand that depends on a join is taken to be for all rows. So is one that depends on what the calls give, but there
+//! A demand that depends on a join is taken to be for all rows, unless that is a subquery's. So is one that depends on what the calls give, but there
 //! the executor's limit has them made a few at a time, once [`stream_to_limits`] has taken the sort from between.
 //!
 //! Invariant: a node's readers would have taken no rows but those that it still outputs.
@@ -12,22 +12,61 @@
 use std::collections::HashMap;
 
 use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
-use model::{Type, Value};
+use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
-use crate::decorrelate::is_repeatable;
+use crate::computed_limits::scans_of;
+use crate::condition::{Condition, results_of, store};
+use crate::counts::Counts;
+use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::{contains, writes};
-use crate::scalar::{columns_of, ids, rename, size, substitute};
+use crate::scalar::{ColumnSet, columns_of, ids, substitute};
 use crate::subquery_joins::is_subquery;
-
-/// Nested projections could otherwise double a condition at each level.
-const LARGEST_CONDITION: usize = 1000;
 
 pub fn limit_to_demand(root: &mut Logical, columns: &mut Columns) {
     if root.runs_even_if_unused() {
+        if contains(root, &|node| matches!(node, Logical::Limit { limit: Some(_), .. })) {
+            compute_as_read(root);
+        }
         Pass { columns, scans: HashMap::new() }.visit(root, None);
     }
+}
+
+/// Puts each WITH query that makes or may read calls in the place of its only scan, so that a limit can end it.
+fn compute_as_read(node: &mut Logical) {
+    inputs_run_once(node).into_iter().for_each(compute_as_read);
+    let Logical::With { cte, definition, body } = node else { return };
+    if scans_of(*cte, body) == 1
+        && (definition.runs_even_if_unused() || contains(definition, &is_cte_scan))
+        && !writes(definition)
+        && let Some(scan) = scan_run_once(body, *cte)
+        && let Logical::CteScan { columns, .. } = scan
+    {
+        let exprs = columns.iter().map(|(own, id)| (*own, Column { id: *id, ty: own.ty }.into())).collect();
+        *scan = definition.take().project(exprs);
+        *node = body.take();
+    }
+}
+
+fn scan_run_once(node: &mut Logical, cte: CteId) -> Option<&mut Logical> {
+    if matches!(node, Logical::CteScan { cte: scanned, .. } if *scanned == cte) {
+        return Some(node);
+    }
+    inputs_run_once(node).into_iter().find_map(|input| scan_run_once(input, cte))
+}
+
+fn inputs_run_once(node: &mut Logical) -> Vec<&mut Logical> {
+    let count = match node {
+        Logical::Join { right, .. } if !right.free_columns().is_empty() => 1,
+        Logical::Recursive { .. } => 1,
+        _ => usize::MAX,
+    };
+    node.inputs_mut().into_iter().take(count).collect()
+}
+
+fn is_cte_scan(node: &Logical) -> bool {
+    matches!(node, Logical::CteScan { .. })
 }
 
 /// Removes each sort between a limit and the draws from a sequence that were made in the same order, if a filter lies there.
@@ -39,68 +78,50 @@ pub fn stream_to_limits(root: &mut Logical) {
             sort = input;
         }
         if let Logical::Sort { input, keys } = sort
-            && draws_in_order(input, keys)
+            && calls_in_order(input, keys, false)
         {
             *sort = input.take();
         }
     });
 }
 
-/// Whether nothing but filters and projections, of which the lowest draws, lie above a sort by these keys.
-fn draws_in_order(node: &Logical, order: &[SortKey]) -> bool {
-    let (Logical::Filter { input, .. } | Logical::Project { input, .. }) = node else { return false };
-    match &**input {
-        Logical::Sort { keys, .. } => keys == order && node.exprs().into_iter().any(Expr::moves_sequence),
-        _ => draws_in_order(input, order),
+/// Whether nothing but limits, filters and projections, of which one makes calls, lie above a sort by these keys.
+fn calls_in_order(node: &Logical, order: &[SortKey], has_calls: bool) -> bool {
+    match node {
+        Logical::Sort { keys, .. } => keys == order && has_calls,
+        Logical::Filter { input, .. } | Logical::Project { input, .. } | Logical::Limit { input, .. } => {
+            calls_in_order(input, order, has_calls || node.exprs().into_iter().any(Expr::runs_even_if_unused))
+        }
+        _ => false,
     }
 }
 
-/// A LIMIT or OFFSET that a subquery gives.
-#[derive(Clone, PartialEq)]
-struct Counts {
-    /// One row, with the values of the subqueries.
-    source: Logical,
-    offset: Expr,
-    limit: Expr,
+/// Whether the rows come from a sort whose keys begin with these, so that PostgreSQL does not sort them again.
+fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>) -> bool {
+    match node {
+        Logical::Sort { keys, .. } => keys.starts_with(&order),
+        Logical::Filter { input, .. } => is_sorted_by(input, order),
+        Logical::Project { input, exprs } => {
+            order.iter_mut().for_each(|key| key.expr = substitute(key.expr.clone(), exprs));
+            order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order)
+        }
+        _ => false,
+    }
 }
 
 impl Counts {
-    /// Recognises the filter that the binder makes of such a limit. Returns the rows that it numbers too.
-    ///
-    /// The subqueries will run twice, so they must give the same counts each time, and anywhere in the plan.
-    fn of<'p>(predicate: &Expr, mut input: &'p mut Logical) -> Option<(Counts, &'p mut Logical)> {
-        let Expr::Case { branches, .. } = predicate else { return None };
-        let (Expr::Coalesce(tests), _) = branches.first()? else { return None };
-        let Expr::Compare(CompareOp::LtEq, place, limit) = tests.first()? else { return None };
-        let (Expr::Call { args: terms, .. }, Expr::Call { name, args, .. }) = (&**place, &**limit) else { return None };
-        if name != "(limit)" || matches!(args[..], [Expr::Literal(Value::Null, _)]) || predicate.is_volatile() {
-            return None;
-        }
-        let mut subqueries = Vec::new();
-        while let Logical::Join { kind, left, right, .. } = input {
-            subqueries.push((kind.clone(), Logical::clone(right)));
-            input = left;
-        }
-        let source = subqueries.into_iter().rfold(Logical::unit(), |row, (kind, it)| row.join(kind, it, Expr::TRUE));
-        let counts = Counts { source, offset: terms.get(1)?.clone(), limit: Expr::clone(limit) };
-        let Logical::UnionAll { inputs, .. } = input else { return None };
-        let (Logical::Window { input: rows, window }, _) = inputs.first_mut()? else { return None };
-        let is_fixed = is_repeatable(&counts.source)
-            && counts.source.free_columns().is_empty()
-            && !contains(&counts.source, &|it| matches!(it, Logical::CteScan { .. }))
-            && columns_of([&counts.offset, &counts.limit]).is_subset(&ids(&counts.source.outputs()));
-        (is_fixed && window.order_by.is_empty()).then_some((counts, &mut **rows))
+    /// Whether they mean the same anywhere in the plan, as in the definition of a WITH query.
+    fn are_self_contained(&self) -> bool {
+        self.source.free_columns().is_empty()
+            && !contains(&self.source, &is_cte_scan)
+            && columns_of([&self.offset, &self.limit]).is_subset(&ids(&self.source.outputs()))
     }
 
     /// Keeps the rows that are read, given how many that count come before each.
-    fn keep_read(&self, rows: Logical, earlier: Column, columns: &mut Columns) -> Logical {
-        let (source, renamed) = self.source.duplicate(columns);
-        let Counts { mut offset, mut limit, .. } = self.clone();
-        [&mut offset, &mut limit].into_iter().for_each(|count| rename(count, &renamed));
-        // A CASE or COALESCE guards a subquery only if it is right above that subquery's join.
-        let counts = [offset, limit].map(|count| (columns.add("count", Type::Int8), count));
-        let [offset, limit] = counts.each_ref().map(|(column, _)| Expr::from(*column));
-        let source = source.project(counts.into());
+    fn keep_read(self, rows: Logical, earlier: Column, columns: &mut Columns) -> Logical {
+        let (source, counts) = self.row(columns);
+        let (source, renamed) = source.duplicate(columns);
+        let [offset, limit] = counts.map(|count| Expr::from(renamed[&count.id]));
         let place = Expr::Call { name: "-".into(), args: vec![earlier.into(), offset], ty: Type::Int8 };
         let is_read = Expr::And(vec![is_less(Expr::bigint(0), limit.clone()), is_less(place, limit)]);
         rows.join(JoinKind::Single, source, Expr::TRUE).filter(Expr::Coalesce(vec![is_read, Expr::TRUE]))
@@ -118,17 +139,19 @@ struct Demand {
     /// A further bound on that number.
     counts: Option<Counts>,
     /// The conditions that PostgreSQL tests before the calls. Each list is in the order of evaluation.
-    sinking: Vec<Expr>,
+    sinking: Vec<Condition>,
     /// Those above a fence. The calls are made for the rows that fail them too.
-    fenced: Vec<Expr>,
+    fenced: Vec<Condition>,
+    /// The columns of an outer query, which the conditions may use anywhere beneath the limit.
+    outer: ColumnSet,
 }
 
 impl Demand {
-    fn first(rows: u64) -> Demand {
-        Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new() }
+    fn first(rows: u64, plan: &Logical) -> Demand {
+        Demand { rows, counts: None, sinking: Vec::new(), fenced: Vec::new(), outer: ids(&plan.free_columns()) }
     }
 
-    fn conditions(&self) -> impl Iterator<Item = &Expr> {
+    fn conditions(&self) -> impl Iterator<Item = &Condition> {
         self.sinking.iter().chain(&self.fenced)
     }
 
@@ -137,7 +160,8 @@ impl Demand {
     }
 
     fn is_about(&self, columns: &[Column]) -> bool {
-        columns_of(self.conditions()).is_subset(&ids(columns))
+        let known = &ids(columns) | &self.outer;
+        self.conditions().all(|condition| condition.columns().is_subset(&known))
     }
 
     fn beneath_fence(self) -> Demand {
@@ -145,16 +169,30 @@ impl Demand {
     }
 
     fn beneath_filter(self, predicate: &Expr) -> Option<Demand> {
-        let sinking = [predicate.clone().into_conjuncts(), self.sinking].concat();
+        let own = predicate.clone().into_conjuncts().into_iter().map(Condition::new);
+        let sinking = own.chain(self.sinking).collect();
         (!predicate.is_volatile()).then_some(Demand { sinking, ..self })
     }
 
-    fn beneath_projection(mut self, exprs: &[(Column, Expr)]) -> Option<Demand> {
-        for condition in self.sinking.iter_mut().chain(&mut self.fenced) {
-            *condition = substitute(std::mem::replace(condition, Expr::TRUE), exprs);
+    fn beneath_projection(self, exprs: &[(Column, Expr)]) -> Option<Demand> {
+        let beneath = |it: Condition| it.beneath(exprs).filter(|it| !it.test.stays_in_its_list());
+        let sinking = self.sinking.into_iter().map(beneath).collect::<Option<_>>()?;
+        let fenced = self.fenced.into_iter().map(beneath).collect::<Option<_>>()?;
+        Some(Demand { sinking, fenced, ..self })
+    }
+
+    /// A condition with a subquery is tested after the calls, unless [`crate::conditions_before_calls`] has sunk it.
+    fn beneath_subquery(mut self, kind: &JoinKind, subquery: &Logical) -> Option<Demand> {
+        let results = results_of(kind, subquery);
+        if self.conditions().any(|it| it.reads(&results)) {
+            let has_volatile_test = matches!(kind, JoinKind::Mark { test, .. } if test.is_volatile());
+            if has_volatile_test || !is_repeatable(subquery) || contains(subquery, &is_cte_scan) {
+                return None;
+            }
+            self.fenced.splice(..0, self.sinking.extract_if(.., |it| it.reads(&results)));
+            self.fenced.iter_mut().for_each(|it| it.take_along(kind, subquery));
         }
-        let is_usable = self.conditions().all(|it| !it.stays_in_its_list() && size(it) <= LARGEST_CONDITION);
-        is_usable.then_some(self)
+        Some(self)
     }
 
     /// What serves two scans of a WITH query. `None` stands for all rows.
@@ -172,6 +210,9 @@ struct Pass<'a> {
 
 impl Pass<'_> {
     fn visit(&mut self, node: &mut Logical, demand: Option<Demand>) {
+        if Counts::of(node).is_some() {
+            return self.visit_computed_limit(node);
+        }
         match node {
             Logical::Limit { input, offset, limit } => {
                 let is_fence = *offset == 0 && limit.is_none();
@@ -184,7 +225,7 @@ impl Pass<'_> {
                 }
                 let passes = |demand: &&Demand| *offset == 0 && demand.unconditional_rows().is_some();
                 let counts = demand.as_ref().filter(passes).and_then(|demand| demand.counts.clone());
-                let own = wanted.map(|rows| Demand { counts, ..Demand::first(rows.saturating_add(*offset)) });
+                let own = wanted.map(|rows| Demand { counts, ..Demand::first(rows.saturating_add(*offset), input) });
                 self.visit(input, if is_fence { demand.map(Demand::beneath_fence) } else { own });
             }
             Logical::Project { input, exprs } => {
@@ -197,9 +238,6 @@ impl Pass<'_> {
                 }
             }
             Logical::Filter { input, predicate } => {
-                if let Some((counts, rows)) = Counts::of(predicate, input) {
-                    return self.visit(rows, Some(Demand { counts: Some(counts), ..Demand::first(u64::MAX) }));
-                }
                 self.visit(input, demand.and_then(|demand| demand.beneath_filter(predicate)));
             }
             Logical::With { cte, definition, body } => {
@@ -210,13 +248,28 @@ impl Pass<'_> {
             Logical::CteScan { cte, columns } => {
                 let (own, shared): (Vec<_>, Vec<_>) =
                     columns.iter().map(|(own, id)| (*own, (*own, Column { id: *id, ty: own.ty }.into()))).unzip();
-                let demand = demand.filter(|demand| demand.is_about(&own)).map(Demand::beneath_fence);
+                // The definition may lie outside the subquery.
+                let demand = demand.map(|demand| Demand { outer: ColumnSet::new(), ..demand.beneath_fence() });
+                let demand = demand.filter(|it| it.is_about(&own) && it.counts.iter().all(Counts::are_self_contained));
                 self.scans.entry(*cte).or_default().push(demand.and_then(|it| it.beneath_projection(&shared)));
             }
             Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
                 let only_exists = matches!(kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE);
-                self.visit(left, demand);
-                self.visit(right, only_exists.then(|| Demand::first(1)));
+                self.visit(left, demand.and_then(|demand| demand.beneath_subquery(kind, right)));
+                let demand = only_exists.then(|| Demand::first(1, right));
+                self.visit(right, demand);
+            }
+            Logical::Sort { input, keys } => {
+                let demand = demand.filter(|_| !keys.is_empty() && is_sorted_by(input, keys.clone()));
+                self.visit(input, demand);
+            }
+            // PostgreSQL numbers the rows as they come.
+            Logical::Window { input, window }
+                if window.partition_by.is_empty()
+                    && window.order_by.is_empty()
+                    && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber) =>
+            {
+                self.visit(input, demand.map(Demand::beneath_fence));
             }
             Logical::UnionAll { inputs, .. } => {
                 let demand = demand.filter(|demand| demand.unconditional_rows().is_some());
@@ -224,6 +277,29 @@ impl Pass<'_> {
             }
             _ => node.inputs_mut().into_iter().for_each(|input| self.visit(input, None)),
         }
+    }
+
+    /// The counts will be computed once more, beneath the calls. So a subquery that might then give another is stored.
+    fn visit_computed_limit(&mut self, filter: &mut Logical) {
+        let mut stored = Vec::new();
+        let has_calls = Counts::rows_of(filter).runs_even_if_unused();
+        let mut node = filter.inputs_mut().remove(0);
+        while let Logical::Join { kind, left, right, .. } = node {
+            self.visit(right, None);
+            // It would lose its guard, which only another subquery can be.
+            let may_need_guard = can_fail(right) && matches!(**left, Logical::Join { .. });
+            if has_calls && *kind == JoinKind::Single && !is_repeatable(right) && !may_need_guard {
+                stored.push(store(right, self.columns));
+            }
+            node = left;
+        }
+        let mut counts = Counts::of(filter).expect("the caller has found them");
+        [&mut counts.offset, &mut counts.limit].into_iter().for_each(Expr::remove_stand_ins);
+        let are_fixed = is_repeatable(&counts.source) && !counts.offset.is_volatile() && !counts.limit.is_volatile();
+        let rows = Counts::rows_of(filter);
+        let demand = are_fixed.then(|| Demand { counts: Some(counts), ..Demand::first(u64::MAX, rows) });
+        self.visit(rows, demand);
+        *filter = stored.into_iter().fold(filter.take(), |body, (cte, definition)| body.after(cte, definition));
     }
 
     /// Drops the rows that come after the last one that is demanded.
@@ -237,13 +313,15 @@ impl Pass<'_> {
         if is_open || may_not_end || !demand.is_about(&plan.outputs()) || plan.has_at_most_one_row() || writes(plan) {
             return;
         }
-        let input = Box::new(plan.take().filter(Expr::all(demand.sinking)));
+        let sinking = demand.sinking.into_iter().map(|condition| condition.test).collect();
+        let mut input = Box::new(plan.take().filter(Expr::all(sinking)));
         if !is_counted {
             *plan = Logical::Limit { input, offset: 0, limit: Some(demand.rows) };
             return;
         }
         let earlier = self.columns.add("count", Type::Int8);
-        let count = Aggregate { filter: Some(Expr::all(demand.fenced)), ..Aggregate::count_rows() };
+        let fenced = demand.fenced.into_iter().map(|condition| condition.join_to(&mut input, self.columns)).collect();
+        let count = Aggregate { filter: Some(Expr::all(fenced)), ..Aggregate::count_rows() };
         let frame = Frame { units: FrameUnits::Rows, end: FrameBound::Offset(-1), ..Frame::default() };
         let calls = vec![(earlier, WindowCall { function: WindowFunction::Aggregate(count), frame })];
         let wanted = Expr::bigint(demand.rows.try_into().unwrap_or(i64::MAX));
