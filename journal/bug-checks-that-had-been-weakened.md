@@ -6,7 +6,7 @@ Some checks had been loosened to let a change through, and hid bugs. These have 
 | --- | --- |
 | The regression runner | Runs keys, `serial`, partitions, sequences, indexes and functions. `differences.txt` lists each of PostgreSQL's statements that may differ, with its reason. On 220bd883 it shows the bugs that it had hidden. |
 | The fuzzer | A write that PostgreSQL refuses for NOT NULL or CHECK must be refused, and four tables in ten are offered a CHECK, some NOT VALID. |
-| Its overflows | One in a subquery in FROM is excused only if PostgreSQL raises it with the enclosing WHERE's conditions on that subquery applied. Conditions of ON, and of queries further out, are not. |
+| Its overflows | One in a subquery in FROM is excused only if PostgreSQL raises it with the conditions of the enclosing WHERE and of its own ON applied. Those of later joins, and of queries further out, are not. |
 | Its `jsonb` keys | A key includes a table's `jsonb` columns. One that is distributed by a `jsonb`, and a partition by one, are tried and must give 0A000. |
 | Its `emptiness_probes` | They are disabled for three in ten of the statements on tables of up to 120 rows. |
 | `plpgsql.sql`, `sequences.sql` | Have their two cases of an unused subquery back, with the forms that must make no call. |

@@ -5,8 +5,8 @@
 //! - A `numeric` holds 38 digits. So PostgreSQL runs the statement with `+`, `-` and `*` that fail beyond that.
 //! - SQL lets a plan compute a subquery in FROM whole, even if a join then needs few of its rows or none. So PostgreSQL
 //!   computes each such subquery by itself. Only the columns that the statement names count, and only the rows that
-//!   pass what the enclosing WHERE asks of that subquery alone, since such a filter must sink. Nothing inside a subquery
-//!   in an expression counts, since Ledgerline promises to compute that only for the rows that reach it.
+//!   pass what the enclosing WHERE and its own ON ask of that subquery alone, since such a filter must sink. Nothing
+//!   inside a subquery in an expression counts, since Ledgerline promises to compute that only for the rows that reach it.
 //!
 //! Invariant: an error is excused only if PostgreSQL then raises the same SQLSTATE with the same message.
 
@@ -25,6 +25,7 @@ const TOO_MANY_DIGITS: &str = "numeric field overflow";
 /// PostgreSQL may now compute what its own plan skipped. If it runs out of time, nothing is proved.
 const PROOF_TIMEOUT: &str = "'60s'";
 const SET_OPERATORS: [&str; 3] = ["UNION", "INTERSECT", "EXCEPT"];
+const AFTER_ON: [&str; 7] = ["JOIN", "LEFT", "RIGHT", "FULL", "CROSS", "ON", "WHERE"];
 const AFTER_WHERE: [&str; 7] = ["GROUP", "HAVING", "WINDOW", "ORDER", "LIMIT", "OFFSET", "FETCH"];
 
 #[derive(Debug, PartialEq)]
@@ -89,7 +90,7 @@ fn narrow_operators() -> String {
 struct Subquery<'a> {
     /// A query that computes it. That of a correlated one is invalid, and so proves nothing.
     query: String,
-    /// Those of the enclosing WHERE that have no subquery of their own.
+    /// Those of the enclosing WHERE and of its own ON that have no subquery of their own.
     conjuncts: Vec<&'a str>,
 }
 
@@ -133,7 +134,11 @@ fn subqueries_in_from(sql: &str) -> Vec<Subquery<'_>> {
         let (outer, on) = if is_padded { ("(SELECT) one LEFT JOIN ", " ON true") } else { ("", "") };
         let from = format!("{outer}{} {alias}{on}", &sql[group.clone()]);
         let query = format!("{with}{} SELECT count(*){counts} FROM {from}", definitions.join(", "));
-        let mut conjuncts = conjuncts_of_where(sql, after, level.end);
+        let mut conjuncts = conjuncts_of(sql, "WHERE", &[], after, level.end);
+        let keeps_its_rows = ends_with(&["RIGHT", "JOIN"]) || ends_with(&["FULL", "JOIN"]);
+        if !keeps_its_rows && after.get(1).is_some_and(|(_, word)| *word == "ON") {
+            conjuncts.extend(conjuncts_of(sql, "ON", &AFTER_ON, after, level.end));
+        }
         conjuncts.retain(|conjunct| !conjunct.contains("SELECT"));
         Some(Subquery { query, conjuncts })
     };
@@ -157,12 +162,16 @@ fn outermost_words(sql: &str, range: Range<usize>) -> Vec<(usize, &str)> {
     words
 }
 
-/// `words` are the outermost ones from within a FROM clause to the `end` of its query.
-fn conjuncts_of_where<'a>(sql: &'a str, words: &[(usize, &str)], end: usize) -> Vec<&'a str> {
-    let length = words.iter().position(|(_, word)| AFTER_WHERE.contains(word) || SET_OPERATORS.contains(word));
-    let end = length.map_or(end, |length| words[length].0);
-    let mut words = words[..length.unwrap_or(words.len())].iter().skip_while(|(_, word)| *word != "WHERE");
-    let Some(mut start) = words.next().map(|(start, word)| start + word.len()) else { return Vec::new() };
+/// Splits the condition after the first `keyword`, which any of `enders` or a later clause ends. `words` are the outermost
+/// ones from within a FROM clause to the `end` of its query.
+fn conjuncts_of<'a>(sql: &'a str, keyword: &str, enders: &[&str], words: &[(usize, &str)], end: usize) -> Vec<&'a str> {
+    let is_later_clause = |word: &&str| AFTER_WHERE.contains(word) || SET_OPERATORS.contains(word);
+    let found = words.iter().take_while(|(_, word)| !is_later_clause(word)).position(|(_, word)| *word == keyword);
+    let Some(found) = found else { return Vec::new() };
+    let mut start = words[found].0 + keyword.len();
+    let words = &words[found + 1..];
+    let length = words.iter().position(|(_, word)| is_later_clause(word) || enders.contains(word));
+    let (words, end) = length.map_or((words, end), |length| (&words[..length], words[length].0));
     let mut conjuncts = Vec::new();
     let mut is_in_between = false;
     for &(position, word) in words {
@@ -232,6 +241,9 @@ async fn an_overflow_is_excused_only_if_postgresql_shows_it_in_that_statement() 
         (format!("SELECT r1.c1 FROM {doubled}, t WHERE a < 0 AND r1.c2 BETWEEN 1 AND 2 ORDER BY 1"), SMALLINT, None),
         (format!("SELECT r1.c1 FROM {doubled} WHERE CASE WHEN r1.c2 > 0 AND r1.c2 < 9 THEN true END"), SMALLINT, None),
         (format!("SELECT r1.c1 FROM t LEFT JOIN {doubled} ON true WHERE r1.c2 < 0"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM t JOIN {doubled} ON a > 0 AND r1.c2 < 0 WHERE a > 0"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM t LEFT JOIN {doubled} ON r1.c2 < 0 CROSS JOIN t u"), SMALLINT, None),
+        (format!("SELECT r1.c1 FROM t RIGHT JOIN {doubled} ON r1.c2 < 0 LIMIT 0"), SMALLINT, Some(Proof::UnneededRows)),
         (format!("(SELECT r1.c1 FROM {doubled} LIMIT 0) UNION (SELECT 1)"), SMALLINT, Some(Proof::UnneededRows)),
         (
             format!("{shared} SELECT r1.c1 FROM (SELECT a + a AS c1 FROM w1) r1 LIMIT 0"),
