@@ -74,8 +74,8 @@ impl RowOrders {
             | Logical::Limit { input, .. }
             | Logical::Series { input, .. }
             | Logical::Window { input, .. }
+            | Logical::Insert { input, .. }
             | Logical::With { body: input, .. } => self.of(input),
-            Logical::Insert { input, .. } => only_sorted(self.of(input)),
             // It may be endless, so it is not sorted for a limit or for the client. It gives them its rows as they come.
             Logical::Recursive { seed: (seed, _), .. } if self.of(seed) >= Windowed => Positional,
             Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),

@@ -202,7 +202,8 @@ impl Binder<'_> {
                 binder.earlier_writes.returns_keys = !is_for_client || precedes_upsert;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
-                        let is_ordered = is_for_client && returning.is_some();
+                        // A plain INSERT passes its rows' order on by itself, but the joins of ON CONFLICT do not.
+                        let is_ordered = (is_for_client || on_conflict.is_some()) && returning.is_some();
                         let rows =
                             binder.new_rows(&table, columns, rows.as_ref(), is_ordered || on_conflict.is_some())?;
                         binder.writes_one_row = rows.plan.has_at_most_one_row();
