@@ -5,7 +5,10 @@ Some checks had been loosened to let a change through, and hid bugs. These have 
 | Check | What it now does |
 | --- | --- |
 | The regression runner | Runs keys, `serial`, partitions, sequences, indexes and functions. `differences.txt` lists each of PostgreSQL's and Cloudberry's statements that may differ, with its reason. The clock, sizes and statistics excuse only their own columns. On 220bd883 it shows the bugs that it had hidden. |
-| The fuzzer | A write that PostgreSQL refuses for NOT NULL or CHECK must be refused. Its tables have no CHECK yet. |
+| The fuzzer | A write that PostgreSQL refuses for NOT NULL or CHECK must be refused, and four tables in ten are offered a CHECK, some NOT VALID. |
+| Its overflows | One in a subquery in FROM is excused only if PostgreSQL raises it with the conditions of the enclosing WHERE and of its own ON applied. Those of later joins, and of queries further out, are not. |
+| Its `jsonb` keys | A key includes a table's `jsonb` columns. One that is distributed by a `jsonb`, and a partition by one, are tried and must give 0A000. |
+| Its `emptiness_probes` | They are disabled for three in ten of the statements on tables of up to 120 rows. |
 | `plpgsql.sql`, `sequences.sql` | Have their two cases of an unused subquery back, with the forms that must make no call. |
 | `faults --features` | Allows 40P01 only beside another client, one of the two changing partitions. It allows 58030 only for an export during a failing disk, which is the truth. |
 | The recording clients | A write may get 40001 only near a fault, or beside another client's write if it is REPEATABLE READ or both change definitions. |
@@ -37,5 +40,3 @@ For the statements that Ledgerline supports, all specs give PostgreSQL's outcome
 
 - **Five wait for a reader** in PostgreSQL, and then cancel, time out, deadlock or look at the wait. Readers take no locks here, so the statement succeeds. To match, every read would have to ask the leader for a lock, and would lose it in a failover.
 - **In two, ON CONFLICT goes past an open UPDATE of its key**, which may then get 23505 at COMMIT. The runner checks that this equals a serial order. To match, every ON CONFLICT would wait for every open UPDATE of a key in its table, and deadlock where PostgreSQL does not.
-
-**Not yet done.** The fuzzer's overflows, `jsonb` keys and `emptiness_probes`.
