@@ -119,8 +119,10 @@ fn bytes_of(index: &ColumnIndex) -> u64 {
 /// Once decoded.
 fn largest_block_bytes(index: &ColumnIndex, ty: Type, footer: &Footer) -> usize {
     let rows = footer.block_starts.windows(2).map(|ends| (ends[1] - ends[0]) as usize).max().unwrap_or(0);
-    if let Some(width) = ty.layout().width() {
-        return width * rows;
+    if let Some(width) = ty.layout().usual_width() {
+        // Long numerics are stored as they are held.
+        let stored = index.blocks.iter().map(|block| block.extent.length as usize).filter(|_| ty == Type::Numeric);
+        return width * rows + stored.max().unwrap_or(0);
     }
     // Without sizes in the footer, a block has a batch's worth of text or else one huge value, which FSST made an eighth.
     let guess = || index.blocks.iter().map(|block| 8 * block.extent.length as usize).max().unwrap_or(0);

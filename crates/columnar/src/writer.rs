@@ -154,7 +154,7 @@ impl<W: Write> FileWriter<W> {
             BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)
         };
         let needs_sizes = encodings.large_blocks || encodings.zstd_text || encodings.token_text;
-        let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().width().unwrap_or(4)).sum();
+        let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().usual_width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
         let column = |&(number, ty): &(ColumnNumber, Type)| ColumnWriter {
             summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
@@ -443,7 +443,12 @@ fn is_string(layout: Layout) -> bool {
     matches!(layout, Layout::Text | Layout::Bytes)
 }
 
+/// The bytes that the width of a row does not allow for: those of strings, and of long numerics.
 fn string_bytes(batch: &Batch) -> usize {
-    let strings = batch.columns().iter().filter(|column| is_string(Layout::of(column)));
-    strings.map(|column| flat_bytes(column) - 4 * column.len()).sum()
+    let bytes = |column: &arrow::array::ArrayRef| match Layout::of(column) {
+        Layout::Numeric => model::numeric::column::long_bytes(column),
+        layout if is_string(layout) => flat_bytes(column) - 4 * column.len(),
+        _ => 0,
+    };
+    batch.columns().iter().map(bytes).sum()
 }

@@ -10,7 +10,7 @@ use std::borrow::Cow;
 use arrow::array::{Array, AsArray};
 use arrow::datatypes::*;
 use model::dictionary::TextDictionary;
-use model::{Interval, Layout, Numeric, Value};
+use model::{Interval, Layout, Value, numeric};
 
 use crate::strings::Strings;
 
@@ -77,7 +77,7 @@ pub(crate) fn order_key(value: &Value) -> Option<i64> {
         Value::Bool(value) => i64::from(*value),
         Value::Int(value) => saturate(*value),
         Value::Float(value) => float_key(*value),
-        Value::Numeric(value) => numeric_key(*value),
+        Value::Numeric(value) => value.saturated_whole_part(),
         Value::Interval(value) => saturate(value.comparable()),
         Value::Text(value) => prefix_key(value.as_bytes()),
         Value::Bytes(value) => prefix_key(value),
@@ -108,7 +108,9 @@ pub(crate) fn order_keys(array: &dyn Array) -> Cow<'_, [i64]> {
         Layout::I128 => map::<Decimal128Type>(array, saturate),
         Layout::F32 => map::<Float32Type>(array, |value| float_key(value.into())),
         Layout::F64 => map::<Float64Type>(array, float_key),
-        Layout::Numeric => map::<Decimal256Type>(array, |value| numeric_key(Numeric::unpack(value))),
+        Layout::Numeric => {
+            numeric::column::values(array).map(|value| value.map_or(0, |it| it.saturated_whole_part())).collect()
+        }
         Layout::Interval => {
             map::<IntervalMonthDayNanoType>(array, |value| saturate(Interval::unpack(value).comparable()))
         }
@@ -136,11 +138,6 @@ fn float_key(value: f64) -> i64 {
 
 fn flip_negative(bits: i64) -> i64 {
     bits ^ ((bits >> 63) & i64::MAX)
-}
-
-fn numeric_key(value: Numeric) -> i64 {
-    // What lies under a NULL may have any scale.
-    10i128.checked_pow(value.scale.into()).map_or(0, |unit| saturate(value.mantissa / unit))
 }
 
 /// Reads eight bytes wherever the buffer has them, and masks those of the next strings, so that no branch depends on a length.

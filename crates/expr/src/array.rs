@@ -8,7 +8,7 @@
 
 use std::borrow::Cow;
 
-use model::{Interval, Layout, Numeric, Remainder, Result, SqlError, Type, Value};
+use model::{Interval, Layout, Numeric, Result, SqlError, Type, Value};
 
 use crate::byte_search::find_byte;
 use crate::json::{self, Node};
@@ -23,9 +23,8 @@ pub(crate) const TEXT_GROWTH: usize = 5;
 /// The tags are in this order so that a NULL sorts after any value.
 const PRESENT: u8 = 1;
 const ABSENT: u8 = 2;
-/// In place of `PRESENT`, for a numeric that is followed by its [`Remainder`]. No key has it.
-const WITH_REMAINDER: u8 = 3;
-const REMAINDER_BYTES: usize = 12;
+/// In place of `PRESENT`, for a long numeric: the length of its entry, in four bytes, and the entry. No key has it.
+const LONG_NUMERIC: u8 = 3;
 /// A zero ends a string, unless this follows it.
 const ESCAPE: u8 = 0xff;
 
@@ -105,7 +104,7 @@ pub(crate) fn collect<'a>(cells: impl IntoIterator<Item = Result<Cell<'a>>>, ele
 fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
     out.push(match value {
         Value::Null => ABSENT,
-        Value::Numeric(value) if value.has_remainder() => WITH_REMAINDER,
+        Value::Numeric(value) if value.short().is_none() => LONG_NUMERIC,
         _ => PRESENT,
     });
     match value {
@@ -116,14 +115,15 @@ fn push_value(value: &Value, layout: Layout, out: &mut Vec<u8>) {
             let bits = if value.is_nan() { f64::NAN } else { value }.to_bits() as i64;
             push_integer(in_float_order(bits).into(), 8, out);
         }
-        Value::Numeric(value) => {
-            push_integer(value.mantissa, 16, out);
+        Value::Numeric(value) if let Some((mantissa, _)) = value.short() => {
+            push_integer(mantissa, 16, out);
             out.push(value.header());
-            if value.has_remainder() {
-                push_integer(value.remainder.units.into(), 8, out);
-                push_integer(value.remainder.places.into(), 2, out);
-                push_integer(value.remainder.full_scale.into(), 2, out);
-            }
+        }
+        Value::Numeric(value) => {
+            let mut entry = Vec::new();
+            value.write(&mut entry);
+            push_integer(entry.len() as i128, 4, out);
+            out.extend(entry);
         }
         Value::Interval(value) => {
             push_integer(value.months.into(), 4, out);
@@ -223,7 +223,7 @@ impl<'a> Iterator for Elements<'a> {
     fn next(&mut self) -> Option<&'a [u8]> {
         let length = match (*self.rest.first()?, self.width) {
             (ABSENT, _) => 1,
-            (WITH_REMAINDER, Some(width)) => 1 + width + REMAINDER_BYTES,
+            (LONG_NUMERIC, Some(_)) => 5 + usize::try_from(integer(self.rest.get(1..5)?)).ok()?,
             (_, Some(width)) => 1 + width,
             (_, None) => {
                 let mut length = 1 + find_byte(0, self.rest)?;
@@ -262,17 +262,8 @@ pub(crate) fn cell(element: &[u8], ty: Type) -> Cell<'_> {
         _ if let Type::Decimal { scale, .. } = ty => Numeric::new(integer(bytes), scale).into(),
         Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Cell::Int(integer(bytes) as i64),
         Layout::F32 | Layout::F64 => f64::from_bits(in_float_order(integer(bytes) as i64) as u64).into(),
-        Layout::Numeric => {
-            let mut value = Numeric::with_header(integer(&bytes[..16]), bytes[16]);
-            if element[0] == WITH_REMAINDER {
-                value.remainder = Remainder {
-                    units: integer(&bytes[17..25]) as i64,
-                    places: integer(&bytes[25..27]) as u16,
-                    full_scale: integer(&bytes[27..]) as u16,
-                };
-            }
-            value.into()
-        }
+        Layout::Numeric if element[0] == LONG_NUMERIC => Numeric::read(&bytes[4..]).into(),
+        Layout::Numeric => Numeric::with_header(integer(&bytes[..16]), bytes[16]).into(),
         Layout::Interval => {
             let months = integer(&bytes[..4]) as i32;
             let days = integer(&bytes[4..8]) as i32;
@@ -319,9 +310,17 @@ pub(crate) fn element_key(element: &[u8], ty: Type) -> Cow<'_, [u8]> {
         // Adding zero turns -0 into 0.
         Cell::Float(value) => push_value(&Value::Float(value + 0.0), Layout::F64, &mut key),
         Cell::Numeric(value) => {
-            let (low, high) = value.at_full_scale().to_parts();
+            let mut exact_key = Vec::new();
+            value.write_key(&mut exact_key);
+            let (units, is_exact) = Numeric::units_of_key(&exact_key);
+            let (low, high) = units.to_parts();
             push_value(&Value::Int(high), Layout::I128, &mut key);
             key.extend(low.to_be_bytes());
+            if !is_exact {
+                // This byte is above the tag of whatever follows a value that ends here.
+                key.push(ESCAPE);
+                push_string(&exact_key, &mut key);
+            }
         }
         Cell::Interval(value) => push_value(&Value::Int(value.comparable()), Layout::I128, &mut key),
         Cell::Text(text) => push_value(&Value::Text(without_padding(text).into_owned()), Layout::Text, &mut key),

@@ -59,7 +59,6 @@ pub use eval::{Evaluation, Evaluator, EvaluatorList, add_seen_columns, as_join_k
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures, split_identifiers};
-pub use numeric::long::{RemainderSum, keeps_remainders};
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
 pub use simplify::simplify;

@@ -274,15 +274,7 @@ fn values_read_back_as_they_were_written() {
             let mut spelled = Vec::new();
             let is_present = writer.write(row, &mut spelled);
             reader.push(is_present.then_some(&spelled)).unwrap();
-            let expected = match Value::from_array(&array, row) {
-                // No format tells whether a quotient went into a value, so one that is as long as a quotient is taken for one.
-                Value::Numeric(long)
-                    if ty == Type::Numeric && long.scale >= 16 && long.mantissa.abs() >= 10_i128.pow(16) =>
-                {
-                    Value::Numeric(long.approximate())
-                }
-                written => written,
-            };
+            let expected = Value::from_array(&array, row);
             assert_eq!(Value::from_array(&reader.finish(), 0), expected, "{ty:?} as {format:?}");
         }
     }

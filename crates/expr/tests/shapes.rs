@@ -62,10 +62,9 @@ fn what_every_arm_demands_comes_out_of_an_or_unless_it_is_guarded() {
 }
 
 #[test]
-fn only_the_places_of_quotients_are_ever_rounded_away() {
+fn a_product_of_quotients_has_all_its_digits_whether_they_are_computed_or_written() {
     let third = || value("/", number("1.0"), number("3"));
     assert_eq!(sql(value("*", third(), third())), "0.1111111111111111111088888888888888888889");
-    let long = || number("0.33333333333333333333");
-    let error = evaluate_constant(&value("*", long(), long()), &Context::default()).unwrap_err();
-    assert_eq!(error.state, SqlState::NUMERIC_VALUE_OUT_OF_RANGE);
+    let written = || number("0.33333333333333333333");
+    assert_eq!(sql(value("*", written(), written())), "0.1111111111111111111088888888888888888889");
 }

@@ -12,7 +12,7 @@ use arrow::datatypes::*;
 use crate::copying::{join_runs, positions_of, take};
 use crate::dictionary::TextDictionary;
 use crate::vocabulary::is_worth_keeping;
-use crate::{Interval, Layout, Numeric, Result, Value};
+use crate::{Interval, Layout, Result, Value, numeric};
 
 /// Producers aim for this many rows in a batch, so that its columns stay in the processor's cache ...
 pub const BATCH_ROWS: usize = 4096;
@@ -148,7 +148,7 @@ pub fn flat_bytes(array: &dyn Array) -> usize {
         dictionary.lengths().into_iter().map(|length| length as usize).sum()
     } else if let Some(text) = array.as_string_opt::<i32>() {
         span(text.value_offsets())
-    } else if let Some(bytes) = array.as_binary_opt::<i32>() {
+    } else if let Some(bytes) = array.as_binary_opt::<i32>().or_else(|| numeric::column::strings(array)) {
         span(bytes.value_offsets())
     } else {
         return array.data_type().primitive_width().map_or(array.len().div_ceil(8), |width| width * array.len());
@@ -170,10 +170,7 @@ pub fn comparable(array: &ArrayRef) -> ArrayRef {
             let floats = array.as_primitive::<Float64Type>();
             Arc::new(floats.unary::<_, Float64Type>(|v| if v.is_nan() { f64::NAN } else { v + 0.0 }))
         }
-        Layout::Numeric => {
-            let numerics = array.as_primitive::<Decimal256Type>();
-            Arc::new(numerics.unary::<_, Decimal256Type>(|v| Numeric::unpack(v).comparable()))
-        }
+        Layout::Numeric => numeric::column::keys(array),
         Layout::Interval => {
             let intervals = array.as_primitive::<IntervalMonthDayNanoType>();
             Arc::new(intervals.unary::<_, Decimal128Type>(|v| Interval::unpack(v).comparable()))

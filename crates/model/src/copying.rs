@@ -15,6 +15,7 @@ use arrow::datatypes::*;
 use crate::batch::{flat_bytes, flatten};
 use crate::dictionary::TextDictionary;
 use crate::masks::{fill_nulls, take_bits, with_nulls_filled};
+use crate::numeric::column::{entries, of_entries};
 use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
@@ -29,6 +30,7 @@ pub fn take(array: &ArrayRef, positions: &UInt32Array) -> Result<ArrayRef> {
     match array.data_type() {
         DataType::Utf8 => take_strings(array.as_string::<i32>(), positions),
         DataType::Binary => take_strings(array.as_binary::<i32>(), positions),
+        DataType::Struct(_) => Ok(of_entries(take_strings(&entries(array), positions)?.as_binary().clone())),
         _ if let Some(text) = TextDictionary::of(array) => take_keys(text, positions).map(TextDictionary::into_array),
         _ if array.is_empty() => Ok(compute::take(array, positions, None)?),
         DataType::Boolean => {
@@ -299,6 +301,11 @@ pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
         DataType::Decimal128(..) => Arc::new(join_values::<Decimal128Type>(runs, rows, AsArray::as_primitive)),
         DataType::Utf8 => join_strings::<Utf8Type>(runs, rows)?,
         DataType::Binary => join_strings::<BinaryType>(runs, rows)?,
+        DataType::Struct(_) => {
+            let parts: Vec<_> = runs.iter().map(|(array, _)| Arc::new(entries(array)) as ArrayRef).collect();
+            let runs: Vec<_> = parts.iter().zip(runs).map(|(part, (_, run))| (part, run.clone())).collect();
+            of_entries(join_strings::<BinaryType>(&runs, rows)?.as_binary().clone())
+        }
         _ => {
             let slices: Vec<_> = runs.iter().map(|(array, run)| array.slice(run.start, run.len())).collect();
             compute::concat(&slices.iter().map(AsRef::as_ref).collect::<Vec<_>>())?

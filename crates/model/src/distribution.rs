@@ -13,7 +13,7 @@ use crate::batch::comparable;
 use crate::dictionary::TextDictionary;
 use crate::masks::fill_nulls;
 use crate::strings::FlatStrings;
-use crate::{Layout, Numeric, Result, SegmentId, Type, Value, xxh3};
+use crate::{Layout, Numeric, Result, SegmentId, Type, Value, numeric, xxh3};
 
 pub fn hash_rows(keys: &[(ArrayRef, Type)], rows: usize) -> Result<Vec<u64>> {
     debug_assert!(keys.iter().all(|(array, _)| array.len() == rows), "each key must have one value for each row");
@@ -119,7 +119,7 @@ fn hash_column(array: &ArrayRef, ty: Type, hashes: &mut [u64]) -> Result<()> {
         Layout::F32 => mix(comparable(array).as_primitive::<Float32Type>(), hashes, |v, seed| float(v.into(), seed)),
         Layout::F64 => mix(comparable(array).as_primitive::<Float64Type>(), hashes, float),
         Layout::Numeric => {
-            mix(array.as_primitive::<Decimal256Type>(), hashes, |v, seed| hash_number(Numeric::unpack(v), seed));
+            mix(&numeric::column::entries(array), hashes, |v, seed| hash_number(Numeric::read(v), seed));
         }
         Layout::Text if let Some(text) = TextDictionary::of(array) => {
             let values = text.values().as_string::<i32>();
@@ -146,7 +146,12 @@ fn mix<A: arrow::array::ArrayAccessor>(array: A, hashes: &mut [u64], hash: impl 
 
 #[inline(always)]
 fn hash_number(number: Numeric, seed: u64) -> u64 {
-    let Numeric { mantissa, scale, .. } = number.trimmed();
+    let number = number.trimmed();
+    let Some((mantissa, scale)) = number.short() else {
+        let mut entry = Vec::new();
+        number.write(&mut entry);
+        return xxh3_64_with_seed(&entry, seed);
+    };
     match i64::try_from(mantissa) {
         Ok(whole) if scale == 0 => xxh3_64_with_seed(&whole.to_le_bytes(), seed),
         _ => {
@@ -172,6 +177,8 @@ mod tests {
         assert_eq!(hash(Value::Int(-4200), Type::Decimal { precision: 9, scale: 2 }), expected);
         assert_eq!(hash(Value::Int(-42000), Type::Decimal { precision: 30, scale: 3 }), expected);
         assert_eq!(hash(Value::Numeric(Numeric::new(-420, 1)), Type::Numeric), expected);
+        let long = Numeric::new(-42, 0).long().at_scale(60);
+        assert_eq!(hash(Value::Numeric(long.into()), Type::Numeric), expected);
         assert_ne!(hash(Value::Int(-42), Type::Decimal { precision: 9, scale: 2 }), expected);
     }
 

@@ -1,5 +1,9 @@
 //! The formats of ids, errors, types and values, which most other formats contain.
 
+use std::sync::Arc;
+
+use num_bigint::BigInt;
+
 use arrow::array::{Array, StringArray};
 use roaring::RoaringBitmap;
 
@@ -8,11 +12,12 @@ use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
 use crate::error::{Fields, Retry, SqlError, SqlState};
 use crate::ids::{QueryId, Site};
+use crate::numeric::{Long, Numeric};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
 use crate::snapshot::{OwnWrites, SegmentStamp, Since};
 use crate::types::{Registry, RowShape, Type};
-use crate::value::{Interval, Numeric, Remainder, Value};
+use crate::value::{Interval, Value};
 use crate::version::{FormatVersion, VersionRange};
 use crate::{
     ByteSize, CommitNumber, Element, Epoch, LockMode, Lockable, ObjectId, SegmentId, StatementNumber, Term, TxnId,
@@ -134,7 +139,7 @@ crate::formats! {
 
     enum Registry { 0 => Class, 1 => Type, 2 => Proc, 3 => Procedure, 4 => Namespace, 5 => Role }
 
-    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool, #[advisory(V3)] 3 => remainder: Remainder }
+    struct Numeric { 0 => mantissa: i128, 1 => scale: u8, 2 => is_approximate: bool, #[since(V3)] 3 => long: Option<Arc<Long>> }
     struct Interval { 0 => months: i32, 1 => days: i32, 2 => micros: i64 }
 
     enum Value {
@@ -152,26 +157,20 @@ crate::formats! {
     struct VersionRange { 0 => oldest: FormatVersion, 1 => newest: FormatVersion }
 }
 
-impl Format for Remainder {
+/// The scale, and the units in two's complement from the low byte up.
+impl Format for Long {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {
-        (self.units, (self.places, self.full_scale)).encode(encoder)
+        (self.scale as u16, self.units.to_signed_bytes_le()).encode(encoder)
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        Format::decode(decoder, budget).map(|(units, (places, full_scale))| Remainder { units, places, full_scale })
+        let (scale, units): (u16, Vec<u8>) = Format::decode(decoder, budget)?;
+        Ok(Long { units: BigInt::from_signed_bytes_le(&units), scale: scale.into() })
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        let (units, (places, full_scale)) = Format::sample(sampler);
-        Remainder { units, places, full_scale }
-    }
-
-    fn unset() -> Option<Self> {
-        Some(Remainder::NONE)
-    }
-
-    fn is_unset(&self) -> bool {
-        *self == Remainder::NONE
+        let (scale, units): (u16, i128) = Format::sample(sampler);
+        Long { units: units.into(), scale: scale.into() }
     }
 }
 

@@ -5,7 +5,7 @@
 
 use std::fmt;
 
-use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, Decimal256Type, IntervalUnit};
+use arrow::datatypes::{ArrowPrimitiveType, DataType, Decimal128Type, IntervalUnit};
 
 use crate::Element;
 
@@ -112,7 +112,7 @@ pub enum Layout {
     I128,
     F32,
     F64,
-    /// A `Decimal256Array` of packed [`crate::Numeric`]s. Its bits do not compare as its values do.
+    /// A [column](crate::numeric::column) of [`crate::Numeric`]s. Its bytes do not compare as its values do.
     Numeric,
     /// An `IntervalMonthDayNanoArray` of packed [`crate::Interval`]s. Its bits do not compare as its values do.
     Interval,
@@ -193,7 +193,7 @@ impl Layout {
             Layout::I128 => Decimal128Type::DATA_TYPE,
             Layout::F32 => DataType::Float32,
             Layout::F64 => DataType::Float64,
-            Layout::Numeric => Decimal256Type::DATA_TYPE,
+            Layout::Numeric => crate::numeric::column::data_type(),
             Layout::Interval => DataType::Interval(IntervalUnit::MonthDayNano),
             Layout::Text => DataType::Utf8,
             Layout::Bytes => DataType::Binary,
@@ -209,7 +209,7 @@ impl Layout {
             DataType::Decimal128(..) => Layout::I128,
             DataType::Float32 => Layout::F32,
             DataType::Float64 => Layout::F64,
-            DataType::Decimal256(..) => Layout::Numeric,
+            DataType::Struct(_) => Layout::Numeric,
             DataType::Interval(_) => Layout::Interval,
             DataType::Utf8 | DataType::Dictionary(..) => Layout::Text,
             DataType::Binary => Layout::Bytes,
@@ -219,7 +219,12 @@ impl Layout {
 
     /// The bytes that one value takes, if that is a fixed whole number.
     pub fn width(self) -> Option<usize> {
-        self.data_type().primitive_width()
+        if self == Layout::Numeric { None } else { self.data_type().primitive_width() }
+    }
+
+    /// The same, or for a numeric the most that a short one takes.
+    pub fn usual_width(self) -> Option<usize> {
+        if self == Layout::Numeric { Some(crate::Numeric::PACKED_BYTES) } else { self.width() }
     }
 }
 

@@ -8,180 +8,7 @@ use arrow::array::*;
 use arrow::datatypes::*;
 
 use crate::dictionary::TextDictionary;
-use crate::{Layout, Type};
-
-/// `mantissa / 10^scale`, with at most 38 digits and a scale of at most 38. `1.0` and `1.00` differ here.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub struct Numeric {
-    pub mantissa: i128,
-    pub scale: u8,
-    /// Whether a quotient, root or the like went into it. Only such a value is ever rounded to fit 38 digits.
-    pub is_approximate: bool,
-    pub remainder: Remainder,
-}
-
-/// What a [`Numeric`] lost when it was rounded to 38 digits. Arithmetic and printing use it.
-///
-/// It is what must be added to the numeric's magnitude, with at most 15 places. But a value that would have been
-/// rounded to zero has a mantissa of ±1 at 38 places, and its remainder is the whole magnitude, in just 18 digits.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
-pub struct Remainder {
-    pub units: i64,
-    /// How far the last digit of `units` lies beyond that of the mantissa.
-    pub places: u16,
-    /// The places that the value has in PostgreSQL, which rounds a power to those of its base. A file does not hold
-    /// this, and gives zero.
-    pub full_scale: u16,
-}
-
-impl Remainder {
-    pub const NONE: Self = Self { units: 0, places: 0, full_scale: 0 };
-    pub const GUARD_DIGITS: u16 = 15;
-    pub const WHOLE_DIGITS: u32 = 18;
-    pub const MOST_PLACES: u16 = 4000;
-
-    #[inline]
-    pub fn is_whole_value(self) -> bool {
-        self.places > Self::GUARD_DIGITS
-    }
-
-    /// Orders the remainders of one mantissa at 38 places. Its size is under `2^79`.
-    fn order(self) -> i128 {
-        match self.is_whole_value() {
-            true => i128::from(self.units) - (i128::from(self.places) << 61),
-            false => i128::from(self.units) * 10_i128.pow((Self::GUARD_DIGITS - self.places).into()),
-        }
-    }
-}
-
-impl Numeric {
-    const APPROXIMATE_BIT: u32 = 6;
-    /// With fewer units of the 38th place than these, a value has so few digits that its remainder counts when it is compared.
-    const TINY_UNITS: i128 = 10_i128.pow(16);
-    /// The room that a tiny value's key has for its remainder.
-    const REMAINDER_BITS: u8 = 80;
-    /// What the keys of all other values are moved by, to make that room.
-    const TINY_KEYS: i256 = i256::from_parts(0, 1 << 8);
-
-    #[inline]
-    pub const fn new(mantissa: i128, scale: u8) -> Self {
-        Self { mantissa, scale, is_approximate: false, remainder: Remainder::NONE }
-    }
-
-    #[must_use]
-    #[inline]
-    pub const fn approximate(self) -> Self {
-        Self { is_approximate: true, ..self }
-    }
-
-    /// Its 38 digits, without its remainder.
-    #[must_use]
-    #[inline]
-    pub const fn shown(self) -> Self {
-        Self { remainder: Remainder::NONE, ..self }
-    }
-
-    #[inline]
-    pub const fn has_remainder(self) -> bool {
-        self.remainder.places != 0
-    }
-
-    /// Packs the scale and the `is_approximate` flag into one byte.
-    #[inline]
-    pub fn header(self) -> u8 {
-        self.scale | u8::from(self.is_approximate) << Self::APPROXIMATE_BIT
-    }
-
-    #[inline]
-    pub fn with_header(mantissa: i128, header: u8) -> Self {
-        let bit = 1 << Self::APPROXIMATE_BIT;
-        Self { mantissa, scale: header & !bit, is_approximate: header & bit != 0, remainder: Remainder::NONE }
-    }
-
-    /// The header, and above it the guard digits, as a file holds them. Earlier builds read only the low byte.
-    #[inline]
-    pub fn stored_header(self) -> i64 {
-        let Remainder { units, places, .. } =
-            if self.remainder.is_whole_value() { Remainder::NONE } else { self.remainder };
-        units << 12 | i64::from(places) << 8 | i64::from(self.header())
-    }
-
-    #[inline]
-    pub fn with_stored_header(mantissa: i128, header: i64) -> Self {
-        let remainder = Remainder { units: header >> 12, places: (header >> 8 & 15) as u16, full_scale: 0 };
-        Self { remainder, ..Self::with_header(mantissa, header as u8) }
-    }
-
-    #[inline]
-    pub fn pack(self) -> i256 {
-        let Remainder { units, places, full_scale } = self.remainder;
-        let high = i128::from(units) << 64
-            | i128::from(full_scale) << 24
-            | i128::from(places) << 8
-            | i128::from(self.header());
-        i256::from_parts(self.mantissa as u128, high)
-    }
-
-    /// The bits beneath a NULL give any scale and mantissa, so a kernel must skip those rows or test them.
-    #[inline]
-    pub fn unpack(bits: i256) -> Self {
-        let (low, high) = bits.to_parts();
-        let remainder =
-            Remainder { units: (high >> 64) as i64, places: (high >> 8) as u16, full_scale: (high >> 24) as u16 };
-        Self { remainder, ..Self::with_header(low as i128, high as u8) }
-    }
-
-    /// A key that orders and equates as SQL does. It also takes the bits beneath a NULL.
-    pub fn comparable(self) -> i256 {
-        let units = self.at_full_scale();
-        match units.to_i128().filter(|units| units.unsigned_abs() < Self::TINY_UNITS as u128) {
-            Some(tiny) => {
-                let order = if self.scale == Type::MAX_PRECISION { self.remainder.order() * tiny.signum() } else { 0 };
-                (units << Self::REMAINDER_BITS).wrapping_add(i256::from_i128(order))
-            }
-            None if units.is_negative() => units.wrapping_sub(Self::TINY_KEYS),
-            None => units.wrapping_add(Self::TINY_KEYS),
-        }
-    }
-
-    /// What to hash for a [`Numeric::comparable`] key. Keys that differ do so here too. Unless a remainder counts, it is
-    /// [`Numeric::at_full_scale`], which is what earlier builds hash.
-    pub fn hashed_form(key: i256) -> i256 {
-        const BEYOND_ALL_VALUES: i256 = i256::from_parts(0, 1 << 126);
-        let units = key >> Self::REMAINDER_BITS;
-        match key.wrapping_abs() < Self::TINY_KEYS {
-            true if units << Self::REMAINDER_BITS == key => units,
-            true => key.wrapping_add(BEYOND_ALL_VALUES),
-            false if key.is_negative() => key.wrapping_add(Self::TINY_KEYS),
-            false => key.wrapping_sub(Self::TINY_KEYS),
-        }
-    }
-
-    /// The value without its remainder, in units of the 38th place.
-    pub fn at_full_scale(self) -> i256 {
-        /// For each scale, what brings it to 38.
-        const FACTORS: [i128; 39] = {
-            let mut factors = [1; 39];
-            let mut scale = 38;
-            while scale > 0 {
-                factors[scale - 1] = factors[scale] * 10;
-                scale -= 1;
-            }
-            factors
-        };
-        i256::from_i128(self.mantissa).wrapping_mul(i256::from_i128(FACTORS[usize::from(self.scale.min(38))]))
-    }
-
-    /// The value without its remainder, or trailing zeros after the point.
-    #[must_use]
-    pub fn trimmed(mut self) -> Self {
-        while self.scale > 0 && self.mantissa % 10 == 0 {
-            self.mantissa /= 10;
-            self.scale -= 1;
-        }
-        self.shown()
-    }
-}
+use crate::{Layout, Numeric, numeric};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Interval {
@@ -243,6 +70,7 @@ impl Value {
         match self {
             Value::Text(text) => text.len(),
             Value::Bytes(bytes) => bytes.len(),
+            Value::Numeric(value) => value.heap_bytes(),
             _ => 0,
         }
     }
@@ -254,7 +82,7 @@ impl Value {
             (Value::Int(a), Value::Int(b)) => a.cmp(b),
             // NaN equals itself and is above every number.
             (Value::Float(a), Value::Float(b)) => a.partial_cmp(b).unwrap_or_else(|| a.is_nan().cmp(&b.is_nan())),
-            (Value::Numeric(a), Value::Numeric(b)) => a.comparable().cmp(&b.comparable()),
+            (Value::Numeric(a), Value::Numeric(b)) => a.compare(b),
             (Value::Interval(a), Value::Interval(b)) => a.comparable().cmp(&b.comparable()),
             (Value::Text(a), Value::Text(b)) => a.cmp(b),
             (Value::Bytes(a), Value::Bytes(b)) => a.cmp(b),
@@ -274,7 +102,7 @@ impl Value {
             Layout::I128 => Value::Int(array.as_primitive::<Decimal128Type>().value(row)),
             Layout::F32 => Value::Float(array.as_primitive::<Float32Type>().value(row).into()),
             Layout::F64 => Value::Float(array.as_primitive::<Float64Type>().value(row)),
-            Layout::Numeric => Value::Numeric(Numeric::unpack(array.as_primitive::<Decimal256Type>().value(row))),
+            Layout::Numeric => Value::Numeric(Numeric::read(numeric::column::entries(array).value(row))),
             Layout::Interval => {
                 Value::Interval(Interval::unpack(array.as_primitive::<IntervalMonthDayNanoType>().value(row)))
             }
@@ -305,7 +133,11 @@ impl Value {
             Layout::I128 => collect!(Decimal128Array, Int(v) => *v),
             Layout::F32 => collect!(Float32Array, Float(v) => *v as f32),
             Layout::F64 => collect!(Float64Array, Float(v) => *v),
-            Layout::Numeric => collect!(Decimal256Array, Numeric(v) => v.pack()),
+            Layout::Numeric => numeric::column::of_values(values.into_iter().map(|value| match value {
+                Value::Numeric(value) => Some(value.clone()),
+                Value::Null => None,
+                other => unreachable!("{other:?} is not held as {layout:?}"),
+            })),
             Layout::Interval => collect!(IntervalMonthDayNanoArray, Interval(v) => v.pack()),
             Layout::Text => collect!(StringArray, Text(v) => v.as_str()),
             Layout::Bytes => collect!(BinaryArray, Bytes(v) => v.as_slice()),

@@ -257,7 +257,7 @@ fn sources(node: &Node, column: Column, parts: usize) -> Vec<(usize, Column)> {
             // rows that it drops on this side.
             let partners = join.keys.iter().filter_map(|key| {
                 let operands = [widened_column(&key.probe)?, widened_column(&key.build)?];
-                let fits = operands[1 - side].ty.layout().width() <= column.ty.layout().width();
+                let fits = operands[1 - side].ty.layout().usual_width() <= column.ty.layout().usual_width();
                 (operands[side] == column && fits).then_some((1 - side, operands[1 - side]))
             });
             [(side, column)].into_iter().chain(partners).collect()

@@ -2,7 +2,8 @@
 //!
 //! A block that is all NULL, or all one integer, has no bytes: its zone describes it. Any other begins with a bitmap
 //! of the rows that are not NULL, if some are. Then come strings as [`text`] lays them out, or else one to three
-//! *planes* of [`integers`]: one for [`floats`], the halves of a wide decimal, the fields of an interval.
+//! *planes* of [`integers`]: one for [`floats`], the halves of a wide decimal, the fields of an interval. See
+//! also [`numerics`].
 //!
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
 //! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
@@ -11,6 +12,7 @@ mod dictionary;
 mod floats;
 mod frames;
 mod integers;
+mod numerics;
 mod symbols;
 mod text;
 mod tokens;
@@ -22,7 +24,7 @@ use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
 use model::version::{self, FormatVersion};
-use model::{Layout, Numeric, Result, SqlError};
+use model::{Layout, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
 pub(crate) use frames::{Tables, Zstd};
@@ -134,6 +136,9 @@ impl<'a> PlainBlock<'a> {
             },
             planes => planes.iter().for_each(|plane| integers::encode(plane, out)),
         }
+        if Layout::of(self.array) == Layout::Numeric {
+            numerics::append_long_entries(self.array, out);
+        }
     }
 }
 
@@ -149,11 +154,7 @@ fn planes(array: &dyn Array) -> Vec<Cow<'_, [i64]>> {
         Layout::I128 => {
             vec![plane::<Decimal128Type>(array, |value| value as i64), plane::<Decimal128Type>(array, excess)]
         }
-        Layout::Numeric => vec![
-            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).mantissa as i64),
-            plane::<Decimal256Type>(array, |value| excess(Numeric::unpack(value).mantissa)),
-            plane::<Decimal256Type>(array, |value| Numeric::unpack(value).stored_header()),
-        ],
+        Layout::Numeric => numerics::planes(array).map(Cow::Owned).into(),
         Layout::Interval => vec![
             plane::<IntervalMonthDayNanoType>(array, |value| value.months.into()),
             plane::<IntervalMonthDayNanoType>(array, |value| value.days.into()),
@@ -235,11 +236,7 @@ impl EncodedBlock<'_> {
                 let values = plane()?.zip(plane()?).map(|(low, excess)| join_halves(low, excess));
                 primitive::<Decimal128Type>(values.collect(), nulls)
             }
-            Layout::Numeric => {
-                let join = |((low, excess), header)| Numeric::with_stored_header(join_halves(low, excess), header);
-                let values = plane()?.zip(plane()?).zip(plane()?).map(join).map(Numeric::pack);
-                primitive::<Decimal256Type>(values.collect(), nulls)
-            }
+            Layout::Numeric => numerics::decode(input, rows, positions, nulls)?,
             Layout::Interval => {
                 let join = |((months, days), micros)| IntervalMonthDayNano::new(months as i32, days as i32, micros);
                 primitive::<IntervalMonthDayNanoType>(plane()?.zip(plane()?).zip(plane()?).map(join).collect(), nulls)

@@ -202,7 +202,9 @@ impl ScanCursor {
                 _ => (8 * largest).min(largest + LONGEST_TEXT_BYTES),
             };
             let tokens = index.and_then(|index| index.vocabulary).map_or(0, |_| TokenDecoder::HELD_BYTES);
-            buffer + tokens + ty.layout().width().map_or(4 * rows + text, |width| width * rows)
+            // Long numerics are stored as they are held.
+            let long = if *ty == model::Type::Numeric { largest } else { 0 };
+            buffer + tokens + long + ty.layout().usual_width().map_or(4 * rows + text, |width| width * rows)
         };
         let strings = blocks().map(|block| morsel.string_bytes(0..self.columns.len(), block)).max().unwrap_or(0);
         // Slices bound the text that is decoded at once, but only a huge value makes a block larger than this.

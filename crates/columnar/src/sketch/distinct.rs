@@ -2,7 +2,7 @@
 //!
 //! Its registers are stored in files, so the hash is part of the format and must never change.
 
-use model::Layout;
+use model::{Layout, Numeric, numeric};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::encoding::PlainBlock;
@@ -61,6 +61,10 @@ impl DistinctCounter {
                 (zone.min..=zone.max).zip(seen).filter(|(_, seen)| *seen).for_each(|(value, _)| add(value));
             }
             [values] => values.iter().copied().for_each(add),
+            // The planes of a long value tell only where it lies.
+            [.., headers] if Layout::of(array) == Layout::Numeric && headers.contains(&Numeric::LONG_HEADER.into()) => {
+                numeric::column::entries(array).iter().flatten().for_each(|entry| add(xxh3_64(entry) as i64));
+            }
             planes => {
                 let identity = |row: usize| planes.iter().fold(0, |so_far, plane| scramble(so_far) as i64 ^ plane[row]);
                 (0..array.len()).map(identity).for_each(add);

@@ -9,7 +9,7 @@ use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::*;
 use expr::{Context, Format, ValueWriter};
 use memory::{Account, Reservation};
-use model::{Batch, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
+use model::{Batch, Layout, Numeric, Result, SqlError, SqlState, Type, Value, numeric};
 use parquet::arrow::ArrowWriter;
 use parquet::arrow::arrow_writer::ArrowWriterOptions;
 use parquet::basic::Compression as Codec;
@@ -100,7 +100,8 @@ fn convert(array: &ArrayRef, ty: Type, context: &Context) -> Result<ArrayRef> {
             Arc::new(units.with_precision_and_scale(precision.max(scale), scale as i8)?)
         }
         Type::Numeric => {
-            let units = array.as_primitive::<Decimal256Type>().try_unary::<_, Decimal128Type, _>(at_one_scale)?;
+            let units = numeric::column::values(array).map(|value| value.map(at_one_scale).transpose());
+            let units = units.collect::<Result<Decimal128Array>>()?;
             Arc::new(units.with_precision_and_scale(Type::MAX_PRECISION, SCALE_OF_NUMERIC as i8)?)
         }
         Type::Date => Arc::new(array.as_primitive::<Int32Type>().unary::<_, Date32Type>(|day| day.max(-i32::MAX))),
@@ -112,13 +113,10 @@ fn convert(array: &ArrayRef, ty: Type, context: &Context) -> Result<ArrayRef> {
     })
 }
 
-fn at_one_scale(bits: i256) -> Result<i128> {
-    let Numeric { mantissa, scale, .. } = Numeric::unpack(bits);
-    let factor = 10_i128.pow(scale.abs_diff(SCALE_OF_NUMERIC).into());
-    let units = match scale <= SCALE_OF_NUMERIC {
-        true => mantissa.checked_mul(factor),
-        false => (mantissa % factor == 0).then(|| mantissa / factor),
-    };
+fn at_one_scale(value: Numeric) -> Result<i128> {
+    let units = value.trimmed().short();
+    let units =
+        units.and_then(|(mantissa, scale)| mantissa.checked_mul(numeric::pow10(SCALE_OF_NUMERIC.checked_sub(scale)?)));
     units.filter(|units| units.unsigned_abs() < 10_u128.pow(Type::MAX_PRECISION.into())).ok_or_else(|| {
         let message = format!("a numeric does not fit Parquet's DECIMAL(38,{SCALE_OF_NUMERIC}) exactly");
         SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).hint("Cast it to a numeric(p,s), or to text.")

@@ -7,10 +7,11 @@
 use std::ops::RangeInclusive;
 use std::sync::Arc;
 
+use super::scaled::Scaled;
 use arrow::array::*;
 use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
-use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value, numeric};
 
 use super::{spark, spelt};
 use crate::piece::fault_of_row;
@@ -63,7 +64,7 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
     macro_rules! counts {
         ($type:ty, $scale:expr) => {{
             let scale = $scale;
-            let number = |value| Ok(Numeric::new(i128::from(value), scale));
+            let number = |value| Ok(Scaled::new(i128::from(value), scale));
             exact(&mut array.as_primitive::<$type>().iter().map(|value| value.map(number)), to, fault)
         }};
     }
@@ -132,7 +133,7 @@ fn arrays(lists: &ListArray, to: Type, context: &Context, fault: &mut Fault) -> 
 /// Finds the times that a column such as `timestamp(0)` would round.
 pub fn check_second_digits(times: &ArrayRef, ty: Type, digits: u8, fault: &mut Fault) {
     for (row, time) in times.as_primitive_opt::<Int64Type>().into_iter().flatten().enumerate() {
-        let time = Numeric::new(time.unwrap_or(0).into(), MICROSECONDS);
+        let time = Scaled::new(time.unwrap_or(0).into(), MICROSECONDS);
         if rescale(time, digits).is_none() && infinity(time, ty).is_none() {
             fault(row, inexact(spell(time), ty));
         }
@@ -153,9 +154,9 @@ fn build<T: ArrowPrimitiveType, V>(
 }
 
 /// Not generic, since a copy for each pair of types would be a lot of code for a segment to keep in memory.
-fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fault: &mut Fault) -> ArrayRef {
+fn exact(values: &mut dyn Iterator<Item = Option<Result<Scaled>>>, to: Type, fault: &mut Fault) -> ArrayRef {
     let (scale, range) = units_of(to);
-    let units = |value: Result<Numeric>| {
+    let units = |value: Result<Scaled>| {
         let value = value?;
         let units = rescale(value, scale).ok_or_else(|| inexact(spell(value), to))?;
         if range.contains(&units) {
@@ -178,18 +179,23 @@ fn exact(values: &mut dyn Iterator<Item = Option<Result<Numeric>>>, to: Type, fa
                 Some(whole as f64).filter(|float| *float as i128 == whole).ok_or_else(|| inexact(whole, to))
             })
         }),
-        Layout::Numeric => build::<Decimal256Type, _>(values, fault, |value| {
-            value.and_then(|value| {
-                if range.contains(&value.mantissa) { Ok(value.pack()) } else { Err(out_of_range(spell(value), to)) }
-            })
-        }),
+        Layout::Numeric => {
+            let number = |value: Scaled| match range.contains(&value.mantissa) {
+                true => Ok(Numeric::new(value.mantissa, value.scale)),
+                false => Err(out_of_range(spell(value), to)),
+            };
+            let values = values.enumerate();
+            numeric::column::of_values(
+                values.map(|(row, value)| value?.and_then(number).map_err(|error| fault(row, error)).ok()),
+            )
+        }
         _ => build::<Decimal128Type, _>(values, fault, units),
     }
 }
 
 /// DuckDB writes the infinities as the greatest number and its negation, and so does an export.
 #[cold]
-fn infinity(value: Numeric, ty: Type) -> Option<i128> {
+fn infinity(value: Scaled, ty: Type) -> Option<i128> {
     let greatest: i128 = match (ty, value.scale) {
         (Type::Date, 0) => i32::MAX.into(),
         (Type::Timestamp | Type::TimestampTz, MICROSECONDS) => i64::MAX.into(),
@@ -219,7 +225,7 @@ fn units_of(ty: Type) -> (u8, RangeInclusive<i128>) {
 
 /// `None` if digits would be lost. A result too large to hold is too large for any type.
 #[inline]
-fn rescale(Numeric { mantissa, scale: from, .. }: Numeric, to: u8) -> Option<i128> {
+fn rescale(Scaled { mantissa, scale: from }: Scaled, to: u8) -> Option<i128> {
     if from == to {
         return Some(mantissa);
     }
@@ -242,12 +248,12 @@ fn floats<F: Into<f64> + ToString + Copy>(
         let (whole, fraction) = text.split_once('.').unwrap_or((&text, ""));
         let mantissa = format!("{whole}{fraction}").parse().map_err(|_| out_of_range(value, to))?;
         let scale = u8::try_from(fraction.len()).ok().filter(|&scale| scale <= Type::MAX_PRECISION);
-        Ok(Numeric::new(mantissa, scale.ok_or_else(|| inexact(value, to))?))
+        Ok(Scaled::new(mantissa, scale.ok_or_else(|| inexact(value, to))?))
     };
     let whole = |value: F| match value.into() {
         wide if !wide.is_finite() || wide.abs() > u64::MAX as f64 => Err(out_of_range(value, to)),
         wide if wide.fract() != 0.0 => Err(inexact(value, to)),
-        wide => Ok(Numeric::new(wide as i128, 0)),
+        wide => Ok(Scaled::new(wide as i128, 0)),
     };
     match to {
         _ if to.is_integer() => exact(&mut values.map(|value| value.map(whole)), to, fault),
@@ -277,7 +283,7 @@ fn strings<'a>(
 }
 
 /// Dates and times are shown as days and seconds since 1970, since these are the ones that cannot be spelt.
-fn spell(value: Numeric) -> String {
+fn spell(value: Scaled) -> String {
     let digits = format!("{:0width$}", value.mantissa.unsigned_abs(), width = usize::from(value.scale) + 1);
     let (whole, fraction) = digits.split_at(digits.len() - usize::from(value.scale));
     let sign = if value.mantissa < 0 { "-" } else { "" };

@@ -5,6 +5,7 @@
 
 mod convert;
 mod pages;
+mod scaled;
 mod schema;
 mod spark;
 mod spelt;

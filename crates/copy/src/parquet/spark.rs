@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
+use super::scaled::Scaled;
 use arrow::array::{ArrayRef, FixedSizeBinaryArray};
 use expr::{Context, Format, ValueReader};
-use model::{Numeric, Result, Type};
+use model::{Result, Type};
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
 
@@ -38,11 +39,11 @@ pub fn with_int96_as_bytes(schema: &SchemaDescriptor) -> Arc<SchemaDescriptor> {
 }
 
 /// Each timestamp, in seconds since 1970.
-pub fn int96_seconds(array: &FixedSizeBinaryArray) -> impl Iterator<Item = Option<Numeric>> {
+pub fn int96_seconds(array: &FixedSizeBinaryArray) -> impl Iterator<Item = Option<Scaled>> {
     array.iter().map(|bytes| {
         let (nanoseconds, day) = bytes?.split_first_chunk()?;
         let days = i128::from(i32::from_le_bytes(*day.first_chunk()?)) - JULIAN_DAY_OF_1970;
-        Some(Numeric::new(days * NANOSECONDS_A_DAY + i128::from(i64::from_le_bytes(*nanoseconds)), 9))
+        Some(Scaled::new(days * NANOSECONDS_A_DAY + i128::from(i64::from_le_bytes(*nanoseconds)), 9))
     })
 }
 

@@ -3,11 +3,8 @@
 //! Rows have the same fingerprint if they have the same bits, so `1.0` and `1.00` differ. The seed is random for each
 //! query. Two of a trillion different rows then collide with a chance below 10^-14.
 
-use std::sync::Arc;
-
 use arrow::array::{Array, ArrayRef, AsArray};
-use arrow::datatypes::Decimal256Type;
-use model::{Batch, Layout, Numeric, Result};
+use model::{Batch, Layout, Result, numeric};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
 pub(super) type Fingerprint = u128;
@@ -29,18 +26,9 @@ impl Digest {
     }
 }
 
-/// A numeric counts by its 38 digits. Which of a group's equal values stands for it, and so its remainder, is up to chance.
-pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
-    let shown = |column: &ArrayRef| match column.as_primitive_opt::<Decimal256Type>() {
-        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(|bits| Numeric::unpack(bits).shown().pack())),
-        None => column.clone(),
-    };
-    of_bits(&Batch::new(batch.flatten()?.columns().iter().map(shown).collect(), batch.rows()), seed)
-}
-
 /// Lays out each row as a record of fixed width, and hashes that. A value takes a byte that is 0 for NULL, and then its
 /// bits, or their hash if their length varies.
-pub(super) fn of_bits(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
+pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
     let batch = batch.flatten()?;
     let record_bytes = batch.columns().iter().map(|column| 1 + value_bytes(column)).sum::<usize>().max(1);
     let run_rows = SCRATCH_BYTES.div_ceil(record_bytes);
@@ -90,7 +78,10 @@ fn write_column<'a>(column: &ArrayRef, slots: impl Iterator<Item = (usize, &'a m
         Layout::I32 | Layout::F32 => write_fixed::<4>(column, slots),
         Layout::I64 | Layout::F64 => write_fixed::<8>(column, slots),
         Layout::I128 | Layout::Interval => write_fixed::<16>(column, slots),
-        Layout::Numeric => write_fixed::<32>(column, slots),
+        Layout::Numeric => {
+            let entries = numeric::column::entries(column);
+            write_values(slots, |row| hash(entries.value(row)));
+        }
     }
 }
 

@@ -142,7 +142,7 @@ impl SortKeys {
     /// Peers have the same, even if their keys print differently.
     fn of_row(&self, batch: &Batch, row: usize) -> Result<Fingerprint> {
         let keys = batch.project(&self.positions).slice(row, 1).flatten()?;
-        Ok(fingerprint::of_bits(&Batch::new(keys.columns().iter().map(comparable).collect(), 1), self.seed)?[0])
+        Ok(fingerprint::of_rows(&Batch::new(keys.columns().iter().map(comparable).collect(), 1), self.seed)?[0])
     }
 
     /// Finds the first row whose keys pass a test, which those of all later rows must pass too.

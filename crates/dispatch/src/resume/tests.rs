@@ -92,10 +92,9 @@ fn values_that_are_equal_but_print_differently_are_peers_and_not_the_same_row() 
 }
 
 #[test]
-fn numerics_that_differ_only_in_their_guard_digits_are_the_same_row() {
-    let third = model::Numeric::new(10_i128.pow(38) / 3, 38).approximate();
-    let guarded = model::Numeric { remainder: model::Remainder { units: 33, places: 2, full_scale: 40 }, ..third };
-    let rows = [third, guarded].map(|value| vec![Value::Numeric(value)]);
+fn numerics_that_differ_only_in_their_last_digit_are_different_rows() {
+    let long = |last: u8| model::numeric::Long { units: model::numeric::ten_to(60) + last, scale: 60 };
+    let rows = [1, 2, 1].map(|last| vec![Value::Numeric(long(last).into())]);
     let fingerprints = fingerprint::of_rows(&Batch::from_rows(&[Layout::Numeric], &rows), 1).unwrap();
-    assert_eq!(fingerprints[0], fingerprints[1]);
+    assert!(fingerprints[0] != fingerprints[1] && fingerprints[0] == fingerprints[2]);
 }

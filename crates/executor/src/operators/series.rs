@@ -8,6 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
+use expr::numeric::Rounding;
 use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr, Unnester};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
@@ -185,11 +186,17 @@ impl Generator {
                 Walk { start, stop, step: step.comparable(), calendar_step: varies.then_some(step), scales: (0, 0) }
             }
             (Value::Numeric(start), Value::Numeric(stop), Value::Numeric(step)) => {
-                let scale = start.scale.max(step.scale);
-                let units = |number, rounds_up| in_units(number, scale, rounds_up);
-                let stop = units(stop, step.mantissa < 0)?;
-                let scales = (start.scale, scale);
-                Walk { start: units(start, false)?, stop, step: units(step, false)?, calendar_step: None, scales }
+                let scale = u8::try_from(start.scale().max(step.scale())).map_err(|_| expr::numeric::overflow())?;
+                let units = |number: &Numeric, rounding| in_units(number, scale, rounding);
+                let stop = units(&stop, if step.signum() < 0 { Rounding::Up } else { Rounding::Down })?;
+                let scales = (start.scale() as u8, scale);
+                Walk {
+                    start: units(&start, Rounding::Down)?,
+                    stop,
+                    step: units(&step, Rounding::Down)?,
+                    calendar_step: None,
+                    scales,
+                }
             }
             _ => return Ok(None),
         };
@@ -213,8 +220,8 @@ impl Generator {
             Layout::I64 => Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64))),
             Layout::I128 => Arc::new(Decimal128Array::from_iter_values(values)),
             _ => {
-                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric::new(mantissa, scale).pack());
-                Arc::new(Decimal256Array::from_iter_values(numerics))
+                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric::new(mantissa, scale));
+                model::numeric::column::of_values(numerics.map(Some))
             }
         };
         let rows = UInt32Array::from(pending.rows);
@@ -251,12 +258,8 @@ impl Pending {
     }
 }
 
-fn in_units(number: Numeric, scale: u8, rounds_up: bool) -> Result<i128> {
-    let factor = 10i128.pow(number.scale.abs_diff(scale).into());
-    if number.scale > scale {
-        let is_cut = number.mantissa.rem_euclid(factor) != 0;
-        return Ok(number.mantissa.div_euclid(factor) + i128::from(rounds_up && is_cut));
-    }
-    let units = number.mantissa.checked_mul(factor).filter(|units| units.unsigned_abs() < 10u128.pow(38));
-    units.ok_or_else(expr::numeric::overflow)
+fn in_units(number: &Numeric, scale: u8, rounding: Rounding) -> Result<i128> {
+    let (units, _) =
+        expr::numeric::round(number, scale.into(), rounding)?.short().ok_or_else(expr::numeric::overflow)?;
+    Ok(units)
 }

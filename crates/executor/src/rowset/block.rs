@@ -71,7 +71,8 @@ impl Widths {
 
 pub fn offsets(array: &dyn Array) -> Option<&OffsetBuffer<i32>> {
     let text = array.as_string_opt::<i32>().map(|text| text.offsets());
-    text.or_else(|| array.as_binary_opt::<i32>().map(|bytes| bytes.offsets()))
+    let bytes = || array.as_binary_opt::<i32>().or_else(|| model::numeric::column::strings(array));
+    text.or_else(|| bytes().map(|bytes| bytes.offsets()))
 }
 
 pub fn longest_string(offsets: &[i32]) -> usize {

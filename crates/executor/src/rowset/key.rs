@@ -1,11 +1,10 @@
 //! Reduces the eleven layouts to two, for whatever hashes, equates or orders.
 //!
-//! A value of fixed width becomes one to four *lanes*: signed 64-bit numbers that, compared one after another,
-//! order as SQL orders the values. Strings stay bytes. Under a NULL, a lane or a string holds anything.
+//! A value of fixed width becomes one or two *lanes*: signed 64-bit numbers that, compared one after another,
+//! order as SQL orders the values. Strings stay bytes, and numerics become bytes. Under a NULL, a lane or a string holds anything.
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
-use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -16,7 +15,7 @@ use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::masks::{self, mask_of, with_nulls_filled};
 use model::strings::FlatStrings;
-use model::{Batch, Layout, Numeric, Result};
+use model::{Batch, Layout, Numeric, Result, numeric};
 
 use super::block::longest_string;
 use super::mix;
@@ -63,6 +62,7 @@ impl Key {
     pub fn new(array: &ArrayRef) -> Result<Self> {
         let values = match Layout::of(array) {
             Layout::Text | Layout::Bytes => KeyValues::Bytes(as_bytes(&flatten(array)?)),
+            Layout::Numeric => KeyValues::Bytes(numeric_keys(array)),
             _ => KeyValues::Lanes(lanes(array)),
         };
         Ok(Self { values, nulls: nulls_of(array).cloned() })
@@ -208,18 +208,33 @@ fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
         Layout::I32 if nulls.is_none() => {
             mix_in(hashes, array.as_primitive::<Int32Type>().values(), |value| i64::from(value) as u64)
         }
-        _ => lanes_of_comparable(&hashed_form(array))
+        Layout::Numeric => {
+            for (hash, key) in hashes.iter_mut().zip(&numeric::column::entries(array)) {
+                let words = key.map_or([null; 4], |key| words_of_numeric(key, seed));
+                *hash = words.into_iter().fold(*hash, |hash, word| mix(hash ^ word));
+            }
+        }
+        _ => lanes_of_comparable(array)
             .iter()
             .for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
     }
 }
 
-/// Senders hash keys for their receivers, which may be of an earlier build.
-fn hashed_form(keys: &ArrayRef) -> ArrayRef {
-    match keys.as_primitive_opt::<Decimal256Type>() {
-        Some(numerics) => Arc::new(numerics.unary::<_, Decimal256Type>(Numeric::hashed_form)),
-        None => keys.clone(),
+/// Senders hash keys for their receivers, which may be of an earlier build. Those hash a numeric as these four words.
+fn words_of_numeric(key: &[u8], seed: u64) -> [u64; 4] {
+    const SIGN: u64 = 1 << 63;
+    match Numeric::units_of_key(key) {
+        (units, true) => {
+            let (low, high) = units.to_parts();
+            [(high >> 64) as u64, high as u64 ^ SIGN, (low >> 64) as u64 ^ SIGN, low as u64 ^ SIGN]
+        }
+        _ => [model::xxh3::hash(key, seed), 0, 0, 0],
     }
+}
+
+/// Bytes that equate and order as these numerics do.
+pub fn numeric_keys(array: &ArrayRef) -> BinaryArray {
+    numeric::column::entries(&comparable(array))
 }
 
 /// A dictionary's values are hashed once, if that is less work.
@@ -300,7 +315,6 @@ fn lanes_of_comparable(array: &ArrayRef) -> Vec<Lane> {
     }
     // A negative float's bits run backwards.
     let float = |value: f64| value.to_bits() as i64 ^ (value.to_bits() as i64 >> 63 & i64::MAX);
-    let unsigned = |bits: u64| bits as i64 ^ i64::MIN;
     match Layout::of(array) {
         Layout::Bool => {
             let mut ones = vec![1; array.len()];
@@ -317,13 +331,9 @@ fn lanes_of_comparable(array: &ArrayRef) -> Vec<Lane> {
             lane::<Decimal128Type>(array, |value| (value.saturating_add(1 << 63) >> 64) as i64),
             lane::<Decimal128Type>(array, |value| value as i64),
         ],
-        Layout::Numeric => vec![
-            lane::<Decimal256Type>(array, |value| (value.to_parts().1 >> 64) as i64),
-            lane::<Decimal256Type>(array, |value| unsigned(value.to_parts().1 as u64)),
-            lane::<Decimal256Type>(array, |value| unsigned((value.to_parts().0 >> 64) as u64)),
-            lane::<Decimal256Type>(array, |value| unsigned(value.to_parts().0 as u64)),
-        ],
-        layout @ (Layout::Interval | Layout::Text | Layout::Bytes) => unreachable!("{layout:?} has no lanes"),
+        layout @ (Layout::Numeric | Layout::Interval | Layout::Text | Layout::Bytes) => {
+            unreachable!("{layout:?} has no lanes")
+        }
     }
 }
 

@@ -111,7 +111,7 @@ impl Sizer {
     /// One site's share of a node's rows, with `extra` bytes for each.
     fn bytes(&self, node: &Node, gang: Gang, extra: usize) -> usize {
         let sites = f64::from(self.grid.size(gang));
-        let row: usize = node.columns.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
+        let row: usize = node.columns.iter().map(|column| column.ty.layout().usual_width().unwrap_or(TEXT_BYTES)).sum();
         (node.estimated_rows / sites * (row + extra) as f64).min(1e15) as usize
     }
 
@@ -176,7 +176,8 @@ impl Sizer {
                 let partitions = table.partitioning.partitions.len();
                 let open_files = partitions.min(MOST_OPEN_FILES);
                 let fetched = replaces.as_ref().map_or(&[][..], |replaces| &replaces.columns);
-                let fetched_width = fetched.iter().map(|column| column.ty.layout().width().unwrap_or(TEXT_BYTES)).sum();
+                let fetched_width =
+                    fetched.iter().map(|column| column.ty.layout().usual_width().unwrap_or(TEXT_BYTES)).sum();
                 let rows = self.bytes(&node.inputs[0], gang, fetched_width);
                 let columns = values.len().max(fetched.len());
                 let mut most = open_files * for_columns(columns, WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES);

@@ -15,11 +15,11 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, MutableBuffer, NullBuffer};
-use arrow::datatypes::{Decimal128Type, Decimal256Type, Int64Type};
+use arrow::datatypes::{Decimal128Type, Int64Type};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, flat_bytes, flatten};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Numeric, Result, Site, SqlError, Type};
+use model::{Batch, Layout, Result, Site, SqlError, Type, numeric};
 use plan::physical::{Node, NodeId};
 use rand::prelude::*;
 use rand::rngs::SmallRng;
@@ -101,10 +101,10 @@ fn numbers_fit(column: &ArrayRef, ty: Type) -> bool {
         (Type::Decimal { precision, .. }, _) => {
             column.as_primitive::<Decimal128Type>().iter().flatten().all(|units| fits(units, precision))
         }
-        (_, Layout::Numeric) => column.as_primitive::<Decimal256Type>().iter().flatten().all(|bits| {
-            let number = Numeric::unpack(bits);
-            number.scale <= Type::MAX_PRECISION && fits(number.mantissa, Type::MAX_PRECISION)
-        }),
+        (_, Layout::Numeric) => {
+            let mut short = numeric::column::values(column).filter_map(|number| number?.short());
+            short.all(|(mantissa, scale)| scale <= Type::MAX_PRECISION && fits(mantissa, Type::MAX_PRECISION))
+        }
         _ => true,
     }
 }
@@ -257,6 +257,10 @@ fn junk(random: &mut SmallRng) -> &'static str {
 
 /// The same values as a slice of a new array, with junk around them and beneath their NULLs.
 fn rebuild_flat(array: &ArrayRef, random: &mut SmallRng) -> Result<ArrayRef> {
+    if Layout::of(array) == Layout::Numeric {
+        let entries: ArrayRef = Arc::new(numeric::column::entries(array));
+        return Ok(numeric::column::of_entries(rebuild_flat(&entries, random)?.as_binary().clone()));
+    }
     let padding = Padding::new(random);
     let nulls = padding.nulls(array, random);
     // For each new slot, the row whose value it gets, or `None` for junk. Some junk is another row's value.

@@ -1,4 +1,6 @@
 //! Finds the numeric columns whose digits reach the client or a table. Any other may underflow.
+//!
+//! From cluster version 3 nothing underflows, and the checks that are chosen here find nothing.
 
 use std::collections::{HashMap, HashSet};
 
@@ -23,11 +25,8 @@ impl SeenNumerics {
         let mut columns = HashSet::new();
         add_all(root.columns.iter().filter(|column| !chosen_last.contains(&column.id)), &mut columns);
         trace(root, &mut columns);
-        // Without a power, a faint value is more likely to be what a difference has left. Its remainder would tell.
-        if has_power
-            || expr::keeps_remainders()
-            || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"])
-        {
+        // Without a power, a faint value is more likely to be what a difference has left.
+        if has_power || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"]) {
             let mut checked = HashSet::new();
             root.visit(&mut |node| {
                 // The groups that a HAVING leaves out are not seen.

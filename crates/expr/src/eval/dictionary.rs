@@ -117,7 +117,7 @@ impl PerValue {
         match state {
             State::Tabulated(table) => Some(table),
             State::Counting { rows } if rows >= values.len() => {
-                let width = self.function.ty.layout().width().unwrap_or(1);
+                let width = self.function.ty.layout().usual_width().unwrap_or(1);
                 let is_small = values.len() * width <= MAX_TABLE_BYTES && flat_bytes(values) <= 16 * MAX_TABLE_BYTES;
                 let table = is_small
                     .then(|| self.apply(values, input).ok())
@@ -153,7 +153,9 @@ impl Table {
     pub fn new(results: ArrayRef) -> Self {
         let truths = results.as_boolean_opt().map(|truths| truths.values().iter().collect());
         let offsets = results.as_string_opt().map(StringArray::offsets);
-        let offsets = offsets.or_else(|| results.as_binary_opt().map(BinaryArray::offsets));
+        let offsets = offsets.or_else(|| {
+            results.as_binary_opt().or_else(|| model::numeric::column::strings(&results)).map(BinaryArray::offsets)
+        });
         let longest_text = offsets.and_then(|offsets| offsets.lengths().max()).unwrap_or(0);
         let texts = results.as_string_opt().map(DictionaryValues::new);
         Self { results, truths, texts, longest_text, _room: None }

@@ -61,6 +61,10 @@ impl Set {
             (Set::Integers(set), Layout::I16) => integers::<i16>(set, sought),
             (Set::Integers(set), Layout::I32) => integers::<i32>(set, sought),
             (Set::Integers(set), _) => integers::<i64>(set, sought),
+            (Set::Bits(set), Layout::Numeric) => {
+                let keys = model::numeric::column::entries(&model::batch::comparable(sought.array()));
+                keys.iter().map(|key| key.is_some_and(|key| set.contains(key))).collect()
+            }
             (Set::Bits(set), _) => {
                 let bits = comparable_bits(sought.array());
                 let rows = sought.array().len();
@@ -80,7 +84,11 @@ impl Set {
 
 /// The values end to end, in a form that is the same for those that are equal.
 fn comparable_bits(array: &ArrayRef) -> Buffer {
-    let data = model::batch::comparable(array).to_data();
+    let keys = model::batch::comparable(array);
+    if let Some(numerics) = model::numeric::column::strings(&keys) {
+        return numerics.values().clone();
+    }
+    let data = keys.to_data();
     let width = data.data_type().primitive_width().expect("strings have a set of their own");
     data.buffers()[0].slice_with_length(data.offset() * width, data.len() * width)
 }

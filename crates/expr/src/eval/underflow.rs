@@ -1,4 +1,5 @@
 //! Finds the numerics whose far places cannot be seen, and lets those [underflow](crate::numeric::underflow).
+//! That matters only below cluster version 3.
 //!
 //! `round(avg(z_score), 4)`, `exp(-x) < 0.01` and `sum(amount * exp(-age))` have PostgreSQL's value even if a part of
 //! them is too small to hold. Such a part goes on as a faint value, and fails only where its lost digits would show.
@@ -23,8 +24,7 @@ pub(super) fn hides_far_places(expr: &Expr) -> bool {
         Expr::Compare(_, left, right) => !is_minute_literal(left) && !is_minute_literal(right),
         Expr::IsNull(_) => true,
         Expr::Call { name, args, ty } => match (&**name, ty) {
-            ("round" | "trunc", Type::Decimal { .. })
-            | ("scale" | "(outweighed)" | "(power_sums)" | "(moments)", _) => true,
+            ("round" | "trunc", Type::Decimal { .. }) | ("scale" | "(moments)", _) => true,
             ("floor" | "ceil" | "ceiling" | "sign", Type::Decimal { .. }) => true,
             ("width_bucket", _) => args.iter().skip(1).all(|bound| matches!(bound, Expr::Literal(..))),
             ("to_char", _) => args.last().is_some_and(is_template_without_exponent),
@@ -38,7 +38,7 @@ pub(super) fn hides_far_places(expr: &Expr) -> bool {
 fn is_minute_literal(expr: &Expr) -> bool {
     let size = match expr {
         Expr::Literal(Value::Float(value), _) => *value,
-        Expr::Literal(Value::Numeric(value), _) => value.mantissa as f64 / 10f64.powi(value.scale.into()),
+        Expr::Literal(Value::Numeric(value), _) => value.estimate(),
         Expr::Literal(Value::Int(units), Type::Decimal { scale, .. }) => *units as f64 / 10f64.powi((*scale).into()),
         _ => return false,
     };

@@ -13,7 +13,6 @@ use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
-use crate::numeric::long::keeps_remainders;
 use crate::numeric::{LIMIT_HINT, underflow};
 use crate::time::zone::Zone;
 use crate::vector::cell::{Builder, Cell, View};
@@ -75,14 +74,17 @@ impl Call {
     /// Fails if the result has lost its digits for being so small, and that could be seen. If it could not, the result
     /// still keeps its `sign`.
     #[inline]
-    pub fn check_underflow(&self, result: Numeric, sign: i128, is_exact: impl FnOnce() -> bool) -> Result<Numeric> {
-        if !underflow::is_tiny(result) || self.may_underflow && result.mantissa != 0 || is_exact() {
+    pub fn check_underflow(
+        &self,
+        result: Numeric,
+        sign: i8,
+        is_exact: impl FnOnce(&Numeric) -> bool,
+    ) -> Result<Numeric> {
+        if !underflow::is_tiny(&result) || self.may_underflow && !result.is_zero() || is_exact(&result) {
             return Ok(result);
         }
         match self.may_underflow {
-            // Then only what is zero in PostgreSQL too is rounded to zero.
-            true if keeps_remainders() => Ok(result),
-            true => Ok(Numeric { mantissa: sign, ..result }),
+            true => Ok(Numeric::new(sign.into(), Type::MAX_PRECISION).approximate_if(result.is_approximate)),
             false => Err(underflow::error()),
         }
     }

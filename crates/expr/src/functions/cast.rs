@@ -2,7 +2,7 @@
 
 use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Interval, Layout, Numeric, Result, Type};
+use model::{Interval, Layout, Result, Type};
 
 use super::call::{Call, Row};
 use super::decimal::by_numerics;
@@ -124,11 +124,12 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             ok(digits::from_float(value, trusted_digits(from), fixed_scale_of(to))?)
         }
         (Cell::Numeric(value), Int2 | Int4 | Int8) => {
-            ok(i64::try_from(numeric::round(value, 0, Rounding::Nearest)?.mantissa).map_err(|_| out_of_range(to))?)
+            let whole = numeric::to_integer(&numeric::round(&value, 0, Rounding::Nearest)?);
+            ok(whole.and_then(|whole| i64::try_from(whole).ok()).ok_or_else(|| out_of_range(to))?)
         }
-        // Rounding first to a double and then to a real could miss the nearest real.
-        (Cell::Numeric(value), Float4) => Ok(text::read(&digits::to_string(value), to, clock)?.into_owned()),
-        (Cell::Numeric(value), Float8) => ok(digits::to_float(value)),
+        (Cell::Numeric(value), Float8) if value.short().is_some() => ok(digits::to_float(&value)),
+        // Rounding first to a double and then to a real could miss the nearest real. A long value may be out of range.
+        (Cell::Numeric(value), Float4 | Float8) => Ok(text::read(&digits::to_string(&value), to, clock)?.into_owned()),
         (Cell::Interval(interval), Time) => ok(interval.micros.rem_euclid(model::Interval::MICROS_PER_DAY)),
         (value, _) => Ok(value),
     }
@@ -209,7 +210,7 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             build_text(args, |row, results| results.push_text(itoa::Buffer::new().format(integers.int(row))))
         }
         (_, Type::Text | Type::Varchar(None))
-            if from == Type::Uuid || from != Type::Bool && from.layout().width().is_some() =>
+            if from == Type::Uuid || from != Type::Bool && from.layout().usual_width().is_some() =>
         {
             let values = View::new(arg.array(), from, false);
             let write =
@@ -249,7 +250,7 @@ fn nearest_units(floats: &Datum, precision: u8, scale: u8) -> Option<ArrayRef> {
             true => Some(nearest as i64),
             false => digits::from_float(value, trusted_digits(Type::Float8), Some(scale))
                 .ok()
-                .and_then(|number| numeric::mantissa_at(number, scale)?.try_into().ok()),
+                .and_then(|number| numeric::mantissa_at(&number, scale)?.try_into().ok()),
         };
         units.map_or((0, true), |units| (units, units.unsigned_abs() >= limit))
     })
@@ -294,10 +295,9 @@ pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     }
     let units = Datum::rows(resize(arg, if is_wide { Layout::I128 } else { Layout::I64 })?);
     let Some(new_scale) = fixed_scale_of(to) else {
-        return match is_wide {
-            true => map(&units, |mantissa| (Numeric::new(mantissa, scale).pack(), false)),
-            false => map(&units, |units: i64| (Numeric::new(units.into(), scale).pack(), false)),
-        };
+        let units = View::new(units.array(), Type::Decimal { precision: Type::MAX_PRECISION, scale }, false);
+        let numerics = (0..arg.array().len()).map(|row| (!units.is_null(row)).then(|| units.numeric(row)));
+        return Some(model::numeric::column::of_values(numerics));
     };
     let limit = if let Type::Decimal { precision, .. } = to { pow10(precision) } else { i64::MAX.into() };
     let factor = pow10(new_scale.abs_diff(scale));

@@ -5,9 +5,8 @@
 //! and so is not checked. Beyond 38 the precision is capped, and the values are checked instead.
 
 use arrow::array::ArrayRef;
-use arrow::datatypes::i256;
 use model::Type::{Decimal, Int4, Numeric};
-use model::{Layout, Remainder, Result, Type, Value};
+use model::{Layout, Result, Type, Value};
 
 use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
@@ -15,57 +14,55 @@ use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round, underflow};
 use crate::vector::Datum;
-use crate::vector::cell::{Cell, View};
-use crate::vector::loops::{array_of, either_null, map, values, zip};
+use crate::vector::cell::{Builder, Cell, View};
+use crate::vector::loops::{either_null, map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
-    function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(r.numeric(0), r.numeric(1))?))
+    function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(&r.numeric(0), &r.numeric(1))?))
         .means(Meaning::NumericSum)
         .refined(sum_type)
         .kernel(|call, args| add(call, args, 1))
         .infallible_if(has_room),
-    function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(r.numeric(0), r.numeric(1))?))
+    function("-", &[Numeric, Numeric], Numeric, |r| ok(numeric::subtract(&r.numeric(0), &r.numeric(1))?))
         .means(Meaning::NumericSum)
         .refined(sum_type)
         .kernel(|call, args| add(call, args, -1))
         .infallible_if(has_room),
-    function("*", &[Numeric, Numeric], Numeric, |r| ok(times(r.call, r.numeric(0), r.numeric(1))?))
+    function("*", &[Numeric, Numeric], Numeric, |r| ok(times(r.call, &r.numeric(0), &r.numeric(1))?))
         .means(Meaning::NumericProduct)
         .refined(product_type)
         .kernel(multiply)
         .infallible_if(has_room),
-    function("/", &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, r.numeric(0), r.numeric(1))?))
+    function("/", &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, &r.numeric(0), &r.numeric(1))?))
         .kernel(divide_all)
         .infallible_if(divides_by_one_or_more),
-    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, r.numeric(0), r.numeric(1))?))
+    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, &r.numeric(0), &r.numeric(1))?))
         .kernel(means)
         .means(Meaning::Average)
         .infallible(),
-    function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(r.numeric(0), r.numeric(1))?))
+    function("% mod", &[Numeric, Numeric], Numeric, |r| ok(numeric::remainder(&r.numeric(0), &r.numeric(1))?))
         .refined(|args| digits(&args[0]).zip(digits(&args[1])).and_then(|(a, b)| decimal(a.0.min(b.0), a.1.max(b.1))))
         .kernel(|call, args| by_pairs(call, args, numeric::remainder))
         .means(Meaning::Remainder)
         .infallible_if(|args, ty| ty == Numeric && matches!(args[1], Expr::Literal(Value::Int(1..), _))),
-    function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(r.numeric(0), r.numeric(1))?))
+    function("div", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide_truncating(&r.numeric(0), &r.numeric(1))?))
         .refined(|_| decimal(MAX_DIGITS, 0)),
     function("+", &[Numeric], Numeric, |r| ok(r.numeric(0)))
         .means(Meaning::NumericWithSign)
         .refined(same_type)
         .infallible(),
-    function("-", &[Numeric], Numeric, |r| ok(numeric::negate(r.numeric(0))))
+    function("-", &[Numeric], Numeric, |r| ok(numeric::negate(&r.numeric(0))))
         .means(Meaning::NumericWithSign)
         .refined(same_type)
         .kernel(negate_all)
         .infallible(),
-    function("@ abs", &[Numeric], Numeric, |r| {
-        ok(model::Numeric { mantissa: r.numeric(0).mantissa.abs(), ..r.numeric(0) })
-    })
-    .means(Meaning::NumericWithSign)
-    .refined(same_type)
-    .kernel(abs_all)
-    .infallible(),
+    function("@ abs", &[Numeric], Numeric, |r| ok(numeric::abs(&r.numeric(0))))
+        .means(Meaning::NumericWithSign)
+        .refined(same_type)
+        .kernel(abs_all)
+        .infallible(),
     function("sign", &[Numeric], Decimal { precision: 1, scale: 0 }, |r| {
-        ok(numeric::from_int(r.numeric(0).mantissa.signum() as i64))
+        ok(numeric::from_int(r.numeric(0).signum().into()))
     }),
     function("round", &[Numeric, Int4], Numeric, |r| rounded(r, Rounding::Nearest))
         .optional(1)
@@ -83,35 +80,30 @@ pub const FUNCTIONS: &[Overload] = &[
     function("ceil ceiling", &[Numeric], Numeric, |r| rounded(r, Rounding::Up))
         .refined(rounded_type)
         .kernel(|call, args| round_each(call, args, Rounding::Up)),
-    function("scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::printed_scale(r.numeric(0))))),
-    function("min_scale", &[Numeric], Int4, |r| ok(i32::from(numeric::long::least_scale(r.numeric(0))))),
+    function("scale", &[Numeric], Int4, |r| ok(r.numeric(0).scale())),
+    function("min_scale", &[Numeric], Int4, |r| ok(r.numeric(0).trimmed().scale())),
     // For the terms of a variance, which ends in a quotient anyway.
     function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
-    // A sum's terms may underflow, provided that something outweighs them.
-    function("(outweighed)", &[Numeric], Numeric, |r| match r.numeric(0) {
-        sum if underflow::may_lack_digits(sum) && !r.call.may_underflow => Err(underflow::error()),
-        sum => ok(sum),
-    }),
-    function("trim_scale", &[Numeric], Numeric, |r| ok(numeric::long::trimmed(r.numeric(0)))),
+    function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
 ];
 
 #[inline(always)]
-fn times(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
+fn times(call: &Call, a: &model::Numeric, b: &model::Numeric) -> Result<model::Numeric> {
     let product = numeric::multiply(a, b)?;
     call.check_magnifying(|| underflow::product_magnifies(a, b))?;
-    call.check_underflow(product, sign_of_product(a, b), || underflow::is_product(a, b, product))
+    call.check_underflow(product, sign_of_product(a, b), |product| underflow::is_product(a, b, product))
 }
 
 #[inline]
-fn divide(call: &Call, a: model::Numeric, b: model::Numeric) -> Result<model::Numeric> {
+fn divide(call: &Call, a: &model::Numeric, b: &model::Numeric) -> Result<model::Numeric> {
     let quotient = numeric::divide(a, b)?;
     call.check_magnifying(|| underflow::quotient_magnifies(a, b))?;
-    call.check_underflow(quotient, sign_of_product(a, b), || underflow::is_product(quotient, b, a))
+    call.check_underflow(quotient, sign_of_product(a, b), |quotient| underflow::is_product(quotient, b, a))
 }
 
 #[inline(always)]
-fn sign_of_product(a: model::Numeric, b: model::Numeric) -> i128 {
-    if (a.mantissa < 0) == (b.mantissa < 0) { 1 } else { -1 }
+fn sign_of_product(a: &model::Numeric, b: &model::Numeric) -> i8 {
+    if (a.signum() < 0) == (b.signum() < 0) { 1 } else { -1 }
 }
 
 /// A precision below the cap was derived to hold any result.
@@ -123,7 +115,7 @@ fn has_room(_: &[Expr], result: Type) -> bool {
 /// underflow, since PostgreSQL's does not.
 fn divides_by_one_or_more(args: &[Expr], _: Type) -> bool {
     match &args[1] {
-        Expr::Literal(Value::Numeric(divisor), _) => divisor.mantissa >= 10i128.pow(divisor.scale.into()),
+        Expr::Literal(Value::Numeric(divisor), _) => divisor.compare(&numeric::from_int(1)).is_ge(),
         Expr::Literal(Value::Int(units), Decimal { scale, .. }) => *units >= 10i128.pow((*scale).into()),
         _ => false,
     }
@@ -152,7 +144,7 @@ fn sum_type(args: &[Expr]) -> Option<Type> {
 fn product_type(args: &[Expr]) -> Option<Type> {
     let a = digits(&args[0])?;
     let b = digits(&args[1])?;
-    // So many places would leave little room before the point. A `Numeric` can make room by dropping zeros.
+    // So many places would leave little room before the point. A `Numeric` has room for both.
     let is_cramped = a.0 + b.0 + a.1 + b.1 > MAX_DIGITS && a.1 + b.1 > 12;
     decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped)
 }
@@ -169,13 +161,10 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
     let places = r.int_or(1, 0);
-    if let Some(unchanged) = numeric::long::with_printed_places(r.numeric(0), places) {
-        return ok(unchanged);
-    }
-    if places > MAX_DIGITS.into() {
+    if places > MAX_DIGITS.into() && !numeric::may_be_long() {
         return fail!(FEATURE_NOT_SUPPORTED, "rounding to more than {MAX_DIGITS} decimal places is not supported");
     }
-    ok(round(r.numeric(0), places, rounding)?)
+    ok(round(&r.numeric(0), places, rounding)?)
 }
 
 /// Rounding to a fixed number of places after the point is a cast.
@@ -201,43 +190,29 @@ fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRe
         return cast::resize(&Datum::rows(wholes?), call.ty.layout());
     }
     by_numerics(call, args, |args, row| {
-        round(args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
+        round(&args[0].numeric(row), args.get(1).map_or(0, |places| places.int(row)), rounding)
     })
 }
 
 fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let narrow = |position: usize| {
-        let scale = fixed_scale_of(call.argument_types[position])?;
-        Some((args[position].with_array(cast::resize(&args[position], Layout::I64)?), scale))
+    let narrow = |value: &model::Numeric| {
+        let (mantissa, scale) = value.short().filter(|_| !underflow::is_tiny(value))?;
+        Some((i64::try_from(mantissa).ok()?, scale))
     };
-    let quotients = narrow(0).zip(narrow(1)).and_then(|((a, a_scale), (b, b_scale))| {
-        zip(&a, &b, |a: i64, b: i64| {
-            let quotient = numeric::divide_narrow((a, a_scale), (b, b_scale)).filter(|it| !underflow::is_tiny(*it));
-            quotient.map_or((i256::ZERO, true), |quotient| (quotient.pack(), false))
-        })
-    });
-    let narrow = |value: model::Numeric| {
-        let mantissa =
-            i64::try_from(value.mantissa).ok().filter(|_| !underflow::is_tiny(value) && !value.has_remainder())?;
-        Some((mantissa, value.scale))
-    };
-    quotients.or_else(|| {
-        by_pairs(call, args, |a, b| {
-            let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));
-            quotient.filter(|it| !underflow::is_tiny(*it)).map_or_else(|| divide(call, a, b), Ok)
-        })
+    by_pairs(call, args, |a, b| {
+        let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));
+        quotient.filter(|it| !underflow::is_tiny(it)).map_or_else(|| divide(call, a, b), Ok)
     })
 }
 
 /// A window gives all the rows of a partition the same sum and count, so recent quotients are remembered.
 fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
-    let mut recent = [None; 64];
+    let mut recent: [Option<[model::Numeric; 3]>; 64] = [const { None }; 64];
     by_pairs(call, args, |sum, count| {
-        let operands = (sum, count.mantissa);
-        let position = (sum.mantissa ^ count.mantissa) as usize % recent.len();
-        match &mut recent[position] {
-            Some((known, mean)) if *known == operands => Ok(*mean),
-            slot => Ok(slot.insert((operands, divide(call, sum, count)?)).1),
+        let bits = |value: &model::Numeric| value.short().map_or(0, |(mantissa, _)| mantissa as usize);
+        match &mut recent[(bits(sum) ^ bits(count)) % 64] {
+            Some([known_sum, known_count, mean]) if known_sum == sum && known_count == count => Ok(mean.clone()),
+            slot => Ok(slot.insert([sum.clone(), count.clone(), divide(call, sum, count)?])[2].clone()),
         }
     })
 }
@@ -267,25 +242,22 @@ pub(super) fn by_numerics(
     let views = call.views(args);
     let rows = args.iter().map(|arg| arg.array().len()).max()?;
     let nulls = either_null(&args[0], args.last()?);
-    let mut results = Vec::with_capacity(rows);
+    let mut results = Builder::new(call.ty, rows);
     for row in 0..rows {
-        let is_null = nulls.as_ref().is_some_and(|nulls| nulls.is_null(row));
-        results.push(if is_null { i256::ZERO } else { step(&views, row).ok()?.pack() });
+        match nulls.as_ref().is_some_and(|nulls| nulls.is_null(row)) {
+            true => results.push_null().ok()?,
+            false => results.push_numeric(&step(&views, row).ok()?).ok()?,
+        }
     }
-    let results = Datum::rows(array_of(results, nulls));
-    let Decimal { precision, scale } = call.ty else { return Some(results.array().clone()) };
-    let units = map(&results, |bits: i256| {
-        numeric::to_units(model::Numeric::unpack(bits), precision, scale).map_or((0, true), |units| (units, false))
-    });
-    cast::resize(&Datum::rows(units?), call.ty.layout())
+    Some(results.finish())
 }
 
 fn by_pairs(
     call: &Call,
     args: &[Datum],
-    mut step: impl FnMut(model::Numeric, model::Numeric) -> Result<model::Numeric>,
+    mut step: impl FnMut(&model::Numeric, &model::Numeric) -> Result<model::Numeric>,
 ) -> Option<ArrayRef> {
-    by_numerics(call, args, |args, row| step(args[0].numeric(row), args[1].numeric(row)))
+    by_numerics(call, args, |args, row| step(&args[0].numeric(row), &args[1].numeric(row)))
 }
 
 fn converted(call: &Call, args: &[Datum], position: usize, to: Type) -> Option<Datum> {
@@ -299,27 +271,17 @@ fn is_too_long(units: i128) -> bool {
 
 /// Adds, or subtracts if the sign is negative.
 fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
+    if call.ty == Numeric {
+        return if sign > 0 { by_pairs(call, args, numeric::add) } else { by_pairs(call, args, numeric::subtract) };
+    }
     let a = converted(call, args, 0, call.ty)?;
     let b = converted(call, args, 1, call.ty)?;
     match call.ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
-        Layout::I128 => zip(&a, &b, |a: i128, b: i128| {
+        _ => zip(&a, &b, |a: i128, b: i128| {
             let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
             (sum, is_too_long(sum))
-        }),
-        _ => zip(&a, &b, |a: i256, b: i256| {
-            let a = model::Numeric::unpack(a);
-            let b = model::Numeric::unpack(b);
-            // The bits beneath a NULL may have any scale and mantissa. Skipping those rows is twice as slow.
-            let is_sound =
-                |it: model::Numeric| it.scale <= Type::MAX_PRECISION && it.remainder.places <= Remainder::MOST_PLACES;
-            if !is_sound(a) || !is_sound(b) {
-                return (i256::ZERO, true);
-            }
-            let mantissa = if sign > 0 { b.mantissa } else { b.mantissa.wrapping_neg() };
-            let sum = numeric::add(a, model::Numeric { mantissa, ..b });
-            sum.map_or((i256::ZERO, true), |sum| (sum.pack(), false))
         }),
     }
 }

@@ -175,8 +175,8 @@ fn timestamp_field(unit: Unit, instant: i64, offset: Option<i64>) -> Option<mode
         Unit::ZoneHour => Some(numeric::from_int(offset? / HOUR)),
         Unit::ZoneMinute => Some(numeric::from_int(offset? / MINUTE % 60)),
         Unit::Julian => {
-            let fraction = numeric::divide(numeric::from_int(time), numeric::from_int(DAY)).ok()?;
-            numeric::add(numeric::from_int(days + JULIAN_1970), fraction).ok()
+            let fraction = numeric::divide(&numeric::from_int(time), &numeric::from_int(DAY)).ok()?;
+            numeric::add(&numeric::from_int(days + JULIAN_1970), &fraction).ok()
         }
         _ => time_field(unit, time).or_else(|| date_field(unit, days).map(numeric::from_int)),
     }
@@ -210,7 +210,7 @@ fn extract(r: Row) -> Result<Cell> {
 
 fn date_part(r: Row) -> Result<Cell> {
     match field(r, true)? {
-        Cell::Numeric(value) => ok(to_float(value)),
+        Cell::Numeric(value) => ok(to_float(&value)),
         value => Ok(value),
     }
 }

@@ -6,7 +6,7 @@ use model::Type::{Date, Float4, Float8, Int4, Int8, Interval, Numeric, Text, Tim
 use super::call::{Compiled, Row};
 use super::string::spelled;
 use super::{ANY, Meaning, Overload, WRITTEN, function, ok, writer};
-use crate::numeric::{Rounding, divide_rounding, round};
+use crate::numeric::{Rounding, divide_rounding, overflow, round, to_integer};
 use crate::template::datetime::{Fields, Template};
 use crate::template::{number, read_datetime};
 use crate::time::zone::Zone;
@@ -30,7 +30,7 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("to_char", &[Int4, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int4)?)),
     function("to_char", &[Int8, Text], Text, |r| ok(picture(r)?.write_integer(r.int(0), Int8)?)),
-    function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(r.numeric(0))?)),
+    function("to_char", &[Numeric, Text], Text, |r| ok(picture(r)?.write_exact(&r.numeric(0))?)),
     function("to_char", &[Float4, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 6)?)),
     function("to_char", &[Float8, Text], Text, |r| ok(picture(r)?.write_float(r.float(0), 15)?)),
     function("to_number", &[Text, Text], Numeric, |r| match r.text(1) {
@@ -40,9 +40,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("format", &[Text], Text, format),
     function("format", &[Text, ANY], Text, format).variadic().sees_nulls(),
     function("pg_size_pretty", &[Int8], Text, |r| ok(pretty_size(r.int(0).into()))),
-    function("pg_size_pretty", &[Numeric], Text, |r| match round(r.numeric(0), 0, Rounding::TowardsZero)?.mantissa {
-        -10_239..=10_239 => ok(format!("{} bytes", spelled(r, 0).unwrap_or_default())),
-        bytes => ok(pretty_size(bytes)),
+    function("pg_size_pretty", &[Numeric], Text, |r| {
+        match to_integer(&round(&r.numeric(0), 0, Rounding::TowardsZero)?).ok_or_else(overflow)? {
+            -10_239..=10_239 => ok(format!("{} bytes", spelled(r, 0).unwrap_or_default())),
+            bytes => ok(pretty_size(bytes)),
+        }
     }),
     function("quote_ident", &[Text], Text, |r| ok(quote_as_set(r.call, r.text(0)))),
     function("quote_literal", &[ANY], Text, |r| ok(quote_literal(as_text(r).as_deref()))),

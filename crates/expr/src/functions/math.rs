@@ -45,30 +45,29 @@ pub const FUNCTIONS: &[Overload] = &[
     function("ln", &[Float8], Float8, |r| ok(positive(r)?.ln())).kernel(|_, args| finite(args, f64::ln)),
     function("log log10", &[Float8], Float8, |r| ok(positive(r)?.log10())).kernel(|_, args| finite(args, f64::log10)),
     function("^ power pow", &[Float8, Float8], Float8, power).kernel(powers),
-    function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(r.numeric(0))?)),
-    function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(r.numeric(0))?)),
+    function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(&r.numeric(0))?)),
+    function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(&r.numeric(0))?)),
     function("exp", &[Numeric], Numeric, |r| {
         // PostgreSQL has 1,000 places, so beyond those its result is zero too.
-        let is_zero = || numeric::compare(r.numeric(0), from_int(-2304)).is_le();
-        ok(r.call.check_underflow(transcendental::exp(r.numeric(0))?, 1, is_zero)?)
+        let is_zero = |_: &_| r.numeric(0).compare(&from_int(-2304)).is_le();
+        ok(r.call.check_underflow(transcendental::exp(&r.numeric(0))?, 1, is_zero)?)
     }),
-    function("ln", &[Numeric], Numeric, |r| logarithm(r, r.numeric(0), transcendental::ln(r.numeric(0))?)),
+    function("ln", &[Numeric], Numeric, |r| logarithm(r, &r.numeric(0), transcendental::ln(&r.numeric(0))?)),
     function("log log10", &[Numeric], Numeric, |r| {
-        logarithm(r, r.numeric(0), transcendental::log(from_int(10), r.numeric(0))?)
+        logarithm(r, &r.numeric(0), transcendental::log(&from_int(10), &r.numeric(0))?)
     }),
     function("log", &[Numeric, Numeric], Numeric, |r| {
-        logarithm(r, r.numeric(1), transcendental::log(r.numeric(0), r.numeric(1))?)
+        logarithm(r, &r.numeric(1), transcendental::log(&r.numeric(0), &r.numeric(1))?)
     }),
     function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
-        // A whole power has just the places that it has in PostgreSQL, however small it is, unless its base lacks some.
-        let is_as_short =
-            || r.numeric(0).mantissa == 0 || r.numeric(1).trimmed().scale == 0 && !r.numeric(0).has_remainder();
-        r.call.check_magnifying(|| is_faint(r.numeric(0)) && numeric::compare(r.numeric(1), from_int(1)).is_lt())?;
-        ok(r.call.check_underflow(transcendental::power(r.numeric(0), r.numeric(1))?, 1, is_as_short)?)
+        // A whole power has just the places that it has in PostgreSQL, however small it is.
+        let is_as_short = |_: &_| r.numeric(0).is_zero() || r.numeric(1).trimmed().scale() == 0;
+        r.call.check_magnifying(|| is_faint(&r.numeric(0)) && r.numeric(1).compare(&from_int(1)).is_lt())?;
+        ok(r.call.check_underflow(transcendental::power(&r.numeric(0), &r.numeric(1))?, 1, is_as_short)?)
     }),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
-        n => ok((1..=n).map(from_int).try_fold(from_int(1), numeric::multiply)?),
+        n => ok((1..=n).map(from_int).try_fold(from_int(1), |product, factor| numeric::multiply(&product, &factor))?),
     }),
     function("gcd", &[Int4, Int4], Int4, |r| checked(gcd(r).try_into().ok())),
     function("gcd", &[Int8, Int8], Int8, |r| checked(gcd(r).try_into().ok())),
@@ -101,10 +100,10 @@ pub const FUNCTIONS: &[Overload] = &[
     function("atanh", &[Float8], Float8, |r| within_domain(r, |x| c_library::atanh(x))),
 ];
 
-fn logarithm(r: Row, of: model::Numeric, result: model::Numeric) -> Result<Cell> {
+fn logarithm(r: Row, of: &model::Numeric, result: model::Numeric) -> Result<Cell<'static>> {
     r.call.check_magnifying(|| is_faint(of))?;
-    let from_one = numeric::compare(of, from_int(1));
-    ok(r.call.check_underflow(result, from_one as i128, || from_one.is_eq())?)
+    let from_one = of.compare(&from_int(1));
+    ok(r.call.check_underflow(result, from_one as i8, |_| from_one.is_eq())?)
 }
 
 /// PostgreSQL calls the C library. Rust computes these by formulas of its own, which differ in the last digits.
@@ -197,23 +196,24 @@ fn lcm(r: Row) -> Result<Cell> {
 fn numeric_gcd(r: Row) -> Result<model::Numeric> {
     let mut divisor = r.numeric(0);
     let mut remainder = r.numeric(1);
-    while remainder.mantissa != 0 {
-        (divisor, remainder) = (remainder, numeric::remainder(divisor, remainder)?);
+    while !remainder.is_zero() {
+        let next = numeric::remainder(&divisor, &remainder)?;
+        divisor = std::mem::replace(&mut remainder, next);
     }
-    magnitude_at_larger_scale(divisor, r)
+    magnitude_at_larger_scale(&divisor, r)
 }
 
 fn numeric_lcm(r: Row) -> Result<Cell> {
     let multiple = match numeric_gcd(r)? {
-        zero if zero.mantissa == 0 => zero,
-        divisor => numeric::multiply(numeric::divide_truncating(r.numeric(0), divisor)?, r.numeric(1))?,
+        zero if zero.is_zero() => zero,
+        divisor => numeric::multiply(&numeric::divide_truncating(&r.numeric(0), &divisor)?, &r.numeric(1))?,
     };
-    ok(magnitude_at_larger_scale(multiple, r)?)
+    ok(magnitude_at_larger_scale(&multiple, r)?)
 }
 
-fn magnitude_at_larger_scale(value: model::Numeric, r: Row) -> Result<model::Numeric> {
-    let scale = r.numeric(0).scale.max(r.numeric(1).scale);
-    numeric::round(model::Numeric { mantissa: value.mantissa.abs(), ..value }, scale.into(), numeric::Rounding::Nearest)
+fn magnitude_at_larger_scale(value: &model::Numeric, r: Row) -> Result<model::Numeric> {
+    let scale = r.numeric(0).scale().max(r.numeric(1).scale());
+    numeric::round(&numeric::abs(value), scale.into(), numeric::Rounding::Nearest)
 }
 
 fn bucket_count(r: Row, has_equal_bounds: bool) -> Result<i64> {
@@ -246,14 +246,14 @@ fn numeric_bucket(r: Row) -> Result<Cell> {
     let value = r.numeric(0);
     let from = r.numeric(1);
     let to = r.numeric(2);
-    let direction = numeric::compare(from, to);
+    let direction = from.compare(&to);
     let count = bucket_count(r, direction.is_eq())?;
-    if numeric::compare(value, from) == direction {
+    if value.compare(&from) == direction {
         return ok(0);
     }
-    if numeric::compare(value, to) != direction {
+    if value.compare(&to) != direction {
         return ok(count + 1);
     }
-    let scaled = numeric::multiply(numeric::subtract(value, from)?, from_int(count))?;
-    ok(numeric::divide_truncating(scaled, numeric::subtract(to, from)?)?.mantissa as i64 + 1)
+    let scaled = numeric::multiply(&numeric::subtract(&value, &from)?, &from_int(count))?;
+    ok(numeric::divide_truncating(&scaled, &numeric::subtract(&to, &from)?)?.saturated_whole_part() + 1)
 }

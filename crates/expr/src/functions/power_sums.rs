@@ -6,29 +6,25 @@
 //! Between operators the sums are a `bytea`, so that they are spilled, moved and combined as any other column is.
 
 use model::Type::{Bool, Bytea, Numeric};
+use model::numeric::{Long, ten_to};
 use model::{Result, SqlError};
 use num_bigint::{BigInt, Sign};
 
 use super::call::Row;
 use super::{Overload, WRITTEN, function, ok, writer};
-use crate::numeric::long::Long;
-use crate::numeric::transcendental::{rounded, ten_to};
-use crate::numeric::underflow::has_underflowed;
-use crate::numeric::{MAX_DIGITS, from_int, overflow};
+use crate::numeric::{MAX_DIGITS, divide, from_int, transcendental};
 use crate::vector::cell::Cell;
 
 pub const FUNCTIONS: &[Overload] = &[
     writer("(power_sums)", &[Numeric], Bytea, |r, out| {
         let value = r.numeric(0);
-        let (mantissa, scale) = match has_underflowed(value) {
-            true => {
-                let Long { units, scale } = value.into();
-                (i128::try_from(units).map_err(|_| overflow())?, scale as u16)
-            }
-            false => (value.mantissa, value.scale.into()),
-        };
-        push_scale(scale, out);
-        out.extend(mantissa.to_le_bytes());
+        if let Some((mantissa, scale)) = value.short() {
+            out.push(scale);
+            out.extend(mantissa.to_le_bytes());
+        } else {
+            let Long { units, scale } = value.long().into_owned();
+            out.extend(PowerSums { count: 1, scale: scale as u16, squares: &units * &units, sum: units }.to_bytes());
+        }
         WRITTEN
     })
     .infallible(),
@@ -128,9 +124,6 @@ fn spread(r: Row) -> Result<Cell> {
         return ok(from_int(0));
     }
     let divisor = Long { units: BigInt::from(sums.count) * freedom, scale: 0 };
-    let Long { units: variance, scale } = Long { units: moment, scale: 2 * u32::from(sums.scale) }.over(&divisor);
-    // The root has a place more than is wanted, from which it is rounded.
-    let (units, places) = if is_root { ((variance * ten_to(scale + 2)).sqrt(), scale + 1) } else { (variance, scale) };
-    let result = rounded(&units, places, scale as i32)?;
-    ok(r.call.check_underflow(result, 1, || units == ten_to(places - u32::from(result.scale)) * result.mantissa)?)
+    let variance = divide(&Long { units: moment, scale: 2 * u32::from(sums.scale) }.into(), &divisor.into())?;
+    ok(if is_root { transcendental::deviation(&variance)? } else { variance })
 }

@@ -1,9 +1,10 @@
 //! Numerics to and from decimal digits, and by way of those to and from floats.
 
+use model::numeric::{Long, ten_to};
 use model::{Numeric, Result, SqlError, Type};
+use num_bigint::{BigInt, Sign};
 
-use super::long::{Long, MOST_PRINTED_DIGITS, as_loaded, prints_guard_digits};
-use super::{MAX_DIGITS, QUOTIENT_DIGITS, fits, overflow, plain_overflow, pow10};
+use super::{MAX_DIGITS, MOST_PLACES, MOST_WHOLE_DIGITS, fits, may_be_long, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
 
 /// Reads `-12.5e3` and the like. Places beyond `max_scale` are rounded off; without one, all must fit.
@@ -27,6 +28,11 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
 
     let overflow = if max_scale.is_some() { plain_overflow } else { overflow };
     let written_scale = fraction.len() as i64 - i64::from(exponent);
+    let is_long = written_scale.max(count - written_scale.min(0)) > MAX_DIGITS.into();
+    if is_long && max_scale.is_none() && may_be_long() {
+        let sign = if trimmed.starts_with('-') { Sign::Minus } else { Sign::Plus };
+        return parse_long(sign, digits, written_scale);
+    }
     let scale = written_scale.min(max_scale.map_or(MAX_DIGITS.into(), i64::from));
     let kept = count - (written_scale - scale);
     let mut mantissa = 0_i128;
@@ -46,42 +52,30 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     Ok(Numeric::new(if trimmed.starts_with('-') { -magnitude } else { magnitude }, scale.max(0) as u8))
 }
 
-/// Reads an unconstrained numeric, which may be one that [`write`] wrote.
-pub(crate) fn load(text: &str) -> Result<Numeric> {
-    parse_with_guard_digits(text).map_or_else(|| parse(text, None).map(as_loaded), Ok)
+fn parse_long(sign: Sign, digits: impl Iterator<Item = u8>, scale: i64) -> Result<Numeric> {
+    let digits = digits.map(|digit| digit - b'0').skip_while(|&digit| digit == 0);
+    let digits: Vec<u8> = digits.take((MOST_WHOLE_DIGITS + MOST_PLACES) as usize + 1).collect();
+    let zeros = if digits.is_empty() { 0 } else { (-scale).max(0) };
+    if scale > MOST_PLACES.into() || digits.len() as i64 + zeros - scale.max(0) > MOST_WHOLE_DIGITS.into() {
+        return Err(plain_overflow());
+    }
+    let units = BigInt::from_radix_be(sign, &digits, 10).expect("the digits have been checked");
+    Ok(Long { units: units * ten_to(zeros as u32), scale: scale.max(0) as u32 }.into())
 }
 
-/// Declines all but what [`write`] writes with more than 38 digits. A driver may send that back with an exponent.
-pub(crate) fn parse_with_guard_digits(text: &str) -> Option<Numeric> {
-    let text = text.trim_ascii();
-    if text.len() <= QUOTIENT_DIGITS as usize || text.len() > 2 * MOST_PRINTED_DIGITS as usize {
-        return None;
-    }
-    let (number, exponent) = text.split_once(['e', 'E']).unwrap_or((text, "0"));
-    let (whole, fraction) = number.split_once('.').unwrap_or((number, ""));
-    let scale = u32::try_from(fraction.len() as i64 - i64::from(exponent.parse::<i32>().ok()?)).ok()?;
-    let unsigned = whole.strip_prefix(['-', '+']).unwrap_or(whole);
-    let is_long = scale.max((unsigned.len() + fraction.len()) as u32) > MAX_DIGITS && scale <= MOST_PRINTED_DIGITS;
-    if !is_long || !unsigned.bytes().chain(fraction.bytes()).all(|digit| digit.is_ascii_digit()) {
-        return None;
-    }
-    Long { units: format!("{whole}{fraction}").parse().ok()?, scale }.with_guard_digits()
-}
-
-pub fn write(value: Numeric, out: &mut Vec<u8>) {
-    if value.mantissa < 0 {
+pub fn write(value: &Numeric, out: &mut Vec<u8>) {
+    if value.signum() < 0 {
         out.push(b'-');
     }
-    if prints_guard_digits(value) {
-        let Long { units, scale } = value.into();
-        return write_with_point(&units.magnitude().to_string(), scale as usize, out);
-    }
-    let mut buffer = itoa::Buffer::new();
-    let digits = match u64::try_from(value.mantissa.unsigned_abs()) {
-        Ok(narrow) => buffer.format(narrow),
-        Err(_) => buffer.format(value.mantissa.unsigned_abs()),
+    let Some((mantissa, scale)) = value.short() else {
+        return write_with_point(&value.long().units.magnitude().to_string(), value.scale() as usize, out);
     };
-    write_with_point(digits, value.scale.into(), out);
+    let mut buffer = itoa::Buffer::new();
+    let digits = match u64::try_from(mantissa.unsigned_abs()) {
+        Ok(narrow) => buffer.format(narrow),
+        Err(_) => buffer.format(mantissa.unsigned_abs()),
+    };
+    write_with_point(digits, scale.into(), out);
 }
 
 #[inline]
@@ -95,7 +89,7 @@ fn write_with_point(digits: &str, scale: usize, out: &mut Vec<u8>) {
     }
 }
 
-pub fn to_string(value: Numeric) -> String {
+pub fn to_string(value: &Numeric) -> String {
     let mut out = Vec::new();
     write(value, &mut out);
     String::from_utf8(out).expect("digits are ASCII")
@@ -106,25 +100,21 @@ pub const EXACT_FLOAT_INTEGER: i64 = 1 << 53;
 pub const EXACT_FLOAT_SCALE: u8 = 22;
 
 /// The nearest float.
-pub fn to_float(value: Numeric) -> f64 {
-    if super::underflow::has_underflowed(value) {
-        let super::long::Long { units, scale } = value.into();
-        let float: f64 = format!("{units}e-{scale}").parse().expect("digits spell a float");
-        return if float == 0.0 { f64::from_bits(1).copysign(float) } else { float };
-    }
-    if value.mantissa.abs() <= EXACT_FLOAT_INTEGER.into() && value.scale <= EXACT_FLOAT_SCALE {
-        return value.mantissa as i64 as f64 / pow10(value.scale) as f64;
+pub fn to_float(value: &Numeric) -> f64 {
+    let spelled = || to_string(value).parse().expect("digits spell a float");
+    let Some((mantissa, scale)) = value.short() else { return spelled() };
+    if mantissa.abs() <= EXACT_FLOAT_INTEGER.into() && scale <= EXACT_FLOAT_SCALE {
+        return mantissa as i64 as f64 / pow10(scale) as f64;
     }
     // A power of ten is a power of five and one of two. This quotient has at least 64 bits, and the last tells if more follow.
-    if let Some(fives) = 5_u64.checked_pow(value.scale.into()).filter(|_| value.mantissa != 0).map(u128::from) {
-        let shift = value.mantissa.unsigned_abs().leading_zeros();
-        let dividend = value.mantissa.unsigned_abs() << shift;
+    if let Some(fives) = 5_u64.checked_pow(scale.into()).filter(|_| mantissa != 0).map(u128::from) {
+        let shift = mantissa.unsigned_abs().leading_zeros();
+        let dividend = mantissa.unsigned_abs() << shift;
         let quotient = dividend / fives;
         let magnitude = (quotient | u128::from(quotient * fives != dividend)) as f64;
-        return magnitude.copysign(value.mantissa.signum() as f64)
-            * 0.5_f64.powi((shift + u32::from(value.scale)) as i32);
+        return magnitude.copysign(mantissa.signum() as f64) * 0.5_f64.powi((shift + u32::from(scale)) as i32);
     }
-    to_string(value).parse().expect("digits spell a float")
+    spelled()
 }
 
 /// Keeps this many significant digits: PostgreSQL trusts 15 of a double's and 6 of a real's.
@@ -194,9 +184,8 @@ mod tests {
             let max_scale = random.random_bool(0.5).then(|| random.random_range(0..24));
             for value in [binary, -binary, decimal, decimal.next_up(), decimal.next_down(), f64::NAN, f64::INFINITY] {
                 for significant in [6, 15] {
-                    let parts = |number: Result<Numeric>| number.map(Numeric::pack);
-                    let expected = parts(from_any_float(value, significant, max_scale));
-                    assert_eq!(parts(from_float(value, significant, max_scale)), expected, "{value} to {max_scale:?}");
+                    let expected = from_any_float(value, significant, max_scale);
+                    assert_eq!(from_float(value, significant, max_scale), expected, "{value} to {max_scale:?}");
                 }
             }
         }
@@ -212,7 +201,7 @@ mod tests {
             let tie = (((1 << 53) + 1) * pow10(scale % 20) + random.random_range(-1..=1), scale % 20);
             for (mantissa, scale) in [(random.random_range(1 - most..most), scale), tie] {
                 let value = Numeric::new(mantissa, scale);
-                assert_eq!(Ok(to_float(value)), to_string(value).parse(), "{value:?}");
+                assert_eq!(Ok(to_float(&value)), to_string(&value).parse(), "{value:?}");
             }
         }
     }

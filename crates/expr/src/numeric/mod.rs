@@ -1,45 +1,41 @@
-//! Exact arithmetic on numbers of up to 38 digits, with PostgreSQL's rules for the scale of a result.
+//! Arithmetic on numerics, with PostgreSQL's digits and its rules for the scale of a result.
 //!
-//! Each operation first tries 128 bits and goes to 256 only if those overflow.
+//! Each operation first tries 128 bits, and goes to [`Long`] integers if those overflow.
 //!
-//! Invariant: a sum or product is exact or is an error, unless a quotient went into it. Then it may be rounded, but
-//! keeps at least 16 places. Each value says which it is, in [`Numeric::is_approximate`]. The callers look for an
-//! [`underflow`]. What rounding takes off is kept for the next step: see [`long`].
+//! Invariant: a sum, difference, product or remainder is exact, and a quotient is rounded where PostgreSQL rounds it.
+//! Below cluster version 3 a result must also be short, and is [made so](short_results) as earlier builds make it.
 
 pub(crate) mod digits;
-pub(crate) mod long;
+mod short_results;
 mod shortcuts;
+mod total;
 pub(crate) mod transcendental;
 pub(crate) mod underflow;
 
 use std::cmp::Ordering;
 
-use arrow::datatypes::i256;
-use model::{Numeric, Remainder, Result, SqlError, SqlState, Type};
+pub(crate) use model::numeric::pow10;
+use model::numeric::{Long, checked_pow10, rounded_quotient, ten_to};
+use model::version::{self, FormatVersion};
+use model::{Numeric, Result, SqlError, SqlState, Type};
+use num_bigint::{BigInt, Sign};
 
+pub use self::total::Total;
+
+/// Those of a short numeric, and of any `Decimal`.
 pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
+/// PostgreSQL's limits, before and after the point.
+pub(crate) const MOST_WHOLE_DIGITS: u32 = 131_072;
+pub(crate) const MOST_PLACES: u32 = 16_383;
 /// The significant digits that PostgreSQL gives a quotient at least.
-const QUOTIENT_DIGITS: i32 = 16;
+pub(crate) const QUOTIENT_DIGITS: i32 = 16;
+/// PostgreSQL gives no quotient, root or power more places than these.
+const MOST_QUOTIENT_PLACES: i32 = 1000;
 
-const POWERS_OF_TEN: [i128; 39] = {
-    let mut powers = [1; 39];
-    let mut i = 1;
-    while i < powers.len() {
-        powers[i] = powers[i - 1] * 10;
-        i += 1;
-    }
-    powers
-};
-
+/// Whether a numeric may have more than 38 digits. An earlier build could not read one.
 #[inline]
-pub(crate) fn pow10(exponent: impl Into<u32>) -> i128 {
-    POWERS_OF_TEN[exponent.into() as usize]
-}
-
-fn wide_pow10(exponent: u32) -> Option<i256> {
-    let low = exponent.min(MAX_DIGITS);
-    let high = POWERS_OF_TEN.get((exponent - low) as usize)?;
-    Some(i256::from_i128(pow10(low)) * i256::from_i128(*high))
+pub fn may_be_long() -> bool {
+    version::allows(FormatVersion::V3)
 }
 
 /// Marks the errors that come of having only 38 digits, which PostgreSQL would not raise.
@@ -52,7 +48,7 @@ pub fn overflow() -> SqlError {
 
 /// For a value that does not fit the type that was asked for, as it would not in PostgreSQL.
 #[cold]
-fn plain_overflow() -> SqlError {
+pub(crate) fn plain_overflow() -> SqlError {
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "value overflows numeric format")
 }
 
@@ -73,6 +69,12 @@ pub(crate) fn digit_count(mantissa: i128) -> u32 {
     let magnitude = mantissa.unsigned_abs();
     let fewest = (u128::BITS - magnitude.leading_zeros()) * 1233 / 4096;
     fewest + u32::from(magnitude >= pow10(fewest) as u128)
+}
+
+/// The power of ten of the first digit of a value that is not zero.
+pub(crate) fn exponent(value: &Numeric) -> i32 {
+    let digits = value.short().map_or_else(|| value.long().digit_count(), |(mantissa, _)| digit_count(mantissa));
+    digits as i32 - 1 - value.scale() as i32
 }
 
 #[inline]
@@ -102,10 +104,11 @@ fn quotient(dividend: u128, divisor: u128) -> u128 {
     }
 }
 
-/// The mantissa that the value would have with so many places, if that is no fewer than it has and fits.
+/// The mantissa that the value would have with so many places, if that is no fewer than it has and is short.
 #[inline]
-pub fn mantissa_at(value: Numeric, scale: u8) -> Option<i128> {
-    product(value.mantissa, *POWERS_OF_TEN.get(usize::from(scale.checked_sub(value.scale)?))?)
+pub(crate) fn mantissa_at(value: &Numeric, scale: u8) -> Option<i128> {
+    let (mantissa, own_scale) = value.short()?;
+    product(mantissa, checked_pow10(scale.checked_sub(own_scale)?)?)
 }
 
 /// Halves go away from zero.
@@ -117,151 +120,114 @@ pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
     if (dividend < 0) != (divisor < 0) { magnitude.wrapping_neg() } else { magnitude }
 }
 
-fn wide_divide_rounding(dividend: i256, divisor: i256) -> i256 {
-    let n = dividend.wrapping_abs();
-    let d = divisor.wrapping_abs();
-    let magnitude = (n + (d >> 1_u8)) / d;
-    if dividend.is_negative() != divisor.is_negative() { -magnitude } else { magnitude }
-}
-
-/// Brings a result within 38 digits by giving up places: zeros, or if it is approximate, any beyond the 16th.
-fn fit(mantissa: i256, scale: u32, is_approximate: bool) -> Result<Numeric> {
-    fit_keeping(mantissa, scale, is_approximate.then_some(QUOTIENT_DIGITS as u32))
-}
-
-/// An approximate result may be rounded down to `least_places`.
-fn fit_keeping(mantissa: i256, scale: u32, least_places: Option<u32>) -> Result<Numeric> {
-    let is_approximate = least_places.is_some();
-    if let Some(mantissa) = mantissa.to_i128().filter(|&narrow| fits(narrow) && scale <= MAX_DIGITS) {
-        return Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale as u8) });
+/// The numeric for an exact result.
+fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
+    memory::preemption_point();
+    if !may_be_long() {
+        return short_results::fit(&exact, is_approximate);
     }
-    let has_remainder = is_approximate && long::keeps_remainders();
-    for dropped in scale.saturating_sub(MAX_DIGITS)..=scale {
-        let unit = wide_pow10(dropped);
-        let rounded = unit.map_or(i256::ZERO, |unit| wide_divide_rounding(mantissa, unit));
-        let Some(narrow) = rounded.to_i128().filter(|&narrow| fits(narrow)) else { continue };
-        let lost = mantissa - rounded * unit.unwrap_or_default();
-        if lost != i256::ZERO && least_places.is_none_or(|least| scale - dropped < least) {
-            break;
-        }
-        if has_remainder && narrow == 0 && lost != i256::ZERO {
-            return long::below_last_place(mantissa, scale).map(|tiny| long::with_full_scale(tiny, scale));
-        }
-        let remainder = if has_remainder { long::guard_digits(narrow, lost, dropped) } else { Remainder::NONE };
-        let rounded = Numeric { mantissa: narrow, scale: (scale - dropped) as u8, is_approximate, remainder };
-        return Ok(long::with_full_scale(rounded, scale));
+    let most_digits = MOST_WHOLE_DIGITS + exact.scale;
+    if exact.units.bits() > 3 * u64::from(most_digits) && exact.digit_count() > most_digits {
+        return Err(plain_overflow());
     }
-    Err(overflow())
+    let result = if exact.scale > MOST_PLACES { exact.at_scale(MOST_PLACES) } else { exact };
+    Ok(Numeric::from(result).approximate_if(is_approximate))
 }
 
+/// The numeric for a quotient, root or the like. `at_scale` rounds that to so many places.
+fn fit_rounded(wanted_scale: i32, at_scale: impl Fn(u32) -> Long) -> Result<Numeric> {
+    let scale = wanted_scale.clamp(0, MOST_QUOTIENT_PLACES) as u32;
+    if may_be_long() { fit(at_scale(scale), true) } else { short_results::fit_rounded(scale, at_scale) }
+}
+
+/// The mantissas at the larger of the two scales, and that scale, if both are then short.
 #[inline(always)]
-fn either_has_remainder(a: Numeric, b: Numeric) -> bool {
-    a.has_remainder() | b.has_remainder()
-}
-
-/// The mantissas at the larger of the two scales.
-#[inline(always)]
-fn align(a: Numeric, b: Numeric) -> Option<(i128, i128)> {
-    match a.scale.cmp(&b.scale) {
-        Ordering::Equal => Some((a.mantissa, b.mantissa)),
-        Ordering::Less => Some((product(a.mantissa, pow10(b.scale - a.scale))?, b.mantissa)),
-        Ordering::Greater => Some((a.mantissa, product(b.mantissa, pow10(a.scale - b.scale))?)),
+fn align(a: &Numeric, b: &Numeric) -> Option<(i128, i128, u8)> {
+    let (a, a_scale) = a.short()?;
+    let (b, b_scale) = b.short()?;
+    match a_scale.cmp(&b_scale) {
+        Ordering::Equal => Some((a, b, a_scale)),
+        Ordering::Less => Some((product(a, pow10(b_scale - a_scale))?, b, b_scale)),
+        Ordering::Greater => Some((a, product(b, pow10(a_scale - b_scale))?, a_scale)),
     }
-}
-
-fn wide_align(a: Numeric, b: Numeric) -> (i256, i256) {
-    let scale = a.scale.max(b.scale);
-    let widen = |value: Numeric| i256::from_i128(value.mantissa) * i256::from_i128(pow10(scale - value.scale));
-    (widen(a), widen(b))
 }
 
 #[inline]
-pub fn compare(a: Numeric, b: Numeric) -> Ordering {
-    let aligned = align(a, b).filter(|_| !either_has_remainder(a, b));
-    aligned.map_or_else(|| a.comparable().cmp(&b.comparable()), |(a, b)| a.cmp(&b))
-}
-
-#[inline]
-pub fn negate(value: Numeric) -> Numeric {
-    Numeric { mantissa: -value.mantissa, ..value }
-}
-
-#[inline(always)]
-pub fn add(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let is_approximate = a.is_approximate || b.is_approximate;
-    match align(a, b).and_then(|(a, b)| a.checked_add(b)) {
-        _ if either_has_remainder(a, b) => long::add(a, b),
-        Some(mantissa) if fits(mantissa) => {
-            Ok(Numeric { is_approximate, ..Numeric::new(mantissa, a.scale.max(b.scale)) })
-        }
-        _ => wide_add(a, b),
+pub fn negate(value: &Numeric) -> Numeric {
+    match value.short() {
+        Some((mantissa, scale)) => Numeric::new(-mantissa, scale).approximate_if(value.is_approximate),
+        None => Long { units: -&value.long().units, scale: value.scale() }.into(),
     }
 }
 
-#[cold]
-fn wide_add(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let (left, right) = wide_align(a, b);
-    fit(left + right, a.scale.max(b.scale).into(), a.is_approximate || b.is_approximate)
+pub(crate) fn abs(value: &Numeric) -> Numeric {
+    if value.signum() < 0 { negate(value) } else { value.clone() }
 }
 
-pub fn subtract(a: Numeric, b: Numeric) -> Result<Numeric> {
-    add(a, negate(b))
-}
-
-#[inline(always)]
-pub fn multiply(a: Numeric, b: Numeric) -> Result<Numeric> {
-    let scale = a.scale + b.scale;
+#[inline]
+pub fn add(a: &Numeric, b: &Numeric) -> Result<Numeric> {
     let is_approximate = a.is_approximate || b.is_approximate;
-    match product(a.mantissa, b.mantissa) {
-        _ if either_has_remainder(a, b) => long::multiply(a, b),
-        Some(mantissa) if scale <= Type::MAX_PRECISION => {
-            Ok(Numeric { is_approximate, ..Numeric::new(mantissa, scale) })
-        }
-        _ => fit(i256::from_i128(a.mantissa) * i256::from_i128(b.mantissa), scale.into(), is_approximate),
+    if let Some((a, b, scale)) = align(a, b)
+        && let Some(sum) = a.checked_add(b).filter(|&sum| fits(sum))
+    {
+        return Ok(Numeric::new(sum, scale).approximate_if(is_approximate));
+    }
+    let mut sum = a.long().into_owned();
+    sum.add(&b.long());
+    fit(sum, is_approximate)
+}
+
+#[inline]
+pub fn subtract(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    add(a, &negate(b))
+}
+
+#[inline]
+pub fn multiply(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    let scale = a.scale() + b.scale();
+    let is_approximate = a.is_approximate || b.is_approximate;
+    match a.short().zip(b.short()).and_then(|((a, _), (b, _))| product(a, b)) {
+        Some(mantissa) if scale <= MAX_DIGITS => Ok(Numeric::new(mantissa, scale as u8).approximate_if(is_approximate)),
+        _ => fit(Long { units: &a.long().units * &b.long().units, scale }, is_approximate),
     }
 }
 
 /// The position and value of the first digit in base 10,000, on which PostgreSQL's choices of scale depend.
 #[inline(always)]
-fn leading_group(value: Numeric) -> (i32, u32) {
-    if value.mantissa == 0 {
+fn leading_group(value: &Numeric) -> (i32, u32) {
+    if value.is_zero() {
         return (0, 0);
     }
-    let weight = (digit_count(value.mantissa) as i32 - 1 - i32::from(value.scale)).div_euclid(4);
-    let below = i32::from(value.scale) + weight * 4;
+    let weight = exponent(value).div_euclid(4);
+    let below = value.scale() as i32 + weight * 4;
     // One of these steps does nothing. Which one varies from row to row, so a branch would cost more.
-    let first = quotient(value.mantissa.unsigned_abs(), pow10(below.max(0) as u32) as u128) as u32;
+    let first = match value.short() {
+        Some((mantissa, _)) => quotient(mantissa.unsigned_abs(), pow10(below.max(0) as u32) as u128) as u32,
+        None => u32::try_from((&value.long().units / ten_to(below.max(0) as u32)).magnitude()).unwrap_or_default(),
+    };
     (weight, first * pow10((-below).max(0) as u32) as u32)
 }
 
 #[inline]
-pub fn divide(a: Numeric, b: Numeric) -> Result<Numeric> {
-    if b.mantissa == 0 {
+pub fn divide(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    if b.is_zero() {
         return Err(division_by_zero());
     }
-    let ((a_weight, a_first), (b_weight, b_first)) = (leading_group(a), leading_group(b));
+    let (a_weight, a_first) = leading_group(a);
+    let (b_weight, b_first) = leading_group(b);
     let weight = a_weight - b_weight - i32::from(a_first <= b_first);
-    if either_has_remainder(a, b) || QUOTIENT_DIGITS - weight * 4 > MAX_DIGITS as i32 && long::keeps_remainders() {
-        return long::divide(a, b);
-    }
-    let wanted = (QUOTIENT_DIGITS - weight * 4).clamp(a.scale.max(b.scale).into(), MAX_DIGITS as i32) as u8;
-    let shift = wanted - a.scale + b.scale;
-    let dividend =
-        POWERS_OF_TEN.get(usize::from(shift)).and_then(|&unit| a.mantissa.unsigned_abs().checked_mul(unit as u128));
-    if let Some(dividend) = dividend.filter(|&dividend| dividend < pow10(MAX_DIGITS) as u128) {
-        let divisor = b.mantissa.unsigned_abs();
-        let sign = (a.mantissa ^ b.mantissa) >> 127 | 1;
-        return Ok(Numeric::new(((dividend + divisor / 2) / divisor) as i128 * sign, wanted).approximate());
-    }
-    // A quotient that is too long for 38 digits has far more than the 16 that are promised.
-    match wide_divide(a, b, wanted) {
-        Some(quotient) => Ok(quotient),
-        None if long::keeps_remainders() => long::divide(a, b),
-        None => (0..wanted).rev().find_map(|scale| wide_divide(a, b, scale)).ok_or_else(overflow),
-    }
+    let wanted = (QUOTIENT_DIGITS - weight * 4).max(a.scale().max(b.scale()) as i32);
+    let short_quotient = || {
+        let (dividend, a_scale) = a.short()?;
+        let (divisor, b_scale) = b.short()?;
+        let scale = (wanted <= MAX_DIGITS as i32).then_some(wanted as u8)?;
+        let dividend = product(dividend, checked_pow10(scale - a_scale + b_scale)?)?;
+        Some(Numeric::new(divide_rounding(dividend, divisor), scale).approximate())
+    };
+    short_quotient().map_or_else(|| fit_rounded(wanted, |scale| long_quotient(&a.long(), &b.long(), scale)), Ok)
 }
 
-/// The same as [`divide`] for mantissas of 64 bits, each with its scale. It declines where that would fail or need 256 bits.
+/// The same as [`divide`] for mantissas of 64 bits, each with its scale. It declines where that would fail or need more than 128.
 #[inline(always)]
 pub(crate) fn divide_narrow((a, a_scale): (i64, u8), (b, b_scale): (i64, u8)) -> Option<Numeric> {
     let leading_group = |magnitude: u64, scale: u8| {
@@ -276,92 +242,129 @@ pub(crate) fn divide_narrow((a, a_scale): (i64, u8), (b, b_scale): (i64, u8)) ->
     let weight = a_weight - b_weight - i32::from(a_first <= b_first);
     let wanted = (QUOTIENT_DIGITS - weight * 4).max(a_scale.max(b_scale).into());
     let wanted = (wanted <= MAX_DIGITS as i32).then_some(wanted as u8)?;
-    let unit = *POWERS_OF_TEN.get(usize::from(wanted - a_scale + b_scale))? as u128;
+    let unit = checked_pow10(wanted - a_scale + b_scale)? as u128;
     let dividend = u128::from(a.unsigned_abs()).checked_mul(unit).filter(|&it| it < pow10(MAX_DIGITS) as u128)?;
     let divisor = u128::from(b.unsigned_abs());
     let sign = i128::from((a ^ b) >> 63 | 1);
     Some(Numeric::new(((dividend + divisor / 2) / divisor) as i128 * sign, wanted).approximate())
 }
 
-#[cold]
-fn wide_divide(a: Numeric, b: Numeric, scale: u8) -> Option<Numeric> {
-    let shift = i32::from(scale) - i32::from(a.scale) + i32::from(b.scale);
-    let dividend = i256::from_i128(a.mantissa).checked_mul(wide_pow10(shift.max(0) as u32)?)?;
-    let divisor = i256::from_i128(b.mantissa).checked_mul(wide_pow10((-shift).max(0) as u32)?)?;
-    let mantissa = wide_divide_rounding(dividend, divisor).to_i128()?;
-    fits(mantissa).then_some(Numeric::new(mantissa, scale).approximate())
+/// Rounded to so many places. The divisor is not zero.
+fn long_quotient(a: &Long, b: &Long, scale: u32) -> Long {
+    let units = match (scale + b.scale).checked_sub(a.scale) {
+        Some(shift) => rounded_quotient(&(&a.units * ten_to(shift)), &b.units),
+        None => rounded_quotient(&a.units, &(&b.units * ten_to(a.scale - scale - b.scale))),
+    };
+    Long { units, scale }
 }
 
 /// The quotient without its fraction.
-pub(crate) fn divide_truncating(a: Numeric, b: Numeric) -> Result<Numeric> {
-    if b.mantissa != 0 && either_has_remainder(a, b) {
-        return long::divide_truncating(a, b);
+pub(crate) fn divide_truncating(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    if b.is_zero() {
+        return Err(division_by_zero());
     }
-    let (a, b) = wide_align(a, b);
-    fit(a.checked_div(b).ok_or_else(division_by_zero)?, 0, false)
+    if let Some((a, b, _)) = align(a, b) {
+        return Ok(Numeric::new(a / b, 0));
+    }
+    let (a, b, _) = a.long().aligned(&b.long());
+    fit(Long { units: a / b, scale: 0 }, false)
 }
 
-pub(crate) fn remainder(a: Numeric, b: Numeric) -> Result<Numeric> {
-    if b.mantissa != 0 && either_has_remainder(a, b) {
-        return long::modulo(a, b);
+pub(crate) fn remainder(a: &Numeric, b: &Numeric) -> Result<Numeric> {
+    if b.is_zero() {
+        return Err(division_by_zero());
     }
-    let scale = a.scale.max(b.scale);
     let is_approximate = a.is_approximate || b.is_approximate;
-    if let Some((a, b)) = align(a, b) {
-        return Ok(Numeric { is_approximate, ..Numeric::new(a.checked_rem(b).ok_or_else(division_by_zero)?, scale) });
+    if let Some((a, b, scale)) = align(a, b) {
+        return Ok(Numeric::new(a % b, scale).approximate_if(is_approximate));
     }
-    let (a, b) = wide_align(a, b);
-    fit(a.checked_rem(b).ok_or_else(division_by_zero)?, scale.into(), is_approximate)
+    let (a, b, scale) = a.long().aligned(&b.long());
+    fit(Long { units: a % b, scale }, is_approximate)
 }
 
 #[derive(Clone, Copy)]
-pub(crate) enum Rounding {
+pub enum Rounding {
     Nearest,
     TowardsZero,
     Down,
     Up,
 }
 
+impl Rounding {
+    /// Whether any digit that is dropped moves a value of this sign away from zero.
+    fn is_away(self, is_negative: bool) -> bool {
+        matches!((self, is_negative), (Rounding::Down, true) | (Rounding::Up, false))
+    }
+}
+
 /// To this many places after the point, or before it if negative.
 #[inline(always)]
-pub(crate) fn round(value: Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
-    if places > MAX_DIGITS.into() {
-        return Err(overflow());
-    }
-    let places = places.max(-i64::from(MAX_DIGITS) - 1);
-    let scale = places.max(0) as u8;
-    let dropped = i64::from(value.scale) - places;
+pub fn round(value: &Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
+    round_short(value, places, rounding).map_or_else(|| round_long(&value.long(), places, rounding), Ok)
+}
+
+#[inline(always)]
+fn round_short(value: &Numeric, places: i64, rounding: Rounding) -> Option<Numeric> {
+    let (mantissa, own_scale) = value.short()?;
+    let scale = (places.unsigned_abs() <= MAX_DIGITS.into()).then_some(places.max(0) as u8)?;
+    let dropped = i64::from(own_scale) - places;
     if dropped <= 0 {
-        return Ok(Numeric::new(product(value.mantissa, pow10(-dropped as u32)).ok_or_else(overflow)?, scale));
+        return Some(Numeric::new(product(mantissa, pow10(-dropped as u32))?, scale));
     }
-    let Some(&unit) = POWERS_OF_TEN.get(dropped as usize) else { return Ok(Numeric::new(0, scale)) };
+    let unit = checked_pow10(dropped)?;
     let kept = match rounding {
-        Rounding::Nearest => divide_rounding(value.mantissa, unit),
+        Rounding::Nearest => divide_rounding(mantissa, unit),
         _ => {
-            let is_away = matches!((rounding, value.mantissa < 0), (Rounding::Down, true) | (Rounding::Up, false));
-            let magnitude = value.mantissa.unsigned_abs() + if is_away { unit as u128 - 1 } else { 0 };
-            quotient(magnitude, unit as u128) as i128 * value.mantissa.signum()
+            let magnitude = mantissa.unsigned_abs() + if rounding.is_away(mantissa < 0) { unit as u128 - 1 } else { 0 };
+            quotient(magnitude, unit as u128) as i128 * mantissa.signum()
         }
     };
-    let mantissa = product(kept, pow10((-places).max(0) as u32)).ok_or_else(overflow)?;
-    Ok(Numeric::new(mantissa, scale))
+    Some(Numeric::new(product(kept, pow10((-places).max(0) as u32))?, scale))
+}
+
+fn round_long(value: &Long, places: i64, rounding: Rounding) -> Result<Numeric> {
+    let places = places.clamp(-i64::from(MOST_WHOLE_DIGITS) - 1, MOST_PLACES.into());
+    let scale = places.max(0) as u32;
+    let rounded = match u32::try_from(i64::from(value.scale) - places) {
+        Ok(dropped) => {
+            let unit = ten_to(dropped);
+            let sign = if value.units.sign() == Sign::Minus { -1 } else { 1 };
+            let kept: BigInt = match rounding {
+                Rounding::Nearest => rounded_quotient(&value.units, &unit),
+                _ if rounding.is_away(sign < 0) => (&value.units + (&unit - 1) * sign) / unit,
+                _ => &value.units / unit,
+            };
+            Long { units: kept * ten_to((-places).max(0) as u32), scale }
+        }
+        Err(_) => value.at_scale(scale),
+    };
+    Some(fit(rounded, false)?).filter(|rounded| rounded.scale() == scale).ok_or_else(overflow)
 }
 
 /// How a `Decimal` of this precision and scale holds the value, once rounded.
 #[inline(always)]
-pub(crate) fn to_units(value: Numeric, precision: u8, scale: u8) -> Result<i128> {
-    let units = match value.scale.cmp(&scale) {
-        Ordering::Equal => Some(value.mantissa),
-        Ordering::Less => product(value.mantissa, pow10(scale - value.scale)),
-        Ordering::Greater => Some(divide_rounding(value.mantissa, pow10(value.scale - scale))),
+pub(crate) fn to_units(value: &Numeric, precision: u8, scale: u8) -> Result<i128> {
+    let units = match value.short() {
+        Some((mantissa, own_scale)) => match own_scale.cmp(&scale) {
+            Ordering::Equal => Some(mantissa),
+            Ordering::Less => product(mantissa, pow10(scale - own_scale)),
+            Ordering::Greater => Some(divide_rounding(mantissa, pow10(own_scale - scale))),
+        },
+        None => i128::try_from(value.long().at_scale(scale.into()).units).ok(),
     };
-    units.filter(|units| units.abs() < pow10(precision)).ok_or_else(|| field_overflow(precision, scale))
+    let units = units.filter(|units| units.unsigned_abs() < pow10(precision) as u128);
+    units.ok_or_else(|| field_overflow(precision.into(), scale.into()))
+}
+
+/// A value without places, if 128 bits hold it.
+pub(crate) fn to_integer(whole: &Numeric) -> Option<i128> {
+    whole.short().filter(|&(_, scale)| scale == 0).map(|(mantissa, _)| mantissa)
 }
 
 #[cold]
-fn field_overflow(precision: u8, scale: u8) -> SqlError {
+pub(crate) fn field_overflow(precision: u32, scale: u32) -> SqlError {
     let limit =
-        if precision == scale { "1".to_owned() } else { format!("10^{}", i32::from(precision) - i32::from(scale)) };
+        if precision == scale { "1".to_owned() } else { format!("10^{}", i64::from(precision) - i64::from(scale)) };
     SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, "numeric field overflow").detail(format!(
         "A field with precision {precision}, scale {scale} must round to an absolute value less than {limit}."
     ))
@@ -388,10 +391,26 @@ mod tests {
             let [a, b] = [draw(), draw()];
             if let Some(quotient) = divide_narrow(a, b) {
                 let [a, b] = [a, b].map(|(mantissa, scale)| Numeric::new(mantissa.into(), scale));
-                assert_eq!(divide(a, b), Ok(quotient), "{a:?} / {b:?}");
+                assert_eq!(divide(&a, &b), Ok(quotient), "{a:?} / {b:?}");
                 answered += 1;
             }
         }
         assert!(answered > 100_000);
+    }
+
+    #[test]
+    fn the_order_of_factors_and_terms_changes_no_digit() {
+        let random = &mut StdRng::seed_from_u64(0);
+        for _ in 0..3000 {
+            let mut amount = || Numeric::new(random.random_range(1..9_999_999), random.random_range(0..5));
+            let [a, b, c] = [(); 3].map(|()| divide(&amount(), &amount()).unwrap());
+            let times = |x: &Numeric, y: &Numeric| multiply(x, y).unwrap();
+            let plus = |x: &Numeric, y: &Numeric| add(x, y).unwrap();
+            let product = times(&times(&a, &b), &c);
+            assert_eq!(product, times(&a, &times(&b, &c)));
+            assert_eq!(times(&a, &plus(&b, &c)).long(), plus(&times(&a, &b), &times(&a, &c)).long());
+            assert!(divide(&product, &c).unwrap().compare(&times(&a, &b)).is_eq());
+            assert_eq!(digits::parse(&digits::to_string(&product), None).unwrap().long(), product.long());
+        }
     }
 }

@@ -148,34 +148,32 @@ impl Picture {
         Ok(())
     }
 
-    pub fn write_exact(&self, value: Numeric) -> Result<String> {
+    pub fn write_exact(&self, value: &Numeric) -> Result<String> {
         self.check_writable(self.places)?;
         if self.has(Mark::Exponent) {
-            let exponent = |value: Numeric| match value.mantissa {
-                0 => 0,
-                mantissa => i64::from(numeric::digit_count(mantissa)) - 1 - i64::from(value.scale),
-            };
-            let places = (self.places as i64 - exponent(value)).min(value.scale.into());
+            let exponent = |value: &Numeric| if value.is_zero() { 0 } else { i64::from(numeric::exponent(value)) };
+            let places = (self.places as i64 - exponent(value)).min(value.scale().into());
             let rounded = numeric::round(value, places, Rounding::Nearest)?;
             // As in PostgreSQL, a carry gives `10.0e+04` and not `1.0e+05`.
-            let whole_digits = 1 + usize::from(exponent(rounded) > exponent(value));
-            let figures = rounded.mantissa.unsigned_abs().to_string();
-            return Ok(self.scientific(value.mantissa < 0, figures.split_at(whole_digits), exponent(value)));
+            let whole_digits = 1 + usize::from(exponent(&rounded) > exponent(value));
+            let figures = rounded.long().units.magnitude().to_string();
+            return Ok(self.scientific(value.signum() < 0, figures.split_at(whole_digits), exponent(value)));
         }
-        let shifted = numeric::multiply(value, Numeric::new(pow10(self.shift), 0))?;
-        let rounded = numeric::round(shifted, self.places.min(shifted.scale.into()) as i64, Rounding::Nearest)?;
-        if self.marks.iter().any(|mark| matches!(mark, Mark::Roman { .. })) && i32::try_from(rounded.mantissa).is_err()
+        let shifted = numeric::multiply(value, &Numeric::new(pow10(self.shift), 0))?;
+        let rounded = numeric::round(&shifted, self.places.min(shifted.scale() as usize) as i64, Rounding::Nearest)?;
+        if self.marks.iter().any(|mark| matches!(mark, Mark::Roman { .. }))
+            && i32::try_from(&rounded.long().units).is_err()
         {
             return Err(out_of_range(Type::Int4));
         }
-        Ok(self.lay_out(&digits::to_string(rounded), self.places))
+        Ok(self.lay_out(&digits::to_string(&rounded), self.places))
     }
 
     /// PostgreSQL shifts an integer's digits in its own type.
     pub fn write_integer(&self, value: i64, ty: Type) -> Result<String> {
         let shifted = i128::from(value).checked_mul(pow10(self.shift)).and_then(|shifted| i64::try_from(shifted).ok());
         Cell::Int(shifted.ok_or_else(|| out_of_range(ty))?).into_value(ty)?;
-        self.write_exact(numeric::from_int(value))
+        self.write_exact(&numeric::from_int(value))
     }
 
     /// Digits beyond those that the float is good for are left out.
@@ -297,17 +295,15 @@ impl Picture {
         let mut reader = Reader { picture: self, chars: text.chars().peekable(), number: String::new(), sign: None };
         self.marks.iter().for_each(|&mark| reader.read(mark));
         let number = format!("{}{}", reader.sign.unwrap_or(' '), reader.number);
-        let value = digits::parse_with_guard_digits(&number).map_or_else(|| digits::parse(&number, None), Ok)?;
+        let value = digits::parse(&number, None)?;
         // The integer part must fit the picture's.
-        numeric::to_units(
-            value,
-            (self.whole_digits + usize::from(value.scale)).min(MAX_DIGITS as usize) as u8,
-            value.scale,
-        )?;
+        if !value.is_zero() && numeric::exponent(&value) >= self.whole_digits as i32 {
+            return Err(numeric::field_overflow(self.whole_digits as u32 + value.scale(), value.scale()));
+        }
         if !self.marks.contains(&Mark::Shift) {
             return Ok(value);
         }
-        numeric::multiply(value, power(numeric::from_int(10), numeric::from_int(-i64::from(self.shift)))?)
+        numeric::multiply(&value, &power(&numeric::from_int(10), &numeric::from_int(-i64::from(self.shift)))?)
     }
 }
 

@@ -165,9 +165,11 @@ fn floor_in(ty: Type, cast_to: Type, literal: &Expr, zone_offset: Option<i64>) -
         (Cell::Text(_), ..) if !matches!(ty, Type::Char(_)) => (value.clone(), true),
         (Cell::Int(value), ..) if ty.is_integer() => (Cell::Int(value).into_value(ty).ok()?, true),
         (Cell::Numeric(value), ..) => {
-            let floor = numeric::round(value, fixed_scale_of(ty)?.into(), Rounding::Down).ok()?;
-            let cell = if ty.is_integer() { Cell::Int(floor.mantissa.try_into().ok()?) } else { floor.into() };
-            (cell.into_value(ty).ok()?, numeric::compare(floor, value).is_eq())
+            let floor = numeric::round(&value, fixed_scale_of(ty)?.into(), Rounding::Down).ok()?;
+            let is_exact = floor.compare(&value).is_eq();
+            let cell =
+                if ty.is_integer() { Cell::Int(numeric::to_integer(&floor)?.try_into().ok()?) } else { floor.into() };
+            (cell.into_value(ty).ok()?, is_exact)
         }
         _ => return None,
     };

@@ -6,11 +6,11 @@
 use model::{Numeric, Result, SqlState, Type, Value};
 
 use super::{Coercion, call, coerce};
-use crate::numeric::{MAX_DIGITS, digit_count, digits::parse, digits::parse_with_guard_digits};
+use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse, may_be_long};
 use crate::type_properties::digits;
 use crate::{Expr, Meaning};
 
-/// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough.
+/// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough, unless it is as long as a quotient.
 pub fn number_literal(text: &str) -> Result<Expr> {
     if let Ok(value) = text.parse::<i64>() {
         return Ok(Expr::Literal(
@@ -19,17 +19,23 @@ pub fn number_literal(text: &str) -> Result<Expr> {
         ));
     }
     match parse(text, None) {
-        Ok(value) if parse_with_guard_digits(text).is_none() => Ok(decimal_literal(value)),
+        Ok(value) => Ok(as_decimal_literal(&value).unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric))),
         Err(error) if error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE => Err(error),
-        // No `Decimal` holds it. `1e300` fails when it is run, unless it has become a float by then.
-        _ => {
+        // Below cluster version 3 no numeric holds `1e300`. It fails when it is run, unless it has become a float by then.
+        Err(_) => {
             let input = Box::new(Expr::Literal(Value::Text(text.to_owned()), Type::Unknown));
             Ok(Expr::Cast { input, to: Type::Numeric, explicit: true })
         }
     }
 }
 
-fn decimal_literal(Numeric { mantissa, scale, .. }: Numeric) -> Expr {
+/// A `Decimal` with the places of a quotient would leave too few digits before the point of what is computed from it.
+fn as_decimal_literal(value: &Numeric) -> Option<Expr> {
+    let (mantissa, scale) = value.short().filter(|_| !value.is_approximate)?;
+    (i32::from(scale) < QUOTIENT_DIGITS || !may_be_long()).then(|| decimal_literal(mantissa, scale))
+}
+
+fn decimal_literal(mantissa: i128, scale: u8) -> Expr {
     let precision = (digit_count(mantissa) as u8).max(scale).max(1);
     Expr::Literal(Value::Int(mantissa), Type::Decimal { precision, scale })
 }
@@ -60,7 +66,7 @@ impl Fixed {
         let constant = |expr: Expr| Some(Fixed { least_scale: digits(expr.ty())?.1, expr });
         match expr {
             _ if expr.ty() != Type::Numeric => constant(as_decimal(expr.clone())),
-            Expr::Literal(Value::Numeric(value), _) if !value.is_approximate => constant(decimal_literal(*value)),
+            Expr::Literal(Value::Numeric(value), _) => constant(as_decimal_literal(value)?),
             Expr::Cast { input, .. } if input.ty().is_exact_number() => Fixed::of(input),
             Expr::Coalesce(args) => Fixed::of_choice(args.iter(), Expr::Coalesce),
             Expr::Case { branches, otherwise } => {
@@ -109,7 +115,7 @@ impl Fixed {
 /// Turns an integer into the narrowest `Decimal` that is sure to hold it, and leaves anything else alone.
 pub(super) fn as_decimal(expr: Expr) -> Expr {
     match expr {
-        Expr::Literal(Value::Int(mantissa), ty) if ty.is_integer() => decimal_literal(Numeric::new(mantissa, 0)),
+        Expr::Literal(Value::Int(mantissa), ty) if ty.is_integer() => decimal_literal(mantissa, 0),
         _ => match covering([expr.ty()]).filter(|_| expr.ty().is_integer()) {
             Some(to) => Expr::Cast { input: Box::new(expr), to, explicit: false },
             None => expr,

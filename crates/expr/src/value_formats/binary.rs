@@ -3,8 +3,7 @@
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
 use super::{ValueReader, array, fit_text, text};
-use crate::numeric::long::{Long, MOST_PRINTED_DIGITS, as_loaded, printed_scale, prints_guard_digits};
-use crate::numeric::{Rounding, digits, round};
+use crate::numeric::digits;
 use crate::reg;
 use crate::time::calendar::days_from_civil;
 use crate::time::zone::Zone;
@@ -53,7 +52,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
         Type::Float4 => Cell::Float(f32::from_be_bytes(exactly(bytes, ty)?).into()),
         Type::Float8 => f64::from_be_bytes(exactly(bytes, ty)?).into(),
         Type::Decimal { scale, .. } => read_numeric(bytes, Some(scale))?.into(),
-        Type::Numeric => as_loaded(read_numeric(bytes, None)?).into(),
+        Type::Numeric => read_numeric(bytes, None)?.into(),
         Type::Date => match i32::from_be_bytes(exactly(bytes, ty)?).into() {
             days if time::is_finite_date(days) => time::checked_date(days + DAYS_TO_2000)?.into(),
             infinity => infinity.into(),
@@ -76,7 +75,7 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
 }
 
 /// The words are: the number of groups, the power of 10,000 of the first, the sign, the scale, and the groups.
-pub(crate) fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
+fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeric> {
     let (words, rest) = bytes.as_chunks::<2>();
     let words: Vec<u16> = words.iter().map(|&word| u16::from_be_bytes(word)).collect();
     let (&[count, weight, sign, scale], groups) = words.split_first_chunk().ok_or_else(|| malformed(Type::Numeric))?;
@@ -86,26 +85,12 @@ pub(crate) fn read_numeric(bytes: &[u8], max_scale: Option<u8>) -> Result<Numeri
     if sign & !NEGATIVE != 0 {
         return Err(SqlError::unsupported("a numeric NaN or infinity"));
     }
-    let spelled: String = groups.iter().map(|group| format!("{group:04}")).collect();
-    let exponent = (i32::from(weight as i16) + 1 - i32::from(count)) * 4;
-    let signed = format!("{}0{spelled}", if sign == 0 { '+' } else { '-' });
-    let parsed = digits::parse(&format!("{signed}e{exponent}"), max_scale);
-    match parsed.and_then(|value| round(value, scale.into(), Rounding::TowardsZero)) {
-        Err(error) if max_scale.is_none() => read_long_numeric(signed, exponent, scale).ok_or(error),
-        result => result,
-    }
-}
-
-/// `signed * 10^exponent` with just `scale` places, for one that has guard digits, or whose last group is padded beyond 38 digits.
-#[cold]
-fn read_long_numeric(mut signed: String, exponent: i32, scale: u16) -> Option<Numeric> {
-    let length = signed.len().checked_add_signed((exponent + i32::from(scale)) as isize)?;
-    // The first group may begin with three zeros.
-    if length > "+0000".len() + MOST_PRINTED_DIGITS as usize {
-        return None;
-    }
-    signed.truncate(length);
-    digits::load(&format!("{signed:0<length$}e-{scale}")).ok()
+    let mut spelled: String = groups.iter().map(|group| format!("{group:04}")).collect();
+    // Digits beyond the scale are cut off, and those that are left out before it are zeros.
+    let length = usize::try_from((i32::from(weight as i16) + 1) * 4 + i32::from(scale)).unwrap_or(0);
+    spelled.truncate(length);
+    spelled.extend(std::iter::repeat_n('0', length - spelled.len()));
+    digits::parse(&format!("{}0{spelled}e-{scale}", if sign == 0 { '+' } else { '-' }), max_scale)
 }
 
 pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
@@ -127,7 +112,7 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
         (&Cell::Int(value), _) => out.extend(value.to_be_bytes()),
         (&Cell::Float(value), Type::Float4) => out.extend((value as f32).to_be_bytes()),
         (&Cell::Float(value), _) => out.extend(value.to_be_bytes()),
-        (&Cell::Numeric(value), _) => write_numeric(value, out),
+        (Cell::Numeric(value), _) => write_numeric(value, out),
         (Cell::Interval(interval), _) => {
             out.extend(interval.micros.to_be_bytes());
             out.extend(interval.days.to_be_bytes());
@@ -140,25 +125,25 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     }
 }
 
-pub(crate) fn write_numeric(value: Numeric, out: &mut Vec<u8>) {
+fn write_numeric(value: &Numeric, out: &mut Vec<u8>) {
     // Groups are aligned on the point, so the last may hold fewer than four of the mantissa's digits.
-    let scale = printed_scale(value);
+    let scale = value.scale() as u16;
     let fraction_groups = scale.div_ceil(4);
     let padding = 10_u128.pow((fraction_groups * 4 - scale).into());
     let mut groups = Vec::new();
-    if prints_guard_digits(value) {
-        let pairs = (Long::from(value).units.magnitude() * padding).to_radix_le(100);
-        groups.extend(pairs.chunks(2).map(|group| group.iter().rfold(0, |high, &pair| high * 100 + u16::from(pair))));
-    } else {
-        let mut rest = value.mantissa.unsigned_abs();
+    if let Some((mantissa, _)) = value.short() {
+        let mut rest = mantissa.unsigned_abs();
         let mut base = 10_000 / padding;
         while rest > 0 {
             groups.push((rest % base * (10_000 / base)) as u16);
             (rest, base) = (rest / base, 10_000);
         }
+    } else if !value.is_zero() {
+        let pairs = (value.long().units.magnitude() * padding).to_radix_le(100);
+        groups.extend(pairs.chunks(2).map(|group| group.iter().rfold(0, |high, &pair| high * 100 + u16::from(pair))));
     }
-    let weight = if groups.is_empty() { 0 } else { groups.len() as i16 - 1 - i16::from(fraction_groups) };
+    let weight = if groups.is_empty() { 0 } else { groups.len() as i32 - 1 - i32::from(fraction_groups) };
     let groups = &groups[groups.iter().take_while(|&&group| group == 0).count()..];
-    let header = [groups.len() as u16, weight as u16, if value.mantissa < 0 { NEGATIVE } else { 0 }, scale.into()];
+    let header = [groups.len() as u16, weight as u16, if value.signum() < 0 { NEGATIVE } else { 0 }, scale];
     out.extend(header.iter().chain(groups.iter().rev()).flat_map(|word| word.to_be_bytes()));
 }

@@ -36,7 +36,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         Type::Int2 | Type::Int4 | Type::Int8 => read_integer(text, ty)?.into(),
         Type::Float4 | Type::Float8 => read_float(text, ty)?.into(),
         Type::Decimal { scale, .. } => digits::parse(text, Some(scale))?.into(),
-        Type::Numeric => digits::load(text)?.into(),
+        Type::Numeric => digits::parse(text, None)?.into(),
         Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => {
             match super::plain::read(text.as_bytes(), ty) {
                 Some(value) => value.into(),
@@ -166,7 +166,7 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
         (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => write_datetime(value, ty, zone, out),
         (&Cell::Int(value), _) => out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
         (&Cell::Float(value), _) => write_float(value, ty, out),
-        (&Cell::Numeric(value), _) => digits::write(value, out),
+        (Cell::Numeric(value), _) => digits::write(value, out),
         (&Cell::Interval(value), _) => write_interval(value, out),
         (Cell::Text(text), _) => {
             out.extend_from_slice(text.as_bytes());

@@ -11,6 +11,7 @@ use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use model::dictionary::TextDictionary;
+use model::numeric::column;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value};
 
 use super::loops::array_of;
@@ -106,7 +107,7 @@ impl<'a> Cell<'a> {
             (&Value::Int(value), _) => Cell::Int(value as i64),
             (&Value::Bool(value), _) => value.into(),
             (&Value::Float(value), _) => value.into(),
-            (&Value::Numeric(value), _) => value.into(),
+            (Value::Numeric(value), _) => value.clone().into(),
             (&Value::Interval(value), _) => value.into(),
             (Value::Text(value), _) => value.as_str().into(),
             (Value::Bytes(value), _) => value.as_slice().into(),
@@ -137,7 +138,7 @@ impl<'a> Cell<'a> {
             (Cell::Float(value), Type::Float4) => Value::Float(narrow_float(value)?.into()),
             (Cell::Float(value), _) => Value::Float(value),
             (Cell::Numeric(value), Type::Decimal { precision, scale }) => {
-                Value::Int(numeric::to_units(value, precision, scale)?)
+                Value::Int(numeric::to_units(&value, precision, scale)?)
             }
             (Cell::Numeric(value), _) => Value::Numeric(value),
             (Cell::Interval(value), _) => Value::Interval(value),
@@ -179,7 +180,7 @@ enum CellValues {
     I128(ScalarBuffer<i128>),
     F32(ScalarBuffer<f32>),
     F64(ScalarBuffer<f64>),
-    Numeric(ScalarBuffer<i256>),
+    Numeric(BinaryArray),
     Interval(ScalarBuffer<IntervalMonthDayNano>),
     Text(StringArray),
     Dictionary(ScalarBuffer<u32>, StringArray),
@@ -196,7 +197,7 @@ impl View {
             Layout::I128 => CellValues::I128(array.as_primitive::<Decimal128Type>().values().clone()),
             Layout::F32 => CellValues::F32(array.as_primitive::<Float32Type>().values().clone()),
             Layout::F64 => CellValues::F64(array.as_primitive::<Float64Type>().values().clone()),
-            Layout::Numeric => CellValues::Numeric(array.as_primitive::<Decimal256Type>().values().clone()),
+            Layout::Numeric => CellValues::Numeric(column::entries(array)),
             Layout::Interval => CellValues::Interval(array.as_primitive::<IntervalMonthDayNanoType>().values().clone()),
             Layout::Text => match TextDictionary::of(array) {
                 Some(text) => CellValues::Dictionary(text.keys().values().clone(), text.values().as_string().clone()),
@@ -240,7 +241,7 @@ impl View {
         match &self.source {
             CellValues::I64(values) => Numeric::new(values[row & self.row_mask].into(), scale),
             CellValues::I128(values) => Numeric::new(values[row & self.row_mask], scale),
-            CellValues::Numeric(values) => Numeric::unpack(values[row & self.row_mask]),
+            CellValues::Numeric(values) => Numeric::read(values.value(row & self.row_mask)),
             _ => numeric::from_int(self.int(row)),
         }
     }
@@ -305,7 +306,7 @@ enum Sink {
     I128(Vec<i128>),
     F32(Vec<f32>),
     F64(Vec<f64>),
-    Numeric(Vec<i256>),
+    Numeric(Strings),
     Interval(Vec<IntervalMonthDayNano>),
     Text(Strings),
     Bytes(Strings),
@@ -350,7 +351,7 @@ impl Builder {
             Layout::I128 => Sink::I128(Vec::with_capacity(rows)),
             Layout::F32 => Sink::F32(Vec::with_capacity(rows)),
             Layout::F64 => Sink::F64(Vec::with_capacity(rows)),
-            Layout::Numeric => Sink::Numeric(Vec::with_capacity(rows)),
+            Layout::Numeric => Sink::Numeric(Strings::with_capacity(rows)),
             Layout::Interval => Sink::Interval(Vec::with_capacity(rows)),
             Layout::Text => Sink::Text(Strings::with_capacity(rows)),
             Layout::Bytes => Sink::Bytes(Strings::with_capacity(rows)),
@@ -360,22 +361,38 @@ impl Builder {
 
     #[inline]
     pub fn push(&mut self, cell: &Cell) -> Result<()> {
-        match (&mut self.sink, cell, self.ty) {
-            (_, Cell::Null, _) => return self.push_null(),
-            (_, Cell::Text(text), _) => return self.push_text(text),
-            (Sink::I64(sink), &Cell::Numeric(value), Type::Decimal { precision, scale }) => {
+        match (&mut self.sink, cell) {
+            (_, Cell::Null) => return self.push_null(),
+            (_, Cell::Text(text)) => return self.push_text(text),
+            (_, Cell::Numeric(value)) => return self.push_numeric(value),
+            (Sink::Bool(sink), &Cell::Bool(value)) => sink.append(value),
+            (Sink::F32(sink), &Cell::Float(value)) => sink.push(narrow_float(value)?),
+            (Sink::F64(sink), &Cell::Float(value)) => sink.push(value),
+            (Sink::Interval(sink), Cell::Interval(value)) => sink.push(value.pack()),
+            (Sink::Bytes(sink), Cell::Bytes(value)) => sink.push(value)?,
+            (_, &Cell::Int(value)) => return self.push_int(value),
+            _ => return Err(self.mismatch()),
+        }
+        self.nulls.append_non_null();
+        Ok(())
+    }
+
+    #[inline(always)]
+    pub fn push_numeric(&mut self, value: &Numeric) -> Result<()> {
+        match (&mut self.sink, self.ty) {
+            (Sink::I64(sink), Type::Decimal { precision, scale }) => {
                 sink.push(numeric::to_units(value, precision, scale)? as i64);
             }
-            (Sink::I128(sink), &Cell::Numeric(value), Type::Decimal { precision, scale }) => {
+            (Sink::I128(sink), Type::Decimal { precision, scale }) => {
                 sink.push(numeric::to_units(value, precision, scale)?);
             }
-            (Sink::Bool(sink), &Cell::Bool(value), _) => sink.append(value),
-            (Sink::F32(sink), &Cell::Float(value), _) => sink.push(narrow_float(value)?),
-            (Sink::F64(sink), &Cell::Float(value), _) => sink.push(value),
-            (Sink::Numeric(sink), Cell::Numeric(value), _) => sink.push(value.pack()),
-            (Sink::Interval(sink), Cell::Interval(value), _) => sink.push(value.pack()),
-            (Sink::Bytes(sink), Cell::Bytes(value), _) => sink.push(value)?,
-            (_, &Cell::Int(value), _) => return self.push_int(value),
+            (Sink::Numeric(sink), _) => {
+                if value.short().is_none() {
+                    check_size(sink.data.len() + value.heap_bytes())?;
+                }
+                value.write(&mut sink.data);
+                sink.offsets.push(sink.data.len() as i32);
+            }
             _ => return Err(self.mismatch()),
         }
         self.nulls.append_non_null();
@@ -424,7 +441,7 @@ impl Builder {
             Sink::I128(sink) => sink.push(0),
             Sink::F32(sink) => sink.push(0.0),
             Sink::F64(sink) => sink.push(0.0),
-            Sink::Numeric(sink) => sink.push(i256::ZERO),
+            Sink::Numeric(sink) => sink.offsets.push(sink.data.len() as i32),
             Sink::Interval(sink) => sink.push(IntervalMonthDayNano::ZERO),
             Sink::Text(sink) | Sink::Bytes(sink) => sink.push(&[])?,
         }
@@ -442,7 +459,10 @@ impl Builder {
             Sink::I128(values) => array_of(values, nulls),
             Sink::F32(values) => array_of(values, nulls),
             Sink::F64(values) => array_of(values, nulls),
-            Sink::Numeric(values) => array_of(values, nulls),
+            Sink::Numeric(mut entries) => {
+                let (offsets, data) = entries.finish();
+                column::of_entries(BinaryArray::new(offsets, data, nulls))
+            }
             Sink::Interval(values) => array_of(values, nulls),
             Sink::Text(mut strings) => {
                 let (offsets, data) = strings.finish();

@@ -1,16 +1,17 @@
 //! Compares two operands of one type. Every operator is "equal" or "less", perhaps swapped and perhaps negated.
 
+use std::cmp::Ordering;
 use std::sync::Arc;
 
 use arrow::array::{Array, AsArray, BooleanArray};
 use arrow::buffer::BooleanBuffer;
-use arrow::datatypes::{IntervalMonthDayNano, i256};
-use model::{Interval, Layout, Numeric, Type};
+use arrow::datatypes::IntervalMonthDayNano;
+use model::{Interval, Layout, Type};
 
 use super::Datum;
 use super::cell::View;
 use super::loops::{Native, either_null, test_pairs, values};
-use crate::{CompareOp, numeric};
+use crate::CompareOp;
 
 #[derive(Clone, Copy, PartialEq)]
 enum Test {
@@ -47,7 +48,9 @@ fn run(test: Test, a: &Datum, b: &Datum, rows: usize) -> BooleanBuffer {
         Layout::F32 => floats(test, a, b, f32::is_nan),
         Layout::F64 => floats(test, a, b, f64::is_nan),
         Layout::Numeric => {
-            by_row(test, a, b, rows, |a: i256, b| numeric::compare(Numeric::unpack(a), Numeric::unpack(b)))
+            let [left, right] = [a, b].map(|side| View::new(side.array(), Type::Numeric, side.is_scalar()));
+            let wanted = if test == Test::Equal { Ordering::Equal } else { Ordering::Less };
+            valid_rows_where(a, b, rows, |row| left.numeric(row).compare(&right.numeric(row)) == wanted)
         }
         Layout::Interval => by_row(test, a, b, rows, |a: IntervalMonthDayNano, b| {
             Interval::unpack(a).comparable().cmp(&Interval::unpack(b).comparable())
@@ -79,13 +82,7 @@ fn valid_rows_where(a: &Datum, b: &Datum, rows: usize, test: impl Fn(usize) -> b
     BooleanBuffer::collect_bool(rows, |row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row)) && test(row))
 }
 
-fn by_row<T: Native>(
-    test: Test,
-    a: &Datum,
-    b: &Datum,
-    rows: usize,
-    order: impl Fn(T, T) -> std::cmp::Ordering,
-) -> BooleanBuffer {
+fn by_row<T: Native>(test: Test, a: &Datum, b: &Datum, rows: usize, order: impl Fn(T, T) -> Ordering) -> BooleanBuffer {
     let left = values::<T>(a);
     let right = values::<T>(b);
     valid_rows_where(a, b, rows, |row| {

@@ -19,7 +19,7 @@ pub trait Native: ArrowNativeType {
 macro_rules! natives {
     ($($native:ty => $arrow:ty),*) => {$(impl Native for $native { type Arrow = $arrow; })*};
 }
-natives!(i16 => Int16Type, i32 => Int32Type, i64 => Int64Type, i128 => Decimal128Type, i256 => Decimal256Type);
+natives!(i16 => Int16Type, i32 => Int32Type, i64 => Int64Type, i128 => Decimal128Type);
 natives!(f32 => Float32Type, f64 => Float64Type, IntervalMonthDayNano => IntervalMonthDayNanoType);
 
 pub fn values<T: Native>(datum: &Datum) -> &[T] {

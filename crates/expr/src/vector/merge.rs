@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
-use arrow::datatypes::{IntervalMonthDayNano, i256};
+use arrow::datatypes::IntervalMonthDayNano;
 use model::{Layout, Result, Type};
 
 use super::Datum;
@@ -36,9 +36,8 @@ pub fn merge(mut pieces: Vec<Piece>, ty: Type) -> Result<Datum> {
         Layout::I128 => overlay::<i128>(&pieces, rows, nulls),
         Layout::F32 => overlay::<f32>(&pieces, rows, nulls),
         Layout::F64 => overlay::<f64>(&pieces, rows, nulls),
-        Layout::Numeric => overlay::<i256>(&pieces, rows, nulls),
         Layout::Interval => overlay::<IntervalMonthDayNano>(&pieces, rows, nulls),
-        Layout::Text | Layout::Bytes => interleave(&pieces, rows, ty, nulls)?,
+        Layout::Numeric | Layout::Text | Layout::Bytes => interleave(&pieces, rows, ty, nulls)?,
     }))
 }
 

@@ -16,7 +16,7 @@ use arrow::datatypes::*;
 use model::batch::flatten;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::is_worth_keeping;
-use model::{Layout, Result, SqlError, bits, strings};
+use model::{Layout, Result, SqlError, bits, numeric, strings};
 
 use self::narrow::{Distances, Form, Meaning, Narrow, Span, are_partition_ends};
 pub use self::narrow::{NarrowBatch, NarrowColumn, NarrowRun};
@@ -36,6 +36,8 @@ const MAX_ROWS: usize = 1 << 26;
 
 /// In place of a layout: keys, and then the strings that they stand for.
 const DICTIONARY: u8 = 0xfe;
+/// In place of a layout, from cluster version 3: the entries of numerics, some of which are long.
+const LONG_NUMERICS: u8 = 0xfc;
 /// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
 const PARTITION_ENDS: u8 = 0xfd;
 
@@ -108,7 +110,8 @@ fn pack_dictionary(values: &StringArray, compression: Compression, out: &mut Vec
 
 fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
     let layout = Layout::of(column);
-    pack_header(code_of(layout), column.nulls(), out);
+    let has_long_numerics = layout == Layout::Numeric && numeric::column::long_bytes(column) > 0;
+    pack_header(if has_long_numerics { LONG_NUMERICS } else { code_of(layout) }, column.nulls(), out);
     match layout {
         Layout::Bool => pack_bits(column.as_boolean().values(), out),
         Layout::I16 => pack_integers(column.as_primitive::<Int16Type>().values(), compression, out),
@@ -117,7 +120,10 @@ fn pack_flat(column: &ArrayRef, compression: Compression, out: &mut Vec<u8>) {
         Layout::I128 => pack_integers(column.as_primitive::<Decimal128Type>().values(), compression, out),
         Layout::F32 => out.extend_from_slice(column.as_primitive::<Float32Type>().values().inner()),
         Layout::F64 => out.extend_from_slice(column.as_primitive::<Float64Type>().values().inner()),
-        Layout::Numeric => compress(column.as_primitive::<Decimal256Type>().values().inner(), compression, out),
+        Layout::Numeric => match numeric::column::pack(column) {
+            Some(packed) => compress(packed.to_byte_slice(), compression, out),
+            None => pack_strings(&numeric::column::entries(column), Compression::None, out),
+        },
         Layout::Interval => {
             compress(column.as_primitive::<IntervalMonthDayNanoType>().values().inner(), compression, out)
         }
@@ -316,6 +322,9 @@ impl<'a> Input<'a> {
             let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None, false)?);
             return narrow(Meaning::Keys(values), nulls, distances);
         }
+        if code == LONG_NUMERICS {
+            return Ok(numeric::column::of_entries(self.strings(rows, nulls, self.is_to_be_stored)?).into());
+        }
         let layout = *LAYOUTS.get(usize::from(code)).ok_or_else(malformed)?;
         let array: ArrayRef = match layout {
             Layout::I128 if self.rest.first() == Some(&VERBATIM) => {
@@ -329,7 +338,7 @@ impl<'a> Input<'a> {
             Layout::Bool => Arc::new(BooleanArray::new(self.bits(rows)?, nulls)),
             Layout::F32 => Arc::new(Float32Array::new(self.verbatim(rows)?, nulls)),
             Layout::F64 => Arc::new(Float64Array::new(self.verbatim(rows)?, nulls)),
-            Layout::Numeric => Arc::new(Decimal256Array::new(self.compressed(rows)?, nulls)),
+            Layout::Numeric => numeric::column::unpack(&self.compressed(rows)?, nulls.as_ref()),
             Layout::Interval => Arc::new(IntervalMonthDayNanoArray::new(self.compressed(rows)?, nulls)),
             Layout::Text => Arc::new(self.strings::<Utf8Type>(rows, nulls, self.is_to_be_stored)?),
             Layout::Bytes => Arc::new(self.strings::<BinaryType>(rows, nulls, self.is_to_be_stored)?),

@@ -312,11 +312,12 @@ impl NarrowColumn {
         if let Form::Array(array) = &self.0 { Some(array) } else { None }
     }
 
-    /// The offsets of flat text or bytes.
+    /// The offsets of flat text, bytes or numerics.
     fn offsets(&self) -> Option<&[i32]> {
         let Form::Array(array) = &self.0 else { return None };
         let text = array.as_string_opt::<i32>().map(StringArray::value_offsets);
-        text.or_else(|| array.as_binary_opt::<i32>().map(BinaryArray::value_offsets))
+        let bytes = || array.as_binary_opt::<i32>().or_else(|| model::numeric::column::strings(array));
+        text.or_else(|| bytes().map(BinaryArray::value_offsets))
     }
 
     /// The bytes of one value once it is widened. Text counts only as its key or its offset.

@@ -96,7 +96,7 @@ impl ColumnProfile {
             domain: distinct,
             null_fraction: statistics.null_fraction,
             range: position(&statistics.min, ty).zip(position(&statistics.max, ty)),
-            width: ty.layout().width().map_or_else(|| held_width(statistics), |width| width as f64),
+            width: ty.layout().usual_width().map_or_else(|| held_width(statistics), |width| width as f64),
             frequent: frequent.cloned().collect(),
             clustering: statistics.clustering,
             is_scanned: true,
@@ -367,7 +367,7 @@ pub fn position(value: &Value, ty: Type) -> Option<f64> {
     match value {
         Value::Int(units) => Some(*units as f64 * step(ty)),
         Value::Float(number) => number.is_finite().then_some(*number),
-        Value::Numeric(number) => Some(number.mantissa as f64 / 10f64.powi(number.scale.into())),
+        Value::Numeric(number) => Some(number.estimate()),
         Value::Interval(interval) => Some(interval.comparable() as f64 / Interval::MICROS_PER_DAY as f64),
         _ => None,
     }
@@ -392,7 +392,7 @@ fn held_width(statistics: &ColumnStatistics) -> f64 {
 pub fn default_width(ty: Type) -> f64 {
     match ty.layout() {
         Layout::Bool => 1.0,
-        layout => layout.width().unwrap_or(20) as f64,
+        layout => layout.usual_width().unwrap_or(20) as f64,
     }
 }
 

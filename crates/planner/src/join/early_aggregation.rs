@@ -85,7 +85,8 @@ impl EarlyAggregation {
             let profile = graph.profile.of(&expr);
             FinalKey { column: *column, inputs: expr.columns(), relations, profile, can_fail: expr.can_fail(), expr }
         };
-        let result_width = aggregates.iter().map(|(column, _)| column.ty.layout().width().unwrap_or(16) as f64).sum();
+        let result_width =
+            aggregates.iter().map(|(column, _)| column.ty.layout().usual_width().unwrap_or(16) as f64).sum();
         Self { keys: early_aggregation.keys.iter().map(key).collect(), aggregates, sources, result_width }
     }
 

@@ -76,7 +76,7 @@ fn value_bytes(ty: Type, profile: &ColumnProfile) -> Option<f64> {
         }
         Layout::Text | Layout::Bytes => return None,
         Layout::I32 | Layout::I64 if let Some(bytes) = profile.span(ty).and_then(code_bytes) => bytes,
-        layout => layout.width().unwrap_or(1) as f64,
+        layout => layout.usual_width().unwrap_or(1) as f64,
     };
     Some(bytes + f64::from(profile.null_fraction > 0.0))
 }

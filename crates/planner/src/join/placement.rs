@@ -313,7 +313,8 @@ impl Placer {
             else {
                 continue;
             };
-            let is_plain = lower.ty().layout().width().is_some() && !expr.is_volatile() && !expr.needs_coordinator();
+            let is_plain =
+                lower.ty().layout().usual_width().is_some() && !expr.is_volatile() && !expr.needs_coordinator();
             for (probe, bound, is_floor) in [(upper, lower, true), (lower, upper, false)] {
                 if is_plain && filtered_column(probe).is_some() && is_over(probe, 1 - build) && is_over(bound, build) {
                     bounds.push(FilterBasis::Bound { probe: (**probe).clone(), build: (**bound).clone(), is_floor });

@@ -164,7 +164,7 @@ impl Text {
     /// The expression in terms of the scanned column, if it makes something short of this text alone.
     fn early_form(&self, expr: &Expr) -> Option<Expr> {
         let columns = expr.columns();
-        let is_short = expr.ty().layout().width().is_some()
+        let is_short = expr.ty().layout().usual_width().is_some()
             || expr.ty().layout() == Layout::Bool
             || expr.meaning() == Some(Meaning::Excerpt);
         let may_move = is_short

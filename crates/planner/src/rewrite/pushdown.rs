@@ -388,7 +388,8 @@ fn postpone_text_expressions(node: &mut Logical, sort_keys: &ColumnSet, rules: &
     let Logical::Project { input, exprs } = node else { return None };
     let available = input.outputs();
     let own = ids(&available);
-    let texts: ColumnSet = available.iter().filter(|it| it.ty.layout().width().is_none()).map(|it| it.id).collect();
+    let texts: ColumnSet =
+        available.iter().filter(|it| it.ty.layout().usual_width().is_none()).map(|it| it.id).collect();
     let can_wait = |(column, expr): &(Column, Expr)| {
         expr.as_column().is_none()
             && !sort_keys.contains(&column.id)

@@ -120,9 +120,6 @@ impl Request<'_, '_> {
                     format!("function {name}(unknown) is not unique"),
                 ));
             }
-            ("sum", [arg]) if !expr::has_few_places(arg) && expr::keeps_remainders() => {
-                return expr::call("(outweighed)", vec![self.sum(arg.clone())]);
-            }
             ("sum", [arg]) if self.could_round_sum(arg) && !arg.is_volatile() => {
                 return self.long_sum(arg.clone())?.total();
             }
@@ -181,7 +178,7 @@ impl Request<'_, '_> {
         let value =
             if value.ty() == Type::Float4 { expr::coerce(value, Type::Float8, Coercion::Implicit)? } else { value };
         let count = self.binder.copy_of(&value).map(|value| self.count(vec![value]))?;
-        if self.could_round_sum(&value) && !expr::keeps_remainders() {
+        if self.could_round_sum(&value) {
             return self.long_sum(value)?.mean(&count);
         }
         let mut sum = self.sum(value);

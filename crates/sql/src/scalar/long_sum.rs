@@ -5,7 +5,7 @@
 //! beyond the 12th, are added up too. That sum is short enough to be exact. And the rounded sum keeps 16 places, so it
 //! tells exactly what the terms' first 12 places come to.
 //!
-//! This serves only until the cluster version lets a numeric keep its [`model::Remainder`].
+//! This serves only until the cluster version lets a numeric have more than 38 digits.
 //!
 //! Invariant: a result depends on nothing but the exact sum and the count.
 
@@ -30,7 +30,7 @@ pub(super) struct LongSum {
 impl Request<'_, '_> {
     /// Distinct terms may have equal tails, so their sum is left as the executor gives it.
     pub fn could_round_sum(&self, term: &Expr) -> bool {
-        !self.distinct && !expr::has_few_places(term)
+        !expr::numeric::may_be_long() && !self.distinct && !expr::has_few_places(term)
     }
 
     pub fn long_sum(&mut self, term: Expr) -> Result<LongSum> {

@@ -18,7 +18,7 @@ use model::{Layout, Result};
 
 use super::fold::strings_as;
 use crate::rowset::interner::Interner;
-use crate::rowset::key::{as_bytes, fill_nulls, first_valid, lane_count, lanes, nulls_of};
+use crate::rowset::key::{as_bytes, fill_nulls, first_valid, lane_count, lanes, nulls_of, numeric_keys};
 use crate::rowset::may_hold;
 
 /// An interner this small is kept when the groups are flushed, and with it what is known of the dictionary.
@@ -54,7 +54,7 @@ pub fn is_reversible(layout: Layout) -> bool {
 impl Coder {
     pub fn new(layout: Layout, memory: &Account) -> Self {
         match layout {
-            Layout::Text | Layout::Bytes => {
+            Layout::Text | Layout::Bytes | Layout::Numeric => {
                 let interner = Interner::default();
                 let memo = Memo::default();
                 let reservation = memory.reservation();
@@ -119,6 +119,10 @@ impl Coder {
     /// Afterwards the same value may get other codes.
     pub fn decode(&mut self, codes: impl Fn(usize) -> Vec<i64>) -> Result<Option<ArrayRef>> {
         let (layout, had_nulls) = match self {
+            Self::Strings(strings) if strings.layout == Layout::Numeric => {
+                strings.interner = Interner::default();
+                return Ok(None);
+            }
             Self::Strings(strings) => return strings.decode(&codes(0)).map(Some),
             Self::Fixed { layout, fillers } => (*layout, !std::mem::take(fillers).is_empty()),
         };
@@ -163,7 +167,8 @@ struct Memo {
 impl StringCoder {
     fn encode(&mut self, array: &ArrayRef) -> Result<Codes> {
         let Some(dictionary) = TextDictionary::of(array) else {
-            return Ok(Codes::Wide(self.interner.intern_all(&as_bytes(array)).into()));
+            let strings = if self.layout == Layout::Numeric { numeric_keys(array) } else { as_bytes(array) };
+            return Ok(Codes::Wide(self.interner.intern_all(&strings).into()));
         };
         let values = as_bytes(dictionary.values());
         self.recall(&values, array.len())?;

@@ -13,7 +13,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
 use model::dictionary::TextDictionary;
-use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
 
 use super::sum::{DecimalSum, FloatSum, IntegerSum, IntervalSum, MomentsSum, NumericSum, OrderedRealSum, PowerSumsSum};
 use crate::rowset::key::as_bytes;
@@ -108,7 +108,6 @@ impl Signature {
                 }
             };
         }
-        let numeric = |sign: i128| Numeric::new(sign * (10i128.pow(38) - 1), 0).pack();
         Ok(match (function, argument) {
             (Count, _) => user.build(Counter),
             (Sum, Some(Layout::I16)) => user.build(IntegerSum::<Int16Type>::into(result)),
@@ -132,7 +131,13 @@ impl Signature {
                 Layout::I128 => extreme!(Decimal128Type, i128::MIN, i128::MAX, |a, b| a < b),
                 Layout::F32 => extreme!(Float32Type, f32::NEG_INFINITY, f32::NAN, float_is_less),
                 Layout::F64 => extreme!(Float64Type, f64::NEG_INFINITY, f64::NAN, float_is_less),
-                Layout::Numeric => extreme!(Decimal256Type, numeric(-1), numeric(1), numeric_is_less),
+                Layout::Numeric => user.build(PickNumeric {
+                    kept_if: (function != AnyValue).then_some(if function == Min {
+                        Ordering::Less
+                    } else {
+                        Ordering::Greater
+                    }),
+                }),
                 Layout::Interval => {
                     let least = IntervalMonthDayNano::MIN;
                     let greatest = IntervalMonthDayNano::MAX;
@@ -156,16 +161,6 @@ fn float_is_less(a: impl Into<f64>, b: impl Into<f64>) -> bool {
     let a = a.into();
     let b = b.into();
     a < b || b.is_nan() && !a.is_nan()
-}
-
-fn numeric_is_less(a: i256, b: i256) -> bool {
-    let a = Numeric::unpack(a);
-    let b = Numeric::unpack(b);
-    if a.scale == b.scale && a.mantissa != b.mantissa {
-        a.mantissa < b.mantissa
-    } else {
-        a.comparable() < b.comparable()
-    }
 }
 
 fn interval_is_less(a: IntervalMonthDayNano, b: IntervalMonthDayNano) -> bool {
@@ -257,6 +252,48 @@ impl<T: ArrowPrimitiveType, C: Fn(T::Native, T::Native) -> T::Native + Send + 's
             (!nulls.inner()).set_indices().for_each(|group| states[group] = T::Native::ZERO);
         }
         Ok(Arc::new(PrimitiveArray::<T>::new(states.into(), nulls)))
+    }
+}
+
+struct PickNumeric {
+    /// How the numeric that was picked so far must compare with the next to stay. With `None`, the last one is picked.
+    kept_if: Option<Ordering>,
+}
+
+impl PickNumeric {
+    fn offer(&self, state: &mut Option<Numeric>, value: Numeric) {
+        if state.as_ref().zip(self.kept_if).is_none_or(|(picked, ordering)| picked.compare(&value) != ordering) {
+            *state = Some(value);
+        }
+    }
+}
+
+impl Fold for PickNumeric {
+    type State = Option<Numeric>;
+    type Values = BinaryArray;
+
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+        numeric::column::entries(array.expect("only a count has no argument"))
+    }
+
+    fn empty(&self) -> Self::State {
+        None
+    }
+
+    fn add(&self, state: &mut Self::State, entries: &Self::Values, row: usize) {
+        self.offer(state, Numeric::read(entries.value(row)));
+    }
+
+    fn merge(&self, state: &mut Self::State, later: &Self::State) {
+        later.iter().for_each(|value| self.offer(state, value.clone()));
+    }
+
+    fn finish(&self, states: Vec<Self::State>, _: Option<NullBuffer>) -> Result<ArrayRef> {
+        Ok(numeric::column::of_values(states))
+    }
+
+    fn heap_bytes(state: &Self::State) -> usize {
+        state.as_ref().map_or(0, Numeric::heap_bytes)
     }
 }
 

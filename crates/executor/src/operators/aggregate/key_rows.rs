@@ -9,12 +9,12 @@
 
 use std::hint::select_unpredictable;
 
-use arrow::array::{ArrayRef, BinaryArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, BinaryArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result};
 
-use crate::rowset::key::{as_bytes, hash_keys, lanes, nulls_of};
+use crate::rowset::key::{as_bytes, hash_keys, lanes, nulls_of, numeric_keys};
 use crate::rowset::spool::compact;
 use crate::rowset::{prefetch, short_text};
 
@@ -201,6 +201,7 @@ enum Values {
     Lanes(Vec<ScalarBuffer<i64>>),
     /// The strings; and, for a dictionary, each row's position among them.
     Strings(BinaryArray, Option<ScalarBuffer<u32>>),
+    Numerics(BinaryArray),
 }
 
 impl Comparable {
@@ -208,6 +209,7 @@ impl Comparable {
         let values = match (TextDictionary::of(array), Layout::of(array)) {
             (Some(text), _) => Values::Strings(as_bytes(text.values()), Some(text.keys().values().clone())),
             (None, Layout::Text | Layout::Bytes) => Values::Strings(as_bytes(array), None),
+            (None, Layout::Numeric) => Values::Numerics(numeric_keys(array)),
             (None, _) => Values::Lanes(lanes(array)),
         };
         Self { values, nulls: nulls_of(array).cloned() }
@@ -237,6 +239,7 @@ impl Comparable {
                 others.value_data(),
                 span(others, other_keys, other_row),
             ),
+            (Values::Numerics(own), Values::Numerics(others)) => own.value(row) == others.value(other_row),
             _ => unreachable!("only values of one layout are compared"),
         };
         let is_null = self.is_null(row);
@@ -245,8 +248,12 @@ impl Comparable {
 
     /// The most that it holds besides its array.
     fn own_bytes(&self) -> usize {
-        let lanes = if let Values::Lanes(lanes) = &self.values { &lanes[..] } else { &[] };
-        2 * size_of::<Self>() + lanes.iter().map(|lane| size_of_val(&lane[..])).sum::<usize>()
+        let values = match &self.values {
+            Values::Lanes(lanes) => lanes.iter().map(|lane| size_of_val(&lane[..])).sum(),
+            Values::Strings(..) => 0,
+            Values::Numerics(keys) => keys.get_buffer_memory_size(),
+        };
+        2 * size_of::<Self>() + values
     }
 }
 

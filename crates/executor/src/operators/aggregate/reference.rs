@@ -1,7 +1,7 @@
 //! What each aggregate means, written as plainly as possible, for tests to compare with.
 
 use expr::{Aggregate, AggregateFunction, Expr};
-use model::{Interval, Numeric, Type, Value};
+use model::{Interval, Type, Value};
 
 use crate::rowset::samples::{Row, ascending, compare, position};
 
@@ -81,9 +81,9 @@ fn add(a: Value, b: Value) -> Value {
         (Value::Int(a), Value::Int(b)) => Value::Int(a + b),
         (Value::Float(a), Value::Float(b)) => Value::Float(a + b),
         (Value::Numeric(a), Value::Numeric(b)) => {
-            let scale = a.scale.max(b.scale);
-            let scaled = |term: Numeric| term.mantissa * 10i128.pow((scale - term.scale).into());
-            Value::Numeric(Numeric::new(scaled(a) + scaled(b), scale))
+            let mut sum = a.long().into_owned();
+            sum.add(&b.long());
+            Value::Numeric(sum.into())
         }
         (Value::Interval(a), Value::Interval(b)) => Value::Interval(Interval {
             months: a.months + b.months,

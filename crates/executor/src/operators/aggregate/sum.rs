@@ -6,8 +6,9 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
-use expr::{Moments, PowerSums, RemainderSum};
-use model::{Interval, Layout, Numeric, Result, SqlError, SqlState};
+use expr::numeric::Total;
+use expr::{Moments, PowerSums};
+use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
 
 use super::fold::{Fold, out_of_range, primitives};
 
@@ -111,71 +112,37 @@ impl Fold for DecimalSum {
     }
 }
 
-/// The sum has the greatest scale of its terms. If that makes it too long, it is treated as any other sum would be.
 pub struct NumericSum;
 
-/// Terms are added in 256 bits: quotients with 16 to 38 places would soon overflow 128.
-#[derive(Clone, Copy, Default)]
-pub struct WideNumeric {
-    /// `i256::MIN` once it has overflowed.
-    mantissa: i256,
-    scale: u8,
-    is_approximate: bool,
-    remainders: RemainderSum,
-}
-
 impl Fold for NumericSum {
-    type State = WideNumeric;
-    type Values = ScalarBuffer<i256>;
+    type State = Total;
+    type Values = BinaryArray;
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
-        primitives::<Decimal256Type>(array)
+        numeric::column::entries(array.expect("only a count has no argument"))
     }
 
-    fn empty(&self) -> Self::State {
-        WideNumeric::default()
+    fn empty(&self) -> Total {
+        Total::default()
     }
 
     #[inline(always)]
-    fn add(&self, state: &mut Self::State, values: &Self::Values, row: usize) {
-        let term = Numeric::unpack(values[row]);
-        let term = if term.has_remainder() { state.remainders.take(term) } else { term };
-        let Numeric { mantissa, scale, is_approximate, .. } = term;
-        // After the first few terms the sum has places enough, and it is nearly always far from overflowing.
-        let is_modest = i64::try_from(state.mantissa.to_parts().1).is_ok();
-        match expr::numeric::mantissa_at(term, state.scale) {
-            Some(aligned) if is_modest => {
-                state.mantissa = state.mantissa.wrapping_add(i256::from_i128(aligned));
-                state.is_approximate |= is_approximate;
-            }
-            _ => {
-                let mantissa = i256::from_i128(mantissa);
-                self.merge(state, &WideNumeric { mantissa, scale, is_approximate, ..WideNumeric::default() });
-            }
-        }
+    fn add(&self, state: &mut Total, entries: &Self::Values, row: usize) {
+        state.add(&Numeric::read(entries.value(row)));
     }
 
-    #[inline(never)]
-    fn merge(&self, state: &mut Self::State, later: &Self::State) {
-        let scale = state.scale.max(later.scale);
-        let aligned = |term: &WideNumeric| match scale - term.scale {
-            _ if term.mantissa == i256::MIN => None,
-            0 => Some(term.mantissa),
-            places => term.mantissa.checked_mul(i256::from_i128(10i128.pow(places.into()))),
-        };
-        let mantissa = aligned(state).zip(aligned(later)).and_then(|(a, b)| a.checked_add(b)).unwrap_or(i256::MIN);
-        *state =
-            WideNumeric { mantissa, scale, is_approximate: state.is_approximate || later.is_approximate, ..*state };
-        state.remainders.merge(&later.remainders);
+    fn merge(&self, state: &mut Total, later: &Total) {
+        state.merge(later);
     }
 
-    fn finish(&self, states: Vec<Self::State>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
-        let narrow = |WideNumeric { mantissa, scale, is_approximate, remainders }| match mantissa == i256::MIN {
-            true => Err(expr::numeric::overflow()),
-            false => remainders.finish(mantissa, scale, is_approximate).map(Numeric::pack),
-        };
-        let sums = states.into_iter().map(narrow).collect::<Result<Vec<_>>>()?;
-        Ok(Arc::new(Decimal256Array::new(sums.into(), nulls)))
+    fn finish(&self, states: Vec<Total>, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+        let is_valid = |group| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(group));
+        let sums = states.into_iter().enumerate().map(|(group, sum)| is_valid(group).then(|| sum.finish()).transpose());
+        Ok(numeric::column::of_values(sums.collect::<Result<Vec<_>>>()?))
+    }
+
+    fn heap_bytes(state: &Total) -> usize {
+        state.heap_bytes()
     }
 }
 

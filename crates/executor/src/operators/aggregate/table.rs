@@ -131,8 +131,10 @@ impl Table {
 
     /// Cuts a batch into pieces that each add a bounded amount to the table, even if every row is a new group.
     pub fn pieces(&self, batch: &Batch) -> Vec<Batch> {
-        let copies_strings =
-            self.calls.iter().any(|call| matches!(call.signature.result, Layout::Text | Layout::Bytes));
+        let copies_strings = self
+            .calls
+            .iter()
+            .any(|call| matches!(call.signature.result, Layout::Text | Layout::Bytes | Layout::Numeric));
         let pieces = if copies_strings { block::pieces(batch, BATCH_BYTES) } else { vec![batch.clone()] };
         let most = (BATCH_BYTES / self.accumulators.bytes_per_group().max(1)).clamp(256, 2 * BATCH_ROWS);
         let cut = |piece: Batch| {

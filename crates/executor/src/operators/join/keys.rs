@@ -286,7 +286,7 @@ impl<'a> Bytes<'a> {
         }
         let entries = if let Some(text) = array.as_string_opt::<i32>() {
             Entries::Variable { data: text.value_data(), offsets: text.value_offsets() }
-        } else if let Some(bytes) = array.as_binary_opt::<i32>() {
+        } else if let Some(bytes) = array.as_binary_opt::<i32>().or_else(|| model::numeric::column::strings(array)) {
             Entries::Variable { data: bytes.value_data(), offsets: bytes.value_offsets() }
         } else {
             let width = array.data_type().primitive_width().unwrap_or(0);

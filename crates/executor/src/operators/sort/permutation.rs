@@ -34,6 +34,8 @@ pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
         match Layout::of(column) {
             Layout::I64 if column.null_count() == 0 => 0,
             Layout::Text | Layout::Bytes => model::batch::flat_bytes(column) + 48 * batch.rows(),
+            // A key is up to 18 bytes longer than its entry, and takes a fifth more for far places. It grows by doubling.
+            Layout::Numeric => 3 * model::batch::flat_bytes(column) + 84 * batch.rows(),
             layout => (2 * layout.width().unwrap_or(0)).max(8) * batch.rows(),
         }
     };

@@ -154,7 +154,11 @@ impl Call {
     /// The most that one row's result can take.
     pub fn widest_result(&self, tape: &Tape) -> usize {
         let Function::Concatenation { .. } = self.function else {
-            return self.result.width().unwrap_or(tape.longest_string());
+            return match self.result.usual_width() {
+                // A sum may have the whole digits of one term, and the places of another.
+                Some(short) if self.result == Layout::Numeric => short.max(2 * tape.longest_string()),
+                width => width.unwrap_or(tape.longest_string()),
+            };
         };
         let largest_partition = tape.partitions().windows(2).map(|at| at[1] - at[0]).max().unwrap_or(0);
         let frame_rows = self.frame.and_then(|frame| frame.most_rows()).unwrap_or(usize::MAX);

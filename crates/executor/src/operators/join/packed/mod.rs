@@ -115,7 +115,7 @@ impl LaneFormat {
     fn width(&self, layout: Layout) -> usize {
         match self.greatest_code() {
             _ if self.shares.is_some() => 0,
-            None => layout.width().unwrap_or(1),
+            None => layout.usual_width().unwrap_or(1),
             Some(..=0xff) => 1,
             Some(_) => 2,
         }
@@ -141,6 +141,10 @@ impl LaneFormat {
         let to_bits = |bytes: &[u8]| BooleanBuffer::collect_bool(rows, |row| bytes[row] != 0);
         let nulls = self.has_nulls.then(|| NullBuffer::new(to_bits(&validity)));
         let meaning = match &self.coding {
+            LaneCoding::Verbatim if layout == Layout::Numeric => {
+                let packed = Buffer::from(&values[..]);
+                return Ok(BuildColumn::Plain(model::numeric::column::unpack(packed.typed_data(), nulls.as_ref())));
+            }
             LaneCoding::Verbatim => {
                 // The copy is aligned.
                 let values =

@@ -9,7 +9,7 @@ use futures::TryStreamExt;
 use memory::Reservation;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
-use model::{Batch, Layout, Result, SqlError};
+use model::{Batch, Layout, Numeric, Result, SqlError, numeric};
 
 use super::{Header, Keys, Lane, LaneCoding, LaneFormat, Packed};
 use crate::operator::Writer;
@@ -256,6 +256,9 @@ impl ColumnSurvey {
                     self.values = Values::Unpackable;
                 }
             }
+            Values::Fixed if Layout::of(values) == Layout::Numeric && numeric::column::long_bytes(values) > 0 => {
+                self.values = Values::Unpackable;
+            }
             Values::Fixed | Values::Unpackable => {}
         }
     }
@@ -299,13 +302,17 @@ impl ColumnSurvey {
                     None => codes.into_iter().map(position).collect(),
                 }
             }
+            _ if Layout::of(values) == Layout::Numeric => {
+                let packed = numeric::column::pack(values).expect("the survey found no long value");
+                return scatter::<{ Numeric::PACKED_BYTES }>(packed.to_byte_slice(), places, lane);
+            }
             _ if let Some(flags) = values.as_boolean_opt() => flags.values().iter().map(u16::from).collect(),
             _ => {
                 let bytes = downcast_primitive_array!(
                     values => values.values().inner().as_slice(),
                     other => unreachable!("{other} is not packed"),
                 );
-                let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>, scatter::<32>];
+                let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>];
                 return scatter[width.ilog2() as usize - 1](bytes, places, lane);
             }
         };
