@@ -1,8 +1,7 @@
-# Equal products differ as text and jsonb (open)
+# Equal products differed as text and jsonb
 
-- **Seen:** An independent review found that `rate * kg * rate` and `rate * rate * kg`, which are equal, differ as text and as jsonb in 126 of 300 rows. Without guard digits they differed in 191, also as numerics.
-  Where terms cancel, more printed digits are wrong: a `stddev` of such rates shows 53, of which 41 are PostgreSQL's.
-- **Cause:** Each step rounds the last guard digit, and [text holds them all](bug-quotient-of-a-reloaded-rate-differs-in-its-last-digit.md).
-- **Tried:** With 38 digits in text these agree, but then what is computed from a restored dump differs from its source.
-- **Left to try:** Exact numerics of more than 38 digits, or guard digits in dumps alone.
-- **Test:** `wrong/equal-products-differ-as-text-and-jsonb.sql`, an expected failure.
+- **Seen:** An independent review found that `rate * kg * rate` and `rate * rate * kg` differed as text and as jsonb in 126 of 300 rows. A `stddev` of such rates showed 53 digits, of which 41 were PostgreSQL's.
+- **Cause:** Each step rounded the last guard digit, and text held them all.
+- **Fix:** [An unconstrained numeric is now exact](numerics.md#any-number-of-digits), so no step of a product rounds.
+- **Test:** `wrong/equal-products-differ-as-text-and-jsonb.sql`, and `scripts/exact_numerics.sql`.
+- **Cost:** See the fix. **Failed before:** with 38 digits in text, what was computed from a restored dump differed from its source.

@@ -1,8 +1,7 @@
-# Numerics that differ beyond 38 digits are equal (open)
+# Numerics that differ beyond 38 digits were equal
 
-- **Seen:** An independent review found that two inputs of 40 digits that differ in the last are equal to `=`, DISTINCT and keys, so an upsert of one changes the other's row.
-  `floor`, `round` and a cast to `bigint` round twice, as in `floor(12345678901234567891.999…)`. The cube of a loaded `1.0000000000000001` equals its first 38 digits. Before version 3 all of these fail with 22003.
-- **Cause:** Text does not tell a rounded value from an exact one. So a long input [counts as a quotient](bug-restored-rates-cannot-be-added-up.md), and its digits beyond the 38th [as guard digits](bug-quotient-of-a-reloaded-rate-differs-in-its-last-digit.md), which comparisons ignore.
-- **Tried:** To refuse such input is to refuse a dump, or to restore it with other values, which spoils far more. To refuse more of the inputs that pass for a round number also spoils restores, and leaves the keys wrong.
-- **Left to try:** Exact numerics of more than 38 digits, or a dump that marks its rounded values.
-- **Test:** `wrong/numerics-that-differ-beyond-38-digits-are-equal.py`, an expected failure.
+- **Seen:** An independent review found that two inputs of 40 digits that differ in the last were equal to `=`, DISTINCT and keys, so an upsert of one changed the other's row. `floor`, `round` and a cast to `bigint` rounded twice.
+- **Cause:** A value had two identities. Its digits beyond the 38th were read and printed as guard digits, and comparisons ignored them.
+- **Fix:** [An unconstrained numeric is now exact](numerics.md#any-number-of-digits), and every digit counts. The guard digits are gone. Below version 3 such input fails with 22003, as it always did.
+- **Test:** `wrong/numerics-that-differ-beyond-38-digits-are-equal.py`, and `scripts/exact_numerics.sql`.
+- **Cost:** See the fix. **Failed before:** to refuse such input was to refuse a dump.

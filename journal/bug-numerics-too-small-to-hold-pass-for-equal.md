@@ -5,3 +5,5 @@
 - **Fix:** They [keep their digits](bug-numerics-too-small-to-hold-tie-in-a-rank.md), which arithmetic, sums, variances, roots, powers and casts to floats use.
 - **Test:** The reproduction, `decayed_weights.sql` and `sql/underflow.rs`.
 - **Cost:** None beyond that of remainders.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

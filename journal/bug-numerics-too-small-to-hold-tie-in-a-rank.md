@@ -6,3 +6,5 @@
   A key without one hashes as before, since senders hash for their receivers.
 - **Test:** The reproduction, and `decayed_weights.sql`.
 - **Cost:** A product under 1e-4000 fails with 22003. Showing or storing a value that has lost digits fails as it did.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

@@ -1,8 +1,11 @@
 # A product stored before an upgrade differs in its last digit (open)
 
-- **Seen:** Of 3,000 values of `rate * kg` that the previous build stored, 900 differ in their last digits from those computed from the same inputs after the raise to version 3. So do 175 of the rates, which took several steps.
-  A stored `rate * kg` still equals the product of the *stored* rate, but 10 of 3,000 stored quotients differ from that rate's.
-- **Cause:** The earlier build rounded each step to 38 digits. With [guard digits](bug-weighted-average-of-equal-rates-differs-from-the-rate.md) the result is PostgreSQL's, and the stored one is not. What it lost is in no file.
-- **Tried:** [Seven other ways](bug-quotient-of-a-reloaded-rate-differs-in-its-last-digit.md#what-was-tried). To compute what the earlier build did is to bring back its wrong answers. To compare by fewer digits loses rows in joins, unless every table that is distributed by such a key is placed again.
-- **Why the guard digits stay:** Without them 11,508 of 39,000 identities and sums are wrong in every cluster, for good. This affects only rows stored before the raise, until they are computed again.
+- **Seen:** Of 1,000 costs that were stored below cluster version 3, 587 differ in their last digits from those computed from the same inputs after the raise. With guard digits it was 172, since comparisons ignored those.
+- **Cause:** Below version 3 each step is rounded to 38 digits. After the raise [the result is PostgreSQL's](numerics.md#any-number-of-digits), and the stored one is not.
+- **Why no fix is possible:** 220bd883 stores `(1.0/3) * (1.0/3)` and `(1.0/3) * (1.0/3) + (1e-20/3) * 1e-20` as the same bytes, and PostgreSQL tells them apart. To equal both, the stored value would have to make them equal to each other,
+  which is [the bug that changed another key's row](bug-numerics-that-differ-beyond-38-digits-are-equal.md). Nor can a raise compute it again: a table does not record how its values were made.
+- **Why this build rounds too, until the raise:** An earlier build may be computing the same expression on another segment, and may come back to read the file. Digits that only this build could read would make a key's value, and so its segment, depend on the build.
+  To refuse the rounded value instead would refuse everyday statements that work today.
+- **Tried:** [Seven other ways](bug-quotient-of-a-reloaded-rate-differs-in-its-last-digit.md#what-was-tried), all within 38 digits. To go on rounding is to keep 11,508 of 39,000 identities and sums wrong in every cluster, for good.
+- **What holds:** After the raise a stored value is just the number that it prints as, and all that is computed from it is what PostgreSQL computes from that number.
 - **Test:** `wrong/product-stored-before-an-upgrade-differs-in-its-last-digit.py`, an expected failure.

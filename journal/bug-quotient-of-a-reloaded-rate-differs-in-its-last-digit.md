@@ -35,3 +35,5 @@ Leaving out the guard digits whenever the 38 end in eight zeros still left 10 wr
 
 A dump made with `--inserts` holds a rate of up to 38 digits as a bare literal, which [is exact](bug-restored-rates-cannot-be-added-up.md), so its product can fail with 22003, also in a CHECK during the restore.
 Counting an assigned literal as a quotient mended that, but broke the rule that exact values are never rounded (`exactness.sql`), and was undone.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

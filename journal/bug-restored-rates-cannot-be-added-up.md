@@ -6,3 +6,5 @@
 - **Test:** `long_numerics.sql`.
 - **Limit:** A bare literal is still exact, so this does not help a dump made with `--inserts`, nor rows that were loaded earlier.
 - **Cost:** A sum or product of such a value that needs more than 38 digits is rounded there, where it failed with 22003.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

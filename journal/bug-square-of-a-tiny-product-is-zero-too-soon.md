@@ -5,3 +5,5 @@
 - **Fix:** It carries PostgreSQL's scale (`Remainder::full_scale`) through sums, products, quotients and powers. Failing instead would have refused `sum((amount * exp(-age)) ^ 2)`.
 - **Test:** The reproduction, and `decayed_weights.sql`.
 - **Limit:** A file has no room for that scale, so a stored base counts as having at most 53 places.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

@@ -12,3 +12,5 @@
   Remainders are made only once the cluster version allows it, and until then all is as it was.
 - **Since then:** Text [holds the guard digits too](bug-quotient-of-a-reloaded-rate-differs-in-its-last-digit.md). [Values stored earlier](bug-product-stored-before-an-upgrade-differs-in-its-last-digit.md) lack them.
 - **Rejected:** Rounding products to fewer digits, which only moves the problem, and a tolerance in `=`, which no hash could follow.
+
+This fix has since been replaced: [an unconstrained numeric is exact](numerics.md#any-number-of-digits).

@@ -37,6 +37,8 @@ That was first meant to be a rewrite in `simplify`. It is done while the express
 
 ## Near 38 digits
 
+This is how it was at first, and still is below cluster version 3.
+
 A quotient has up to 20 places, so the product of two has 40, and analytical queries do multiply ratios. Three rules were considered:
 
 - *Exact or fail.* It refuses `(1.0/3) * (1.0/3)`.
@@ -51,6 +53,22 @@ It cost less than feared. A `Numeric`'s scale needs six bits of its byte, and th
 carry it unawares. Division, roots and logarithms set it; sums and products pass it on; `round` and casts clear it. A marked result
 that exceeds 38 digits gives up places beyond the 16th. An unmarked one gives up only trailing zeros, or fails with 22003.
 
+## Any number of digits
+
+Rounding at 38 digits made a product depend on the order of its factors. Fifteen guard digits mended that for `=`, and three rounds of patches then each traded one
+wrong answer for another: a value had one identity when it was printed and another when it was compared. A wider fixed width was considered. It only moves the edge, and
+a loan that is compounded monthly passes any edge within a year or two. So from version 3 a `Numeric` has PostgreSQL's digits, and PostgreSQL's limits.
+
+- **A value** is *short* (38 digits in 128 bits, as before) or *long* (a big integer). Each operation tries the short way first.
+- **A column** is strings of bytes, so the code that bounds the size of batches of text bounds these too. A long entry has room for all its places, even zeros, so its size bounds that of its key and text.
+- **One key**, a string of bytes, serves to sort, group and join. It begins with the value in units of the 38th place, from which the hashes of earlier builds follow.
+- **Short values keep every form:** the three planes in a file, the 32 bytes on the wire and in a packed join, an array's element and its key, and the hash that picks a segment.
+  A long value has a new form in each place, and none can arise below version 3. One that equals a short value, such as `round(2.5, 70)`, hashes as that.
+- **Below version 3** the same arithmetic runs, and `short_results.rs` then rounds as earlier builds do. The mark, the search for underflows and `long_sum.rs` serve only that, and can go when version 2 does.
+- **`Decimal`s are as they were**, and still fail beyond 38 digits.
+
+COSTS
+
 ## Wrong guesses
 
 - Capping a product's precision at 38 and keeping its scale looked harmless. The comparison with PostgreSQL showed
@@ -61,5 +79,5 @@ that exceeds 38 digits gives up places beyond the 16th. An unmarked one gives up
 
 ## Roots and logarithms
 
-`ln`, `exp`, `sqrt` and `^` of numerics use 100-place big integers, chosen for correct rounding and not for speed. That proved
+`ln`, `exp`, `sqrt` and `^` of numerics use big integers with 30 spare digits, chosen for correct rounding and not for speed. That proved
 [a cliff](unseen-workloads.md), so roots, whole powers and logarithms now try 128 or 256 bits first. `exp` and fractional powers do not.

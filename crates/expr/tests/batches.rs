@@ -6,6 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray, UInt32Array};
+use ledgerline_expr::numeric;
 use ledgerline_expr::*;
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Interval, Numeric, Result, SqlState, Type, Value};
@@ -37,7 +38,11 @@ fn random_value(random: &mut StdRng, ty: Type, is_tame: bool) -> Value {
         Type::Int4 => Value::Int(integer(i32::MAX.into())),
         Type::Int8 => Value::Int(integer(i64::MAX.into())),
         Type::Decimal { precision, .. } => Value::Int(integer(10_i128.pow(precision.into()) - 1)),
-        Type::Numeric => Value::Numeric(Numeric::new(integer(1 << 100), integer(20).unsigned_abs() as u8)),
+        Type::Numeric => {
+            let value = Numeric::new(integer(1 << 100), integer(20).unsigned_abs() as u8);
+            let is_long = value.scale() % 4 == 3;
+            Value::Numeric(if is_long { numeric::multiply(&value, &Numeric::new(7, 38)).unwrap() } else { value })
+        }
         Type::Float4 | Type::Float8 => match integer(1 << 20) {
             19 => Value::Float(f64::NAN),
             20 => Value::Float(f64::INFINITY),

@@ -1,7 +1,7 @@
 //! The shapes and types on which the speed of scans and sums depends.
 
 use ledgerline_expr::*;
-use model::{SqlState, Type, Value};
+use model::{Type, Value};
 
 const CENTS: Type = Type::Decimal { precision: 12, scale: 2 };
 

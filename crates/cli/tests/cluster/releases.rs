@@ -231,3 +231,70 @@ async fn views_that_220bd883_stored_keep_their_fields_and_keys() {
         cluster.ledgerline(&["raise-version"]).await.unwrap();
     }
 }
+
+#[tokio::test]
+async fn below_version_3_digits_that_were_lost_to_an_underflow_never_reach_the_result() {
+    let cluster = start("220bd883").await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT g AS id, g * 1.5::numeric AS x FROM generate_series(70, 90) g").await;
+    for sql in [
+        "SELECT round(exp(-x), 2), exp(-x) FROM t",
+        "SELECT exp(-x) + exp(-x - 1) FROM t",
+        "SELECT exp(-x) - exp(-x - 1) FROM t",
+        "SELECT id FROM t WHERE exp(-x) < 1e-38",
+        "SELECT id FROM t WHERE exp(-x)::float8 < '1e-50'",
+        "SELECT least(exp(-x), 1) FROM t",
+        "SELECT (1e-12 / x * (x / 7)) ^ 2 FROM t",
+        "SELECT sum(exp(-x)) FROM t",
+        "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY exp(-x))::text FROM t",
+        "SELECT mode() WITHIN GROUP (ORDER BY exp(-x)) FROM t",
+        "SELECT avg(exp(-x)) FROM t",
+        "SELECT min(exp(-x)) FROM t",
+        "SELECT max(exp(-x)) FROM t",
+        "SELECT ln(max(exp(-x))) FROM t",
+        "SELECT max(exp(-x)) / max(exp(-x - 1)) FROM t",
+        "SELECT min(exp(-x))::float8 FROM t",
+        "SELECT max(exp(-x)) OVER () FROM t",
+        "SELECT max(exp(-x)) FROM t UNION ALL SELECT 1",
+        "SELECT max(1e-20 / (x * 1e25)) FROM t",
+        "CREATE TABLE most AS SELECT max(exp(-x)) FROM t",
+        "SELECT count(DISTINCT exp(-x)) FROM t",
+        "SELECT id FROM t ORDER BY exp(-x) LIMIT 1",
+        "SELECT id FROM t WHERE exp(-x) > exp(-x - 1)",
+        "SELECT round(exp(-x) / sum(exp(-x)) OVER (), 4) FROM t",
+        "SELECT round(ln(exp(-x)), 2) FROM t",
+        "SELECT round(exp(-x) * 1e35, 16) FROM t",
+        "SELECT exp(-x) FROM t UNION ALL SELECT 1",
+        "WITH s AS MATERIALIZED (SELECT exp(-x) AS w FROM t) SELECT a.w FROM s a, s b",
+        "INSERT INTO t SELECT id, exp(-x) FROM t",
+    ] {
+        let error = session.error(sql).await;
+        assert!(error.starts_with("22003") && error.contains("underflows"), "{sql}: {error}");
+    }
+}
+
+#[tokio::test]
+async fn numerics_have_38_digits_until_the_version_is_raised_and_keep_their_segments_afterwards() {
+    let cluster = start("220bd883").await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE rates (rate numeric PRIMARY KEY)").await;
+    session.run("INSERT INTO rates SELECT (i / 7.0) * (i / 3.0) FROM generate_series(1, 100) i").await;
+    session.run("CREATE VIEW third AS SELECT 0.33333333333333333333 AS third").await;
+    assert_eq!(session.value("SELECT (1.0 / 3) * (1.0 / 3)").await, "0.11111111111111111110888888888888888889");
+    assert!(session.error("SELECT third * third FROM third").await.starts_with("22003"));
+    assert!(session.error("INSERT INTO rates VALUES (1e-39)").await.starts_with("22003"));
+
+    cluster.ledgerline(&["raise-version"]).await.unwrap();
+    // A restart brings the news to every process.
+    cluster.down().await;
+    cluster.up().await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    assert_eq!(session.value("SELECT third * third FROM third").await, "0.1111111111111111111088888888888888888889");
+    session.run("INSERT INTO rates SELECT round(rate, 60) FROM rates ON CONFLICT DO NOTHING").await;
+    assert_eq!(session.value("SELECT count(*) FROM rates").await, "100");
+    session.run("INSERT INTO rates SELECT rate + 1e-60 FROM rates").await;
+    assert_eq!(session.value("SELECT count(*) FROM rates a JOIN rates b ON a.rate = round(b.rate, 50)").await, "200");
+}

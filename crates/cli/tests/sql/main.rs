@@ -26,7 +26,6 @@ mod scripts;
 mod sqllogictest;
 mod tls;
 mod transactions;
-mod underflow;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

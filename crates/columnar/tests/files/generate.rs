@@ -78,6 +78,7 @@ pub fn value_for(ty: Type, number: i64) -> Value {
         Layout::I128 => Value::Int(wide),
         Layout::F32 => Value::Float((float as f32).into()),
         Layout::F64 => Value::Float(float),
+        Layout::Numeric if number % 7 == 3 => Value::Numeric(Numeric::new(wide, 2).long().at_scale(50).into()),
         Layout::Numeric => Value::Numeric(Numeric::new(wide, number.rem_euclid(3) as u8)),
         Layout::Interval => {
             Value::Interval(Interval { months: (number % 3) as i32, days: number as i32, micros: number })

@@ -131,7 +131,8 @@ fn value(ty: Type, number: i64, is_spread: bool, random: &mut StdRng) -> Value {
         }),
         Layout::Numeric => {
             let zeros = random.random_range(0..3);
-            Value::Numeric(Numeric::new(i128::from(spread) * 10i128.pow(zeros), 1 + zeros as u8))
+            let value = Numeric::new(i128::from(spread) * 10i128.pow(zeros), 1 + zeros as u8);
+            Value::Numeric(if zeros == 2 && number % 7 == 3 { value.long().at_scale(50).into() } else { value })
         }
         Layout::Interval => {
             let days = random.random_range(0..3);

@@ -426,6 +426,7 @@ mod tests {
             Layout::Bool => Value::Bool(bits % 2 == 0),
             Layout::I16 | Layout::I32 | Layout::I64 | Layout::I128 => Value::Int(bits),
             Layout::F32 | Layout::F64 => Value::Float(bits as f64),
+            Layout::Numeric if bits % 7 == 3 => Value::Numeric(model::Numeric::new(bits, 3).long().at_scale(50).into()),
             Layout::Numeric => Value::Numeric(model::Numeric::new(bits, 3)),
             Layout::Interval => Value::Interval(model::Interval { months: 1, days: bits as i32, micros: bits as i64 }),
             Layout::Text => Value::Text(format!("é{bits}")),

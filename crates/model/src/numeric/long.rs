@@ -85,8 +85,8 @@ impl Long {
         (first_bits as f64).log10() + dropped_bits as f64 * std::f64::consts::LOG10_2 - f64::from(self.scale)
     }
 
-    /// Allows for the spare room of its integer.
+    /// Allows for the spare room of its integer, and is no less than its entry takes.
     pub fn held_bytes(&self) -> usize {
-        size_of::<Self>() + 48 + self.units.bits() as usize / 4
+        size_of::<Self>() + 48 + (self.units.bits() as usize / 4).max(self.scale as usize / 2)
     }
 }

@@ -176,12 +176,17 @@ impl Numeric {
     }
 
     /// Appends its *entry*: its header, the scale if it is long, and the mantissa from its low byte up.
+    ///
+    /// A long one has room for all its places, even if they are zeros, so that the size of an entry bounds that of its key
+    /// and of its text.
     #[inline]
     pub fn write(&self, out: &mut Vec<u8>) {
         if let Some(long) = &self.long {
             out.push(Self::LONG_HEADER);
             out.extend((long.scale as u16).to_le_bytes());
-            return out.extend(long.units.to_signed_bytes_le());
+            let mut units = long.units.to_signed_bytes_le();
+            units.resize(units.len().max(long.scale as usize * 5 / 12), if self.signum() < 0 { u8::MAX } else { 0 });
+            return out.extend(units);
         }
         let spare_bytes = ((self.mantissa ^ self.mantissa >> 127).leading_zeros() - 1) / 8;
         out.push(self.header());

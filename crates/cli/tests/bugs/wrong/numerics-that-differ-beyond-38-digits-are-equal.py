@@ -1,6 +1,6 @@
 """Numerics that differ only beyond their 38th digit are taken for equal, so an upsert of one changes the other's row.
 Each statement must give PostgreSQL's answer, or fail with 22003.
-Cause: guard digits are read from text, but comparisons, keys and rounding ignore them (crates/expr/src/numeric/long.rs).
+Cause: digits beyond the 38th were read from text, but comparisons, keys and rounding ignored them.
 """
 
 import rig

@@ -1,5 +1,5 @@
 """A cost that was stored before the cluster version was raised differs in its 38th digit from the same cost computed afterwards.
-Cause: below version 3 each step is rounded to 38 digits, and from then on it keeps guard digits (crates/expr/src/numeric/long.rs).
+Cause: below version 3 each step is rounded to 38 digits, and from then on it is exact (crates/expr/src/numeric/short_results.rs).
 """
 
 import subprocess
@@ -13,7 +13,7 @@ STORE = """
     CREATE TABLE billed AS SELECT * FROM costed
 """
 COMPARE = "SELECT count(*) FROM billed b JOIN costed c USING (i) WHERE b.cost <> c.cost"
-HAS_GUARD_DIGITS = "SELECT scale((1.0 / 3) * (1.0 / 3)) = 40"
+IS_EXACT = "SELECT scale((1.0 / 3) * (1.0 / 3)) = 40"
 
 
 class Upgraded(rig.Cluster):
@@ -27,7 +27,7 @@ with Upgraded() as cluster:
     db = cluster.connect()
     db.execute(STORE)
     deadline = time.monotonic() + 90
-    while cluster.command("raise-version").returncode or rig.attempt(db, HAS_GUARD_DIGITS) != [(True,)]:
+    while cluster.command("raise-version").returncode or rig.attempt(db, IS_EXACT) != [(True,)]:
         if time.monotonic() > deadline:
             rig.undecided("the version was not raised")
         time.sleep(0.5)

@@ -30,7 +30,7 @@ SELECT CASE WHEN (SELECT true) THEN 0 ELSE 1 / a END FROM (SELECT * FROM (VALUES
 CREATE TABLE no_reading (id int);
 SELECT id FROM no_reading WHERE false AND (SELECT id) > 1 / 0;
 
--- A product of 39 digits gives up a trailing zero, unless the types of its factors fix its places.
+-- A product of 39 digits fails only if the types of its factors fix its places.
 CREATE TABLE factor (free numeric, fixed bigint) DISTRIBUTED RANDOMLY;
 INSERT INTO factor VALUES (614180323328, 614180323328);
 SELECT trim_scale(free * (free * 0.50) * (free * 0.50)) FROM factor;

@@ -1,4 +1,4 @@
--- Products of quotients fill all 38 digits, and their sums and squares need more.
+-- Products of quotients have about 40 digits, and their sums and squares have more.
 CREATE TABLE shipment AS SELECT g AS id, g % 12 AS lane, ((g % 12 - 4) * 937.13 + 11)::numeric(12, 2) AS amount,
     7.3::numeric(8, 1) AS kg, 2.5::numeric(4, 1) AS discount FROM generate_series(1, 1200) g;
 CREATE VIEW rated AS SELECT id, lane, amount / kg * (1 - discount / 300) AS rate, amount / kg * 1.075 AS taxed FROM shipment;
@@ -29,7 +29,7 @@ SELECT k, avg(n), variance(n), stddev_pop(n) FROM plain WHERE k IN (1, 4, 5) GRO
 SELECT round(stddev(1735689600.123456 + id), 10), variance(9000000000000000000 + id), stddev_pop((id * 98765432.1)::numeric(18, 6)) FROM shipment;
 SELECT id, stddev(amount) OVER (ORDER BY id ROWS 2 PRECEDING), var_pop(amount) OVER (ORDER BY id) FROM shipment WHERE id < 6 ORDER BY id;
 
--- What is too small to hold does no harm where it cannot be seen.
+-- Tiny values, rounded.
 SELECT id, round(exp(-30.0 * id), 6), round(1 / (1 + exp(-30.0 * id)), 20), (1e-30 / (id + 2))::numeric(10, 2),
     round(100 * (1e-20 / 3 * (1e-20 / id)), 2), 0 / (id + 0.0) * (1.0 / 3) = 0 FROM shipment WHERE id < 5 ORDER BY id;
 SELECT round(avg(z), 4) FROM (SELECT (taxed - avg(taxed) OVER ()) / stddev(amount) OVER () AS z FROM rated JOIN shipment USING (id)) s;
@@ -39,7 +39,7 @@ CREATE FUNCTION cents_or_null(amount text) RETURNS numeric LANGUAGE plpgsql AS
     $$ BEGIN RETURN amount::numeric(38, 2); EXCEPTION WHEN OTHERS THEN RETURN NULL; END $$;
 SELECT cents_or_null('1e40'), cents_or_null('1e36'), cents_or_null('1.005');
 
--- What a product loses to its 38 digits is kept for the next step, so what is equal in exact arithmetic is equal here.
+-- What is equal in exact arithmetic is equal here.
 CREATE VIEW weighed AS SELECT id, lane, kg + id % 7 AS kg, rate FROM rated JOIN shipment USING (id, lane);
 CREATE TABLE kept AS SELECT * FROM weighed;
 SELECT lane, sum(rate * kg) / sum(kg) = min(rate), sum(rate * kg) / nullif(sum(kg), 0) - max(rate) = 0 FROM weighed GROUP BY lane ORDER BY lane;
@@ -67,15 +67,14 @@ SELECT count(*) FROM weighed WHERE (ARRAY[1, rate, NULL])[2] * kg <> rate * kg O
 CREATE TABLE reloaded AS SELECT lane, kg, rate::text::numeric AS rate, (rate * kg)::text::numeric AS cost FROM weighed;
 SELECT lane, round(sum(cost), 6), round(avg(rate), 10), round(sum(rate * kg), 6), round(max(rate * rate + 1000000), 6) FROM reloaded GROUP BY lane;
 
--- Text holds the guard digits, so what is computed from it is what is computed from the rate.
+-- Text holds every digit, so what is computed from it is what is computed from the rate.
 SELECT lane, min(rate), max(rate * kg), sum(rate), min(rate) / 0.07, -min(rate) / 1000 FROM weighed GROUP BY lane ORDER BY lane;
 SELECT DISTINCT lane, scale(rate), min_scale(rate * 10), trim_scale(rate * 10), ARRAY[rate], to_jsonb(rate), (1 / 2.0) * (lane / 8.0) + 0.125 FROM weighed WHERE lane > 0 ORDER BY lane;
 SELECT count(*) FROM weighed WHERE rate::text::numeric / 0.07 <> rate / 0.07 OR rate::text::numeric * kg <> rate * kg
     OR to_jsonb(rate)::numeric * kg <> rate * kg OR (ARRAY[rate]::text::numeric[])[1] * kg <> rate * kg;
 SELECT count(*) FROM reloaded WHERE cost <> rate * kg OR cost / kg <> rate;
 CREATE TABLE charged (id int, kg numeric, rate numeric, cost numeric CHECK (cost = rate * kg));
--- A dump of INSERTs writes a rate of up to 38 digits as an exact literal, whose product would be refused.
-INSERT INTO charged SELECT id, kg, rate, rate * kg FROM weighed WHERE length(trunc(abs(rate))::text) + scale(rate) > 38;
+INSERT INTO charged SELECT id, kg, rate, rate * kg FROM weighed;
 INSERT INTO charged VALUES (0, 3, 0.1111111111111111111088888888888888888889, 0.3333333333333333333266666666666666666667),
     (-1, 2, -0.2500000000000000000000000000000000000000, -0.5000000000000000000000000000000000000000);
 SELECT count(*) FROM charged;
