@@ -53,7 +53,8 @@ impl SketchBuilder {
     pub fn held_bytes(&self) -> usize {
         let column = |column: &ColumnBuilder| {
             let strings = matches!(column.sample.first(), Some(Value::Text(_) | Value::Bytes(_) | Value::Null));
-            let value = size_of::<Value>() + if strings { MAX_SAMPLED_LENGTH / 2 } else { 0 };
+            let heap = if strings { MAX_SAMPLED_LENGTH / 2 } else { column.sample.last().map_or(0, Value::heap_bytes) };
+            let value = size_of::<Value>() + heap;
             DistinctCounter::HELD_BYTES + column.sample.capacity() * value
         };
         self.columns.iter().map(column).sum()
@@ -141,6 +142,7 @@ fn shorten(value: Value) -> Value {
             Value::Text(text[..text.ceil_char_boundary(MAX_SAMPLED_LENGTH)].to_owned())
         }
         Value::Bytes(bytes) if bytes.len() > MAX_SAMPLED_LENGTH => Value::Bytes(bytes[..MAX_SAMPLED_LENGTH].to_vec()),
+        Value::Numeric(number) => Value::Numeric(number.abridged()),
         other => other,
     }
 }
@@ -149,6 +151,23 @@ fn is_cut(value: &Value) -> bool {
     match value {
         Value::Text(text) => text.len() >= MAX_SAMPLED_LENGTH,
         Value::Bytes(bytes) => bytes.len() >= MAX_SAMPLED_LENGTH,
+        Value::Numeric(number) => number.is_huge(),
         _ => false,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Layout;
+    use model::numeric::{Long, ten_to};
+
+    use super::*;
+
+    #[test]
+    fn a_sample_does_not_hold_huge_numerics_whole() {
+        let rows = [0, 5000].map(|scale| vec![Value::Numeric(Long { units: ten_to(5000), scale }.into())]);
+        let mut builder = SketchBuilder::new(&[(ColumnNumber(1), Type::Numeric)]);
+        builder.sample(&Batch::from_rows(&[Layout::Numeric], &rows));
+        assert!(builder.columns[0].sample.iter().all(|value| is_cut(value) && value.heap_bytes() < 256));
     }
 }

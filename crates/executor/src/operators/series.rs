@@ -8,7 +8,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use expr::numeric::Rounding;
+use expr::numeric;
 use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr, Unnester};
 use futures::TryStreamExt;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
@@ -85,15 +85,15 @@ enum SeriesOutput {
     Elements(usize),
 }
 
-/// One row's series, in units of `10^-scale`.
+/// One row's series.
 struct Walk {
     start: i128,
     stop: i128,
     step: i128,
     /// The step, if its length depends on where it is taken.
     calendar_step: Option<Interval>,
-    /// For `numeric`: the first value keeps the scale of `start`.
-    scales: (u8, u8),
+    /// For `numeric`, whose walk only counts the steps: the first value, and the step.
+    numerics: Option<[Numeric; 2]>,
 }
 
 /// Output rows that are not yet a batch.
@@ -101,7 +101,7 @@ struct Walk {
 struct Pending {
     rows: Vec<u32>,
     values: Vec<i128>,
-    scales: Vec<u8>,
+    numerics: Vec<Numeric>,
 }
 
 impl Generator {
@@ -143,6 +143,8 @@ impl Generator {
                 }
             };
             let Some(walk) = walk else { continue };
+            let numeric_bytes: usize = walk.numerics.iter().flatten().map(Numeric::heap_bytes).sum();
+            let batch_rows = batch_rows.min(BATCH_BYTES / (numeric_bytes + 1)).max(pending.rows.len() + 1);
             let mut value = Some(walk.start);
             let mut number = 0;
             while let Some(current) = value.filter(|v| if walk.step > 0 { *v <= walk.stop } else { *v >= walk.stop }) {
@@ -158,7 +160,7 @@ impl Generator {
                     _ => blocks_to_skip * BATCH_ROWS as u64,
                 };
                 if blocks_to_skip == 0 {
-                    pending.push(row, current, steps as usize, &walk, self.ty);
+                    pending.push(row, current, steps as usize, &walk)?;
                 }
                 value = match walk.calendar_step {
                     Some(step) => self.step_by_calendar(current, step)?,
@@ -179,23 +181,20 @@ impl Generator {
     fn walk(&self, start: Value, stop: Value, step: Value) -> Result<Option<Walk>> {
         let walk = match (start, stop, step) {
             (Value::Int(start), Value::Int(stop), Value::Int(step)) => {
-                Walk { start, stop, step, calendar_step: None, scales: (0, 0) }
+                Walk { start, stop, step, calendar_step: None, numerics: None }
             }
             (Value::Int(start), Value::Int(stop), Value::Interval(step)) => {
                 let varies = step.months != 0 || step.days != 0 && self.ty == Type::TimestampTz;
-                Walk { start, stop, step: step.comparable(), calendar_step: varies.then_some(step), scales: (0, 0) }
+                Walk { start, stop, step: step.comparable(), calendar_step: varies.then_some(step), numerics: None }
             }
             (Value::Numeric(start), Value::Numeric(stop), Value::Numeric(step)) => {
-                let scale = u8::try_from(start.scale().max(step.scale())).map_err(|_| expr::numeric::overflow())?;
-                let units = |number: &Numeric, rounding| in_units(number, scale, rounding);
-                let stop = units(&stop, if step.signum() < 0 { Rounding::Up } else { Rounding::Down })?;
-                let scales = (start.scale() as u8, scale);
+                let steps = whole_steps(&start, &stop, &step);
                 Walk {
-                    start: units(&start, Rounding::Down)?,
-                    stop,
-                    step: units(&step, Rounding::Down)?,
+                    start: 0,
+                    stop: steps,
+                    step: step.signum().abs().into(),
                     calendar_step: None,
-                    scales,
+                    numerics: Some([start, step]),
                 }
             }
             _ => return Ok(None),
@@ -219,10 +218,7 @@ impl Generator {
             Layout::I32 => Arc::new(Int32Array::from_iter_values(values.map(|value| value as i32))),
             Layout::I64 => Arc::new(Int64Array::from_iter_values(values.map(|value| value as i64))),
             Layout::I128 => Arc::new(Decimal128Array::from_iter_values(values)),
-            _ => {
-                let numerics = values.zip(pending.scales).map(|(mantissa, scale)| Numeric::new(mantissa, scale));
-                model::numeric::column::of_values(numerics.map(Some))
-            }
+            _ => model::numeric::column::of_values(pending.numerics.into_iter().map(Some)),
         };
         let rows = UInt32Array::from(pending.rows);
         let column = |source: &SeriesOutput| match *source {
@@ -239,7 +235,7 @@ impl Generator {
 
 impl Pending {
     /// Adds `count` values from `first` on.
-    fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk, ty: Type) {
+    fn push(&mut self, row: usize, first: i128, count: usize, walk: &Walk) -> Result<()> {
         let before = self.rows.len();
         let mut next = first;
         self.rows.resize(before + count, row as u32);
@@ -248,18 +244,26 @@ impl Pending {
             next = value.wrapping_add(walk.step);
             value
         });
-        if ty == Type::Numeric {
-            self.scales.resize(before + count, walk.scales.1);
-            if first == walk.start {
-                self.values[before] /= 10i128.pow((walk.scales.1 - walk.scales.0).into());
-                self.scales[before] = walk.scales.0;
+        if let Some([start, step]) = &walk.numerics {
+            for &steps in &self.values[before..] {
+                // The first value keeps its own scale.
+                self.numerics.push(match steps {
+                    0 => start.clone(),
+                    _ => numeric::add(start, &numeric::multiply(step, &Numeric::new(steps, 0))?)?,
+                });
             }
         }
+        Ok(())
     }
 }
 
-fn in_units(number: &Numeric, scale: u8, rounding: Rounding) -> Result<i128> {
-    let (units, _) =
-        expr::numeric::round(number, scale.into(), rounding)?.short().ok_or_else(expr::numeric::overflow)?;
-    Ok(units)
+/// How many steps stay within the stop. It is negative if the start does not.
+fn whole_steps(start: &Numeric, stop: &Numeric, step: &Numeric) -> i128 {
+    let mut distance = stop.long().into_owned();
+    distance.add(&numeric::negate(start).long());
+    let (distance, step, _) = distance.aligned(&step.long());
+    match distance.checked_div(&step) {
+        Some(_) if distance.sign() == -step.sign() => -1,
+        steps => steps.map_or(0, |steps| i64::try_from(steps).unwrap_or(i64::MAX).into()),
+    }
 }

@@ -127,7 +127,8 @@ fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
         return short_results::fit(&exact, is_approximate);
     }
     let most_digits = MOST_WHOLE_DIGITS + exact.scale;
-    if exact.units.bits() > 3 * u64::from(most_digits) && exact.digit_count() > most_digits {
+    // A digit takes more than 3.32 bits, so few values need to have theirs counted.
+    if exact.units.bits() > u64::from(most_digits) * 332 / 100 && exact.digit_count() > most_digits {
         return Err(plain_overflow());
     }
     let result = if exact.scale > MOST_PLACES { exact.at_scale(MOST_PLACES) } else { exact };
@@ -283,7 +284,7 @@ pub(crate) fn remainder(a: &Numeric, b: &Numeric) -> Result<Numeric> {
 }
 
 #[derive(Clone, Copy)]
-pub enum Rounding {
+pub(crate) enum Rounding {
     Nearest,
     TowardsZero,
     Down,
@@ -299,7 +300,7 @@ impl Rounding {
 
 /// To this many places after the point, or before it if negative.
 #[inline(always)]
-pub fn round(value: &Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
+pub(crate) fn round(value: &Numeric, places: i64, rounding: Rounding) -> Result<Numeric> {
     round_short(value, places, rounding).map_or_else(|| round_long(&value.long(), places, rounding), Ok)
 }
 

@@ -48,6 +48,7 @@ impl Numeric {
     /// In place of the [header](Numeric::header) of a short value.
     pub const LONG_HEADER: u8 = 0x80;
     const APPROXIMATE_BIT: u32 = 6;
+    const HUGE_PLACES: u32 = 128;
 
     /// A short value.
     #[inline]
@@ -141,6 +142,24 @@ impl Numeric {
                 i64::try_from(&whole).unwrap_or(if whole.sign() == Sign::Minus { i64::MIN } else { i64::MAX })
             }
         }
+    }
+
+    /// Whether it is so long that a sample holds it only [abridged](Numeric::abridged). It still is after that.
+    pub fn is_huge(&self) -> bool {
+        self.long.as_ref().is_some_and(|long| long.scale >= Self::HUGE_PLACES || long.units.bits() >= 512)
+    }
+
+    /// For a sample: itself, or if it is huge the nearest value of a bounded size.
+    #[must_use]
+    pub fn abridged(self) -> Self {
+        if !self.is_huge() {
+            return self;
+        }
+        let bounded = match self.saturated_whole_part() {
+            whole @ (i64::MIN | i64::MAX) => Self::new(whole.into(), 0),
+            _ => self,
+        };
+        bounded.long().at_scale(Self::HUGE_PLACES).into()
     }
 
     /// A float that is near enough for an estimate.

@@ -368,8 +368,7 @@ pub(super) fn are_bulk(rows: &[Vec<Expr>]) -> bool {
     let mut bytes = 0;
     let mut count = |part: &Expr| {
         bytes += match part {
-            Expr::Literal(model::Value::Text(text), _) => size_of::<Expr>() + text.len(),
-            Expr::Literal(model::Value::Bytes(bytes), _) => size_of::<Expr>() + bytes.len(),
+            Expr::Literal(value, _) => size_of::<Expr>() + value.heap_bytes(),
             _ => size_of::<Expr>(),
         }
     };

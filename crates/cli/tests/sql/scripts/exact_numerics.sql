@@ -45,6 +45,7 @@ SELECT x, floor(x), ceil(x), round(x, 45), trunc(x, 41), x::numeric(38, 18), x::
     sqrt(abs(x)), ln(abs(x)), log(abs(x)), x ^ 3, 7 / x, gcd(x, 0.25), width_bucket(x, -1, 1, 1000), to_char(x, '9.99999999999999999999999999999999999999999EEEE')
 FROM (VALUES (12345678901234567891.99999999999999999999999), (-0.99999999999999999999999999999999999999999999999), (1 + 1e-50), (-3e-70)) v (x);
 SELECT factorial(60), 2.0 ^ 300, 0.5 ^ 17, 2.0 ^ -17, exp(200.0), exp(-5999.0) = 0, exp(-7000.0) = 0, round(1e60 / 7, -55 + n) FROM (VALUES (0), (1)) v (n);
+SELECT array(SELECT generate_series(a, b, c)) FROM (VALUES (1, 2, (1 / 3.0) * (1 / 3.0)), (1e50, 1e50 - 1, -0.25), (1, 0.5, 1), (1, 1.5, -1), (2.0, 2, -1e-60)) v (a, b, c);
 
 -- The limits are PostgreSQL's.
 SELECT length((9e131071 + 1e-16383)::text), scale(1e-16000 * 1e-1000), 0e999999;

@@ -1,6 +1,7 @@
 //! Aggregation against a plain reference, in ample memory and in the least.
 
 use expr::AggregateFunction::{self, *};
+use model::numeric::{Long, ten_to};
 use model::{Numeric, SqlState, Type, Value};
 use rand::prelude::*;
 
@@ -202,7 +203,7 @@ fn sums_that_overflow_fail_and_never_wrap() {
         (Type::Int8, Type::Int8, Value::Int(i64::MAX.into())),
         (decimal, decimal, Value::Int(largest)),
         (decimal, decimal, Value::Int(largest / 3)),
-        (Type::Numeric, Type::Numeric, Value::Numeric(Numeric::new(largest, 0))),
+        (Type::Numeric, Type::Numeric, Value::Numeric(Long { units: ten_to(131_072) - 1, scale: 0 }.into())),
         (Type::Float8, Type::Float8, Value::Float(f64::MAX)),
     ];
     for (argument, result, value) in cases {

@@ -6,7 +6,7 @@
 use std::sync::Arc;
 
 use arrow::array::*;
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Numeric, Result, numeric};
 
 use crate::rowset::block::Widths;
 use crate::rowset::mix;
@@ -91,6 +91,9 @@ fn shortened(column: &ArrayRef) -> ArrayRef {
             let strings = column.as_binary::<i32>().iter();
             let prefixes = strings.map(|bytes| bytes.map(|bytes| &bytes[..bytes.len().min(LONGEST_KEY_BYTES)]));
             Arc::new(prefixes.collect::<BinaryArray>())
+        }
+        Layout::Numeric => {
+            numeric::column::of_values(numeric::column::values(column).map(|value| value.map(Numeric::abridged)))
         }
         _ => column.clone(),
     }
