@@ -67,6 +67,8 @@ pub const FUNCTIONS: &[Overload] = &[
     }),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
+        // The result would have more digits than a numeric can.
+        32_178.. => Err(numeric::plain_overflow()),
         n => ok((1..=n).map(from_int).try_fold(from_int(1), |product, factor| numeric::multiply(&product, &factor))?),
     }),
     function("gcd", &[Int4, Int4], Int4, |r| checked(gcd(r).try_into().ok())),

@@ -1,5 +1,6 @@
 //! Calls every function and cast with the worst arguments that can be thought of.
 
+use model::numeric::{Long, ten_to};
 use model::{Interval, Numeric, SqlState, Value};
 use rand::prelude::*;
 
@@ -52,7 +53,13 @@ fn awkward(random: &mut StdRng, ty: Type) -> Value {
             let nines = 10_i128.pow(among(0, 38) as u32) - 1;
             let mantissa = nines * i128::from(among(-1, 1));
             let scale = among(0, 38) as u8;
-            if ty == Type::Numeric { Value::Numeric(Numeric::new(mantissa, scale)) } else { Value::Int(mantissa) }
+            let long =
+                Long { units: ten_to(among(0, 400) as u32) * mantissa + among(0, 1), scale: among(0, 1100) as u32 };
+            match ty {
+                Type::Numeric if among(0, 2) == 2 => Value::Numeric(long.into()),
+                Type::Numeric => Value::Numeric(Numeric::new(mantissa, scale)),
+                _ => Value::Int(mantissa),
+            }
         }
         Type::Float4 => Value::Float((*[0.0, -1.5, f32::MAX, f32::NAN].choose(random).unwrap()).into()),
         Type::Float8 => {
