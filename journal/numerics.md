@@ -67,7 +67,23 @@ a loan that is compounded monthly passes any edge within a year or two. So from 
 - **Below version 3** the same arithmetic runs, and `short_results.rs` then rounds as earlier builds do. The mark, the search for underflows and `long_sum.rs` serve only that, and can go when version 2 does.
 - **`Decimal`s are as they were**, and still fail beyond 38 digits.
 
-COSTS
+Processor time in nanoseconds a row, for whole queries over two million rows, in a debug build on a busy machine. `n` is an unconstrained `numeric`, and the others are `numeric(p, s)`.
+
+| Query | With guard digits | Exact |
+| --- | --- | --- |
+| `sum(amount * (1 - discount))` | 30 | 28 |
+| `sum(n)` | 32 | 63 |
+| `WHERE n > 500.5` | 37 | 75 |
+| `sum(n * n + n)` | 95 | 290 |
+| `sum(amount / kg)` | 67 | 145 |
+| `sum(amount / kg * (1 - discount / 300) * kg)` | 1,563 | 1,207 |
+| `GROUP BY n` | 327 | 478 |
+| `rank() OVER (ORDER BY n)` | 1,018 | 938 |
+
+A balance that is multiplied by a quotient again and again now grows by 20 digits each time, up to 16,383 places, as it does in PostgreSQL.
+
+Random expressions over values of up to 120 digits were compared with PostgreSQL 15, as text and binary, in keys, joins, windows, arrays and jsonb, with and without spills.
+That found two estimates of scale that differed near a power of ten. Values of 130,000 digits found that a file's sample held them whole, and ran out of memory.
 
 ## Wrong guesses
 

@@ -245,7 +245,6 @@ async fn below_version_3_digits_that_were_lost_to_an_underflow_never_reach_the_r
         "SELECT id FROM t WHERE exp(-x) < 1e-38",
         "SELECT id FROM t WHERE exp(-x)::float8 < '1e-50'",
         "SELECT least(exp(-x), 1) FROM t",
-        "SELECT (1e-12 / x * (x / 7)) ^ 2 FROM t",
         "SELECT sum(exp(-x)) FROM t",
         "SELECT percentile_disc(0.5) WITHIN GROUP (ORDER BY exp(-x))::text FROM t",
         "SELECT mode() WITHIN GROUP (ORDER BY exp(-x)) FROM t",

@@ -3,23 +3,27 @@
 //! Series are summed in binary fixed point, with 30 digits more than the result has, so that it is correctly rounded.
 //! That takes microseconds a value, so the commonest cases are first tried by [`shortcuts`].
 
-use std::f64::consts::{LN_10, LOG2_10, LOG10_E};
+use std::f64::consts::{LN_10, LOG2_10};
 
 use memory::Global;
 use model::numeric::{Long, rounded_quotient, ten_to};
 use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
-use super::{MOST_QUOTIENT_PLACES, MOST_WHOLE_DIGITS, QUOTIENT_DIGITS};
+use super::digits::to_float;
+use super::{MOST_QUOTIENT_PLACES, MOST_WHOLE_DIGITS, QUOTIENT_DIGITS, Rounding, round};
 use super::{abs, exponent, fit_rounded, from_int, leading_group, long_quotient, negate, plain_overflow, shortcuts};
 
-const GUARD_DIGITS: i32 = 30;
+/// As PostgreSQL has it. Its last digits decide the scale of `exp(ln(10))`.
+#[expect(clippy::approx_constant)]
+const LOG10_E: f64 = 0.434_294_481_903_252;
+const SPARE_DIGITS: i32 = 30;
 /// PostgreSQL raises e to no power as large as this. If the power is negative, it gives zero.
 const EXP_LIMIT: f64 = 6000.0;
 
 /// The bits after the point that give so many correct places.
 fn bits_for(places: i32) -> u64 {
-    (f64::from(places.max(0) + GUARD_DIGITS) * LOG2_10) as u64
+    (f64::from(places.max(0) + SPARE_DIGITS) * LOG2_10) as u64
 }
 
 /// In units of `2^-bits`.
@@ -27,10 +31,13 @@ fn fixed(value: &Long, bits: u64) -> BigInt {
     (&value.units << bits) / ten_to(value.scale)
 }
 
-/// Rounds so many units of `2^-bits` to the wanted scale.
+/// Rounds so many units of `2^-bits`.
+fn to_scale(value: &BigInt, bits: u64, scale: u32) -> Long {
+    Long { units: rounded_quotient(&(value * ten_to(scale)), &(BigInt::from(1) << bits)), scale }
+}
+
 fn rounded(value: &BigInt, bits: u64, wanted: i32) -> Result<Numeric> {
-    let unit = BigInt::from(1) << bits;
-    fit_rounded(wanted, |scale| Long { units: rounded_quotient(&(value * ten_to(scale)), &unit), scale })
+    fit_rounded(wanted, |scale| to_scale(value, bits, scale))
 }
 
 fn zero(wanted: i32) -> Result<Numeric> {
@@ -78,9 +85,9 @@ fn fixed_ln(value: &Long, bits: u64) -> BigInt {
 }
 
 pub(super) fn binary_ln(value: i64, bits: u8) -> Option<i128> {
-    let guard_bits = bits_for(0);
-    let ln = (value > 0).then(|| fixed_ln(&from_int(value).long(), u64::from(bits) + guard_bits))?;
-    i128::try_from(ln >> guard_bits).ok()
+    let spare_bits = bits_for(0);
+    let ln = (value > 0).then(|| fixed_ln(&from_int(value).long(), u64::from(bits) + spare_bits))?;
+    i128::try_from(ln >> spare_bits).ok()
 }
 
 /// Both are in units of `2^-bits`. A result that is greater than one has an error in proportion.
@@ -112,7 +119,10 @@ fn less_one(value: &Long) -> Long {
 /// PostgreSQL's estimate of the power of ten of `ln(value)`, for a positive value.
 fn ln_weight(value: &Numeric) -> i32 {
     if value.compare(&Numeric::new(9, 1)).is_lt() || value.compare(&Numeric::new(11, 1)).is_gt() {
-        return (value.long().log10() * LN_10).abs().log10() as i32;
+        // It looks only at the first two digits in base 10,000.
+        let places = 4 - 4 * leading_group(value).0;
+        let first_digits = round(value, places.min(value.scale() as i32).into(), Rounding::TowardsZero);
+        return (first_digits.as_ref().unwrap_or(value).long().log10() * LN_10).abs().log10() as i32;
     }
     match Numeric::from(less_one(&value.long())) {
         distance if distance.is_zero() => 0,
@@ -187,7 +197,7 @@ fn long_log(base: &Numeric, value: &Numeric, scale: i32) -> Result<Numeric> {
 }
 
 pub fn exp(value: &Numeric) -> Result<Numeric> {
-    let scale = scale_for((value.estimate() * LOG10_E).clamp(-2000.0, 2000.0) as i32, &[value]);
+    let scale = scale_for((to_float(value) * LOG10_E).clamp(-2000.0, 2000.0) as i32, &[value]);
     shortcuts::exp(value, scale)
         .map_or_else(|| long_exp(value.estimate(), scale, |bits| fixed(&value.long(), bits)), Ok)
 }
@@ -227,9 +237,22 @@ fn estimate_ln_of_power(base: &Numeric, exponent: &Numeric) -> f64 {
     sign * 10_f64.powf(log10_of_ln(&base.long()) + exponent.long().log10())
 }
 
+/// PostgreSQL's estimate of the power of ten of `base^exponent`.
+fn power_weight(base: &Numeric, exponent: &Numeric) -> i32 {
+    let weight = estimate_ln_of_power(base, exponent) * LOG10_E;
+    if weight.abs() > 3000.0 || (weight - weight.round()).abs() > 0.01 || weight.abs() < 0.5 {
+        return weight.clamp(-3000.0, 3000.0) as i32;
+    }
+    // It has only eight digits of the logarithm, whose rounding decides when the result is near a power of ten.
+    let scale = (8 - ln_weight(base)).max(0) as u32;
+    let bits = bits_for(scale as i32);
+    let ln = to_scale(&fixed_ln(&base.long(), bits), bits, scale);
+    let product = Long { units: ln.units * &exponent.long().units, scale: scale + exponent.scale() };
+    (to_float(&product.at_scale(scale).into()) * LOG10_E) as i32
+}
+
 fn any_power(base: &Numeric, exponent: &Numeric) -> Result<Numeric> {
-    let estimate = estimate_ln_of_power(base, exponent);
-    let scale = scale_for((estimate * LOG10_E).clamp(-3000.0, 3000.0) as i32, &[base, exponent]);
+    let scale = scale_for(power_weight(base, exponent), &[base, exponent]);
     shortcuts::any_power(base, exponent, scale).map_or_else(|| long_power(base, exponent, scale), Ok)
 }
 
@@ -266,7 +289,7 @@ fn long_whole_power(base: &Numeric, times: i32, scale: i32) -> Result<Numeric> {
     }
     // The least of the products has about `|whole_digits|` zeros after its point, and a reciprocal needs them twice.
     let needed_digits = whole_digits.abs() as u32 * if times < 0 { 2 } else { 1 };
-    let places = needed_digits + (scale + 2 * GUARD_DIGITS) as u32;
+    let places = needed_digits + (scale + 2 * SPARE_DIGITS) as u32;
     let product = |a: &Long, b: &Long| {
         memory::preemption_point();
         let exact = Long { units: &a.units * &b.units, scale: a.scale + b.scale };

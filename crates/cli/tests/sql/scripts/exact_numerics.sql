@@ -47,6 +47,9 @@ FROM (VALUES (12345678901234567891.99999999999999999999999), (-0.999999999999999
 SELECT factorial(60), 2.0 ^ 300, 0.5 ^ 17, 2.0 ^ -17, exp(200.0), exp(-5999.0) = 0, exp(-7000.0) = 0, round(1e60 / 7, -55 + n) FROM (VALUES (0), (1)) v (n);
 SELECT array(SELECT generate_series(a, b, c)) FROM (VALUES (1, 2, (1 / 3.0) * (1 / 3.0)), (1e50, 1e50 - 1, -0.25), (1, 0.5, 1), (1, 1.5, -1), (2.0, 2, -1e-60)) v (a, b, c);
 
+-- Near a power of ten, the scale depends on how PostgreSQL estimates the result.
+SELECT power(100, 0.5), power(1000, 1 / 3.0), power(0.01, 2.5), power(1e6, -1.5), exp(ln(10.0)), exp(ln(0.001)), ln(22026.47), log(exp(10.0), 7);
+
 -- The limits are PostgreSQL's.
 SELECT length((9e131071 + 1e-16383)::text), scale(1e-16000 * 1e-1000), 0e999999;
 SELECT 9e131071 + 1e131071;
