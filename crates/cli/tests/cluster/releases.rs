@@ -285,7 +285,15 @@ async fn numerics_have_38_digits_until_the_version_is_raised_and_keep_their_segm
     assert!(session.error("SELECT third * third FROM third").await.starts_with("22003"));
     assert!(session.error("INSERT INTO rates VALUES (1e-39)").await.starts_with("22003"));
 
+    // A statement that is running rounds its last row as it did its first.
+    let ninths = "SELECT (sign(i::numeric) / 3.0) * (1.0 / 3) FROM generate_series(1, 300000) i";
+    session.run(&format!("BEGIN; DECLARE ninths CURSOR FOR {ninths}")).await;
+    let first = session.value("FETCH 1 FROM ninths").await;
     cluster.ledgerline(&["raise-version"]).await.unwrap();
+    session.run("MOVE 299998 FROM ninths").await;
+    assert_eq!(session.value("FETCH 1 FROM ninths").await, first);
+    session.run("COMMIT").await;
+
     // A restart brings the news to every process.
     cluster.down().await;
     cluster.up().await;

@@ -13,7 +13,7 @@ use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
-use crate::numeric::{LIMIT_HINT, underflow};
+use crate::numeric::{LIMIT_HINT, StatementVersion, underflow};
 use crate::time::zone::Zone;
 use crate::vector::cell::{Builder, Cell, View};
 use crate::vector::{Datum, faint};
@@ -111,6 +111,7 @@ impl Call {
     }
 
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
+        let _version = StatementVersion::enter(self.clock.rules.version());
         let result = self.apply_to_batch(args, rows);
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
             compiled.lock().take();

@@ -11,16 +11,18 @@ mod shortcuts;
 mod total;
 pub(crate) mod transcendental;
 pub(crate) mod underflow;
+mod width;
 
 use std::cmp::Ordering;
 
 pub(crate) use model::numeric::pow10;
 use model::numeric::{Long, checked_pow10, rounded_quotient, ten_to};
-use model::version::{self, FormatVersion};
 use model::{Numeric, Result, SqlError, SqlState, Type};
 use num_bigint::{BigInt, Sign};
 
 pub use self::total::Total;
+pub(crate) use self::width::StatementVersion;
+pub use self::width::may_be_long;
 
 /// Those of a short numeric, and of any `Decimal`.
 pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
@@ -31,12 +33,6 @@ pub(crate) const MOST_PLACES: u32 = 16_383;
 pub(crate) const QUOTIENT_DIGITS: i32 = 16;
 /// PostgreSQL gives no quotient, root or power more places than these.
 const MOST_QUOTIENT_PLACES: i32 = 1000;
-
-/// Whether a numeric may have more than 38 digits. An earlier build could not read one.
-#[inline]
-pub fn may_be_long() -> bool {
-    version::allows(FormatVersion::V3)
-}
 
 /// Marks the errors that come of having only 38 digits, which PostgreSQL would not raise.
 pub const LIMIT_HINT: &str = "A numeric holds 38 digits. Round the inputs, or cast them to double precision.";
