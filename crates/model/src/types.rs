@@ -123,7 +123,7 @@ pub enum Layout {
 }
 
 impl Type {
-    pub const MAX_PRECISION: u8 = 38;
+    pub const MAX_PRECISION: u8 = crate::numeric::SHORT_DIGITS;
     /// The widest decimal that is held in 64 bits.
     pub const NARROW_PRECISION: u8 = 18;
 

@@ -16,7 +16,6 @@ use arrow::datatypes::i256;
 use num_bigint::{BigInt, Sign};
 
 pub use self::long::{Long, rounded_quotient, ten_to};
-use crate::Type;
 
 /// `mantissa / 10^scale`. `1.0` and `1.00` differ here.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -39,8 +38,10 @@ const POWERS_OF_TEN: [i128; 39] = {
     powers
 };
 
+/// The most digits, and the most places, of a short value.
+pub(crate) const SHORT_DIGITS: u8 = 38;
 /// The least magnitude that a short mantissa cannot have.
-const TOO_LONG: u128 = POWERS_OF_TEN[Type::MAX_PRECISION as usize] as u128;
+const TOO_LONG: u128 = POWERS_OF_TEN[SHORT_DIGITS as usize] as u128;
 
 impl Numeric {
     /// The bytes of a short value's [packed](Numeric::pack) form.
@@ -237,8 +238,8 @@ impl Numeric {
         let Some(long) = &self.long else {
             return write_integer_key(&at_full_scale((self.mantissa, self.scale)).to_be_bytes(), out);
         };
-        let further_places = long.scale.saturating_sub(Type::MAX_PRECISION.into()).next_multiple_of(2);
-        let units = long.at_scale(u32::from(Type::MAX_PRECISION) + further_places).units;
+        let further_places = long.scale.saturating_sub(SHORT_DIGITS.into()).next_multiple_of(2);
+        let units = long.at_scale(u32::from(SHORT_DIGITS) + further_places).units;
         let unit = ten_to(further_places);
         let mut whole = &units / &unit;
         let mut rest = units - &whole * &unit;
@@ -272,7 +273,7 @@ impl Numeric {
 impl From<Long> for Numeric {
     fn from(long: Long) -> Self {
         match i128::try_from(&long.units) {
-            Ok(mantissa) if mantissa.unsigned_abs() < TOO_LONG && long.scale <= Type::MAX_PRECISION.into() => {
+            Ok(mantissa) if mantissa.unsigned_abs() < TOO_LONG && long.scale <= SHORT_DIGITS.into() => {
                 Self::new(mantissa, long.scale as u8)
             }
             _ => Self { long: Some(Arc::new(long)), ..Self::new(0, 0) },
@@ -294,7 +295,7 @@ pub fn checked_pow10(exponent: impl TryInto<usize>) -> Option<i128> {
 /// A short value in units of the 38th place.
 #[inline]
 fn at_full_scale((mantissa, scale): (i128, u8)) -> i256 {
-    i256::from_i128(mantissa).wrapping_mul(i256::from_i128(pow10(Type::MAX_PRECISION.saturating_sub(scale))))
+    i256::from_i128(mantissa).wrapping_mul(i256::from_i128(pow10(SHORT_DIGITS.saturating_sub(scale))))
 }
 
 /// The first byte of a key is this plus the length of its integer, or the complement of that if it is negative.
