@@ -51,3 +51,17 @@ async fn of_exports_that_race_for_a_folder_one_fills_it() {
         assert_eq!(names.filter(|name| name.to_string_lossy().starts_with("part-")).count(), 1);
     }
 }
+
+#[tokio::test]
+async fn a_product_with_a_long_literal_keeps_its_places_in_parquet() {
+    let (_cluster, session, _folder) = cluster_with_folder(3, 1).await;
+    session.run("CREATE TABLE fare AS SELECT 101.37::numeric(12, 2) AS amount, 0.21::numeric(3, 2) AS tax").await;
+    let shares = "SELECT amount * tax * 0.3333333333333333 AS a, amount * 0.08333333333333333333 AS b FROM fare";
+    session.run(&format!("COPY ({shares}) TO 'shares/' (FORMAT parquet)")).await;
+    session.run("CREATE TABLE shares (a numeric, b numeric)").await;
+    session.run("COPY shares FROM 'shares/' (FORMAT parquet)").await;
+    assert_eq!(
+        session.value("SELECT a || ' ' || b FROM shares").await,
+        "7.09589999999999929041 8.4474999999999999996621"
+    );
+}

@@ -10,7 +10,10 @@ use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse, ma
 use crate::type_properties::digits;
 use crate::{Expr, Meaning};
 
-/// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough, unless it is as long as a quotient.
+/// A float that a client has spelled out has no more places than these, and nor has an ordinary quotient.
+const MOST_LITERAL_PLACES: u8 = 20;
+
+/// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough, unless it is longer than a quotient.
 pub fn number_literal(text: &str) -> Result<Expr> {
     if let Ok(value) = text.parse::<i64>() {
         return Ok(Expr::Literal(
@@ -19,7 +22,10 @@ pub fn number_literal(text: &str) -> Result<Expr> {
         ));
     }
     match parse(text, None) {
-        Ok(value) => Ok(as_decimal_literal(&value).unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric))),
+        Ok(value) => {
+            let decimal = as_decimal_literal(&value, MOST_LITERAL_PLACES);
+            Ok(decimal.unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric)))
+        }
         Err(error) if error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE => Err(error),
         // Below cluster version 3 no numeric holds `1e300`. It fails when it is run, unless it has become a float by then.
         Err(_) => {
@@ -29,10 +35,10 @@ pub fn number_literal(text: &str) -> Result<Expr> {
     }
 }
 
-/// A `Decimal` with the places of a quotient would leave too few digits before the point of what is computed from it.
-fn as_decimal_literal(value: &Numeric) -> Option<Expr> {
+/// A `Decimal` with more than `most_places` would leave too few digits before the point of what is computed from it.
+fn as_decimal_literal(value: &Numeric, most_places: u8) -> Option<Expr> {
     let (mantissa, scale) = value.short().filter(|_| !value.is_approximate)?;
-    (i32::from(scale) < QUOTIENT_DIGITS || !may_be_long()).then(|| decimal_literal(mantissa, scale))
+    (scale <= most_places || !may_be_long()).then(|| decimal_literal(mantissa, scale))
 }
 
 fn decimal_literal(mantissa: i128, scale: u8) -> Expr {
@@ -66,7 +72,7 @@ impl Fixed {
         let constant = |expr: Expr| Some(Fixed { least_scale: digits(expr.ty())?.1, expr });
         match expr {
             _ if expr.ty() != Type::Numeric => constant(as_decimal(expr.clone())),
-            Expr::Literal(Value::Numeric(value), _) => constant(as_decimal_literal(value)?),
+            Expr::Literal(Value::Numeric(value), _) => constant(as_decimal_literal(value, QUOTIENT_DIGITS as u8 - 1)?),
             Expr::Cast { input, .. } if input.ty().is_exact_number() => Fixed::of(input),
             Expr::Coalesce(args) => Fixed::of_choice(args.iter(), Expr::Coalesce),
             Expr::Case { branches, otherwise } => {
