@@ -83,6 +83,18 @@ fn reads(plan: &Logical, column: Column) -> bool {
     is_read
 }
 
+/// Whether a condition computes unconstrained numerics, from nothing but constants and these columns of numbers.
+fn is_arithmetic_on(condition: &Expr, columns: &[Column]) -> bool {
+    let mut computes = false;
+    let mut is_plain = !columns.is_empty() && !condition.is_volatile() && !condition.needs_coordinator();
+    condition.visit(&mut |part| {
+        computes |= matches!(part, Expr::Call { ty: Type::Numeric, .. });
+        is_plain &= part.ty().is_exact_number() || part.ty() == Type::Bool;
+        is_plain &= !matches!(part, Expr::Column(column) if !columns.contains(column));
+    });
+    computes && is_plain
+}
+
 fn is_always_generated(table: &Table, position: usize) -> bool {
     matches!(table.identity(table.columns[position].number), Some((_, Identity::Always)))
 }
@@ -536,15 +548,22 @@ impl Binder<'_> {
 
     pub fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         self.note_new_values(table, |_| true);
-        self.checked_insert(plan, table, values)
+        self.checked_insert(plan, table, values, &[])
     }
 
-    fn checked_insert(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
+    /// `old` is the row that this one replaces, if any.
+    fn checked_insert(
+        &mut self,
+        plan: Logical,
+        table: &Arc<Table>,
+        values: Vec<Column>,
+        old: &[Column],
+    ) -> Result<(Logical, Source)> {
         let row = row_of(table, &values);
         for (stored, value) in table.columns.iter().zip(&values) {
             self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
         }
-        let mut checks = self.row_checks(table, &values)?;
+        let mut checks = self.row_checks(table, &values, old)?;
         checks.extend(self.partition_checks(table, &values)?);
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;
         // An insert runs on the segments, so it is handed the verdicts that only the coordinator can give.
@@ -589,13 +608,18 @@ impl Binder<'_> {
         checks
     }
 
-    /// NOT NULL and CHECK, for a row with these values.
-    pub fn row_checks(&mut self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+    /// NOT NULL and CHECK, for a row with these values. `old` is the row that it replaces, if any.
+    pub fn row_checks(&mut self, table: &Table, values: &[Column], old: &[Column]) -> Result<Vec<Check>> {
         let relation = &table.name.name;
         let mut checks = Self::null_checks(table, values);
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
             let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+            // The row passed when it was stored. If that was below cluster version 3, it passed with rounded results.
+            if !check.is_unvalidated && check.condition.routines().next().is_none() && is_arithmetic_on(&violated, old)
+            {
+                continue;
+            }
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
         }
         Ok(checks)
@@ -678,7 +702,7 @@ impl Binder<'_> {
         found.plan = self.attach(found.plan, early)?;
         let deleted = self.delete_rows(found);
         let deleted = self.attach(deleted, late)?;
-        let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone())?;
+        let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone(), &old)?;
         Ok((self.refuse_referential_actions(plan, table, &old, Some(&values))?, row))
     }
 

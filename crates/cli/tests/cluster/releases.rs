@@ -305,3 +305,27 @@ async fn numerics_have_38_digits_until_the_version_is_raised_and_keep_their_segm
     session.run("INSERT INTO rates SELECT rate + 1e-60 FROM rates").await;
     assert_eq!(session.value("SELECT count(*) FROM rates a JOIN rates b ON a.rate = round(b.rate, 50)").await, "200");
 }
+
+#[tokio::test]
+async fn a_row_whose_rounded_cost_passed_a_check_can_be_updated_after_the_raise() {
+    let cluster = start("220bd883").await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    let cost = "cost numeric CHECK (cost = (kg / 3) * (kg / 3))";
+    session.run(&format!("CREATE TABLE charged (id int PRIMARY KEY, paid bool, kg numeric, {cost})")).await;
+    session.run("INSERT INTO charged VALUES (1, false, 1.0, (1.0 / 3) * (1.0 / 3))").await;
+    cluster.ledgerline(&["raise-version"]).await.unwrap();
+    // A restart brings the news to every process.
+    cluster.down().await;
+    cluster.up().await;
+    cluster.await_health().await;
+    let session = cluster.connect().await;
+    session.run("UPDATE charged SET paid = true").await;
+    session.run("INSERT INTO charged (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET paid = false").await;
+
+    // A change to what the check reads is still checked, and so is a row that has never been.
+    assert!(session.error("UPDATE charged SET kg = 2").await.starts_with("23514"));
+    assert!(session.error("UPDATE charged SET cost = cost + 1").await.starts_with("23514"));
+    session.run("ALTER TABLE charged ADD CHECK (kg / 3 > 1) NOT VALID").await;
+    assert!(session.error("UPDATE charged SET paid = true").await.starts_with("23514"));
+}
