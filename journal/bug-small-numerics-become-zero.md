@@ -10,7 +10,7 @@ It then keeps its sign and is never zero. It still fails if it is a divisor, if 
 A second review found that a maximum went on as 1e-38 into a logarithm, a cast or a table, and that `floor`, `sign`, `width_bucket` and `min` failed for no reason. An extreme that is seen is now checked where it is made, unless the plan has a difference and no power.
 A shown difference of two faint values fails too, and so does an underflow that is compared with a constant under 1e-32.
 
-The tests are the reproduction, `long_numerics.sql`, `decayed_weights.sql` and `sql/underflow.rs`. No format changed.
+The tests are the reproduction, `long_numerics.sql`, `decayed_weights.sql` and `tiny_numerics.sql`. No format changed.
 
 **Cost.** A tiny value fails when it is stored in a table or a PL/pgSQL variable, or is given to `lag`, `percentile_cont` or a root by `power`, even if it would have been rounded away later.
 A sum that is shown fails if it and one of its terms are under 1e-22 and not zero, since a value does not tell whether it has underflowed.
