@@ -146,7 +146,9 @@ fn product_type(args: &[Expr]) -> Option<Type> {
     let b = digits(&args[1])?;
     // So many places would leave little room before the point. A `Numeric` has room for both.
     let is_cramped = a.0 + b.0 + a.1 + b.1 > MAX_DIGITS && a.1 + b.1 > 12;
-    decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped)
+    // A product of two rates may fit, but its sums would not.
+    let is_of_rates = a.1.min(b.1) >= numeric::QUOTIENT_DIGITS as u32 && numeric::may_be_long();
+    decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped && !is_of_rates)
 }
 
 fn rounded_type(args: &[Expr]) -> Option<Type> {

@@ -35,6 +35,10 @@ SELECT count(*) FROM (SELECT i % 7 + 1.5 AS kg, (1 + i / 100.0) / 7.3 * (1 - i %
 WHERE (rate * kg * rate)::text <> (rate * rate * kg)::text OR to_jsonb(rate * kg * rate) <> to_jsonb(rate * rate * kg);
 SELECT sum(0.33333333333333333333333333333333333333 * i + 1000000), sum(33.3333333333333333 * 33.3333333333333333 * i) FROM generate_series(1, 1000) i;
 
+-- A product of two long rates leaves room for its sums.
+CREATE TABLE leg AS SELECT (90 + i % 7 / 7.0)::numeric(18, 16) AS fx, (i * 1000.5)::numeric(12, 2) AS amount, 99.5::numeric(4, 2) AS tax FROM generate_series(1, 1000) i;
+SELECT sum(fx * fx), avg(fx * fx), max(fx * fx + amount), sum(tax * 0.3333333333333333 * 0.6213711922373339), max(ARRAY[0.3333333333333333]) FROM leg;
+
 -- Compound interest.
 WITH RECURSIVE loan (month, owed) AS (SELECT 0, 250000::numeric UNION ALL SELECT month + 1, owed * (1 + 0.0525 / 12) - 1380.51 FROM loan WHERE month < 900)
 SELECT month, scale(owed), round(owed, 2), md5(owed::text) FROM loan WHERE month % 180 = 0 ORDER BY month;
