@@ -48,6 +48,7 @@ def totals(table):
 
 
 # Each case returns queries with the rows that they must give. It calls `hold` to have an old snapshot kept.
+# Or it returns a function that does so, to be called while the mirror is away.
 
 
 def partitions(db, _):
@@ -76,6 +77,28 @@ def files(db, hold):
     small = few * fill(db, lambda n: f"INSERT INTO t0 SELECT 0, ({n * few} + i) % {DAYS}, 1 FROM generate_series(1, {few}) i")
     print(f"  {loads * DAYS + small} files")
     return {totals("t0"): (loads * DAYS + small, sum(range(loads)) * DAYS + small)}
+
+
+def other_files(db, hold):
+    """While the mirror is away, every file is replaced. So the two manifests that it then holds have nothing in common."""
+
+    def fill_to_the_last(db):
+        db.execute(f"CREATE TABLE t0 (k int, day int, n int) {DAILY}; CREATE TABLE t1 (k int, day int, n int) {DAILY.replace(str(DAYS), '7')}")
+        hold()
+        loads = fill(db, lambda _: daily_rows("t0", 1)) * DAYS
+        small = fill(db, lambda _: daily_rows("t1", 1, 7)) * 7
+        print(f"  {loads + small} files", flush=True)
+        return {totals("t0"): (loads, loads), totals("t1"): (small, small)}
+
+    def meanwhile(db):
+        db.execute("DROP TABLE t0, t1")
+        # The room comes back once the horizon has passed the drop.
+        hold()
+        time.sleep(20)
+        return fill_to_the_last(db)
+
+    fill_to_the_last(db)
+    return meanwhile
 
 
 def deletes(db, hold):
@@ -110,7 +133,7 @@ def dropped_storages(db, hold):
     return {totals("t0"): (100, 100 * (truncates - 1))}
 
 
-CASES = [partitions, columns, files, deletes, statements, dropped_storages]
+CASES = [partitions, columns, files, other_files, deletes, statements, dropped_storages]
 
 
 @contextmanager
@@ -159,12 +182,13 @@ def run(case):
         others = sorted({"h0", "h1", "h2"} - {mirror})
         report = cluster.connect(on=others[0])
         with step(cluster, "filling"):
-            wanted = case(db, lambda: report.execute("BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE probe"))
-            check(cluster, wanted)
+            wanted = case(db, lambda: report.execute("ROLLBACK; BEGIN ISOLATION LEVEL REPEATABLE READ; TABLE probe"))
+            check(cluster, {} if callable(wanted) else wanted)
         # A copy that has missed a commit holds two manifests for a moment, its own and the one that it fetches.
         kill(cluster, host=mirror)
         with cluster.connect(on=others[0]) as db:
             assert any(rig.attempt(db, "DELETE FROM probe") in ("DELETE 1", "54000") or time.sleep(1) for _ in range(60))
+            wanted = wanted(db) if callable(wanted) else wanted
         with step(cluster, f"the return of {mirror}"):
             check(cluster, wanted)
         replace_disk(cluster, mirror)

@@ -6,6 +6,7 @@ mod down;
 mod folder;
 mod folder_version;
 mod format;
+mod hang_up;
 mod host;
 mod layout_file;
 mod leader;

@@ -2,9 +2,6 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
-use std::mem::ManuallyDrop;
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,10 +20,12 @@ use tokio::runtime::{Builder, Runtime};
 use trust::Secrets;
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
-use crate::{layout_file, log_writer};
+use crate::{hang_up, layout_file, log_writer};
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
+/// A thread with this niceness gets nine times the processor time of an ordinary one, when both want it.
+const CONTROL_NICENESS: i32 = -10;
 pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
@@ -112,7 +111,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     };
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
-    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
+    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).on_thread_start(go_before_queries).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
     let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
@@ -142,11 +141,19 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         }
     });
     if !memory::disk_stuck_for().is_zero() {
-        hang_up_on_everyone();
+        hang_up::hang_up_on_everyone();
         nix::unistd::alarm::set(SECONDS_TO_EXIT);
     }
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
+}
+
+/// On a starved host, the leader's heartbeats would wait behind every thread of every query, until it was taken for dead.
+///
+/// The kernel may refuse. Making the queries nicer instead would give a shared machine away to other programs.
+fn go_before_queries() {
+    // SAFETY: the call takes no pointer. On Linux it affects only the calling thread.
+    let _refused = unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, CONTROL_NICENESS) };
 }
 
 /// A coordinator that cannot spill must end its sessions, so that their clients try again on another.
@@ -157,17 +164,6 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
             return error;
         }
-    }
-}
-
-/// A process's sockets stay open until its last thread has gone, and one that waits for a stuck disk cannot even be killed.
-fn hang_up_on_everyone() {
-    let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    for descriptor in descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-        // SAFETY: it is never closed here, and both calls fail harmlessly on whatever is not an open socket.
-        let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
-        // The runtime's own sockets have no such address.
-        let _ = socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both));
     }
 }
 

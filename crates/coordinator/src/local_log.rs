@@ -67,17 +67,22 @@ impl LocalLog {
     /// Returns when the member that one of these routes names has been replaced, restarted or given up on.
     pub async fn any_route_lost(&self, segments: &[SegmentId], routes: &[Route]) -> SegmentId {
         let mut looked_at = None;
+        let mut targets: Vec<_> = routes.iter().map(|route| route.target).collect();
         self.wait_for(|state| {
             if looked_at.replace(state.epoch()) == Some(state.epoch()) {
                 return None;
             }
-            // This copy of the log may not have reached the state from which a route was made.
-            let is_lost = |segment: SegmentId, route: &Route| {
-                state.epoch() >= route.epoch
-                    && segment.0 < state.layout().segment_count()
-                    && !state.membership(segment).still_has(route.target)
-            };
-            segments.iter().zip(routes).find(|(segment, route)| is_lost(**segment, route)).map(|(segment, _)| *segment)
+            for ((&segment, route), target) in segments.iter().zip(routes).zip(&mut targets) {
+                // This copy of the log may not have reached the state from which a route was made.
+                if state.epoch() >= route.epoch && segment.0 < state.layout().segment_count() {
+                    let membership = state.membership(segment);
+                    *target = membership.follow(*target);
+                    if !membership.still_has(*target) {
+                        return Some(segment);
+                    }
+                }
+            }
+            None
         })
         .await
     }

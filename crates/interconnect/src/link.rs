@@ -321,6 +321,10 @@ impl Link {
         !self.is_closed() && (unacknowledged > 0 || self.has_backlog())
     }
 
+    pub fn bytes_delivered(&self) -> u64 {
+        crate::tcp::bytes_acknowledged(&socket2::SockRef::from(self.socket.as_ref()))
+    }
+
     pub fn is_losing_packets(&self) -> bool {
         crate::tcp::is_retransmitting(&socket2::SockRef::from(self.socket.as_ref()))
     }

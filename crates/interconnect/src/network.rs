@@ -226,6 +226,11 @@ impl Network {
         self.link_to(from, lane).and_then(|link| link.last_data_arrival()).is_some_and(|at| at.elapsed() < period)
     }
 
+    /// How much of the calls on this lane has reached the peer's machine. A new connection counts from zero.
+    pub fn bytes_delivered(&self, to: &str, lane: Lane) -> u64 {
+        self.link_to(to, lane).map_or(0, |link| link.bytes_delivered())
+    }
+
     /// Whether the latest dial on this lane found the port closed. That shows a process to be gone, and not merely slow.
     pub fn was_refused(&self, by: &str, lane: Lane) -> bool {
         let dials = self.dials.lock();

@@ -26,7 +26,20 @@ pub fn limit_backoff(socket: &Socket, longest: Duration) {
 pub fn is_retransmitting(socket: &Socket) -> bool {
     /// Where `tcpi_retransmits` is in `struct tcp_info`.
     const RETRANSMITS: usize = 2;
-    let mut info = [0_u8; 8];
+    info::<8>(socket)[RETRANSMITS] > 0
+}
+
+/// How many bytes the peer's kernel has acknowledged.
+pub fn bytes_acknowledged(socket: &Socket) -> u64 {
+    /// Where `tcpi_bytes_acked` is in `struct tcp_info`.
+    const BYTES_ACKED: usize = 120;
+    let info = info::<{ BYTES_ACKED + 8 }>(socket);
+    info.last_chunk().map_or(0, |bytes| u64::from_ne_bytes(*bytes))
+}
+
+/// The start of `struct tcp_info`, with zeros for whatever the kernel does not give.
+fn info<const BYTES: usize>(socket: &Socket) -> [u8; BYTES] {
+    let mut info = [0_u8; BYTES];
     let mut length = info.len() as libc::socklen_t;
     // SAFETY: the kernel writes no more than `length` bytes, and nothing if it fails.
     unsafe {
@@ -38,7 +51,7 @@ pub fn is_retransmitting(socket: &Socket) -> bool {
             &raw mut length,
         )
     };
-    info[RETRANSMITS] > 0
+    info
 }
 
 /// Replaces BBR, where that is the machine's default, with a congestion control that reacts to loss.

@@ -24,7 +24,7 @@ use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
 use crate::transaction::LONG_WAIT;
-use crate::{CounterOperation, Drawer, Lease, Locator, SequenceRef};
+use crate::{CounterOperation, Drawer, Lease, Locator, LockFence, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
@@ -98,10 +98,19 @@ impl RetryPeriod {
 
 impl LeaderHandle {
     /// Makes a request, again if need be, until some leader answers it.
-    pub(crate) async fn ask<R: Request>(&self, mut request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
+    pub(crate) async fn ask<R: Request>(&self, request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
+        self.ask_within(&[], request).await
+    }
+
+    /// The same, but only of a leader that still has the locks that these fences stand for.
+    async fn ask_within<R: Request>(
+        &self,
+        fences: &[Option<LockFence>],
+        mut request: impl FnMut(&Link) -> R,
+    ) -> Result<(R::Reply, Arc<Link>)> {
         let mut period = RetryPeriod::default();
         loop {
-            let link = self.locator.link().await?;
+            let link = self.link_within(fences).await?;
             let asked_at = Instant::now();
             match link.call(request(&link)).await {
                 Ok(reply) => return Ok((reply, link)),
@@ -112,7 +121,13 @@ impl LeaderHandle {
         }
     }
 
-    /// The same for a request that leaves the leader keeping something. Each try has a lease of its own.
+    async fn link_within(&self, fences: &[Option<LockFence>]) -> Result<Arc<Link>> {
+        let link = self.locator.link().await?;
+        fences.iter().flatten().try_for_each(|fence| fence.check(&link, &self.locator.leases))?;
+        Ok(link)
+    }
+
+    /// Like [`LeaderHandle::ask`], for a request that leaves the leader keeping something. Each try has a lease of its own.
     pub(crate) async fn ask_for_lease<R: Request>(
         &self,
         request: impl Fn(&Link, LeaseId) -> R,
@@ -210,14 +225,14 @@ impl LeaderHandle {
         &self,
         sequence: SequenceRef,
         operation: CounterOperation,
-        Drawer { txn, session, patience }: Drawer,
+        Drawer { txn, session, patience, fences }: Drawer,
     ) -> Result<(Vec<Run>, Position)> {
         let request =
             |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, patience };
         if !matches!(operation, CounterOperation::Set(_)) {
-            return Ok(self.ask(request).await?.0);
+            return Ok(self.ask_within(&fences, request).await?.0);
         }
-        let link = self.locator.link().await?;
+        let link = self.link_within(&fences).await?;
         link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
     }
 

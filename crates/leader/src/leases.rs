@@ -73,6 +73,10 @@ impl Leases {
         LiveLeases { next: state.next, live: state.live.keys().copied().collect() }
     }
 
+    pub fn is_live(&self, lease: LeaseId) -> bool {
+        self.state.lock().live.contains_key(&lease)
+    }
+
     pub fn sessions(&self) -> Vec<(LeaseId, SessionEntry)> {
         self.state.lock().live.iter().filter_map(|(id, session)| Some((*id, (*session)?))).collect()
     }

@@ -43,4 +43,4 @@ pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};
 pub use sequences::{CounterOperation, Drawer, SequenceRef};
-pub use transaction::Transaction;
+pub use transaction::{LockFence, Transaction};

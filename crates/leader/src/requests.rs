@@ -20,7 +20,7 @@ use tokio::sync::{RwLock, watch};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
 use crate::row_counts::RowCountUpdate;
-use crate::sequences::{CounterOperation, Drawer, SequenceRef};
+use crate::sequences::{CounterOperation, SequenceRef};
 use crate::server::{News, Server};
 
 /// No statement needs more ids of one kind.
@@ -287,9 +287,9 @@ requests! {
             (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
             // A standby could not name its transaction, so no deadlock of this wait would be found.
             _ if !version::allows(FormatVersion::V3) => None,
-            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, Drawer { txn, session, patience }).await?,
+            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn, session, patience).await?,
         };
-        server.counters.run(sequence, operation, txn).await
+        server.counters.run(sequence, operation, txn, &table.ended).await
     }
 
     "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
@@ -311,7 +311,9 @@ async fn keep_definition(
     server: &Server,
     table: &LeaseTable,
     sequence: ObjectId,
-    Drawer { txn, session, patience }: Drawer,
+    txn: Option<TxnId>,
+    session: Option<TxnId>,
+    patience: Option<Duration>,
 ) -> Result<Option<Transaction>> {
     // A query may outlast its transaction, as that of a cursor does.
     if let Some(Ok(transaction)) = txn.map(|txn| table.transaction(txn))

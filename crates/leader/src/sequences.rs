@@ -16,6 +16,10 @@ use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, S
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
+use tokio_util::sync::CancellationToken;
+
+use crate::LockFence;
+use crate::lease_table::link_lost;
 
 /// As many as PostgreSQL reserves.
 const LEAST_RESERVE: u64 = 32;
@@ -47,7 +51,7 @@ pub enum CounterOperation {
 pub(crate) struct Counters {
     leader: Arc<Leader>,
     log: LocalLog,
-    counts: Mutex<HashMap<ObjectId, Arc<Generations>>>,
+    counts: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Generations>>>>,
     /// The counters whose definitions had not committed when they were used, each with the transaction that made it.
     provisional: Mutex<BTreeMap<Counter, TxnId>>,
 }
@@ -60,9 +64,11 @@ pub struct Drawer {
     pub session: Option<TxnId>,
     /// Its `lock_timeout`.
     pub patience: Option<Duration>,
+    /// Those of `txn` and `session`. No rollback undoes a move of a sequence, so none may be made without their locks.
+    pub fences: [Option<LockFence>; 2],
 }
 
-type Generations = tokio::sync::Mutex<HashMap<u64, Count>>;
+type Generations = HashMap<u64, Count>;
 
 struct Count {
     position: Position,
@@ -99,6 +105,7 @@ impl Counters {
         sequence: SequenceRef,
         operation: CounterOperation,
         txn: Option<TxnId>,
+        link_ended: &CancellationToken,
     ) -> Result<(Vec<Run>, Position)> {
         let is_malformed = matches!(&sequence, SequenceRef::Own(own) if own.options.increment == 0 || own.options.min >= own.options.max);
         if is_malformed || matches!(operation, CounterOperation::Advance(count) if count > MOST_AT_ONCE) {
@@ -107,14 +114,23 @@ impl Counters {
         if let (SequenceRef::Own(own), Some(txn)) = (&sequence, txn) {
             self.provisional.lock().insert(own.counter(), txn);
         }
+        let counts = self.counts.lock().entry(sequence.id()).or_default().clone();
+        let mut counts = counts.lock_owned().await;
+        // A link ends before its locks are freed, so whoever gets them next has a later turn at this sequence.
+        if link_ended.is_cancelled() {
+            return Err(link_lost());
+        }
         let counters = self.clone();
-        let task = tokio::spawn(async move { counters.count(&sequence, operation).await });
+        let task = tokio::spawn(async move { counters.count(&mut counts, &sequence, operation).await });
         task.await.unwrap_or_else(|_| Err(SqlError::interrupted("the coordinator is stopping")))
     }
 
-    async fn count(&self, sequence: &SequenceRef, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
-        let counts = self.counts.lock().entry(sequence.id()).or_default().clone();
-        let mut counts = counts.lock().await;
+    async fn count(
+        &self,
+        counts: &mut Generations,
+        sequence: &SequenceRef,
+        operation: CounterOperation,
+    ) -> Result<(Vec<Run>, Position)> {
         // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.
         self.leader.latest_commit(self.log.attest()).await?;
         let catalog = &self.log.read(|state| state.catalog().clone());

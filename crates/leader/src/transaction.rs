@@ -20,7 +20,7 @@ use protocol::TxnStatus;
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::handle::RETRY_FOR;
-use crate::lease_table::transaction_lost;
+use crate::lease_table::{LeaseId, LinkId, transaction_lost};
 use crate::leases::Leases;
 use crate::link::{Link, is_transient};
 use crate::locator::RETRY_PAUSE;
@@ -45,6 +45,21 @@ pub struct Transaction {
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
     releases_made: AtomicU64,
     changed_rows: BTreeMap<StorageId, u64>,
+}
+
+/// Keeps a request that is made under a transaction's locks from any leader that no longer has them.
+#[derive(Clone, Copy, PartialEq)]
+pub struct LockFence {
+    lease: LeaseId,
+    link: LinkId,
+}
+
+impl LockFence {
+    /// A query may outlast its transaction, as that of a cursor does, and then relies on no lock.
+    pub(crate) fn check(self, link: &Link, leases: &Leases) -> Result<()> {
+        let has_locks = link.id == self.link || link.inherited.iter().any(|(lease, _)| *lease == self.lease);
+        if has_locks || !leases.is_live(self.lease) { Ok(()) } else { Err(transaction_lost()) }
+    }
 }
 
 impl LeaderHandle {
@@ -79,6 +94,10 @@ impl Transaction {
     /// Fails with 40001 if the transaction has lost its locks. If it has not, it had them when any earlier snapshot was taken.
     pub fn check_is_open(&self) -> Result<()> {
         if self.link.ended.is_cancelled() { Err(transaction_lost()) } else { Ok(()) }
+    }
+
+    pub fn fence(&self) -> Option<LockFence> {
+        self.lease.as_ref().map(|lease| LockFence { lease: lease.id, link: self.link.id })
     }
 
     /// Whether its link has ended during a drain, so that the next link may yet inherit its advisory locks.

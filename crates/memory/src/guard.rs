@@ -23,12 +23,13 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
+use nix::libc;
 use tikv_jemallocator::Jemalloc;
 
 use crate::owners::QueryAllocations;
@@ -176,8 +177,11 @@ impl ResidentLimits {
     /// The most that the kernel could count against the cap without the heap growing.
     fn footprint(&self) -> usize {
         // This runs inside the allocator, so it must not allocate.
-        let mut line = [0; 128];
-        let length = self.statm.read_at(&mut line, 0).unwrap_or(0);
+        let mut line = [0_u8; 128];
+        let buffer = libc::iovec { iov_base: line.as_mut_ptr().cast(), iov_len: line.len() };
+        // The disks are read with `pread`. This is another call, so that holding up that one stages a hung disk and nothing else.
+        // SAFETY: the one buffer describes `line`, which outlives the call.
+        let length = unsafe { libc::preadv(self.statm.as_raw_fd(), &raw const buffer, 1, 0) }.max(0) as usize;
         let number = |digits: &[u8]| digits.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0'));
         let mut fields = line[..length].split(|&byte| byte == b' ').skip(1);
         let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);

@@ -72,6 +72,17 @@ impl Membership {
         }
     }
 
+    /// What to watch from now on, for statements that were sent to `target`. After a switchover only reads are left on the
+    /// old primary. They are then like any mirror's, and so outlast its next promotion.
+    pub fn follow(&self, target: RouteTarget) -> RouteTarget {
+        match (target, self.mirror) {
+            (RouteTarget::Primary(tenure), Some(mirror)) if self.mirrors_tenure == Some(tenure) => {
+                RouteTarget::Mirror(mirror)
+            }
+            _ => target,
+        }
+    }
+
     /// 0 for the primary's home, 1 for the mirror's and 2 for anywhere else. Roles drift back toward low ranks.
     pub fn rank(&self, place: Place) -> usize {
         self.copies.iter().take(2).position(|home| *home == place).unwrap_or(2)

@@ -10,6 +10,7 @@
 //! Invariant: the primary never gives up on its mirror by itself. It reports the stall, and waits for a new epoch.
 
 use std::collections::HashMap;
+use std::convert::Infallible;
 use std::ops::ControlFlow;
 use std::pin::pin;
 use std::sync::Arc;
@@ -34,6 +35,8 @@ const PROGRESS_EVERY: Duration = Duration::from_millis(500);
 /// A mirror that takes longer than the leader's patience to fetch this many chunks lags. A quicker one is sought,
 /// unless the whole network is slow.
 const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
+/// More than a connection's own checks and a few small calls amount to.
+const BYTES_THAT_ARE_DELIVERY: u64 = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The leader takes a role from a copy whose disk has been full for 5 s, if the other member has room.
 const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
@@ -43,7 +46,7 @@ const FULL_MEMORY_PATIENCE: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Commits wait this long for a manifest that is on its way. One that cannot be had at all keeps them waiting, so that
 /// the leader finds another mirror.
-const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
+pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
 /// What a mirror without a manifest may hold of the transactions that it cannot apply yet.
 const MOST_UNAPPLIED_BYTES: usize = 32 << 20;
 
@@ -252,8 +255,16 @@ async fn send_to_mirror(
     let stall = server.stalls.begin(epoch);
     let mut last_progress = None;
     let mut first_refusal = None;
+    let mut is_worth_sending = true;
     loop {
-        match server.peers.call(mirror.place, request).await {
+        let answer = tokio::select! {
+            biased;
+            answer = server.peers.call(mirror.place, request) => answer,
+            never = note_deliveries(server, mirror, &stall), if is_worth_sending => match never {},
+        };
+        // To send the same request again is no progress, unless the mirror is making some.
+        is_worth_sending = matches!(answer, Ok(Mirrored::Fetching { is_receiving: true, .. }));
+        match answer {
             Ok(done @ (Mirrored::FlushedBy(_) | Mirrored::HasWork(_) | Mirrored::HasPart)) => return Ok(done),
             Ok(Mirrored::Fetching { chunks_fetched, is_receiving }) => {
                 if chunks_fetched >= *last_progress.get_or_insert(chunks_fetched) + CHUNKS_THAT_ARE_PROGRESS {
@@ -273,6 +284,20 @@ async fn send_to_mirror(
                 sleep(RETRY_AFTER).await;
             }
             Ok(Mirrored::NotTheMirror) | Err(_) => sleep(RETRY_AFTER).await,
+        }
+    }
+}
+
+/// A mirror cannot answer a call that is still on its way, and a long one may take many seconds on a full link.
+async fn note_deliveries(server: &Server, mirror: Member, stall: &Stall<'_>) -> Infallible {
+    let mut noted = u64::MAX;
+    loop {
+        sleep(PROGRESS_EVERY).await;
+        let delivered = server.peers.bytes_delivered(mirror.place, Lane::Log);
+        noted = noted.min(delivered);
+        if delivered - noted >= BYTES_THAT_ARE_DELIVERY {
+            noted = delivered;
+            stall.restart();
         }
     }
 }
@@ -351,6 +376,10 @@ async fn fetch_as_mirror(
     epoch: Epoch,
     files: Vec<&Arc<FileRecord>>,
 ) -> Result<ControlFlow<Mirrored, Member>> {
+    // The primary takes this for a stall, and the leader then finds a mirror that may do better.
+    if *server.no_manifest_in.lock() == Some(epoch) {
+        return Ok(ControlFlow::Break(Mirrored::NotTheMirror));
+    }
     let ready = async {
         let readiness = |replica: &Replica| match replica.may_mirror(txn, epoch) {
             Readiness::Ready if waits_for_manifest(server, replica) => Readiness::Behind,

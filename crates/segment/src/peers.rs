@@ -127,6 +127,10 @@ impl Peers {
         self.network.call_on(lane, &self.address_of(place)?, call).await
     }
 
+    pub fn bytes_delivered(&self, place: Place, lane: Lane) -> u64 {
+        self.address_of(place).map_or(0, |address| self.network.bytes_delivered(&address, lane))
+    }
+
     /// Whether any part of a file or a manifest has arrived within the last `period`.
     pub fn is_receiving(&self, period: Duration) -> bool {
         let lanes = || stripes::lanes().chain([Lane::Files]);

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use interconnect::Network;
 use model::directory::Directory;
-use model::{ByteSize, Result, SegmentId, SqlError, StorageId, TxnId};
+use model::{ByteSize, Epoch, Result, SegmentId, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Replica, Report};
 use storage::{Identity, Recovered, Store};
@@ -45,6 +45,8 @@ pub struct Server {
     load: Mutex<LoadGauge>,
     /// The prepares whose mirror is fetching too slowly, or not at all.
     pub lags: Stalls,
+    /// The epoch in which this copy has failed over and over to fetch a manifest. It takes no more write sets in that.
+    pub no_manifest_in: Mutex<Option<Epoch>>,
     /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
     pub assemblies: Assemblies,
@@ -95,6 +97,7 @@ impl Server {
             traffic,
             load: Mutex::new(LoadGauge::new()),
             lags,
+            no_manifest_in: Mutex::default(),
             stalls,
             assemblies: Assemblies::default(),
             load_folder,

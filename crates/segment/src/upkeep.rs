@@ -10,13 +10,14 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use memory::Broker;
-use model::{ByteSize, Result, StorageId};
+use model::{ByteSize, Epoch, Result, StorageId};
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::blocking;
 use crate::fetch::Urgency;
+use crate::mirroring::MANIFEST_PATIENCE;
 use crate::server::Server;
 
 /// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
@@ -28,6 +29,7 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 const LONGEST_UNTRIED: Duration = Duration::from_secs(3);
 const LONGEST_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
+const MOST_SLOW_FAILURES: u32 = 3;
 const MOST_UNTIDY_REPORTED: usize = 16;
 
 /// Returns only if the copy's folder or its log fails.
@@ -47,11 +49,21 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
 
 /// A new mirror can apply no commit without a manifest, so this never queues behind backfill.
 async fn keep_manifest_current(server: &Server) -> Infallible {
+    let mut failures = (Epoch::default(), 0);
     loop {
         let _ = server.replica.subscribe().wait_for(|replica| replica.needs_manifest(server.store.applied())).await;
-        if !adopt_a_manifest(server).await {
-            sleep(RETRY_MANIFEST_AFTER).await;
+        let epoch = server.replica.borrow().membership().epoch;
+        let began = Instant::now();
+        if adopt_a_manifest(server).await {
+            *server.no_manifest_in.lock() = None;
+            continue;
         }
+        // Commits go on beside a slow attempt, so nothing else would show that every one of those fails.
+        if began.elapsed() >= MANIFEST_PATIENCE {
+            failures = (epoch, if failures.0 == epoch { failures.1 + 1 } else { 1 });
+            *server.no_manifest_in.lock() = (failures.1 >= MOST_SLOW_FAILURES).then_some(epoch);
+        }
+        sleep(RETRY_MANIFEST_AFTER).await;
     }
 }
 

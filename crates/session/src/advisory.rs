@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leader::{HeldLocks, LeaderHandle, Transaction};
+use leader::{HeldLocks, LeaderHandle, LockFence, Transaction};
 use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 
 /// Every release tells the leader all that is kept.
@@ -107,6 +107,10 @@ impl AdvisoryLocks {
     /// The transaction by which the leader knows them, if there are any.
     pub fn holder(&self) -> Option<TxnId> {
         self.holder.as_ref().map(Transaction::id)
+    }
+
+    pub fn fence(&self) -> Option<LockFence> {
+        self.holder.as_ref()?.fence()
     }
 
     /// Returns whether the session had it.

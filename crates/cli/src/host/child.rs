@@ -86,6 +86,7 @@ async fn run_once(
                 status = child.wait() => return status,
                 () = pulse.stopped(pid) => tracing::warn!("{process} has frozen, and will be killed"),
             }
+            crate::hang_up::hang_up_for(pid);
             child.start_kill()?;
         }
         child.wait().await

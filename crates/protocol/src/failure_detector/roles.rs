@@ -40,6 +40,8 @@ pub(super) struct Trouble {
     stalled_mirror: Option<(Place, CommitNumber)>,
     /// The mirrors that have been shunned for stalling.
     blamed: BTreeSet<Place>,
+    /// Whether one has been since a whole mirror was last at home.
+    has_blamed_lately: bool,
     handover_due_since: Option<Duration>,
 }
 
@@ -97,9 +99,10 @@ impl<'a> Roles<'a> {
             Some(mirror) if self.is_gone(mirror, MIRROR_SILENCE) || !self.can_pair(primary, mirror) => {
                 self.replace_mirror(primary)
             }
-            Some(mirror) if mirror_is_stalled => {
+            Some(mirror) if mirror_is_stalled && !self.is_spared(mirror, &report) => {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.trouble.blamed.insert(mirror.place);
+                self.trouble.has_blamed_lately = true;
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
                 self.replace_mirror(primary)
             }
@@ -218,6 +221,7 @@ impl<'a> Roles<'a> {
             self.trouble.handover_due_since = None;
             return None;
         }
+        self.trouble.has_blamed_lately &= membership.rank(mirror.place) == 2;
         if membership.rank(mirror.place) < membership.rank(primary.place) {
             if let Some(switchover) = self.switch_over(primary, report, mirror) {
                 return Some(switchover);
@@ -250,6 +254,15 @@ impl<'a> Roles<'a> {
             commit == self.state.last_commit(self.segment)
                 && self.membership().mirror.is_some_and(|mirror| mirror.place != place)
         })
+    }
+
+    /// If the mirror lags that stands in for one which lagged, the primary's own link is probably full. Then it is kept as on a
+    /// congested network. So is any mirror that follows such a one with no commit between.
+    fn is_spared(&self, mirror: Member, primarys: &Report) -> bool {
+        let stands_in = self.trouble.has_blamed_lately && self.membership().rank(mirror.place) == 2;
+        let has_no_commit =
+            self.trouble.stalled_mirror.is_some_and(|(_, at)| at == self.state.last_commit(self.segment));
+        (stands_in || has_no_commit) && primarys.mirror_stall <= self.stretch(CONGESTED_MIRROR_STALL)
     }
 
     /// The whole copy that is nearest home. While transactions are open, the mirror comes first, since it has their work.

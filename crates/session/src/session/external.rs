@@ -95,6 +95,7 @@ impl Session {
 
     pub(super) async fn publish(&mut self, drafts: Drafts) -> Result<()> {
         let thread = Thread::acquire(&drafts.export).await;
+        self.confirm_locks().await?;
         self.guard.check()?;
         self.guard.defer_interruptions(true);
         let outcome = drafts.publish(thread).await;
@@ -103,6 +104,15 @@ impl Session {
         outcome?;
         self.has_published = true;
         self.guard.check().map_err(failed_after_export)
+    }
+
+    /// Publishing is a commit that the leader has no part in, so it is asked whether the session still has its locks.
+    async fn confirm_locks(&mut self) -> Result<()> {
+        if self.advisory.holds_any() || self.open_transaction().has_locked_or_written() {
+            self.leader.snapshot().await?;
+        }
+        self.advisory.check_are_held().await?;
+        self.open_transaction().begun_writer().map_or(Ok(()), leader::Transaction::check_is_open)
     }
 
     /// The error as the client must hear it. To run the transaction again would double the files that it has published.

@@ -15,6 +15,7 @@ impl Session {
             txn: transaction.and_then(|transaction| transaction.id()),
             session: self.advisory.holder(),
             patience: self.settings.timeout("lock_timeout"),
+            fences: [transaction.and_then(|transaction| transaction.begun_writer()?.fence()), self.advisory.fence()],
         };
         self.own_sequences.follow(drawer, transaction.map_or(&[], |transaction| &transaction.work.catalog));
     }
