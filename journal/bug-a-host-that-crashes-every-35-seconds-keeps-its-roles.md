@@ -1,12 +1,14 @@
-# A host that crashes every 35 s keeps its roles
+# A host that crashed every 35 s kept its roles
 
-**Open.**
+**Showed.** Its copies were primaries again within seconds of each death, so a query that took longer than one life was run again until it gave up with `40001`.
 
-**Shows.** Its copies are primaries again within seconds of each death, so a query that takes longer than one life is run again until it gives up with `40001`. Shorter ones are served.
+**Cause.** `Restarts` forgot a death after a life of 30 s. And keeping the copy away would not have been enough: a query that had begun again on the other copy was given up when that was promoted a second time,
+because its route named a tenure, and a membership remembers only one earlier tenure.
 
-**Cause.** `Restarts` forgets a death after a life of 30 s, and never holds a copy back for more than 45 s.
+**Fix.** A life of under 45 s is waited out. Longer ones cannot be, since a mended host must have its roles back within a minute. So from the third death with lives of under an hour, a process stays away for 10 s,
+in which its statements and clients begin again elsewhere. A read whose primary has handed over is watched as a mirror's from then on (`Membership::follow`), and so lasts as long as that process is a member.
+A writer keeps its primary anyway.
 
-**Why it stays.** Longer limits only move the boundary, and beyond 60 s they break the promise that a mended host has its roles back within a minute. A fix would have a statement that has twice lost
-the same copy keep that copy from its role until the statement ends. That has not been tried. Meanwhile, drain or stop such a host.
+**Tests.** The reproduction, `hang/a-query-is-lost-when-its-copy-is-promoted-again.py`, and those of `restarts.rs`.
 
-**Test.** The reproduction.
+**Cost.** `healthy` returns 10 s later after a process's third restart in quick or slow succession, planned ones included, and a coordinator turns clients away meanwhile.

@@ -1,13 +1,10 @@
-# A polled advisory lock holds off a drain
+# A polled advisory lock held off a drain
 
-**Open.** An independent review found it.
+**Showed.** Jobs took turns under an advisory lock, and waited for it in a procedure that polls `pg_try_advisory_lock`. A drain of the leader's host had not ended after 150 s, and its pauses stopped others for up to 30 s.
+An independent review found it.
 
-**Shows.** Jobs take turns under an advisory lock, each for 0.3 s, and wait for it in a procedure that polls `pg_try_advisory_lock`. A drain of the leader's host had not ended after 150 s.
-Its pauses stopped another session's reads for 5, 5, 10, 20 and 30 s. Nothing fails, and nothing is lost.
+**Cause.** The pause held back the holder's unlock, and waited for the pollers. [A holder got a pass](bug-a-contended-advisory-lock-holds-off-a-drain-and-stops-every-client.md) only if its lock had a queue.
 
-**Likely cause.** The pause holds back the holder's unlock, and waits for the pollers' transactions. [A holder gets a pass](bug-a-contended-advisory-lock-holds-off-a-drain-and-stops-every-client.md)
-only if `awaited_advisory_holders` finds a queue at its lock, and a refused try leaves none.
+**Fix.** A lock remembers a refused try for a second, and its holders get passes meanwhile. They do only while some transaction is over half a second old, so idle sessions that try each other's locks cannot keep each other going.
 
-**Not tried.** A lock could remember the open transactions that it has refused, and count them as waiting.
-
-**Test.** `hang/a-polled-advisory-lock-holds-off-a-drain.py`.
+**Test.** `hang/a-polled-advisory-lock-holds-off-a-drain.py`. **Cost.** None.

@@ -1,14 +1,14 @@
-# A wide commit on a slow link drives away every new mirror
+# A wide commit on a slow link drove away every new mirror
 
-**Open.**
+**Showed.** On links of 8 Mbit/s, a segment holds 240 files of 1,000 columns, a transaction commits as many again, and the mirror is paused. Each new mirror was dropped, and shunned for longer each time, and the COMMIT got `57P03`.
+Nothing was lost. An independent review found it.
 
-**Shows.** On links of 8 Mbit/s, a segment holds 240 files of 1,000 columns, a transaction commits as many again, and the mirror is paused. Each new mirror is dropped after 3 s, and shunned for longer each time.
-Other commits to the segment wait up to 20 s, and after 37 s the COMMIT gets `57P03`. Nothing is lost. Build 220bd883 does the same, and took no commit for 82 s. An independent review found it.
-It commits if the segment has no such history, if the table is narrow, or at 20 Mbit/s.
+**Cause.** A mirror that lags was spared only if most links were slow, and here only the primary's is full. And a mirror cannot answer a call that is still on its way, so a part of 4 MiB beside a manifest counted as a stall.
 
-**Cause,** by reading. The manifest and the write set share the primary's link, so `send_to_mirror` sees too few chunks to restart the lag. `has_waited_too_long` spares a mirror that is receiving only if most links are slow,
-and here only the primary's is full.
+**Fix.** One mirror is replaced for lagging. Its stand-in is then kept as on a congested network, until it has received nothing for 10 s. What the mirror's kernel has acknowledged of a call counts as received.
 
-**Why it stays.** No fix has been tried. Once one mirror has been blamed, the next could be kept for as long as it receives.
+**What failed.** At first the stand-in was spared only until it had not lagged for 10 s. It was then dropped at the next long part, and the commit began again.
 
 **Test.** The reproduction.
+
+**Cost.** If two mirrors in a row really are slow, commits go at the second one's pace until a home copy is back. The segment's other commits still share the full link: the longest waited 28 s.

@@ -1,12 +1,9 @@
-# Writers keep a recovered cluster from being healthy
+# Writers kept a recovered cluster from being healthy
 
-**Open.** An independent review found it. Build 220bd883 has it too.
+**Showed.** Both homes of a segment had failed and returned. The cluster was not `healthy` for as long as writers overlapped, though every process ran and the segment had two whole copies. An independent review found it.
 
-**Shows.** Both homes of a segment were killed, two seconds apart, under nine writers whose transactions overlapped. The cluster was not `healthy` 120 s later, though every process ran and the segment had two whole copies.
-With one open INSERT it is the same, and it is healthy a second after the COMMIT. No client notices, but an alarm would ring, and `undrain` waits for health.
+**Cause.** A stand-in had become the primary. The second home can take a role only after a switchover, which rightly waits for the writers. Until then `status` called that home `syncing`.
 
-**Likely cause.** A stand-in has become the primary. The second home can take a role only after a switchover, which rightly waits until no write would be lost. Until then `status` calls that home `syncing`.
+**Fix.** A home that has caught up is `up` once that switchover has been due for 12 s. Until then `healthy` still waits for the roles to go home, as scripts expect. It is not counted as in sync, since a host deletes folders by that.
 
-**Not tried.** A home that waits only for a switchover could be `up`.
-
-**Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`.
+**Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`. **Cost.** The advisory field `ClusterStatus.ready_copies`, from cluster version 3.

@@ -89,9 +89,6 @@ All of this needs cluster version 3, since the reports' new fields are dropped b
 
 ## Still weak
 
-- A process that lives for over 30 s each time is not taken to keep dying, so a longer query can still be run again until it gives up.
-- A coordinator may be killed as frozen during a stall of over 45 s in which every disk hangs on reads too. That was seen under `strace`, for one standby of two. The likely cause is that `strace` also held up the allocator's reads of `/proc/self/statm`, as it does in the bench's hung disks.
 - A new leader has seen no copy die, and needs three more deaths.
 - With one other host, or if most hosts' disks are in trouble, the leader does not hand over.
-- Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it.
-- A frozen coordinator that has a thread stuck in the kernel keeps its sockets when it is killed.
+- Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it, [which is soon enough](suspicions-failover.md).

@@ -96,6 +96,8 @@ pub struct ClusterStatus {
     /// The processes that answer, but do not do their work.
     pub failing_coordinators: Vec<CoordinatorId>,
     pub failing_copies: Vec<(SegmentId, Place)>,
+    /// The home copies that are well, and will have a role as soon as no transaction is in the way.
+    pub ready_copies: Vec<(SegmentId, Place)>,
 }
 
 /// Every copy of every segment, in the order of the segments.
@@ -296,6 +298,7 @@ impl Leader {
             error,
             failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),
+            ready_copies: state.copies().filter(|copy| self.heartbeats.awaits_switchover(state, *copy)).collect(),
         })
     }
 }

@@ -7,7 +7,7 @@
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
-//! - A pause lets a session go on while another waits for its advisory lock, since that one's transaction could not end otherwise.
+//! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
 //! - Advisory locks [pass to the successor](crate::succession). Below cluster version 3, the leader waits until no session of a standby holds one.
 
 use std::convert::Infallible;
@@ -31,6 +31,8 @@ const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
 /// Every client waits out a pause, so none is longer than this until longer transactions have been seen to end.
 const LONG_PAUSE: Duration = Duration::from_secs(30);
+/// A transaction of this age may be polling for a lock. Sessions that merely try each other's locks must not keep each other going.
+const AGE_OF_POLLER: Duration = Duration::from_millis(500);
 /// The age that a standby reports for a session with advisory locks. No pause would see them released.
 const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
@@ -246,17 +248,27 @@ impl Leader {
         forwarded + peers.call(standby, &CountClients, STANDBY_PATIENCE).await.unwrap_or(0)
     }
 
-    /// Pauses the standbys' clients or lets them go on. Returns the age of the oldest transaction on any coordinator.
+    /// Pauses the standbys' clients, except for `passes`, or with `None` lets all go on. Returns the age of the oldest transaction on any coordinator.
     /// It returns none only if no client has a pass either, so that none can begin one while the pause lasts.
-    async fn oldest_transaction(&self, pauses_standbys: bool) -> Option<Duration> {
+    async fn oldest_transaction(&self, passes: Option<Vec<TxnId>>) -> Option<Duration> {
         let peers = &self.log.peers;
-        let passes = if pauses_standbys { self.locks.awaited_advisory_holders() } else { Vec::new() };
+        let is_paused = passes.is_some();
+        let passes = passes.unwrap_or_default();
         self.clients.let_pass(&passes);
         let about_to_begin = (!passes.is_empty()).then_some(Duration::ZERO);
-        let pause = PauseClients { is_paused: pauses_standbys, passes };
+        let pause = PauseClients { is_paused, passes };
         let answers = join_all(peers.others().map(|standby| peers.call(standby, &pause, STANDBY_PATIENCE))).await;
         let own = self.clients.busy_since().map(|since| since.elapsed());
         answers.into_iter().flatten().fold(own.max(about_to_begin), Ord::max)
+    }
+
+    /// Who may go on during a pause, in which the oldest transaction had this age at the last look.
+    fn passes(&self, oldest: Duration) -> Vec<TxnId> {
+        let mut passes = self.locks.awaited_advisory_holders();
+        if oldest >= AGE_OF_POLLER {
+            passes.extend(self.locks.polled_advisory_holders());
+        }
+        passes
     }
 
     pub(crate) async fn drain_coordinators(&self) -> Infallible {
@@ -273,7 +285,7 @@ impl Leader {
     }
 
     async fn try_quiet_handover(&self, pause_limit: Duration, ages: &mut TransactionAges) {
-        let oldest = self.oldest_transaction(false).await.unwrap_or_default();
+        let mut oldest = self.oldest_transaction(None).await.unwrap_or_default();
         ages.note(oldest);
         // A transaction that has already lasted as long as the pause could is unlikely to end within it.
         if oldest > pause_limit {
@@ -282,13 +294,14 @@ impl Leader {
         let Some(successor) = self.fit_standby().await else { return };
         let began = Instant::now();
         let mut pause = self.clients.pause();
-        while let Some(age) = self.oldest_transaction(true).await {
+        while let Some(age) = self.oldest_transaction(Some(self.passes(oldest))).await {
+            oldest = age;
             ages.note(age);
             let is_in_vain = began.elapsed() > pause_limit || age >= AGE_OF_LOCK_HOLDER;
             if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
                 ages.forget_open();
-                self.oldest_transaction(false).await;
+                self.oldest_transaction(None).await;
                 // The transactions that were held back get their turn before the next attempt.
                 sleep(began.elapsed()).await;
                 return;

@@ -76,6 +76,7 @@ model::formats! {
         7 => draining: Option<HostId>,
         #[advisory(V3)] 8 => failing_coordinators: Vec<CoordinatorId>,
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
+        #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }

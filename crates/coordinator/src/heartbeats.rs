@@ -131,6 +131,10 @@ impl HeartbeatDriver {
         self.detector.lock().is_failing(self.now(), segment, place)
     }
 
+    pub fn awaits_switchover(&self, state: &ClusterState, (segment, place): CopyId) -> bool {
+        self.detector.lock().awaits_switchover(self.now(), state, segment, place)
+    }
+
     pub fn outage(&self, state: &ClusterState) -> Outage {
         self.detector.lock().outage(self.now(), state)
     }

@@ -10,12 +10,16 @@
 //! of it. Any other cycle costs the newest waiter its transaction.
 
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
+use std::time::{Duration, Instant};
 
 use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 use crate::LockHolders;
+
+/// A lock counts as polled for this long after it has refused a try.
+const POLL_REMEMBERED: Duration = Duration::from_secs(1);
 
 /// The locks that a transaction had at some moment.
 #[derive(Clone, Default, PartialEq)]
@@ -71,7 +75,11 @@ impl LockManager {
         let mut table = self.table.lock();
         let (ticket, mut granted) = table.enqueue(txn, object, mode);
         table.leave_queue(ticket, object);
-        granted.try_recv().is_ok()
+        let is_granted = granted.try_recv().is_ok();
+        if let Some(lock) = table.locks.get_mut(&object).filter(|_| !is_granted) {
+            lock.refused_at = Some(Instant::now());
+        }
+        is_granted
     }
 
     /// Has this transaction's wait fail, rather than another's, if they deadlock.
@@ -150,6 +158,14 @@ impl LockManager {
         awaited.flat_map(|(_, lock)| lock.conflicting_holders(0)).collect()
     }
 
+    /// The transactions that hold an advisory lock which another has just tried to take.
+    pub fn polled_advisory_holders(&self) -> Vec<TxnId> {
+        let table = self.table.lock();
+        let advisory = table.locks.iter().filter(|(object, _)| matches!(object, Lockable::Advisory { .. }));
+        let polled = advisory.filter(|(_, lock)| lock.refused_at.is_some_and(|at| at.elapsed() < POLL_REMEMBERED));
+        polled.flat_map(|(_, lock)| lock.holders.keys().copied()).collect()
+    }
+
     pub fn release_all(&self, txn: TxnId) {
         self.release_since(txn, &HeldLocks::default());
         let mut table = self.table.lock();
@@ -212,6 +228,7 @@ struct Lock {
     /// Each with the modes that it holds.
     holders: HashMap<TxnId, Vec<LockMode>>,
     queue: VecDeque<Waiter>,
+    refused_at: Option<Instant>,
 }
 
 struct Waiter {

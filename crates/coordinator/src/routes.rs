@@ -177,7 +177,10 @@ impl Leader {
                 target,
                 lease,
             })),
-            None if !self.heartbeats.has_only_just_begun() => Err(no_whole_copy(segment)),
+            // The segment of a host that was just added has yet to begin its first epoch.
+            None if membership.epoch > Epoch(0) && !self.heartbeats.has_only_just_begun() => {
+                Err(no_whole_copy(segment))
+            }
             _ => Ok(None),
         }
     }

@@ -314,14 +314,15 @@ fn processes_of(
         });
     let copies = roster.copies.iter().filter(|copy| copy.place.host == host).map(|copy| {
         let is_failing = cluster_status.is_some_and(|it| it.failing_copies.contains(&(copy.segment, copy.place)));
-        let state = if is_failing && copy.is_up { State::Failing } else { state_of(copy) };
+        let is_ready = cluster_status.is_some_and(|it| it.ready_copies.contains(&(copy.segment, copy.place)));
+        let state = if is_failing && copy.is_up { State::Failing } else { state_of(copy, is_ready) };
         describe(Process::Segment(copy.segment), if copy.is_primary { "primary" } else { "mirror" }, state)
     });
     std::iter::once(describe(Process::Host, "host", State::Up)).chain(coordinators).chain(copies).collect()
 }
 
-fn state_of(copy: &CopyStatus) -> State {
-    match (copy.is_up, copy.is_in_sync) {
+fn state_of(copy: &CopyStatus, is_ready: bool) -> State {
+    match (copy.is_up, copy.is_in_sync || is_ready) {
         (true, true) => State::Up,
         (true, false) => State::Syncing,
         (false, _) => State::Silent,

@@ -250,6 +250,16 @@ impl FailureDetector {
         self.sightings.is_failing(now, segment, place) || self.cuts.is_benched(place.host)
     }
 
+    /// Whether a home copy has no role only because a stand-in is the primary, and open transactions keep it so.
+    pub fn awaits_switchover(&self, now: Duration, state: &ClusterState, segment: SegmentId, place: Place) -> bool {
+        let membership = state.membership(segment);
+        membership.rank(place) < 2
+            && membership.primary.is_some_and(|primary| membership.rank(primary.place) == 2)
+            && self.has_two_whole_copies(now, state, segment)
+            && self.troubles.get(&segment).is_some_and(|trouble| trouble.has_overdue_switchover(now))
+            && self.sightings.answer_at(now, segment, place).is_some_and(|(_, its)| is_caught_up(its, membership))
+    }
+
     /// What this leader cannot serve. A copy counts as answering for as long as a silent primary would keep its role.
     pub fn outage(&self, now: Duration, state: &ClusterState) -> Outage {
         Outage::given(state, |segment, place| {

@@ -30,6 +30,7 @@ const DISK_STALL: Duration = Duration::from_secs(5);
 const SLOW_STREAK: Duration = Duration::from_secs(4);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
+const OVERDUE_SWITCHOVER: Duration = Duration::from_secs(12);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MOST_ANSWERING_COPIES: usize = 4;
 
@@ -43,6 +44,13 @@ pub(super) struct Trouble {
     /// Whether one has been since a whole mirror was last at home.
     has_blamed_lately: bool,
     handover_due_since: Option<Duration>,
+}
+
+impl Trouble {
+    /// Whether a switchover has been due for longer than it takes among short writers.
+    pub fn has_overdue_switchover(&self, now: Duration) -> bool {
+        self.handover_due_since.is_some_and(|since| now >= since + OVERDUE_SWITCHOVER)
+    }
 }
 
 pub(super) struct Roles<'a> {

@@ -11,7 +11,7 @@ import time
 from _tracing import await_tracer
 from rig import Cluster, attempt, undecided, verdict
 
-# Not pread64: the allocator reads /proc/self/statm with it, so any thread that allocated would freeze, as no disk would make it.
+# Not pread64: earlier builds read /proc/self/statm with it, so any thread that allocated would freeze, as no disk would make it.
 # A spill and a trial of the disk both write before they read, so neither gets as far as a read.
 CALLS = "pwrite64,fsync,fdatasync"
 SPILLS = "DECLARE c CURSOR WITH HOLD FOR SELECT i, repeat(md5(i::text), 30) FROM generate_series(1, 300000) g(i)"

@@ -1,0 +1,12 @@
+# Transactions that hand over to each other hold off a drain
+
+**Open.**
+
+**Shows.** A client ends its transaction on one connection only when it has begun the next on another. A drain of the leader's host never ends, and its pauses hold everyone for up to 30 s of each minute. Nothing fails.
+
+**Cause.** A change of leader fails open writes, so the drain needs a moment without any. This client leaves none, whatever is held back or let through.
+
+**Why it stays.** Only passing open transactions to the next leader would mend it, with their locks, gates and unprepared work. The commit protocol rests on a transaction ending with its term (argument 4).
+Giving up a pause as soon as all open transactions are idle would spare the others, but then no drain would outlast clients that think between statements. Stop such a client, and the drain ends.
+
+**Test.** The reproduction.
