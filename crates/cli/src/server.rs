@@ -24,8 +24,6 @@ use crate::{hang_up, layout_file, log_writer};
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
-/// A thread with this niceness gets nine times the processor time of an ordinary one, when both want it.
-const CONTROL_NICENESS: i32 = -10;
 pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
@@ -111,7 +109,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     };
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
-    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).on_thread_start(go_before_queries).build()?;
+    let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
     let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
     let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
@@ -146,14 +144,6 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     }
     [control, sessions, visitors].into_iter().for_each(abandon);
     outcome.inspect_err(|error| folder.record_error(process, &format!("{error:#}")))
-}
-
-/// On a starved host, the leader's heartbeats would wait behind every thread of every query, until it was taken for dead.
-///
-/// The kernel may refuse. Making the queries nicer instead would give a shared machine away to other programs.
-fn go_before_queries() {
-    // SAFETY: the call takes no pointer. On Linux it affects only the calling thread.
-    let _refused = unsafe { nix::libc::setpriority(nix::libc::PRIO_PROCESS, 0, CONTROL_NICENESS) };
 }
 
 /// A coordinator that cannot spill must end its sessions, so that their clients try again on another.

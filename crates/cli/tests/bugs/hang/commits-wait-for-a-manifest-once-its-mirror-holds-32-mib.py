@@ -8,13 +8,16 @@ import os
 import re
 import signal
 import subprocess
+import threading
 
 import rig
 from _machines import Machines, sh
 
 COLUMNS, TABLES, DAYS, COMMITS = 1000, 240, 3650, 60
-THROTTLE = """qdisc add dev eth0 root handle 1: prio bands 2 priomap 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0 0
-qdisc add dev eth0 parent 1:2 handle 2: tbf rate 400kbit burst 4k limit 100k
+PATIENCE = 20
+THROTTLE = """qdisc add dev eth0 root handle 1: htb
+class add dev eth0 parent 1: classid 1:2 htb rate 400kbit
+qdisc add dev eth0 parent 1:2 handle 2: tbf rate 400kbit burst 4k limit 60k
 filter add dev eth0 parent 1: protocol ip u32 match ip sport {} 0xffff flowid 1:2
 """
 
@@ -30,7 +33,7 @@ with Machines() as machines:
     db.execute(f"CREATE TABLE wide (k int, day int, {columns}) {daily.format(TABLES)}; CREATE TABLE t (k int, day int, n int) {daily.format(DAYS)}")
     for first in range(0, TABLES, 80):
         db.execute(f"INSERT INTO wide (k, day) SELECT {key}, generate_series({first}, {first + 79})")
-    db.execute(f"INSERT INTO t SELECT {key}, n / 500, n % 500 FROM generate_series(0, {DAYS * 500 - 1}) n")
+    db.execute(f"INSERT INTO t SELECT {key}, n / 100, n % 100 FROM generate_series(0, {DAYS * 100 - 1}) n")
     [mirror] = [it for it in machines.status()["processes"] if (it["role"], it["segment"]) == ("mirror", primary["segment"])]
 
     listeners = subprocess.check_output([*machines.on(leader), "ss", "-ltnp"], text=True)
@@ -38,8 +41,10 @@ with Machines() as machines:
     sh(*machines.on(leader), "tc", "-batch", "-", input=THROTTLE.format(port), text=True)
     os.kill(mirror["pid"], signal.SIGSTOP)
     for n in range(COMMITS):
-        import time; b = time.time()
-        print(n, rig.attempt(db, f"DELETE FROM t WHERE k = {key} AND n = {n}"), time.time() - b, flush=True)
-        if time.time() - b > 20: break
+        commit = threading.Thread(target=rig.attempt, args=[db, f"DELETE FROM t WHERE k = {key} AND n = {n}"], daemon=True)
+        commit.start()
+        commit.join(PATIENCE)
+        if commit.is_alive():
+            break
     os.kill(mirror["pid"], signal.SIGKILL)
-    print([l[11:200] for f in machines.dir.glob("*/logs/coord*") for l in f.read_text().splitlines() if "proposing" in l][4:])
+    rig.verdict(commit.is_alive(), f"commit {n + 1} {'has waited' if commit.is_alive() else 'was the last, and none waited'} {PATIENCE} s")
