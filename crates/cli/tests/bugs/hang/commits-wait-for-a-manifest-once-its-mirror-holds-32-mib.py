@@ -14,7 +14,8 @@ import rig
 from _machines import Machines, sh
 
 COLUMNS, TABLES, DAYS, COMMITS = 1000, 240, 3650, 60
-PATIENCE = 20
+# It takes less to replace a mirror.
+PATIENCE = 10
 THROTTLE = """qdisc add dev eth0 root handle 1: htb
 class add dev eth0 parent 1: classid 1:2 htb rate 400kbit
 qdisc add dev eth0 parent 1:2 handle 2: tbf rate 400kbit burst 4k limit 60k
@@ -41,10 +42,10 @@ with Machines() as machines:
     sh(*machines.on(leader), "tc", "-batch", "-", input=THROTTLE.format(port), text=True)
     os.kill(mirror["pid"], signal.SIGSTOP)
     for n in range(COMMITS):
-        commit = threading.Thread(target=rig.attempt, args=[db, f"DELETE FROM t WHERE k = {key} AND n = {n}"], daemon=True)
+        answers = []
+        commit = threading.Thread(target=lambda: answers.append(rig.attempt(db, f"DELETE FROM t WHERE k = {key} AND n = {n}")), daemon=True)
         commit.start()
         commit.join(PATIENCE)
-        if commit.is_alive():
+        if is_held := answers != [f"DELETE {DAYS}"]:
             break
-    os.kill(mirror["pid"], signal.SIGKILL)
-    rig.verdict(commit.is_alive(), f"commit {n + 1} {'has waited' if commit.is_alive() else 'was the last, and none waited'} {PATIENCE} s")
+    rig.verdict(is_held, f"within {PATIENCE} s, commit {n + 1} gave {answers}")
