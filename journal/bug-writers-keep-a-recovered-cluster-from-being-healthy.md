@@ -1,6 +1,7 @@
 # Writers kept a recovered cluster from being healthy
 
 **Showed.** Both homes of a segment had failed and returned. The cluster was not `healthy` for as long as writers overlapped, though every process ran and the segment had two whole copies. An independent review found it.
+A bad link between the two homes is enough, and once failed a run of `faults --features` on a loaded machine.
 
 **Cause.** A stand-in had become the primary. The second home can take a role only after a switchover, which rightly waits for the writers. Until then `status` called that home `syncing`.
 
