@@ -44,12 +44,14 @@ pub(super) struct Trouble {
     /// Whether one has been since a whole mirror was last at home.
     has_blamed_lately: bool,
     handover_due_since: Option<Duration>,
+    /// When a stand-in that is still the primary first had a whole mirror at home. A late answer does not restart this.
+    could_go_home_since: Option<Duration>,
 }
 
 impl Trouble {
     /// Whether a switchover has been due for longer than it takes among short writers.
     pub fn has_overdue_switchover(&self, now: Duration) -> bool {
-        self.handover_due_since.is_some_and(|since| now >= since + OVERDUE_SWITCHOVER)
+        self.could_go_home_since.is_some_and(|since| now >= since + OVERDUE_SWITCHOVER)
     }
 }
 
@@ -76,6 +78,9 @@ impl<'a> Roles<'a> {
         let Some(primary) = primary.filter(|primary| !self.is_gone(*primary, PRIMARY_SILENCE)) else {
             return self.replace_primary();
         };
+        if self.membership().rank(primary.place) < 2 {
+            self.trouble.could_go_home_since = None;
+        }
         // Until the primary is either heard or given up on, there is nothing to build on.
         let report = self.answer_of(primary)?.clone();
         if self.is_benched(primary)
@@ -231,6 +236,9 @@ impl<'a> Roles<'a> {
         }
         self.trouble.has_blamed_lately &= membership.rank(mirror.place) == 2;
         if membership.rank(mirror.place) < membership.rank(primary.place) {
+            if membership.rank(primary.place) == 2 {
+                self.trouble.could_go_home_since.get_or_insert(self.now);
+            }
             if let Some(switchover) = self.switch_over(primary, report, mirror) {
                 return Some(switchover);
             }
