@@ -8,3 +8,5 @@ A bad link between the two homes is enough, and once failed a run of `faults --f
 **Fix.** A home that has caught up is `up` once that switchover has been due for 12 s. Until then `healthy` still waits for the roles to go home, as scripts expect. It is not counted as in sync, since a host deletes folders by that.
 
 **Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`. **Cost.** The advisory field `ClusterStatus.ready_copies`, from cluster version 3.
+
+A healthy segment may therefore show two mirrors, of which one has no role. An independent review found, by reading, that the fault `both_copies_down` could pick that one and leave the real mirror serving. It now takes down every copy of the segment.

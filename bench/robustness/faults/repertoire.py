@@ -396,7 +396,10 @@ class Fault:
 
     def both_copies_down(self):
         self.is_multiple()
-        with self.rig.held_down(self.hit(self.having("primary")), self.hit(self.having("mirror"))):
+        copies = [self.having("primary"), self.having("mirror")]
+        # A healthy segment has a third while a home waits for a switchover, and `status` calls that a mirror too.
+        copies += [it for it in self.processes if it["segment"] == self.segment and it not in copies]
+        with self.rig.held_down(*map(self.hit, copies)):
             self.await_refusal()
 
     def only_a_stale_copy_left(self):
