@@ -1,23 +1,30 @@
 //! What a session does for the protocol's portals, and for cursors whose rows may not have reached the client.
 //!
 //! As in PostgreSQL, a portal's query sees what had been written at its Bind, with the rights and the search path of
-//! that moment. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
+//! that moment. A write has that search path too. The portal ends with its transaction, or with a rollback to a savepoint that was made before it.
 //!
-//! Portals and cursors share their names. A portal that SQL fetches from hands its rows to a cursor, and Execute can read any cursor.
+//! Portals and cursors share their names. A portal that SQL fetches from, in a function too, hands its rows to a cursor, and Execute can read any cursor.
 //!
 //! Invariant: a cursor never goes on past rows that a failed statement took from it.
 
 use std::sync::Arc;
 
 use dispatch::{Field, Fields, ReadView, Rows};
+use expr::Format;
+use memory::Reservation;
 use model::catalog::{CatalogChange, Relation};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TransactionStatus as Status;
 use sql::{Fetch, Parsed, Statement};
 
 use super::execute::transaction_has_failed;
-use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session};
+use super::routines::NoClient;
+use super::{Cursor, ENTRY_BYTES, Outcome, Prepared, Session, Tag};
 use crate::copy_in::CopySource;
+use crate::identity::Identity;
+
+/// A portal may be a FETCH from another that has not begun, and each of those takes much of the stack.
+const DEEPEST_NESTING: usize = 16;
 
 /// What a portal keeps of the moment of its Bind.
 pub struct PortalStart {
@@ -26,50 +33,52 @@ pub struct PortalStart {
     /// For a query that has not begun.
     view: Option<ReadView>,
     names: Option<Names>,
+    identity: Identity,
+    /// The setting.
+    search_path: String,
     transactions_ended: u64,
-    savepoints_before: u64,
+    pub(super) savepoints_before: u64,
 }
 
-/// What a statement does with a name that a portal may have.
-pub enum PortalUse {
-    Declare(String),
-    Fetch {
-        name: String,
-        returns_rows: bool,
-    },
-    /// `None` closes them all.
-    Close(Option<String>),
+pub struct Portal {
+    pub prepared: Arc<Prepared>,
+    pub parameters: Vec<(Value, Type)>,
+    pub formats: Vec<Format>,
+    pub progress: Progress,
+    pub start: PortalStart,
+    pub _memory: Reservation,
 }
 
-impl PortalUse {
-    pub fn of(parsed: &Parsed) -> Option<PortalUse> {
-        match parsed.as_session_statement() {
-            Some(Statement::Fetch(Fetch { cursor, skip, .. })) => {
-                Some(PortalUse::Fetch { name: cursor, returns_rows: !skip })
-            }
-            Some(Statement::Close(name)) => Some(PortalUse::Close(name)),
-            Some(Statement::DiscardAll) => Some(PortalUse::Close(None)),
-            _ => parsed.declared_cursor().map(|name| PortalUse::Declare(name.to_owned())),
-        }
-    }
+pub enum Progress {
+    NotStarted,
+    Reading(Box<Rows>, Tag),
+    /// SQL has fetched from it, so its rows are with the cursor of the same name.
+    InCursor(Tag),
+    Done,
 }
 
-/// How a query's names are looked up, and whose rights to them are checked.
+fn cannot_be_run() -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the portal cannot be run")
+}
+
+/// How the names of a query or a write are looked up.
 pub(super) struct Names {
     pub role: RoleId,
-    pub search_path: Vec<String>,
+    /// The setting.
+    pub search_path: String,
+    /// Whether it is that role whose rights are checked. A write's are checked when it is executed.
+    pub has_rights: bool,
 }
 
 impl PortalStart {
     /// About what it takes beside itself.
     pub fn bytes(&self) -> usize {
         let fields = self.fields.iter().flatten().map(|field| size_of_val(field) + field.name.len());
-        let schemas = self.names.iter().flat_map(|names| &names.search_path);
-        fields.chain(schemas.map(|schema| size_of_val(schema) + schema.len())).sum()
+        fields.sum::<usize>() + 2 * self.search_path.len()
     }
 
     /// The client will decode the rows by the description that it was given.
-    pub fn check_result_type(&self, fields: &Fields) -> Result<()> {
+    fn check_result_type(&self, fields: &Fields) -> Result<()> {
         check_result_type(self.fields.as_ref(), Some(fields))
     }
 }
@@ -95,10 +104,11 @@ impl Session {
             self.begin_statement(None)?;
             view = Some(self.guard().run(self.view_for(query)).await?);
         }
-        let names = view.as_ref().map(|view| {
-            let role = self.current_role();
-            let search_path = self.settings.search_path(&view.catalog.roles().name_of(role), &self.temp_schema);
-            Names { role, search_path }
+        let search_path = self.settings.text("search_path").to_owned();
+        let names = prepared.statement.as_ref().filter(|parsed| parsed.is_query_or_write()).map(|parsed| Names {
+            role: self.current_role(),
+            search_path: search_path.clone(),
+            has_rights: parsed.is_query(),
         });
         let fields = match prepared.statement.as_ref().and_then(Parsed::as_session_statement) {
             // The cursor may have been declared since the FETCH was prepared.
@@ -106,21 +116,58 @@ impl Session {
             _ => prepared.fields.clone(),
         };
         let transactions_ended = self.transactions_ended;
-        Ok(PortalStart { fields, view, names, transactions_ended, savepoints_before: self.savepoints_made })
+        let identity = self.settings.identity().clone();
+        let savepoints_before = self.savepoints_made;
+        Ok(PortalStart { fields, view, names, identity, search_path, transactions_ended, savepoints_before })
     }
 
-    /// A portal's first Execute.
-    pub async fn execute_portal(
-        &mut self,
-        parsed: &Parsed,
-        parameters: &[(Value, Type)],
-        start: &mut PortalStart,
-        client: &mut impl CopySource,
-    ) -> Result<Outcome> {
-        self.portal_view = start.view.take().map(|view| self.caught_up(view));
-        self.portal_names = start.names.take();
-        self.arm();
-        self.execute(parsed, parameters, client).await
+    pub fn add_portal(&mut self, name: String, portal: Portal) {
+        self.portals.insert(name, portal);
+    }
+
+    pub fn portal(&self, name: &str) -> Option<&Portal> {
+        self.portals.get(name)
+    }
+
+    /// Lends a portal for an Execute, after which [`Session::return_portal`] must follow.
+    pub fn take_portal(&mut self, name: &str) -> Option<Portal> {
+        self.rolled_back_to = None;
+        self.portals.remove(name)
+    }
+
+    /// Its own statement may have ended it.
+    pub fn return_portal(&mut self, name: String, portal: Portal) {
+        let is_rolled_back = self.rolled_back_to.is_some_and(|number| number <= portal.start.savepoints_before);
+        if portal.start.transactions_ended == self.transactions_ended && !is_rolled_back {
+            self.add_portal(name, portal);
+        }
+    }
+
+    /// Begins a portal, or goes on with it. It can never run again unless the caller gives its rows back.
+    pub async fn run_portal(&mut self, portal: &mut Portal, client: &mut impl CopySource) -> Result<Outcome> {
+        let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => {
+                self.return_to_bind(portal.start.view.take(), portal.start.names.take());
+                self.arm();
+                self.execute(statement, &portal.parameters, client).await?
+            }
+            Progress::Reading(rows, tag) => {
+                self.resume_portal(statement).await?;
+                Outcome::Rows(*rows, tag)
+            }
+            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
+        };
+        if let Outcome::Rows(rows, _) = &outcome {
+            portal.start.check_result_type(&rows.fields)?;
+        }
+        Ok(outcome)
+    }
+
+    /// Has the next statement bound as of a portal's Bind.
+    fn return_to_bind(&mut self, view: Option<ReadView>, names: Option<Names>) {
+        self.portal_view = view.map(|view| self.caught_up(view));
+        self.portal_names = names;
     }
 
     /// Sequences and roles are not read as of a snapshot, so a portal follows what its transaction has done to them since
@@ -143,7 +190,7 @@ impl Session {
     }
 
     /// A later Execute, for more of its rows. They are spelled by the settings of this moment.
-    pub async fn resume_portal(&mut self, parsed: &Parsed) -> Result<()> {
+    async fn resume_portal(&mut self, parsed: &Parsed) -> Result<()> {
         self.adopt_assignments().await?;
         self.context = self.next_context();
         self.arm();
@@ -162,18 +209,65 @@ impl Session {
         Ok(())
     }
 
-    /// Makes the rest of a portal's rows a cursor of the same name, which ends when the portal would.
-    pub fn adopt_portal(&mut self, name: &str, rows: Rows, start: &PortalStart) -> Result<()> {
+    /// If a portal has this name, makes the rest of its rows a cursor, which ends when the portal would.
+    pub(super) async fn adopt_portal(&mut self, name: &str) -> Result<()> {
+        let Some(portal) = self.portals.get_mut(name).filter(|it| !matches!(it.progress, Progress::InCursor(_))) else {
+            return Ok(());
+        };
+        let fields = portal.start.fields.clone().ok_or_else(cannot_be_run)?;
+        let savepoints_before = portal.start.savepoints_before;
+        let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
+            Progress::NotStarted => self.begin_for_fetch(name).await?,
+            Progress::Reading(rows, tag) => Outcome::Rows(*rows, tag),
+            Progress::InCursor(_) | Progress::Done => return Err(cannot_be_run()),
+        };
+        let Outcome::Rows(rows, tag) = outcome else { return Err(cannot_be_run()) };
+        check_result_type(Some(&fields), Some(&rows.fields))?;
         let cursor = Cursor {
             rows,
             held_since: None,
-            savepoints_before: start.savepoints_before,
+            savepoints_before,
             assignments: self.assignments.clone(),
             has_failed: false,
             _memory: self.memory.require(ENTRY_BYTES)?,
         };
+        // Its own statement may have closed it.
+        self.portals.get_mut(name).ok_or_else(cannot_be_run)?.progress = Progress::InCursor(tag);
         self.cursors.insert(name.to_owned(), cursor);
         Ok(())
+    }
+
+    /// Runs a portal's statement as a part of a FETCH. Like a cursor's, it never has the rights of a function's owner.
+    /// Nor has it that function's search path, by which the owner could have her code run as another role.
+    async fn begin_for_fetch(&mut self, name: &str) -> Result<Outcome> {
+        if self.routines.scope.portals >= DEEPEST_NESTING {
+            return Err(plpgsql::too_deep());
+        }
+        let portal = self.portals.get_mut(name).expect("the caller has found it");
+        let prepared = portal.prepared.clone();
+        let statement = prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let parameters = std::mem::take(&mut portal.parameters);
+        let identity = portal.start.identity.clone();
+        let search_path = portal.start.search_path.clone();
+        let view = portal.start.view.take();
+        let names = portal.start.names.take();
+        self.return_to_bind(view, names);
+        let has_owners_rights = self.routines.scope.has_owners_rights;
+        let overridden = has_owners_rights.then(|| self.settings_to_change().override_as(identity, search_path));
+        // A FETCH can be abandoned, so a procedure may not end the transaction within it.
+        let had_several = std::mem::replace(&mut self.script_has_several, true);
+        self.routines.scope.portals += 1;
+        let outcome = match statement.is_call() {
+            true => Box::pin(self.call_for_client(statement, &parameters)).await,
+            false => Box::pin(self.execute_unguarded(statement, &parameters, &mut NoClient)).await,
+        };
+        self.routines.scope.portals -= 1;
+        self.script_has_several = had_several;
+        self.portal_view = None;
+        if let Some(overridden) = overridden {
+            self.settings.restore(overridden);
+        }
+        outcome
     }
 
     /// The protocol's Execute of a cursor. `None` asks for all of its rows.
@@ -186,15 +280,30 @@ impl Session {
             .await
     }
 
-    pub fn close_cursor(&mut self, name: &str) {
-        self.cursors.remove(name);
+    /// Closes a cursor or a portal, and says whether there was one.
+    pub fn close_cursor(&mut self, name: &str) -> bool {
+        let was_portal = self.portals.remove(name).is_some();
+        self.cursors.remove(name).is_some() || was_portal
     }
 
-    /// Returns the test of whether a portal is still open. Every portal must be put to it, after each message.
-    pub fn open_portals(&mut self) -> impl Fn(&PortalStart) -> bool + use<> {
-        let transactions_ended = self.transactions_ended;
-        let rolled_back_to = self.rolled_back_to.take().unwrap_or(u64::MAX);
-        move |portal| portal.transactions_ended == transactions_ended && portal.savepoints_before < rolled_back_to
+    pub(super) fn close_all_cursors(&mut self) {
+        self.portals.clear();
+        self.cursors.clear();
+    }
+
+    /// The columns of a cursor or a portal.
+    pub fn cursor_fields(&self, name: &str) -> Option<Fields> {
+        match self.cursors.get(name) {
+            Some(cursor) => Some(cursor.rows.fields.clone()),
+            None => self.portals.get(name)?.start.fields.clone(),
+        }
+    }
+
+    pub fn check_cursor_name_is_free(&self, name: &str) -> Result<()> {
+        if self.cursors.contains_key(name) || self.portals.contains_key(name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_CURSOR, format!("cursor \"{name}\" already exists")));
+        }
+        Ok(())
     }
 
     /// The rows that were asked for have been passed on.
