@@ -10,7 +10,6 @@ They are in the README's known issues.
 | --- | --- |
 | Fixes that wait for `raise-version` | Each has a test at the newest version. They need forms that 220bd883 cannot read, and `docs/deploy.md` lists them. |
 | asyncpg, tokio-postgres and JDBC's large writes wait for a machine without power | The printed DSN should be all that a client needs. But these drivers ignore its timeouts, or read them in other units, and a dead machine can send nothing. |
-| [A starved leader is replaced](suspicions-failover.md) | It takes 400 processes on two cores, and not every run shows it. A leader that is starved alone is simple to stage, but should be replaced. |
 | [An export that publishes](bug-a-hung-load-folder-stops-queries-of-other-tables.md) cannot be cancelled | The folder must hang between the last write and the end of publishing. That step is the export's commit, so a cancel could not tell its outcome. |
 | [A second chance is cancelled](bug-a-second-chance-is-cancelled-for-what-it-borrowed.md) at 96 MiB | It needs over 14 MiB that it cannot spill, and others that fill the process at both its attempts. |
 
