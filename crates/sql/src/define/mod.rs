@@ -28,7 +28,7 @@ use model::catalog::{
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::binder::{Binder, is_reserved};
 use crate::syntax::RoleName;
 
 /// The schemas that PostgreSQL always has, and that are not in the catalog.
@@ -51,8 +51,16 @@ impl Binder<'_> {
             _ => {}
         }
         // DROP SCHEMA must wait for this definition to commit, or it would not see what depends on the schema.
-        if let CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } = &change {
-            new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
+        match &change {
+            CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => {
+                new.named_schemas().for_each(|schema| self.lock(schema, LockMode::Append));
+            }
+            CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. }
+                if let Some(schema) = self.catalog.schema_id(&new.name.schema) =>
+            {
+                self.lock(schema, LockMode::Append);
+            }
+            _ => {}
         }
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
@@ -161,8 +169,4 @@ fn derived_name(table: &str, columns: &[String], suffix: &str, is_taken: impl Fn
         [table, columns, &suffix].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("_")
     };
     (0..).map(candidate).find(|name| !is_taken(name)).expect("numbers do not run out")
-}
-
-fn is_reserved(schema: &str) -> bool {
-    schema.starts_with("pg_") || schema == "information_schema"
 }
