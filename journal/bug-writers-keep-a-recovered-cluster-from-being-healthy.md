@@ -1,15 +1,12 @@
-# Writers keep a recovered cluster from being healthy
+# Writers kept a recovered cluster from being healthy
 
-**Open.** An independent review found it. Build 220bd883 has it too.
+**Showed.** Both homes of a segment had failed and returned. The cluster was not `healthy` for as long as writers overlapped, though every process ran and the segment had two whole copies. An independent review found it.
+A bad link between the two homes is enough, and once failed a run of `faults --features` on a loaded machine.
 
-**Shows.** Both homes of a segment were killed, two seconds apart, under nine writers whose transactions overlapped. The cluster was not `healthy` 120 s later, though every process ran and the segment had two whole copies.
-With one open INSERT it is the same, and it is healthy a second after the COMMIT. No client notices, but an alarm would ring, and `undrain` waits for health.
+**Cause.** A stand-in had become the primary. The second home can take a role only after a switchover, which rightly waits for the writers. Until then `status` called that home `syncing`.
 
-One fault is enough, if it is a bad link between the two homes. So `faults --features --paged --grid-width 3 --faults 8 --clusters 1 --seed 41876` failed on a loaded machine, where writes took 4.6 s.
-The switchover came 141 s after the link had healed, a tenth of a second after the last long write. Any fault test that waits for health beside such writers can fail in this way.
+**Fix.** A home that has caught up is `up` once that switchover has been due for 12 s. Until then `healthy` still waits for the roles to go home, as scripts expect. It is not counted as in sync, since a host deletes folders by that.
 
-**Likely cause.** A stand-in has become the primary. The second home can take a role only after a switchover, which rightly waits until no write would be lost. Until then `status` calls that home `syncing`.
+**Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`. **Cost.** The advisory field `ClusterStatus.ready_copies`, from cluster version 3.
 
-**Not tried.** A home that waits only for a switchover could be `up`.
-
-**Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`.
+A healthy segment may therefore show two mirrors, of which one has no role. An independent review found, by reading, that the fault `both_copies_down` could pick that one and leave the real mirror serving. It now takes down every copy of the segment.

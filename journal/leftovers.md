@@ -10,8 +10,6 @@ They are in the README's known issues.
 | --- | --- |
 | Fixes that wait for `raise-version` | Each has a test at the newest version. They need forms that 220bd883 cannot read, and `docs/deploy.md` lists them. |
 | asyncpg and JDBC's large writes wait for a machine without power | [No fix is possible](suspicions-neighbours.md) in a server or a DSN. |
-| [A standby is killed as frozen](progress.md#still-weak) | Seen twice under `strace`, with all reads and flushes hung for 55 s. The cause is not known. The cluster was healthy 6 s later. |
-| [A mirror without its manifest](bug-commits-wait-over-a-minute-for-a-large-manifest.md) holds up commits | It takes some 10,000 commits during one fetch. By reading, a mirror whose every fetch fails after more than a second is kept until then too, though it is no whole copy. |
 
 ## Not bugs
 
