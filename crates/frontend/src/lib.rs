@@ -3,6 +3,9 @@
 //! pgwire spells the messages. The conversation is ours, because transactions, portals and COPY all reach into
 //! the session.
 
+// A conversation's future holds those of a whole statement, one within another.
+#![recursion_limit = "256"]
+
 mod authenticate;
 mod backlog;
 mod conversation;
