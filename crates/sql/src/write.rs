@@ -615,10 +615,12 @@ impl Binder<'_> {
         let mut checks = Self::null_checks(table, values);
         for check in table.checks.iter().sorted_by_key(|check| &check.name) {
             let message = format!("new row for relation \"{relation}\" violates check constraint \"{}\"", check.name);
+            let stable_values = self.modifiers.stable_values;
             let violated = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+            // A call such as `txid_current()` has become a constant by now.
+            let may_vary = self.modifiers.stable_values > stable_values || check.condition.routines().next().is_some();
             // The row passed when it was stored. If that was below cluster version 3, it passed with rounded results.
-            if !check.is_unvalidated && check.condition.routines().next().is_none() && is_arithmetic_on(&violated, old)
-            {
+            if !check.is_unvalidated && !may_vary && is_arithmetic_on(&violated, old) {
                 continue;
             }
             checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
