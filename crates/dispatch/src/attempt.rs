@@ -149,6 +149,7 @@ impl Attempt<'_> {
         let participants = Participants { routes, segments };
 
         let query = self.record.start();
+        self.dispatcher.sequences.start_attempt(query);
         if let Some(watcher) = self.watcher.take() {
             let segments = participants.iter().map(|(segment, route)| (segment, route.address.clone())).collect();
             // A watcher that has gone needs no news.

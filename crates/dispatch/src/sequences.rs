@@ -1,6 +1,7 @@
 //! Answers the sites of a running query when they use a sequence, on behalf of the query's session.
 //!
 //! A query that is run again draws no value twice over: each attempt is first given those of the attempts before it.
+//! Nor does it see what those have drawn, when it asks where a sequence stands.
 //!
 //! Invariant: of the attempts that were given a value, only the last can show or store it. A query that draws is never
 //! resumed, keeps no checkpoint, and is not run again once it has had an effect or its client has seen a row.
@@ -59,6 +60,34 @@ struct Served {
     /// A request that still waited for a sequence's lock would keep its transaction from ending.
     ended: CancellationToken,
     draws: Mutex<Draws>,
+    traces: Mutex<Traces>,
+}
+
+/// How a query's draws have changed what its session sees of sequences, so that a new attempt can start as the first did.
+#[derive(Default)]
+struct Traces {
+    /// The latest attempt that has started.
+    attempt: u32,
+    /// For each sequence that it has drawn from, `currval` before that and after.
+    current: HashMap<ObjectId, (Option<i64>, i64)>,
+    /// The sequence of `lastval` before its first draw.
+    latest: Option<ObjectId>,
+    /// Where sequences stood when the query last read them before any draw of its own.
+    positions: HashMap<ObjectId, Position>,
+}
+
+impl Traces {
+    /// Leaves alone what another statement has drawn since, as it can beside a cursor.
+    fn undo(&mut self, drawn: &mut DrawnValues) {
+        self.current.retain(|id, (_, after)| drawn.by_sequence.get(id) == Some(after));
+        if drawn.latest.is_some_and(|id| self.current.contains_key(&id)) {
+            drawn.latest = self.latest;
+        }
+        for (id, (before, _)) in self.current.drain() {
+            drawn.by_sequence.remove(&id);
+            drawn.by_sequence.extend(before.map(|value| (id, value)));
+        }
+    }
 }
 
 /// The values that a query has taken from each sequence.
@@ -151,10 +180,23 @@ impl SequenceServer {
     }
 
     pub fn serve(&self, query: QueryId, view: &ReadView, user: &SequenceUser) -> Service<'_> {
-        let served =
-            Served { view: view.clone(), user: user.clone(), ended: CancellationToken::new(), draws: Mutex::default() };
+        let served = Served {
+            view: view.clone(),
+            user: user.clone(),
+            ended: CancellationToken::new(),
+            draws: Mutex::default(),
+            traces: Mutex::default(),
+        };
         self.0.lock().insert(query.number(), Arc::new(served));
         Service(self, query)
+    }
+
+    /// Call before any site has the attempt's plan.
+    pub fn start_attempt(&self, query: QueryId) {
+        let Some(served) = self.0.lock().get(&query.number()).cloned() else { return };
+        let mut traces = served.traces.lock();
+        traces.attempt = query.attempt;
+        traces.undo(&mut served.user.drawn.lock());
     }
 }
 
@@ -178,8 +220,8 @@ impl Served {
                 let latest = self.user.drawn.lock().latest.filter(|id| self.view.catalog.sequence(*id).is_some());
                 self.current(latest.ok_or_else(|| not_yet_defined("lastval"))?)?
             }
-            SequenceOperation::LastValue => self.position(id).await?.last_value,
-            SequenceOperation::IsCalled => self.position(id).await?.is_called.into(),
+            SequenceOperation::LastValue => self.position_for_attempt(id).await?.last_value,
+            SequenceOperation::IsCalled => self.position_for_attempt(id).await?.is_called.into(),
         };
         Ok(vec![Run::of(value)])
     }
@@ -195,9 +237,16 @@ impl Served {
             self.draws.lock().note_given(id, &new);
             runs.extend(new);
         }
-        if let Some(last) = runs.last().and_then(|run| run.values().next_back()) {
-            self.remember(id, last);
-            self.user.drawn.lock().latest = Some(id);
+        let mut traces = self.traces.lock();
+        if attempt == traces.attempt
+            && let Some(last) = runs.last().and_then(|run| run.values().next_back())
+        {
+            let before = self.remember(id, last);
+            let latest = self.user.drawn.lock().latest.replace(id);
+            if traces.current.is_empty() {
+                traces.latest = latest;
+            }
+            traces.current.entry(id).or_insert((before, last)).1 = last;
         }
         Ok(runs)
     }
@@ -227,6 +276,18 @@ impl Served {
         value.ok_or_else(|| not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name.name)))
     }
 
+    /// The counter has moved for the values that earlier attempts drew, and that this one has yet to be given.
+    async fn position_for_attempt(&self, id: ObjectId) -> Result<Position> {
+        let has_drawn = self.draws.lock().sequences.contains_key(&id);
+        let position = self.position(id).await?;
+        let mut traces = self.traces.lock();
+        if !has_drawn {
+            traces.positions.insert(id, position);
+        }
+        let earlier = traces.positions.get(&id).filter(|_| traces.attempt > 0 && !traces.current.contains_key(&id));
+        Ok(earlier.copied().unwrap_or(position))
+    }
+
     /// The binder has checked the right, since through a view it is that of the view's owner.
     ///
     /// A counter that has been dropped or replaced since the snapshot is read as the snapshot has it: at the end of its
@@ -243,11 +304,14 @@ impl Served {
         Ok(counted?.1)
     }
 
-    fn remember(&self, id: ObjectId, value: i64) {
+    /// Returns what `currval` gave before.
+    fn remember(&self, id: ObjectId, value: i64) -> Option<i64> {
         let drawn = &mut self.user.drawn.lock().by_sequence;
-        if drawn.insert(id, value).is_none() {
+        let before = drawn.insert(id, value);
+        if before.is_none() {
             drawn.retain(|id, _| self.view.catalog.sequence(*id).is_some());
         }
+        before
     }
 
     fn sequence(&self, id: ObjectId, any_of: Option<Privileges>) -> Result<&Arc<Sequence>> {
@@ -337,6 +401,19 @@ mod tests {
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![1, 3, 5, 11]));
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![13]));
         assert_eq!(spare(&mut draws, 3, 4), Some(vec![]));
+    }
+
+    #[test]
+    fn a_new_attempt_takes_back_only_the_currvals_that_are_still_its_querys() {
+        let [moved, new, overtaken] = [1, 2, 3].map(ObjectId);
+        let current = HashMap::from([(moved, (Some(1), 5)), (new, (None, 5)), (overtaken, (Some(1), 5))]);
+        for (latest, expected) in [(new, moved), (overtaken, overtaken)] {
+            let by_sequence = HashMap::from([(moved, 5), (new, 5), (overtaken, 6)]);
+            let mut drawn = DrawnValues { by_sequence, latest: Some(latest) };
+            Traces { current: current.clone(), latest: Some(moved), ..Traces::default() }.undo(&mut drawn);
+            assert_eq!(drawn.by_sequence, HashMap::from([(moved, 1), (overtaken, 6)]));
+            assert_eq!(drawn.latest, Some(expected));
+        }
     }
 
     #[test]
