@@ -4,4 +4,4 @@
 - **Cause:** The product fitted 38 digits, so it was a `Decimal` of 32 places or more. Its sums kept those, and had at most six digits before the point.
 - **Fix:** From cluster version 3, a product of two factors of 16 places or more is an unconstrained numeric.
 - **Test:** `scripts/exact_numerics.sql`.
-- **Cost:** Such a product is slower, and needs a cast to be exported as Parquet.
+- **Cost:** Such a product is slower, and needs a cast to be exported as Parquet, or to be in an array of which `max` is taken.
