@@ -14,7 +14,8 @@ from rig import Cluster, attempt, has_stopped, undecided, verdict
 with Cluster(segments_per_host=1) as cluster:
     standby = cluster.processes(role="standby")[0]
     session, answers = cluster.connect(on=standby["host"]), []
-    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", f"--attach={standby['pid']}"], stderr=subprocess.DEVNULL)
+    # In the runner's process group, the kernel would wake it if that group lost its parent.
+    tracer = subprocess.Popen(["strace", "-f", "-qq", "-o/dev/null", f"--attach={standby['pid']}"], stderr=subprocess.DEVNULL, start_new_session=True)
     await_tracer(standby)
     if tracer.poll() is not None:
         undecided("strace could not attach")
