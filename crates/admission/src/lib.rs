@@ -112,6 +112,8 @@ struct Queue<T> {
     /// Set from a recall in the short lane until no short query waits. Those that wait may be misjudged too, and each
     /// would take a second to show it, so the oldest and the [`recall::rarest`] start in turn.
     is_rarests_turn: Option<bool>,
+    /// The query for which one in the long lane was last forced to stop. It may no longer be waiting.
+    forced_for: Option<u64>,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -140,6 +142,7 @@ impl<T> Queue<T> {
             arrivals: 0,
             load_room: 0,
             is_rarests_turn: None,
+            forced_for: None,
         }
     }
 
@@ -250,8 +253,12 @@ impl<T> Queue<T> {
     }
 
     /// Moves the short queries that have overstayed to the long lane, which frees their memory for other short ones.
-    /// They do not take memory for which a load, or a long query that came before them, is waiting.
+    /// They do not take memory for which a load, or a long query that came before them, is waiting. Nor do they take
+    /// what others were forced to give up.
     fn demote(&mut self, now: Instant) {
+        if self.forced_for.is_some_and(|place| self.waiting.contains_key(&place)) {
+            return;
+        }
         let has_overstayed = |running: &Running| running.lane == Lane::Short && running.work(now) >= SHORT_WORK;
         while let Some((&place, running)) = self.running.iter().find(|(_, running)| has_overstayed(running))
             && let tally = &self.tally(now)

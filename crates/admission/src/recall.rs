@@ -92,6 +92,9 @@ impl<T> Queue<T> {
         // A few long queries are what the long lane is for, however poor their estimates.
         let may_force = lane == Lane::Short || self.misjudged_in(Lane::Long, now).len() > PLACES;
         let is_stuck = may_force && stalled >= self.patience(lane, now);
+        if is_stuck && lane == Lane::Long {
+            self.forced_for = Some(place);
+        }
         let mut is_news = false;
         for place in recalled {
             let recall = if is_stuck && place == youngest { Recall::Forced } else { Recall::Asked };
@@ -217,6 +220,21 @@ mod tests {
             let place = queue.join(demand(20, 50), "medium");
             queue.recall_for(place, 600 * SECOND, start + 1000 * SECOND);
             assert_eq!(recalled(&queue).last(), Some(&(count as u64, expected)));
+        }
+    }
+
+    #[test]
+    fn what_a_forced_query_frees_goes_to_the_query_that_waited_and_not_to_the_crowd() {
+        let mut queue = queue_of(&[(demand(5, 1), "endless"); 30]);
+        let start = Instant::now();
+        (0..5).for_each(|seconds| _ = started(&mut queue, start + seconds * SECOND));
+        let place = queue.join(demand(12, 50), "medium");
+        let now = start + 100 * SECOND;
+        for expected in [&[][..], &[], &["medium"]] {
+            queue.recall_for(place, 90 * SECOND, now);
+            let (forced, _) = recalled(&queue).into_iter().find(|(_, recall)| *recall == Recall::Forced).unwrap();
+            queue.leave(forced);
+            assert_eq!(started(&mut queue, now), expected);
         }
     }
 
