@@ -1,5 +1,8 @@
 //! The `ledgerline` program: every process of a cluster, and the commands that manage one.
 
+// A conversation's future holds those of a whole statement, and a release build lays it out in this crate too.
+#![recursion_limit = "256"]
+
 mod declare_lost;
 mod demo;
 mod down;
