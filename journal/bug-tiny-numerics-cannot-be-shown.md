@@ -4,4 +4,4 @@
 - **Cause:** A numeric had at most 38 places.
 - **Fix:** [An unconstrained numeric is now exact](numerics.md#any-number-of-digits). The search for lost digits remains for clusters below version 3, and finds nothing afterwards.
 - **Test:** `scripts/tiny_numerics.sql` has the statements that used to be expected to fail. `cluster/releases.rs` still expects that of them below version 3,
-  but for [three that were never caught there](bug-tiny-numerics-lose-digits-before-an-upgrade.md).
+  including [three that were long missed there](bug-tiny-numerics-lose-digits-before-an-upgrade.md).

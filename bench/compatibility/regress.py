@@ -31,6 +31,7 @@ from regression.comparison import BROKEN, Outcome, Pair
 
 PORTS_PER_CLUSTER = 100
 DIFFERENCES = Path(__file__).with_name("regression") / "differences.txt"
+TIMEOUT = "Ledgerline: 57014 canceling statement due to statement timeout"
 
 
 @cache
@@ -129,7 +130,7 @@ def listed_differences():
 
 def is_listed(statement, listed):
     """The list may excuse a timeout, but never a crash, a hang or an internal error, which have the same verdict."""
-    if statement["verdict"].startswith(BROKEN) and not statement["detail"].startswith("Ledgerline: 57014 "):
+    if statement["verdict"].startswith(BROKEN) and not statement["detail"].startswith(TIMEOUT):
         return False
     return listed.get(statement["place"]) == statement["verdict"]
 

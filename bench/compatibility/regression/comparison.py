@@ -352,9 +352,10 @@ class Pair:
 
     def judge(self, sql, ours, theirs):
         detail = f"Ledgerline: {ours}\nPostgreSQL: {theirs}"
-        if theirs.error == "57014":
+        is_broken = ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40")
+        if theirs.error == "57014" and (ours.error == "57014" or not is_broken):
             return Outcome(TOO_SLOW)
-        if ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40"):
+        if is_broken:
             return Outcome(BROKEN, detail)
         if not ours.error and theirs.message.endswith("regular expression is too complex") and has_known_answer(sql, ours):
             return Outcome(TOO_COMPLEX, detail)

@@ -267,9 +267,28 @@ async fn below_version_3_digits_that_were_lost_to_an_underflow_never_reach_the_r
         "SELECT exp(-x) FROM t UNION ALL SELECT 1",
         "WITH s AS MATERIALIZED (SELECT exp(-x) AS w FROM t) SELECT a.w FROM s a, s b",
         "INSERT INTO t SELECT id, exp(-x) FROM t",
+        "SELECT sum(exp(-x) + 0 * random()::numeric) FROM t",
+        "SELECT sum(1e-20 / (x * 1e25) * (1 + random())::int) OVER (), x - 1 FROM t",
+        "SELECT max(1e-20 / (x * 1e25)), max(x - 1) FROM t",
+        "SELECT min(-(1e-20 / ((x - 1) * 1e25))), sum(x) FROM t",
+        "WITH s AS MATERIALIZED (SELECT 1e-20 / (x * 1e25) AS w, x FROM t) SELECT max(a.w), max(b.x - 1) FROM s a, s b",
+        "SELECT (1e-12 / x * (x / 7)) ^ 2 FROM t",
     ] {
         let error = session.error(sql).await;
         assert!(error.starts_with("22003") && error.contains("underflows"), "{sql}: {error}");
+    }
+
+    // What is left when long values cancel has not underflowed.
+    let deviation = "(id / 130.0) * (1 / 7.0) * (1 / 3.0) - (id / 130.0) * ((1 / 7.0) * (1 / 3.0))";
+    session.run(&format!("CREATE TABLE kept AS SELECT x, {deviation} AS deviation FROM t")).await;
+    assert_eq!(session.value("SELECT count(*) > 0 FROM kept WHERE deviation <> 0").await, "t");
+    for sql in [
+        format!("SELECT max(abs({deviation})), max(abs({deviation}) / x) FROM t"),
+        "SELECT max(abs(deviation) * 100), sum(deviation ^ 2), max(x / 3 - 1) FROM kept".to_owned(),
+        "SELECT round(sum(exp(-x) + 0 * random()::numeric), 4), round(max((x / 7000 * (1 / 7.0)) ^ 12), 4) FROM t"
+            .to_owned(),
+    ] {
+        session.run(&sql).await;
     }
 }
 

@@ -25,17 +25,21 @@ impl SeenNumerics {
         let mut columns = HashSet::new();
         add_all(root.columns.iter().filter(|column| !chosen_last.contains(&column.id)), &mut columns);
         trace(root, &mut columns);
-        // Without a power, a faint value is more likely to be what a difference has left.
-        if has_power || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"]) {
-            let mut checked = HashSet::new();
-            root.visit(&mut |node| {
-                // The groups that a HAVING leaves out are not seen.
-                let source = if matches!(node.operator, Operator::Filter(_)) { &node.inputs[0] } else { node };
-                let is_due = |id: &ColumnId| columns.contains(id) && checked.insert(*id);
-                let seen = extremes_of(source).into_iter().filter(is_due).collect();
-                chosen.entry(node.id).or_default().extend(numeric_positions(node, &seen));
-            });
-        }
+        // Without a power, a faint value is more likely to be what a difference has left, if it may come from one.
+        let is_any_suspect = has_power || !has_numeric_call(root, &["-"]) && has_numeric_call(root, &["*", "/"]);
+        let origins = Origins::of(root);
+        let is_suspect = |id: &ColumnId| is_any_suspect || origins.can_only_underflow(*id);
+        let mut checked = HashSet::new();
+        root.visit(&mut |node| {
+            // The groups that a HAVING leaves out are not seen.
+            let source = if matches!(node.operator, Operator::Filter(_)) { &node.inputs[0] } else { node };
+            // Any other sum is made of two, and is checked where those are added.
+            let is_volatile = |id: &ColumnId| origins.is_volatile(*id);
+            let sums = finished(source, |function| function == AggregateFunction::Sum).into_iter().filter(is_volatile);
+            let is_due = |id: &ColumnId| columns.contains(id) && checked.insert(*id);
+            let seen = extremes_of(source).into_iter().filter(is_suspect).chain(sums).filter(is_due).collect();
+            chosen.entry(node.id).or_default().extend(numeric_positions(node, &seen));
+        });
         chosen.retain(|_, positions| !positions.is_empty());
         Self { columns, chosen }
     }
@@ -74,15 +78,110 @@ fn extremes_and_top_keys(root: &Node) -> HashSet<ColumnId> {
 /// The maxima, minima, modes and discrete percentiles that this node finishes.
 fn extremes_of(node: &Node) -> Vec<ColumnId> {
     use AggregateFunction::{Max, Min, Mode, PercentileDisc};
+    finished(node, |function| matches!(function, Max | Min | Mode | PercentileDisc))
+}
+
+fn finished(node: &Node, is_wanted: impl Fn(AggregateFunction) -> bool) -> Vec<ColumnId> {
     if matches!(node.operator, Operator::Aggregate { partial: true, .. }) {
         return Vec::new();
     }
-    let is_extreme = |it: &Aggregate| matches!(it.function, Max | Min | Mode | PercentileDisc);
-    aggregates_of(node)
-        .into_iter()
-        .filter(|(_, aggregate)| is_extreme(aggregate))
-        .map(|(column, _)| column.id)
-        .collect()
+    let wanted = aggregates_of(node).into_iter().filter(|(_, aggregate)| is_wanted(aggregate.function));
+    wanted.map(|(column, _)| column.id).collect()
+}
+
+/// What went into a numeric, as far as that could make it tiny.
+#[derive(Clone, Copy, Default)]
+struct Origin {
+    /// A quotient, or a product of fractions.
+    has_product: bool,
+    /// A sum, difference or remainder, in which long values may cancel.
+    has_sum: bool,
+    is_volatile: bool,
+}
+
+impl Origin {
+    fn or(self, other: Self) -> Self {
+        Self {
+            has_product: self.has_product || other.has_product,
+            has_sum: self.has_sum || other.has_sum,
+            is_volatile: self.is_volatile || other.is_volatile,
+        }
+    }
+}
+
+/// Those of a plan's computed columns.
+#[derive(Default)]
+struct Origins(HashMap<ColumnId, Origin>);
+
+impl Origins {
+    fn of(root: &Node) -> Self {
+        let mut origins = Self::default();
+        origins.add_columns(root);
+        origins
+    }
+
+    fn can_only_underflow(&self, column: ColumnId) -> bool {
+        let origin = self.of_column(column);
+        origin.has_product && !origin.has_sum
+    }
+
+    fn is_volatile(&self, column: ColumnId) -> bool {
+        self.of_column(column).is_volatile
+    }
+
+    fn add_columns(&mut self, node: &Node) {
+        node.inputs.iter().for_each(|input| self.add_columns(input));
+        match &node.operator {
+            Operator::Project(exprs) => exprs.iter().for_each(|(column, expr)| self.add(column, self.of_expr(expr))),
+            Operator::UnionAll { columns } | Operator::Recursive { columns, .. } => {
+                for (column, source) in node.inputs.iter().flat_map(|input| columns.iter().zip(&input.columns)) {
+                    self.add(column, self.of_column(source.id));
+                }
+            }
+            Operator::CteScan { columns, .. } => {
+                columns.iter().for_each(|(column, kept)| self.add(column, self.of_column(*kept)));
+            }
+            _ => {
+                for (column, aggregate) in aggregates_of(node) {
+                    let own = Origin { has_sum: aggregate.function == AggregateFunction::Sum, ..Origin::default() };
+                    self.add(column, aggregate.exprs().map(|expr| self.of_expr(expr)).fold(own, Origin::or));
+                }
+            }
+        }
+    }
+
+    fn add(&mut self, column: &Column, origin: Origin) {
+        if column.ty == Type::Numeric {
+            self.0.insert(column.id, self.of_column(column.id).or(origin));
+        }
+    }
+
+    fn of_column(&self, column: ColumnId) -> Origin {
+        self.0.get(&column).copied().unwrap_or_default()
+    }
+
+    fn of_expr(&self, expr: &Expr) -> Origin {
+        let own = match expr {
+            Expr::Column(column) => return self.of_column(column.id),
+            _ if expr.ty() != Type::Numeric => return Origin { is_volatile: expr.is_volatile(), ..Origin::default() },
+            Expr::Call { name, args, .. } => match (&**name, &args[..]) {
+                // What cancels in a divisor does not make the quotient smaller.
+                ("/", [dividend, divisor]) => {
+                    let own = Origin { has_product: true, has_sum: false, ..self.of_expr(divisor) };
+                    return own.or(self.of_expr(dividend));
+                }
+                ("*", _) => Origin { has_product: !args.iter().any(is_whole), ..Origin::default() },
+                ("+" | "-" | "%" | "mod", [_, _]) => Origin { has_sum: true, ..Origin::default() },
+                _ => Origin::default(),
+            },
+            _ => Origin::default(),
+        };
+        expr.children().into_iter().map(|operand| self.of_expr(operand)).fold(own, Origin::or)
+    }
+}
+
+fn is_whole(factor: &Expr) -> bool {
+    expr::has_few_places(factor) && matches!(expr::fixed_scale(factor.clone()).ty(), Type::Decimal { scale: 0, .. })
 }
 
 fn aggregates_of(node: &Node) -> Vec<(&Column, &Aggregate)> {

@@ -60,10 +60,13 @@ pub const FUNCTIONS: &[Overload] = &[
         logarithm(r, &r.numeric(1), transcendental::log(&r.numeric(0), &r.numeric(1))?)
     }),
     function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
-        // A whole power has just the places that it has in PostgreSQL, however small it is.
-        let is_as_short = |_: &_| r.numeric(0).is_zero() || r.numeric(1).trimmed().scale() == 0;
-        r.call.check_magnifying(|| is_faint(&r.numeric(0)) && r.numeric(1).compare(&from_int(1)).is_lt())?;
-        ok(r.call.check_underflow(transcendental::power(&r.numeric(0), &r.numeric(1))?, 1, is_as_short)?)
+        // A whole power has the places of its base, as in PostgreSQL, however small it is. But the base may have lost some.
+        let base = r.numeric(0);
+        let is_rounded = base.is_approximate && base.scale() == numeric::MAX_DIGITS && !is_faint(&base);
+        let is_whole = || r.numeric(1).trimmed().scale() == 0;
+        let is_as_short = |power: &model::Numeric| base.is_zero() || is_whole() && (power.is_zero() || !is_rounded);
+        r.call.check_magnifying(|| is_faint(&base) && r.numeric(1).compare(&from_int(1)).is_lt())?;
+        ok(r.call.check_underflow(transcendental::power(&base, &r.numeric(1))?, 1, is_as_short)?)
     }),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),

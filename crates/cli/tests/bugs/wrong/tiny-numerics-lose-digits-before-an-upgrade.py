@@ -1,4 +1,4 @@
-"""Below cluster version 3, some results under 1e-22 are shown with wrong or missing digits, where most fail with 22003.
+"""Below cluster version 3, some results under 1e-22 were shown with wrong or missing digits, where most fail with 22003.
 Cause: in 38 places, what has underflowed looks like what is left when long values cancel (crates/expr/src/numeric/underflow.rs).
 """
 

@@ -1,0 +1,29 @@
+"""Below cluster version 3, a `max` or `min` under 1e-22 that comes of a difference is shown with wrong digits, where others fail with 22003.
+Cause: in 38 places, what has underflowed looks like what is left when long values cancel (crates/executor/src/worker/seen_numerics.rs).
+"""
+
+import subprocess
+from pathlib import Path
+
+import rig
+
+TINY = [
+    "SELECT max((x - 1) * 1e-20 / 1e25)::text FROM t",
+    "SELECT max(1e-20 / (x * 1e25) - 0)::text FROM t",
+]
+
+
+class NotRaised(rig.Cluster):
+    def up(self):
+        subprocess.run(["tar", "-xJf", Path(__file__).parents[1] / "promise/_release-0.1.tar.xz", "-C", self.dir], check=True)
+        self.options = []
+        super().up()
+
+
+with NotRaised() as cluster:
+    db = cluster.connect()
+    db.execute("CREATE TABLE t AS SELECT g * 1.5::numeric AS x FROM generate_series(70, 90) g")
+    answers = {sql: rig.attempt(db, sql) for sql in TINY}
+    # PostgreSQL gives each of them more than 38 places.
+    wrong = [f"{sql}: {rows[0][0]}" for sql, rows in answers.items() if rows != "22003" and len(rows[0][0]) <= len("0.") + 38]
+    rig.verdict(wrong, "\n".join([f"{len(wrong)} of {len(TINY)} have lost digits", *wrong]))
