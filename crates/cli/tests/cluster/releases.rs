@@ -284,7 +284,8 @@ async fn below_version_3_digits_that_were_lost_to_an_underflow_never_reach_the_r
     assert_eq!(session.value("SELECT count(*) > 0 FROM kept WHERE deviation <> 0").await, "t");
     for sql in [
         format!("SELECT max(abs({deviation})), max(abs({deviation}) / x) FROM t"),
-        "SELECT max(abs(deviation) * 100), sum(deviation ^ 2), max(x / 3 - 1) FROM kept".to_owned(),
+        "SELECT max(abs(deviation) * 100), max(x / 3 - 1) FROM kept".to_owned(),
+        "SELECT deviation ^ 2, sum(deviation ^ 2) OVER () FROM kept".to_owned(),
         "SELECT round(sum(exp(-x) + 0 * random()::numeric), 4), round(max((x / 7000 * (1 / 7.0)) ^ 12), 4) FROM t"
             .to_owned(),
     ] {
