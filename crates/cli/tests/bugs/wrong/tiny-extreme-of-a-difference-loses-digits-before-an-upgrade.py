@@ -1,4 +1,5 @@
 """Below cluster version 3, a `max` or `min` under 1e-22 that comes of a difference is shown with wrong digits, where others fail with 22003.
+And a whole power under 1e-38 is zero.
 Cause: in 38 places, what has underflowed looks like what is left when long values cancel (crates/executor/src/worker/seen_numerics.rs).
 """
 
@@ -10,6 +11,7 @@ import rig
 TINY = [
     "SELECT max((x - 1) * 1e-20 / 1e25)::text FROM t",
     "SELECT max(1e-20 / (x * 1e25) - 0)::text FROM t",
+    "SELECT ((1e-12 / x * (x / 7)) ^ 3)::text FROM t",
 ]
 
 
