@@ -17,7 +17,9 @@ impl SequenceUses {
         let may_be_advanced = |read: &Option<Value>| {
             self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
         };
-        if self.read.iter().any(may_be_advanced) && (!plan.has_at_most_one_row() || has_write(plan)) {
+        let alternates =
+            || calls_for_many_rows(plan, &["(nextval)"]) && calls_for_many_rows(plan, &["(currval)", "(lastval)"]);
+        if self.read.iter().any(may_be_advanced) && (!plan.has_at_most_one_row() || has_write(plan) || alternates()) {
             return Err(SqlError::unsupported(
                 "currval or lastval beside nextval, in a write or in a query of many rows,",
             )
@@ -31,9 +33,27 @@ fn has_write(plan: &Logical) -> bool {
     plan.writes() || plan.inputs().into_iter().any(has_write)
 }
 
+/// A query of one row may have made that row from many.
+fn calls_for_many_rows(mut plan: &Logical, names: &[&str]) -> bool {
+    if let Logical::Limit { limit: Some(0 | 1), input, .. } = plan {
+        plan = input;
+        // These are computed only for the row that is kept.
+        while let Logical::Project { input, .. } = plan {
+            plan = input;
+        }
+    }
+    let inputs = plan.inputs();
+    let is_repeated = || !inputs.iter().all(|input| input.has_at_most_one_row()) || !plan.free_columns().is_empty();
+    plan.exprs().into_iter().any(|expr| calls(expr, names)) && is_repeated()
+        || inputs.iter().any(|input| calls_for_many_rows(input, names))
+}
+
 pub(crate) fn uses_sequence(expr: &Expr) -> bool {
-    const NAMES: [&str; 4] = ["(nextval)", "(setval)", "(currval)", "(lastval)"];
+    calls(expr, &["(nextval)", "(setval)", "(currval)", "(lastval)"])
+}
+
+fn calls(expr: &Expr, names: &[&str]) -> bool {
     let mut is_used = false;
-    expr.visit(&mut |part| is_used |= matches!(part, Expr::Call { name, .. } if NAMES.contains(&&**name)));
+    expr.visit(&mut |part| is_used |= matches!(part, Expr::Call { name, .. } if names.contains(&&**name)));
     is_used
 }
