@@ -5,7 +5,8 @@
 //! have effects. The demand on a WITH query is the greatest among its scans.
 //!
 //! A demand that depends on a join is taken to be for all rows, unless that is a subquery's. So is one that depends on what the calls give, but there
-//! the executor's limit has them made a few at a time, once [`stream_to_limits`] has taken the sort from between.
+//! the executor's limit has them made a few at a time, once [`stream_to_limits`] has taken the sort from between,
+//! or placement has made them a paced stream.
 //!
 //! Invariant: a node's readers would have taken no rows but those that it still outputs.
 
@@ -28,6 +29,11 @@ pub fn limit_to_demand(root: &mut Logical, columns: &mut Columns) {
     if root.runs_even_if_unused() {
         if contains(root, &|node| matches!(node, Logical::Limit { limit: Some(_), .. })) {
             compute_as_read(root);
+            root.visit_mut(&mut |node| {
+                if let Logical::Limit { input, limit: Some(_), .. } = node {
+                    number_before_calls(input, ColumnSet::new());
+                }
+            });
         }
         Pass { columns, scans: HashMap::new() }.visit(root, None);
     }
@@ -65,8 +71,79 @@ fn inputs_run_once(node: &mut Logical) -> Vec<&mut Logical> {
     node.inputs_mut().into_iter().take(count).collect()
 }
 
+/// Moves `row_number() OVER ()` beneath the calls whose values are `tested` above it, so that it need not read them all.
+fn number_before_calls(node: &mut Logical, mut tested: ColumnSet) {
+    let has_calls_tested = reads_calls(node, &tested);
+    match node {
+        Logical::Window { input, window } if only_numbers(window) && has_calls_tested => {
+            let mut rows = &mut **input;
+            while rows.runs_even_if_unused() {
+                let Logical::Project { input, exprs } = rows else { unreachable!("only projections make the calls") };
+                exprs.extend(window.calls.iter().map(|(number, _)| (*number, (*number).into())));
+                rows = input;
+            }
+            *rows = Logical::Window { input: Box::new(rows.take()), window: window.clone() };
+            *node = input.take().fenced();
+        }
+        Logical::Project { input, exprs } => number_before_calls(input, sources_of(&tested, exprs)),
+        Logical::Filter { input, predicate } => number_before_calls(input, &tested | &predicate.columns()),
+        Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
+            tested.extend(ids(&right.free_columns()));
+            if let JoinKind::Mark { test, .. } = kind {
+                tested.extend(test.columns());
+            }
+            number_before_calls(left, tested);
+        }
+        _ => {}
+    }
+}
+
+fn only_numbers(window: &Window) -> bool {
+    window.partition_by.is_empty()
+        && window.order_by.is_empty()
+        && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber)
+}
+
+fn sources_of(columns: &ColumnSet, exprs: &[(Column, Expr)]) -> ColumnSet {
+    columns_of(exprs.iter().filter(|(column, _)| columns.contains(&column.id)).map(|(_, expr)| expr))
+}
+
+/// Whether a call gives one of these columns, and only the projections right beneath this window make calls.
+fn reads_calls(window: &Logical, columns: &ColumnSet) -> bool {
+    let Logical::Window { input, .. } = window else { return false };
+    let (mut rows, mut columns, mut is_read) = (&**input, columns.clone(), false);
+    while let Logical::Project { input, exprs } = rows {
+        is_read |= exprs.iter().any(|(column, expr)| columns.contains(&column.id) && expr.runs_even_if_unused());
+        (rows, columns) = (input, sources_of(&columns, exprs));
+    }
+    is_read && !rows.runs_even_if_unused()
+}
+
 fn is_cte_scan(node: &Logical) -> bool {
     matches!(node, Logical::CteScan { .. })
+}
+
+/// Whether the statement makes calls, and wrote nothing that reads them all before a limit gets a row. Then the sorts, joins
+/// and windows that are later found between them stand only for orders, subqueries and correlated limits.
+pub fn limits_read_streams(root: &Logical) -> bool {
+    root.runs_even_if_unused() && streams(root, false)
+}
+
+fn streams(node: &Logical, is_limited: bool) -> bool {
+    let all_stream = |is_limited| node.inputs().into_iter().all(|input| streams(input, is_limited));
+    match node {
+        _ if !node.runs_even_if_unused() => true,
+        Logical::Limit { limit, .. } => all_stream(is_limited || limit.is_some()),
+        Logical::Filter { .. } | Logical::Project { .. } | Logical::UnionAll { .. } | Logical::Values { .. } => {
+            all_stream(is_limited)
+        }
+        Logical::With { definition, body, .. } => streams(definition, false) && streams(body, is_limited),
+        Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
+            streams(left, is_limited) && streams(right, false)
+        }
+        Logical::Window { .. } => false,
+        _ => !is_limited && all_stream(false),
+    }
 }
 
 /// Removes each sort between a limit and the draws from a sequence that were made in the same order, if a filter lies there.
@@ -264,11 +341,7 @@ impl Pass<'_> {
                 self.visit(input, demand);
             }
             // PostgreSQL numbers the rows as they come.
-            Logical::Window { input, window }
-                if window.partition_by.is_empty()
-                    && window.order_by.is_empty()
-                    && window.calls.iter().all(|(_, call)| call.function == WindowFunction::RowNumber) =>
-            {
+            Logical::Window { input, window } if only_numbers(window) => {
                 self.visit(input, demand.map(Demand::beneath_fence));
             }
             Logical::UnionAll { inputs, .. } => {

@@ -65,7 +65,8 @@ impl Prober {
             let probe = self.pending.next()?;
             if let Some(mut root) = self.query_of(&probe) {
                 prune(&mut root, ColumnSet::new(), rules);
-                return Some((probe, Rewritten { root, outputs: Vec::new(), columns: self.plan.columns.clone() }));
+                let columns = self.plan.columns.clone();
+                return Some((probe, Rewritten { root, outputs: Vec::new(), columns, limits_read_streams: false }));
             }
         }
     }

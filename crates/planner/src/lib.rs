@@ -97,6 +97,7 @@ pub struct Rewritten {
     root: Logical,
     outputs: Vec<Column>,
     columns: Columns,
+    limits_read_streams: bool,
 }
 
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
@@ -115,21 +116,22 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     }
     conditions_before_calls::sink(&mut root, &mut columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
+    let limits_read_streams = calls_on_demand::limits_read_streams(&root);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);
     let root = decorrelate::decorrelate(root, &wanted, turns, &mut columns, context, options)?;
     census.follow("decorrelation", Licence::Decorrelate, &root)?;
     let mut root = rewrite::rewrite(root, &wanted, &mut columns, context)?;
     calls_on_demand::stream_to_limits(&mut root);
-    Ok(Rewritten { root, outputs, columns })
+    Ok(Rewritten { root, outputs, columns, limits_read_streams })
 }
 
 pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
-    let Rewritten { root, outputs, mut columns } = query;
+    let Rewritten { root, outputs, mut columns, limits_read_streams } = query;
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let census = Census::of(&root);
-    let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
+    let path = place::place(root, &outputs, &mut columns, environment, join::plan, limits_read_streams)?;
     let (plan, trace) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;

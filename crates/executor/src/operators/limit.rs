@@ -7,6 +7,8 @@
 //! them. So the node that calls is given no more rows at a time than the limit still lacks. Once that has cost many round
 //! trips for a sequence, the filters are tried on a [forecast](expr::Sequences::forecast) of its values, which tells
 //! how many rows can draw at once.
+//!
+//! Where a union, a join or a correlated limit lies between, the planner has marked the places to pace with [`Valves`].
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -15,11 +17,12 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use expr::{Context, Expr};
 use futures::stream::{AbortHandle, abortable};
 use futures::{StreamExt, TryStreamExt};
-use model::{Batch, Result};
+use model::{Batch, Result, SqlError};
 use plan::physical::{Node, NodeId, Operator};
 
 use crate::operators::rowwise;
-use crate::rowset::columns::positions;
+use crate::rowset::columns::{ids, positions};
+use crate::rowset::key::{Key, Order, compare_rows};
 use crate::stream::{self, Rows};
 
 /// Each cut costs a round trip to the coordinator. After so many on a site, the cuts go by forecasts. After as many again,
@@ -52,9 +55,71 @@ pub struct Pacer {
     nodes: Vec<Node>,
     context: Context,
     cuts: AtomicU64,
+    /// For a valve: the positions of the columns for each of whose values the limit counts anew.
+    groups: Option<Vec<Order>>,
+}
+
+/// The valves beneath a limit, a top-N sort or a partition top-N. Their stream must have one worker.
+pub struct Valves {
+    progress: Progress,
+    pub pacers: Vec<(NodeId, Pacer)>,
+}
+
+impl Valves {
+    pub fn of(reader: &Node, context: &Context) -> Result<Option<Valves>> {
+        let (progress, groups) = match &reader.operator {
+            Operator::Limit { offset, limit: limit @ Some(_) } => (Progress::new(*offset, *limit), &[][..]),
+            Operator::Sort { limit: limit @ Some(_), .. } => (Progress::new(0, *limit), &[][..]),
+            Operator::PartitionTopN(plan) => (Progress::new(0, Some(plan.last_rank.into())), &plan.partition_by[..]),
+            _ => return Ok(None),
+        };
+        let mut pacers = Vec::new();
+        for (valve, way) in ways_to_valves(&reader.inputs[0]) {
+            let groups: Vec<_> = groups.iter().filter_map(Expr::as_column).collect();
+            let groups = positions(&groups, &valve.column_ids())?.into_iter().map(Order::ascending).collect();
+            let nodes = way.into_iter().cloned().collect();
+            pacers.push((valve.id, Pacer { groups: Some(groups), ..Pacer::new(&progress, nodes, context) }));
+        }
+        Ok((!pacers.is_empty()).then_some(Valves { progress, pacers }))
+    }
+
+    /// Counts the rows that come to the reader.
+    pub fn count(&self, rows: Rows) -> Rows {
+        let seen = self.progress.seen.clone();
+        stream::map(rows, move |batch| {
+            seen.fetch_add(batch.rows() as u64, Relaxed);
+            Ok(batch)
+        })
+    }
+}
+
+/// Whether a node's rows come through a valve, so that none may be held back to make larger batches.
+pub fn is_paced(node: &Node) -> bool {
+    !ways_to_valves(node).is_empty()
+}
+
+/// Each valve, with the nodes above it up to this one.
+fn ways_to_valves(node: &Node) -> Vec<(&Node, Vec<&Node>)> {
+    match node.operator {
+        _ if node.operator.is_valve() => vec![(node, Vec::new())],
+        Operator::Filter(_)
+        | Operator::Project(_)
+        | Operator::UnionAll { .. }
+        | Operator::Join(_)
+        | Operator::With { .. } => {
+            let mut ways: Vec<_> = node.streamed_inputs().iter().flat_map(ways_to_valves).collect();
+            ways.iter_mut().for_each(|(_, way)| way.push(node));
+            ways
+        }
+        _ => Vec::new(),
+    }
 }
 
 impl Pacer {
+    fn new(progress: &Progress, nodes: Vec<Node>, context: &Context) -> Pacer {
+        Pacer { progress: progress.clone(), nodes, context: context.clone(), cuts: AtomicU64::new(0), groups: None }
+    }
+
     /// Returns the node to pace too: the lowest that makes calls for rows which a filter may keep from the limit.
     pub fn of(limit: &Node, progress: &Progress, context: &Context) -> Option<(NodeId, Pacer)> {
         let mut passed = Vec::new();
@@ -71,10 +136,13 @@ impl Pacer {
         }
         let nodes: Vec<_> = passed[..depth].iter().rev().map(|node| Node::clone(node)).collect();
         let paced = nodes.first()?.id;
-        Some((paced, Pacer { progress: progress.clone(), nodes, context: context.clone(), cuts: AtomicU64::new(0) }))
+        Some((paced, Pacer::new(progress, nodes, context)))
     }
 
     pub fn pace(self: Arc<Self>, mut rows: Rows) -> Rows {
+        if let Some(groups) = self.groups.clone() {
+            return self.pace_valve(groups, rows);
+        }
         stream::generate(|output| async move {
             while let Some(mut rest) = rows.try_next().await? {
                 while rest.rows() > 0 {
@@ -82,6 +150,43 @@ impl Pacer {
                     output.emit(rest.slice(0, length)).await;
                     rest = rest.slice(length, rest.rows() - length);
                 }
+            }
+            Ok(())
+        })
+    }
+
+    /// Paces a valve, which also drops the rows that come once the reader has enough.
+    fn pace_valve(self: Arc<Self>, groups: Vec<Order>, mut rows: Rows) -> Rows {
+        stream::generate(|output| async move {
+            let is_met = || self.progress.seen.load(Relaxed) >= self.progress.end;
+            let mut last: Option<(Vec<Key>, usize)> = None;
+            while !(groups.is_empty() && is_met())
+                && let Some(batch) = rows.try_next().await?
+            {
+                if batch.rows() == 0 {
+                    output.still_working().await;
+                    continue;
+                }
+                let keys = Key::of_batch(&batch, &groups)?;
+                let differs =
+                    |row: usize, other: &[Key], of_other| compare_rows(&keys, row, other, of_other, &groups).is_ne();
+                let mut start = 0;
+                while start < batch.rows() {
+                    let is_new = start > 0 || last.as_ref().is_some_and(|(last, row)| differs(0, last, *row));
+                    if is_new {
+                        self.progress.seen.store(0, Relaxed);
+                        self.cuts.store(0, Relaxed);
+                    }
+                    let end = (start..batch.rows()).find(|row| differs(*row, &keys, start)).unwrap_or(batch.rows());
+                    while start < end && !is_met() {
+                        let length = self.rows_needed(&batch.slice(start, end - start)).await;
+                        output.emit(batch.slice(start, length)).await;
+                        start += length;
+                    }
+                    start = end;
+                }
+                last = Some((keys, batch.rows() - 1));
+                output.still_working().await;
             }
             Ok(())
         })
@@ -116,6 +221,8 @@ impl Pacer {
             rows = match &node.operator {
                 Operator::Filter(predicate) => rowwise::filter(node, predicate, &context, rows)?,
                 Operator::Project(exprs) => rowwise::project(node, exprs, &HashSet::new(), &context, rows)?,
+                Operator::UnionAll { columns } => rowwise::select(rows, &positions(&node.columns, &ids(columns))?),
+                Operator::Join(_) | Operator::With { .. } => return Err(SqlError::unsupported("a forecast of a join")),
                 // A limit on the way can only make them fewer.
                 _ => rowwise::select(rows, &positions(&node.columns, &node.inputs[0].column_ids())?),
             };

@@ -51,6 +51,16 @@ impl Run {
         input.into_iter().map(|rows| pacers.iter().fold(rows, |rows, pacer| pacer.clone().pace(rows))).collect()
     }
 
+    /// Opens the only input of `reader`, which paces the valves beneath it, if there are any.
+    pub fn open_for(self: &Arc<Self>, reader: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
+        let input = &reader.inputs[0];
+        let Some(mut valves) = limit::Valves::of(reader, &self.local.context)? else {
+            return self.open(input, gang, width);
+        };
+        self.paces.lock().extend(valves.pacers.drain(..).map(|(valve, pacer)| (valve, vec![Arc::new(pacer)])));
+        Ok(self.open(input, gang, 1)?.into_iter().map(|rows| valves.count(rows)).collect())
+    }
+
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let input = |position: usize| self.open(&node.inputs[position], gang, width);
         let setup = self.local.setup(node, width);
@@ -92,17 +102,22 @@ impl Run {
             Operator::Project(exprs) => {
                 rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, self.paced(node, input(0)?))
             }
+            operator if operator.is_valve() => {
+                let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
+                Ok(self.paced(node, rowwise::select(input(0)?, &outputs)))
+            }
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
                 if let Some((paced, pacer)) = limit::Pacer::of(node, &progress, context) {
                     self.paces.lock().entry(paced).or_default().push(Arc::new(pacer));
                 }
-                limit::limit(node, *offset, *limit, progress, input(0)?)
+                limit::limit(node, *offset, *limit, progress, self.open_for(node, gang, width)?)
             }
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
                 let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
                     Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
+                    _ if limit::is_paced(&node.inputs[0]) => input(0)?.into_iter().map(ProbeInput::Rows).collect(),
                     _ => input(0)?.into_iter().map(coalesce).map(ProbeInput::Rows).collect(),
                 };
                 if built.outputs_nothing()
@@ -132,7 +147,7 @@ impl Run {
                 self.with_scan_totals(node, workers.into_iter().map(partial).collect::<Result<_>>()?)
             }
             Operator::PartitionTopN(plan) => {
-                let workers = input(0)?;
+                let workers = self.open_for(node, gang, width)?;
                 let lists = partition_top_n::partition_top_n(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }

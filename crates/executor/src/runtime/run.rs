@@ -149,6 +149,9 @@ impl Run {
                 } else if self.local.grid.contains(phase.gang, self.local.here) {
                     let input = match self.open_messages(phase.input, phase.gang, width) {
                         Some(workers) => Input::Messages(workers),
+                        None if let Sink::Breaker(node, BreakerKind::Sort) = phase.sink => {
+                            Input::Rows(self.open_for(node, phase.gang, width)?)
+                        }
                         None => Input::Rows(self.open(phase.input, phase.gang, width)?),
                     };
                     try_join(self.feed(phase.input, phase.gang, width), self.fill(&phase, input, width)).await?;

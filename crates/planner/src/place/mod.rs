@@ -20,6 +20,7 @@ mod join_tree;
 mod leaves;
 mod motion;
 mod order;
+mod paced;
 mod percentiles;
 mod ranges;
 mod totals;
@@ -75,6 +76,8 @@ pub struct Planner<'a> {
     limited_series: ColumnSet,
     /// Set by a limit, and taken by the grouping beneath it.
     first_groups: Option<first_groups::FirstGroups>,
+    /// Whether calls may be [`paced`]. See [`crate::calls_on_demand::limits_read_streams`].
+    limits_read_streams: bool,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
@@ -87,6 +90,7 @@ pub fn place(
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
+    limits_read_streams: bool,
 ) -> Result<Path> {
     digests::digest_long_keys(&mut root, outputs, columns, environment);
     let drops_rows =
@@ -94,7 +98,8 @@ pub fn place(
     let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)
         && rewrite::contains(&root, &drops_rows)
         && !rewrite::contains(&root, &|node| matches!(node, Logical::Delete { .. }));
-    let mut place = |root, deferred| place_once(root, outputs, columns, environment, search_joins, deferred);
+    let mut place =
+        |root, deferred| place_once(root, outputs, columns, environment, search_joins, limits_read_streams, deferred);
     if !may_fetch {
         return Ok(place(root, None)?.0);
     }
@@ -113,6 +118,7 @@ fn place_once(
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
+    limits_read_streams: bool,
     deferred: Option<ColumnSet>,
 ) -> Result<(Path, ColumnSet)> {
     let touches_tables = rewrite::contains(&root, &|node| matches!(node, Logical::Scan(_)) || node.writes());
@@ -145,6 +151,7 @@ fn place_once(
         wide_scans: Vec::new(),
         deferred: deferred.unwrap_or_default(),
         first_groups: None,
+        limits_read_streams,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));

@@ -24,11 +24,16 @@ impl Planner<'_> {
     pub(super) fn sort(
         &mut self,
         input: Logical,
-        mut keys: Vec<SortKey>,
+        keys: Vec<SortKey>,
         limit: Option<u64>,
         home: Sites,
     ) -> Result<Choices> {
-        let Choices { profile, paths } = self.plan_towards(input, home)?;
+        let input = self.plan_towards(input, home)?;
+        Ok(self.sorted(input, keys, limit))
+    }
+
+    pub(super) fn sorted(&mut self, input: Choices, mut keys: Vec<SortKey>, limit: Option<u64>) -> Choices {
+        let Choices { profile, paths } = input;
         // The merge must see the very values that were sorted, even of `random()`.
         let mut computed = Vec::new();
         for key in keys.iter_mut().filter(|key| key.expr.as_column().is_none()) {
@@ -51,7 +56,7 @@ impl Planner<'_> {
             path.then(Operator::Sort { keys: keys.clone(), limit }, rows, cost)
         });
         let sorted = sorted.collect();
-        Ok(Choices::new(profile, sorted))
+        Choices::new(profile, sorted)
     }
 
     /// Whether a top-N's bound can reach this scan, which then reads little of a table that is stored in the sort's order.
@@ -71,7 +76,9 @@ impl Planner<'_> {
         }
         self.limited_series.extend(series_beneath(&input));
         let wanted = limit.map(|limit| limit.saturating_add(offset));
+        let paced = wanted.map(|rows| self.paced_for_limit(&input, rows)).transpose()?.flatten();
         let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
+            _ if let Some(paced) = paced => paced,
             Logical::Sort { input, keys } => {
                 let kept = wanted.filter(|_| self.rules().try_fire(Rule::TopNSort));
                 self.sort(*input, keys, kept, home)?
