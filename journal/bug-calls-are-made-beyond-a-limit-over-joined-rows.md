@@ -1,18 +1,27 @@
 # Calls are made beyond a limit over joined rows (open)
 
-**Shows.** A WHERE tests the drawn value, and the sequence moves further than in PostgreSQL. The test has a subquery, or a window lies between, or the WITH query that draws has several readers. The rows are right.
-If the limit is in a correlated subquery, the later outer rows also get higher values. No value is given twice.
-The sequence also moves too far if the limit is over a UNION ALL, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are.
-So it does under `FETCH FIRST (subquery) ROWS WITH TIES`, and if a WHERE over a UNION ALL has a subquery that can both fail and vary, where the rows also get higher values.
+**Shows.** The sequence moves further than in PostgreSQL. No value is given twice.
 
-**Cause.** Only the calls can tell how many rows are needed, and a limit paces them only through filters, projections and limits. A join, a window or a spool reads all its rows first, and a correlated limit is a window.
+- WHERE tests the drawn value in one of several readers of a WITH query, above a second ORDER BY, or above a window, unless that is `row_number() OVER ()` right over the calls.
+  Or it does so with a subquery whose join spills, is expected to hold more than 16 MB, or refuses more than about 8,000 values.
+- A correlated limit is over a subquery or a UNION ALL, or takes more than 255 rows. The later outer rows also get higher values.
+- The limit is over a VALUES list, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
+- A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.
 
-**Tried.** The [streaming cases](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are mended. Three ways were worked out on paper for the rest:
+**Cause.** Only the calls can tell how many rows are needed, and a window, a spool or a join that spills reads all its rows first.
 
+**Tried.** [Streams](bug-calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) are mended, and so are [unions, subqueries and most correlated limits](bug-calls-are-made-beyond-a-limit-over-unions-and-subqueries.md), by making the calls on demand on one site.
+That does not reach the rest:
+
+- A spool is written whole before its readers start, which is why no site can wait for ever.
+- A correlated limit credits the rows that arrive to the outer row whose turn it is. A join may hold rows back, and a union has all outer rows in each branch, so it could drop a row that is wanted.
+- Its count travels in a partition top-N, which has one byte for it. More needs a new version of the plan's format.
+
+Four other ways were worked out on paper:
+
+- A recursion that makes the calls of one row in each round. Its step may read all rows in each round, which is quadratic.
 - A trial run on a forecast of the sequence, to find the last row that is read. If another session draws meanwhile, the real run may return too few rows, which is worse.
-- Running the statement again for a few more rows each time. That is quadratic.
+- Running the statement again for a few more rows each time. That is quadratic too.
 - Giving unused values back. The leader would need a new call, the limit would have to report the last value that it took, and a correlated subquery would still be wrong.
-
-It needs an executor that can run a subquery for one outer row, and a join that keeps the order and the batches of its probe side.
 
 **Test.** `wrong/calls-are-made-beyond-a-limit-over-joined-rows.sql`, an expected failure.

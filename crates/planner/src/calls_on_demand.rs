@@ -141,7 +141,8 @@ fn streams(node: &Logical, is_limited: bool) -> bool {
         Logical::Join { kind, left, right, .. } if is_subquery(kind) => {
             streams(left, is_limited) && streams(right, false)
         }
-        Logical::Window { .. } => false,
+        // A limit whose count has been computed keeps its window.
+        Logical::Window { input, .. } if !matches!(**input, Logical::Limit { limit: Some(_), .. }) => false,
         _ => !is_limited && all_stream(false),
     }
 }

@@ -17,7 +17,7 @@ use plan::{Columns, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 use super::postpone::expose_order;
 use super::reuse::Kept;
 use super::volatile::{add_row_number, is_drawn_anew, is_drawn_for_each_row};
-use super::{Decorrelator, Outer, uses_any};
+use super::{Decorrelator, Outer, pass_on, used_among, uses_any};
 use crate::rewrite::{compute_arguments_first, contains};
 use crate::scalar::{is_swayed_by_order, only_if};
 use crate::subquery_joins::{correlated_columns, is_subquery, joins_subquery};
@@ -133,8 +133,21 @@ pub(super) fn order_of_calls(node: &mut Logical, columns: &mut Columns) -> Optio
     }
     let is_swayed = node.exprs().into_iter().any(is_swayed_by_order);
     match node {
-        Logical::Project { input, .. } | Logical::Filter { input, .. } if is_swayed => Some(expose_order(input)),
+        Logical::Project { input, .. } | Logical::Filter { input, .. } if is_swayed => Some(order_of_filtered(input)),
         _ => None,
+    }
+}
+
+/// A condition on outer columns sinks beneath calls, but not beneath their sort.
+fn order_of_filtered(rows: &mut Logical) -> Vec<SortKey> {
+    match rows {
+        Logical::Filter { input, .. } => order_of_filtered(input),
+        Logical::Project { input, exprs } => {
+            let keys = order_of_filtered(input);
+            pass_on(exprs, used_among(keys.iter().map(|key| &key.expr), &input.outputs()));
+            keys
+        }
+        _ => expose_order(rows),
     }
 }
 

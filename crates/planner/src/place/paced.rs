@@ -48,6 +48,14 @@ impl Wanted {
         Some(Wanted { groups, order, ..*self })
     }
 
+    fn order_within_groups(&self) -> Vec<SortKey> {
+        self.order
+            .iter()
+            .filter(|key| key.expr.as_column().is_none_or(|it| !self.groups.contains(&it)))
+            .cloned()
+            .collect()
+    }
+
     fn filtered(&self) -> Wanted {
         Wanted { rows: None, ..self.clone() }
     }
@@ -133,11 +141,19 @@ impl Planner<'_> {
                 let planned = self.paced_input(input, &wanted)?;
                 Ok(planned.map(|(profile, path)| (profile.project(exprs), self.extend(path, exprs))))
             }
+            // PostgreSQL tests it beneath the sort, and so for all rows.
+            Logical::Filter { input, .. } if !streams_calls(input) && !wanted.order_within_groups().is_empty() => {
+                Ok(None)
+            }
             Logical::Filter { input, predicate } => {
                 let Some((mut profile, path)) = self.paced_input(input, &wanted.filtered())? else { return Ok(None) };
                 profile.filter(predicate);
                 let kept = (profile.rows / path.rows).min(1.0);
                 Ok(Some((profile, self.filter(path, predicate, kept))))
+            }
+            // VALUES makes its calls even if it is never read.
+            Logical::Values { columns, rows } => {
+                self.paced(&Logical::unit().project(columns.iter().copied().zip(rows[0].clone()).collect()), wanted)
             }
             Logical::Limit { input, .. } => self.paced(input, wanted),
             Logical::With { cte, definition, body } => {
@@ -156,9 +172,7 @@ impl Planner<'_> {
             return self.paced(input, wanted);
         }
         let mut source = input.clone();
-        let is_grouped_by = |key: &SortKey| key.expr.as_column().is_some_and(|it| wanted.groups.contains(&it));
-        let order = wanted.order.iter().filter(|key| !is_grouped_by(key)).cloned().collect_vec();
-        if !is_in_order(&source, &wanted.groups, order) {
+        if !is_in_order(&source, &wanted.groups, wanted.order_within_groups()) {
             return Ok(None);
         }
         if !wanted.groups.is_empty() && !is_sorted(&source) {
@@ -274,8 +288,11 @@ fn streamed(node: &Logical) -> Vec<&Logical> {
 }
 
 fn streams_calls(node: &Logical) -> bool {
-    matches!(node, Logical::Filter { .. } | Logical::Project { .. }) && makes_calls(node)
-        || streamed(node).into_iter().any(streams_calls)
+    let can_wait = match node {
+        Logical::Values { rows, .. } => rows.len() == 1,
+        _ => matches!(node, Logical::Filter { .. } | Logical::Project { .. }),
+    };
+    can_wait && makes_calls(node) || streamed(node).into_iter().any(streams_calls)
 }
 
 /// Whether such a node makes the calls of a stream, or lies above them.
