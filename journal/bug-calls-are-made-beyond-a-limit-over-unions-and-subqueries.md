@@ -16,7 +16,8 @@ Nothing is paced in a statement that sorts, groups or joins its calls beneath a 
 
 **Test:** The reproduction, and `calls_paced.sql` in every mode. The subqueries are only in the former, since they are not paced when their join spills.
 
-**Cost:** These statements run with one worker on one site from their calls upwards. A correlated limit asks the coordinator at least once for each outer row, where it asked once for a batch.
+**Cost:** These statements run with one worker on one site from their calls upwards, and fetch no column late. A correlated limit asks the coordinator at least once for each outer row,
+where it asked once for a batch: 20,000 outer rows took 8 s in a test build on a busy machine, and 0.1 s before.
 No format changes: a valve is a limit without counts, which an older segment leaves open. EXPLAIN shows it as a bare `Limit`.
 
 [Some limits](bug-calls-are-made-beyond-a-limit-over-joined-rows.md) are still open.

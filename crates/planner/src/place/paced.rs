@@ -128,8 +128,9 @@ impl Planner<'_> {
         let planned = self.paced(stream, wanted)?;
         if planned.is_none() {
             self.definitions.truncate(definitions);
-            self.wide_scans.truncate(wide_scans);
         }
+        // A late fetch could put a motion into the stream.
+        self.wide_scans.truncate(wide_scans);
         Ok(planned)
     }
 

@@ -47,3 +47,8 @@ SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT id, k, nextval('s') A
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) q WHERE n NOT IN (SELECT id FROM i) ORDER BY id DESC LIMIT 2;
 SELECT nextval('s'), setval('s', 1, false);
+-- Wide columns are not fetched between the calls and their limit.
+CREATE TABLE wide AS SELECT id, id % 1000 AS k, md5(id::text) || repeat('x', 200) AS x FROM generate_series(1, 300000) id;
+ANALYZE wide;
+(SELECT id, x, 0 FROM wide WHERE k = 1 ORDER BY x) UNION ALL (SELECT id, x, nextval('s') FROM wide ORDER BY id DESC) LIMIT 3 OFFSET 299;
+SELECT nextval('s'), setval('s', 1, false);
