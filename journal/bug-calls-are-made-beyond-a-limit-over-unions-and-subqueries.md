@@ -18,6 +18,7 @@ Nothing is paced in a statement that sorts, groups or joins its calls beneath a 
 
 **Cost:** These statements run with one worker on one site from their calls upwards, and fetch no column late. A correlated limit asks the coordinator at least once for each outer row,
 where it asked once for a batch: 20,000 outer rows took 8 s in a test build on a busy machine, and 0.1 s before.
+At first it asked for every candidate row, and half a million that met no condition took over 20 s. An independent review found that. After 4,096 round trips, each outer row now makes four and then goes by forecasts.
 No format changes: a valve is a limit without counts, which an older segment leaves open. EXPLAIN shows it as a bare `Limit`.
 
 [Some limits](bug-calls-are-made-beyond-a-limit-over-joined-rows.md) are still open.

@@ -28,6 +28,8 @@ use crate::stream::{self, Rows};
 /// Each cut costs a round trip to the coordinator. After so many on a site, the cuts go by forecasts. After as many again,
 /// the forecasts must be wrong, and whole batches draw.
 const MOST_CUTS: u64 = 4096;
+/// A correlated limit has that many for all outer rows together. Each later one goes by forecasts after only so many.
+const MOST_CUTS_OF_LATE_GROUP: u64 = 4;
 
 struct Count {
     seen: Arc<AtomicU64>,
@@ -160,6 +162,7 @@ impl Pacer {
         stream::generate(|output| async move {
             let is_met = || self.progress.seen.load(Relaxed) >= self.progress.end;
             let mut last: Option<(Vec<Key>, usize)> = None;
+            let mut pieces = 0;
             while !(groups.is_empty() && is_met())
                 && let Some(batch) = rows.try_next().await?
             {
@@ -175,13 +178,15 @@ impl Pacer {
                     let is_new = start > 0 || last.as_ref().is_some_and(|(last, row)| differs(0, last, *row));
                     if is_new {
                         self.progress.seen.store(0, Relaxed);
-                        self.cuts.store(0, Relaxed);
+                        let allowed = MOST_CUTS.saturating_sub(pieces).max(MOST_CUTS_OF_LATE_GROUP);
+                        self.cuts.store(MOST_CUTS - allowed, Relaxed);
                     }
                     let end = (start..batch.rows()).find(|row| differs(*row, &keys, start)).unwrap_or(batch.rows());
                     while start < end && !is_met() {
                         let length = self.rows_needed(&batch.slice(start, end - start)).await;
                         output.emit(batch.slice(start, length)).await;
                         start += length;
+                        pieces += 1;
                     }
                     start = end;
                 }

@@ -52,3 +52,6 @@ CREATE TABLE wide AS SELECT id, id % 1000 AS k, md5(id::text) || repeat('x', 200
 ANALYZE wide;
 (SELECT id, x, 0 FROM wide WHERE k = 1 ORDER BY x) UNION ALL (SELECT id, x, nextval('s') FROM wide ORDER BY id DESC) LIMIT 3 OFFSET 299;
 SELECT nextval('s'), setval('s', 1, false);
+-- Once a correlated limit has made many round trips, its later outer rows go by forecasts.
+SELECT id, (SELECT n || ':' || id FROM (SELECT id, nextval('s') AS n FROM generate_series(o.id, 400) id ORDER BY id DESC) d WHERE n % 331 = 0 LIMIT 1) FROM generate_series(1, 200) o (id);
+SELECT nextval('s'), setval('s', 1, false);
