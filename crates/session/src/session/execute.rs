@@ -217,6 +217,8 @@ impl Session {
                     Box::pin(self.check_definitions_are_current(binding, &bound, &view)).await?;
                 }
                 let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
+                // A function that is not volatile has its caller's view, which may be from before any lock.
+                view.txn = self.open_transaction().id();
                 // A portal does not see what its transaction has written since its Bind.
                 if let (Some(work), Statement::Query(_)) = (&work_at_bind, &bound.statement)
                     && !Arc::ptr_eq(work, &view.work)
