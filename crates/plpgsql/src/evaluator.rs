@@ -35,7 +35,7 @@ pub struct SessionFacts {
     pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
-    is_in_security_definer: bool,
+    callers_of_definers: Vec<RoleId>,
     search_path: Vec<String>,
     temp_schema: String,
     segments: u16,
@@ -50,7 +50,7 @@ impl SessionFacts {
             settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
-            is_in_security_definer: session.is_in_security_definer(),
+            callers_of_definers: session.callers_of_definers().to_vec(),
             search_path: session.search_path(),
             temp_schema: session.temp_schema(),
             segments: session.segments(),
@@ -166,8 +166,8 @@ impl Environment for Evaluator {
         self.runtime.survey(routine)
     }
 
-    fn is_in_security_definer(&self) -> bool {
-        self.facts.is_in_security_definer
+    fn callers_of_definers(&self) -> &[RoleId] {
+        &self.facts.callers_of_definers
     }
 
     fn current_role(&self) -> RoleId {

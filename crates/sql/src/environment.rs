@@ -30,9 +30,9 @@ pub trait Environment {
     fn is_restricted(&self) -> bool {
         false
     }
-    /// Whether the statement is run by a SECURITY DEFINER function, or by one that such a function has called.
-    fn is_in_security_definer(&self) -> bool {
-        false
+    /// The role that called each SECURITY DEFINER function within which the statement is run.
+    fn callers_of_definers(&self) -> &[RoleId] {
+        &[]
     }
     fn context(&self) -> &expr::Context;
     /// The role whose rights the statement has: `current_user`.

@@ -113,6 +113,11 @@ impl Binder<'_> {
             Ok((format!("{alias}.{}", stored.name), round_time((*column).into(), stored.second_digits)?))
         };
         let values = columns.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
+        let may_read = |&role: &_| {
+            self.require_on_schema(role, &table.name.schema, Privileges::USAGE).is_ok()
+                && self.check(role, table.id, Privileges::SELECT).is_ok()
+        };
+        let hides_values = !may_read(&self.user()) || !self.environment.callers_of_definers().iter().all(may_read);
         let load = CopyIn {
             table_name: table.log_label().to_owned(),
             columns,
@@ -126,9 +131,7 @@ impl Binder<'_> {
             options: options.unwrap_or(CopyOptions::new(CopyFormat::Text)),
             rejects: self.reject_policy(table, external)?,
             partitions: None,
-            hides_values: self.environment.is_in_security_definer()
-                || !self.may_name(&table.name)
-                || self.require(table.id, Privileges::SELECT).is_err(),
+            hides_values,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (plan, values) = self.project(Logical::CopyIn(load), named)?;

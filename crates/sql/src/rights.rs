@@ -103,7 +103,7 @@ impl Binder<'_> {
     /// it, as in a branch of a CASE that masks it, and so whatever that says must not reach the client.
     pub fn may_have_hidden_value(&self) -> bool {
         let is_anothers_text = self.is_in_stored_text() || !self.calls.inlining.is_empty();
-        self.environment.is_in_security_definer() || is_anothers_text && self.has_hidden_constants()
+        !self.environment.callers_of_definers().is_empty() || is_anothers_text && self.has_hidden_constants()
     }
 
     /// For the failure of a constant, whose message may quote the result of a call.

@@ -338,6 +338,16 @@ async fn a_bad_row_is_not_quoted_to_a_role_that_reads_it_by_anothers_right() {
         assert!(!quotes_value(&format!("SELECT {name}_count()")).await, "{name}");
         session.run(&format!("RESET ROLE; GRANT SELECT ON {name} TO ann; SET ROLE ann")).await;
         assert!(quotes_value(&format!("TABLE {name}_masked")).await, "{name}");
+        assert!(quotes_value(&format!("SELECT {name}_count()")).await, "{name}");
+        session
+            .run(&format!(
+                "RESET ROLE; REVOKE SELECT ON {name} FROM ann;
+                CREATE FUNCTION {name}_relay() RETURNS bigint SECURITY DEFINER LANGUAGE sql AS 'SELECT {name}_count()';
+                ALTER FUNCTION {name}_relay() OWNER TO ann"
+            ))
+            .await;
+        assert!(quotes_value(&format!("SELECT {name}_count()")).await, "{name}");
+        assert!(!quotes_value(&format!("SELECT {name}_relay()")).await, "{name}");
     }
 }
 
@@ -353,4 +363,7 @@ async fn a_function_reads_an_external_table_that_logs_its_errors() {
         .await;
     assert_eq!(session.value("SELECT total()").await, "4");
     assert_eq!(session.value("SELECT rawdata FROM t_errors").await, "two");
+    session.run("ALTER FUNCTION total() STABLE").await;
+    assert_eq!(session.value("SELECT total()").await, "4");
+    assert_eq!(session.value("SELECT count(*) FROM t_errors").await, "2");
 }

@@ -33,8 +33,8 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.scope.is_restricted
     }
 
-    fn is_in_security_definer(&self) -> bool {
-        self.session.routines.scope.is_in_security_definer
+    fn callers_of_definers(&self) -> &[RoleId] {
+        &self.session.routines.scope.callers_of_definers
     }
 
     fn context(&self) -> &expr::Context {

@@ -12,7 +12,7 @@ use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
 use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
-use model::{Batch, ObjectId, Result, SqlError, SqlState, Type, Value};
+use model::{Batch, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
@@ -52,7 +52,8 @@ pub(super) struct Scope {
     /// How many portals are being begun by a FETCH, each within the last.
     pub portals: usize,
     pub has_owners_rights: bool,
-    pub is_in_security_definer: bool,
+    /// The role that called each SECURITY DEFINER function that is running.
+    pub callers_of_definers: Vec<RoleId>,
     /// Set inside a REFRESH or a validation, which may leave nothing behind in the session.
     pub is_restricted: bool,
     /// The logs that the session's own SQL is about to name, as they were when it chose to trust them.
@@ -303,7 +304,7 @@ impl Session {
         let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
         scope.stack.push(*id);
         scope.has_owners_rights |= is_security_definer;
-        scope.is_in_security_definer |= is_security_definer;
+        scope.callers_of_definers.extend(is_security_definer.then(|| self.current_role()));
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
         let context = self.context.clone();
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
