@@ -1,8 +1,9 @@
-# The search path cannot put a function before a built-in one
+# The search path could not put a function before a built-in one
 
-- **Seen:** By an independent review. Under `search_path = compat, pg_catalog`, `upper(text)` is the built-in one, where PostgreSQL calls `compat`'s. `length(char)` has done so too
-  since [it counts as declared for that type](bug-a-planted-length-replaces-the-built-in-for-a-char.md).
-- **Cause:** `beats_built_in` does not look at the order of the path.
-- **Open.** No fix has been tried. Following the order lets a caller replace any built-in in a SECURITY DEFINER function without a path of its own, or in a masking function. PostgreSQL allows
-  that, but the forms of syntax that are bound as calls must then be attacked again.
-- **Test:** `wrong/search-path-cannot-put-a-function-before-a-built-in.sql`, an expected failure.
+- **Seen:** By an independent review. Under `search_path = compat, pg_catalog`, `upper(text)` was the built-in one, where PostgreSQL calls `compat`'s.
+- **Cause:** `beats_built_in` did not look at the order of the path.
+- **Fix:** A function whose schema the path names before `pg_catalog` replaces a built-in one of the same parameters, also one that returns a set. Syntax, `pg_catalog.f` and stored definitions
+  never ask the path. A definition is printed with `pg_catalog.` where the reader's path has a namesake before it. The console sets its own path, and a file log writes `pg_catalog.now()`.
+- **Test:** `scripts/functions_before_built_ins.sql`, `wrong/search-path-cannot-put-a-function-before-a-built-in.sql`, and the console's tests.
+- **Cost:** As in PostgreSQL, a caller can now replace a built-in function in a SECURITY DEFINER function that has no path of its own, or in a masking function that does not write `pg_catalog`.
+  A call that would so replace an aggregate is refused with `0A000`, since its arguments are by then bound as an aggregate's. It works with its schema.

@@ -79,6 +79,8 @@ impl Database {
         };
         let mut config = tokio_postgres::Config::new();
         config.user(&login.user).password(&login.password).dbname(LEDGERLINE).application_name(APPLICATION_NAME);
+        // The role's own path could put another's functions before the built-in ones.
+        config.options("-c search_path=pg_catalog");
         // The channel is already encrypted, if it is to be.
         let (client, connection) = config.ssl_mode(SslMode::Disable).connect_raw(channel, NoTls).await?;
         Ok(Session { client, _connection: AbortOnDropHandle::new(tokio::spawn(connection)) })

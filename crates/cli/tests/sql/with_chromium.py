@@ -191,6 +191,9 @@ with sync_playwright() as playwright, connect("ledgerline") as admin:
     admin.execute("CREATE TABLE t AS SELECT n, md5(n::text) s FROM generate_series(1, 30000) n DISTRIBUTED BY (n)")
     for name in ["ann", "bob"]:
         admin.execute(f"CREATE USER {name} PASSWORD '{PASSWORDS[name]}'; GRANT SELECT ON t TO {name}")
+    # The console's own calls do not follow its visitor's search path.
+    admin.execute("""CREATE FUNCTION pg_cancel_backend(int) RETURNS bool LANGUAGE sql AS 'SELECT false';
+                     ALTER ROLE ann SET search_path = public, pg_catalog""")
     operators = visit(browser, CONSOLE)
     the_map_has_every_copy(operators)
     stages_show_rows_spill_and_skew(operators, admin)

@@ -341,7 +341,7 @@ impl Entry {
 
     fn as_values(&self) -> String {
         let Entry { key: (host, name), table, bytes, modified_ns } = self;
-        format!("({}, {}, {}, {bytes}, {modified_ns}, now())", literal(host), literal(name), literal(table))
+        format!("({}, {}, {}, {bytes}, {modified_ns}, pg_catalog.now())", literal(host), literal(name), literal(table))
     }
 
     /// Unless the logged load is this very one, either to load the file or to skip it could be wrong.

@@ -116,6 +116,14 @@ impl Binder<'_> {
             return Ok(read);
         }
         let args = self.in_clause(Clause::From, |binder| binder.arguments(name, args))?;
+        // In FROM, `unnest` of several arrays is syntax.
+        if returns_set(name)
+            && !is_built_in
+            && (name != "unnest" || args.len() == 1)
+            && let Some(read) = self.replacing_table_function(name, &args, with_ordinality, alias)?
+        {
+            return Ok(read);
+        }
         if name == "gp_read_error_log" && !with_ordinality {
             return self.read_error_log(&args);
         }

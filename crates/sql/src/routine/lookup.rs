@@ -15,6 +15,10 @@ use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
 use crate::variables::{DeclaredType, Letters};
 
+/// PostgreSQL has these for a `char(n)`, and passes one to any other function as a text.
+const DECLARED_FOR_CHAR: [&str; 7] =
+    ["length", "char_length", "character_length", "octet_length", "text", "max", "min"];
+
 pub(super) enum Resolved {
     BuiltIn(Expr),
     Routine(Call),
@@ -141,6 +145,16 @@ impl Candidate {
         let is_exact = |(argument, ty): &(usize, &Type)| is_exact(**ty, self.wanted(*argument));
         types.iter().enumerate().filter(is_exact).count()
     }
+
+    /// Whether no built-in function of that name can suit the arguments better.
+    fn is_closest(&self, name: &str, types: &[Type]) -> bool {
+        types.iter().enumerate().all(|(argument, &ty)| match (ty, self.wanted(argument)) {
+            (Type::Unknown | Type::Varchar(_), Type::Text) => true,
+            (Type::Char(_), Type::Text) => !DECLARED_FOR_CHAR.contains(&name),
+            (_, Type::Unknown) => ty != Type::Unknown && takes_any_type(name, types),
+            (_, wanted) => is_exact(ty, wanted),
+        })
+    }
 }
 
 fn is_exact(argument: Type, parameter: Type) -> bool {
@@ -195,6 +209,7 @@ fn built_in_parameters(built_in: &Expr, name: &str, types: &[Type]) -> Vec<Type>
 fn takes_any_type(name: &str, types: &[Type]) -> bool {
     match name {
         "concat" | "concat_ws" | "to_json" | "to_jsonb" | "cardinality" | "num_nulls" | "num_nonnulls" => true,
+        "unnest" | "generate_subscripts" => true,
         "format" => types.len() > 1,
         "quote_literal" | "quote_nullable" => types != [Type::Text],
         _ => name.starts_with("array_") || name.starts_with("json_build_") || name.starts_with("jsonb_build_"),
@@ -202,14 +217,25 @@ fn takes_any_type(name: &str, types: &[Type]) -> bool {
 }
 
 /// Whether PostgreSQL would take a user's function, although a built-in one can take the arguments too.
-fn beats_built_in(candidate: &Candidate, built_in: &Expr, name: &str, types: &[Type]) -> Result<bool> {
+/// Of two with the same parameters, it takes the one that is earlier on the search path.
+fn beats_built_in(
+    candidate: &Candidate,
+    is_earlier: bool,
+    built_in: &Expr,
+    name: &str,
+    types: &[Type],
+) -> Result<bool> {
+    if is_earlier && candidate.is_closest(name, types) {
+        return Ok(true);
+    }
     if !types.is_empty() && candidate.exact_matches(types) == types.len() && takes_any_type(name, types) {
         return Ok(true);
     }
     let taken = built_in_parameters(built_in, name, types);
-    let is_hidden = (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
-    if is_hidden {
-        return Ok(false);
+    let has_same_parameters =
+        (0..types.len()).all(|it| taken.get(it).is_some_and(|ty| is_exact(candidate.wanted(it), *ty)));
+    if has_same_parameters {
+        return Ok(is_earlier);
     }
     let pairs = || types.iter().zip(&taken);
     if pairs().filter(|(ty, taken)| is_exact(**ty, **taken) || **ty == Type::Unknown && taken.is_string()).count()
@@ -244,6 +270,32 @@ impl Binder<'_> {
         Ok(namesakes.filter_map(placed).collect())
     }
 
+    /// Whether the search path names the routine's schema, and `pg_catalog` only after it.
+    fn precedes_built_ins(&self, routine: &Routine) -> bool {
+        let path = self.environment.search_path();
+        let built_ins = path.iter().position(|schema| schema == "pg_catalog");
+        path[..built_ins.unwrap_or(0)].contains(&routine.name.schema)
+    }
+
+    /// The user's function that the search path puts in the place of a built-in aggregate or set-returning function.
+    fn replacement(&mut self, name: &str, values: &[Expr]) -> Result<Option<Candidate>> {
+        if name.contains('.') || !self.may_be_users(name)? {
+            return Ok(None);
+        }
+        let (names, types) = (vec![None; values.len()], values.iter().map(Expr::ty).collect_vec());
+        let earlier = self.candidate_routines(name)?.into_iter().filter(|(it, _)| self.precedes_built_ins(it));
+        let candidates = earlier.filter_map(|(routine, place)| Candidate::of(routine, place, &names, &types));
+        best_of(name, candidates.filter(|it| it.is_closest(name, &types)).collect(), &types)
+    }
+
+    pub fn is_built_in_replaced(&mut self, name: &str, values: &[Expr]) -> Result<bool> {
+        Ok(self.replacement(name, values)?.is_some())
+    }
+
+    pub(super) fn resolve_replacement(&mut self, name: &str, values: &[Expr]) -> Result<Option<Call>> {
+        self.replacement(name, values)?.map(|best| self.call_of(name, &best, values.to_vec(), false)).transpose()
+    }
+
     pub(super) fn resolve_call(&mut self, name: &str, args: &[ast::Expr], is_procedure: bool) -> Result<Resolved> {
         let mut names = Vec::new();
         let mut values = Vec::new();
@@ -264,13 +316,19 @@ impl Binder<'_> {
         let best = best_of(name, candidates.collect(), &types);
         if !name.contains('.') && names.iter().all(Option::is_none) {
             match (self.scalar_function(name, values.clone()), &best) {
-                (Ok(built_in), Ok(Some(best))) if beats_built_in(best, &built_in, name, &types)? => {}
+                (Ok(built_in), Ok(Some(best)))
+                    if beats_built_in(best, self.precedes_built_ins(&best.routine), &built_in, name, &types)? => {}
                 (Ok(built_in), _) => return Ok(Resolved::BuiltIn(built_in)),
                 (Err(error), Ok(None)) if !is_procedure => return Err(error),
                 (Err(_), _) => {}
             }
         }
         let best = best?.ok_or_else(|| no_such_function(name, &values))?;
+        self.call_of(name, &best, values, is_procedure).map(Resolved::Routine)
+    }
+
+    fn call_of(&mut self, name: &str, best: &Candidate, values: Vec<Expr>, is_procedure: bool) -> Result<Call> {
+        let types: Vec<_> = values.iter().map(Expr::ty).collect();
         let routine = &best.routine;
         if routine.is_procedure != is_procedure {
             let message = format!("{} is {}a procedure", routine.signature(), if is_procedure { "not " } else { "" });
@@ -281,14 +339,14 @@ impl Binder<'_> {
         }
         self.calls.has_any = true;
         self.relied_on.push(routine.id);
-        let call = self.pass_arguments(&best, values)?;
+        let call = self.pass_arguments(best, values)?;
         if let Some(recorder) = &mut self.recorder {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));
             let casts =
                 wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
             recorder.routines.insert(name.as_ptr(), (routine.id, casts.collect()));
         }
-        Ok(Resolved::Routine(Call { is_made_once: self.calls.made_once.contains(&name.as_ptr()), ..call }))
+        Ok(Call { is_made_once: self.calls.made_once.contains(&name.as_ptr()), ..call })
     }
 
     fn pass_arguments(

@@ -58,17 +58,25 @@ impl Binder<'_> {
         if !self.may_be_users(name)? {
             return Ok(None);
         }
-        let call = match self.resolve_call(name, args, false)? {
-            lookup::Resolved::BuiltIn(value) => return Ok(Some(value)),
-            lookup::Resolved::Routine(call) => call,
-        };
+        match self.resolve_call(name, args, false)? {
+            lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
+            lookup::Resolved::Routine(call) => self.value_of_call(call).map(Some),
+        }
+    }
+
+    /// Binds a call in an expression, if a user's function replaces the built-in set-returning one.
+    pub fn replacing_function(&mut self, name: &str, args: &[Expr]) -> Result<Option<Expr>> {
+        self.resolve_replacement(name, args)?.map(|call| self.value_of_call(call)).transpose()
+    }
+
+    fn value_of_call(&mut self, call: lookup::Call) -> Result<Expr> {
         refuse(call.callee.returns_row(), "calling a function that returns rows of several columns outside FROM")?;
         if call.callee.routine.returns_set {
-            return self.interpreted_set(call).map(Some);
+            return self.interpreted_set(call);
         }
         match self.inline_value(&call)? {
-            Some(value) => Ok(Some(value)),
-            None => self.interpreted_value(call).map(Some),
+            Some(value) => Ok(value),
+            None => self.interpreted_value(call),
         }
     }
 
@@ -83,10 +91,33 @@ impl Binder<'_> {
         if !self.may_be_users(name)? {
             return Ok(None);
         }
+        let resolved = self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))?;
+        self.rows_of_call(name, resolved, with_ordinality, alias).map(Some)
+    }
+
+    /// Binds a call in FROM, if a user's function replaces the built-in set-returning one.
+    pub fn replacing_table_function(
+        &mut self,
+        name: &str,
+        args: &[Expr],
+        with_ordinality: bool,
+        alias: Option<&ast::Alias>,
+    ) -> Result<Option<(Logical, Source)>> {
+        let call = self.in_clause(Clause::From, |it| it.resolve_replacement(name, args))?;
+        call.map(|call| self.rows_of_call(name, lookup::Resolved::Routine(call), with_ordinality, alias)).transpose()
+    }
+
+    fn rows_of_call(
+        &mut self,
+        name: &str,
+        resolved: lookup::Resolved,
+        with_ordinality: bool,
+        alias: Option<&ast::Alias>,
+    ) -> Result<(Logical, Source)> {
         let own_name = name.rsplit('.').next().unwrap_or(name);
         let value_name = alias.map_or(own_name, |alias| &alias.name);
         let mut relation = None;
-        let (plan, columns, mut names) = match self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))? {
+        let (plan, columns, mut names) = match resolved {
             lookup::Resolved::BuiltIn(value) => {
                 let (plan, columns) =
                     self.project(Logical::unit(), [(name, value), ("ordinality", Expr::bigint(1))])?;
@@ -113,7 +144,7 @@ impl Binder<'_> {
         };
         names.extend(with_ordinality.then(|| "ordinality".to_owned()));
         let fields = names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect();
-        Ok(Some((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) })))
+        Ok((plan, Source { name: vec![own_name.to_owned()], row, ..Source::anonymous(fields) }))
     }
 
     /// The outputs of a function have no modifiers, unless they are a relation's columns.

@@ -290,7 +290,12 @@ impl Binder<'_> {
         self.level().around_aggregate = Some(around);
         let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call));
         self.level().around_aggregate = None;
-        let mut args: Vec<_> = args?.into_iter().map(expr::fixed_scale).collect();
+        let args = args?;
+        if !call.is_built_in && call.aggregate_syntax().is_none() && call.over.is_none() {
+            let is_replaced = self.is_built_in_replaced(&call.name, &args)?;
+            refuse(is_replaced, "calling a function that replaces a built-in aggregate, without its schema,")?;
+        }
+        let mut args: Vec<_> = args.into_iter().map(expr::fixed_scale).collect();
         let after_arguments = self.referenced_levels.len();
         let mut order_by = self.in_clause(clause, |binder| binder.sort_keys(keys))?;
         if call.distinct {

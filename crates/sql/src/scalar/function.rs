@@ -77,7 +77,8 @@ impl Binder<'_> {
             }
             _ if returns_set(name) => {
                 let args = self.scalars(&call.args)?;
-                self.set_in_select_list(name, args)
+                let replaced = if call.is_built_in { None } else { self.replacing_function(name, &args)? };
+                replaced.map_or_else(|| self.set_in_select_list(name, args), Ok)
             }
             (
                 "current_timestamp" | "localtimestamp" | "localtime",

@@ -12,6 +12,10 @@ use super::expression::{quote_text, spell_type};
 pub trait Reader {
     /// Whether the name of a relation or a function finds it without its schema.
     fn is_on_search_path(&self, relation: ObjectId) -> bool;
+    /// Whether a call of this name may find a user's function before the built-in one.
+    fn hides_built_in(&self, _function: &str) -> bool {
+        false
+    }
     /// Without a name, a `regclass` or one of its kin is printed as its number.
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String>;
     fn time_zone(&self) -> &str;
@@ -70,13 +74,19 @@ impl Printer<'_> {
         // The name of the column that was printed last, which an output of that name need not repeat.
         // Every operation ends with a parenthesis, if only an optional one, so such a column is the whole output.
         let mut last_column = None;
-        for term in definition.terms.iter() {
+        for (position, term) in definition.terms.iter().enumerate() {
             let column_before = last_column.take();
             match term {
                 Term::Optional(_) if self.is_pretty => {}
                 Term::Sql(text) | Term::Optional(text) => sql += text,
                 Term::Alias(name) => sql += &quote_identifier(name),
                 Term::Name(name) => {
+                    // Only a built-in function's name is followed at once by a parenthesis.
+                    let is_called =
+                        matches!(definition.terms.get(position + 1), Some(Term::Sql(next)) if next.starts_with('('));
+                    if is_called && !sql.ends_with('.') && self.reader.hides_built_in(name) {
+                        sql += "pg_catalog.";
+                    }
                     sql += &quote_identifier(name);
                     last_column = Some(name);
                 }

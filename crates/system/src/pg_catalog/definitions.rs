@@ -55,6 +55,11 @@ impl sql::Reader for Snapshot {
         }
     }
 
+    fn hides_built_in(&self, function: &str) -> bool {
+        let earlier = || self.search_path(true).take_while(|schema| *schema != crate::listing::PG_CATALOG.0);
+        self.catalog.routines_named(function).any(|routine| earlier().any(|schema| schema == routine.name.schema))
+    }
+
     fn object_name(&self, registry: Registry, object: ObjectId) -> Option<String> {
         self.spell(registry, object)
     }

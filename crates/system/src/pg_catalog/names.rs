@@ -108,10 +108,12 @@ impl Snapshot {
             [schema, name] => (vec![schema], name),
             _ => return Vec::new(),
         };
-        let mut found = Vec::new();
+        let mut found: Vec<(ObjectId, Vec<u32>)> = Vec::new();
         for schema in schemas {
             let built_in = self.listing.routines().filter(|routine| schema == PG_CATALOG.0 && routine.name == *name);
-            found.extend(built_in.map(|it| (it.id, it.parameters.iter().map(|&ty| in_signature(ty).0).collect())));
+            let built_in = built_in.map(|it| (it.id, it.parameters.iter().map(|&ty| in_signature(ty).0).collect()));
+            let is_visible = |(_, types): &(_, Vec<u32>)| found.iter().all(|(_, other)| other != types);
+            found.extend(Vec::from_iter(built_in.filter(is_visible)));
             let earlier = found.len();
             for routine in self.catalog.routines_named(name).filter(|routine| routine.name.schema == schema) {
                 let types: Vec<_> = routine.input_types().map(SignatureType::oid).collect();
