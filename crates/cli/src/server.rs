@@ -2,9 +2,6 @@
 //!
 //! Each exits when it can go on no longer, and relies on its host to start it afresh.
 
-use std::mem::ManuallyDrop;
-use std::net::{Shutdown, TcpStream};
-use std::os::fd::FromRawFd;
 use std::path::PathBuf;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -23,7 +20,7 @@ use tokio::runtime::{Builder, Runtime};
 use trust::Secrets;
 
 use crate::folder::{ClusterFolder, HostFolder, Process};
-use crate::{layout_file, log_writer};
+use crate::{hang_up, layout_file, log_writer};
 
 /// For Raft, heartbeats and commits.
 const CONTROL_THREADS: usize = 2;
@@ -142,7 +139,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         }
     });
     if !memory::disk_stuck_for().is_zero() {
-        hang_up_on_everyone();
+        hang_up::hang_up_on_everyone();
         nix::unistd::alarm::set(SECONDS_TO_EXIT);
     }
     [control, sessions, visitors].into_iter().for_each(abandon);
@@ -157,17 +154,6 @@ async fn spill_disk_failure(broker: Arc<Broker>) -> std::io::Error {
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || broker.check_spill_disk()).await {
             return error;
         }
-    }
-}
-
-/// A process's sockets stay open until its last thread has gone, and one that waits for a stuck disk cannot even be killed.
-fn hang_up_on_everyone() {
-    let descriptors = std::fs::read_dir("/proc/self/fd").into_iter().flatten().flatten();
-    for descriptor in descriptors.filter_map(|entry| entry.file_name().to_str()?.parse().ok()) {
-        // SAFETY: it is never closed here, and both calls fail harmlessly on whatever is not an open socket.
-        let socket = ManuallyDrop::new(unsafe { TcpStream::from_raw_fd(descriptor) });
-        // The runtime's own sockets have no such address.
-        let _ = socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both));
     }
 }
 

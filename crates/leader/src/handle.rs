@@ -7,12 +7,13 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, EARLIEST_RECALL, Recall};
 use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
 use model::catalog::{Catalog, Position, Role, Run, Table};
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
 use tokio::time::{Instant, sleep, timeout};
@@ -24,7 +25,7 @@ use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
 use crate::transaction::LONG_WAIT;
-use crate::{CounterOperation, Drawer, Lease, Locator, SequenceRef};
+use crate::{CounterOperation, Drawer, Lease, Locator, LockFence, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
@@ -76,7 +77,28 @@ pub struct Seat {
 pub struct Admitted {
     /// A member of each segment that was asked for, in the same order.
     pub routes: Vec<Route>,
-    _lease: Lease,
+    link: Arc<Link>,
+    lease: Lease,
+}
+
+impl Admitted {
+    /// Resolves once admission wants the query's memory back at least so urgently. Most queries end before this asks.
+    pub async fn recalled(&self, urgency: Recall) {
+        sleep(EARLIEST_RECALL).await;
+        self.insist(|| AwaitRecall { link: self.link.id, lease: self.lease.id, urgency }).await;
+    }
+
+    /// For a query whose segments have finished.
+    pub async fn give_back_memory(&self) {
+        self.insist(|| GiveBackMemory { link: self.link.id, lease: self.lease.id }).await;
+    }
+
+    /// Never resolves once the link has ended, which has ended the admission too.
+    async fn insist<R: Request>(&self, request: impl Fn() -> R) {
+        while !version::allows(FormatVersion::V3) || self.link.call(request()).await.is_err() {
+            sleep(EARLIEST_RECALL).await;
+        }
+    }
 }
 
 /// The time in which a request that fails is made again.
@@ -98,10 +120,19 @@ impl RetryPeriod {
 
 impl LeaderHandle {
     /// Makes a request, again if need be, until some leader answers it.
-    pub(crate) async fn ask<R: Request>(&self, mut request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
+    pub(crate) async fn ask<R: Request>(&self, request: impl FnMut(&Link) -> R) -> Result<(R::Reply, Arc<Link>)> {
+        self.ask_within(&[], request).await
+    }
+
+    /// The same, but only of a leader that still has the locks that these fences stand for.
+    async fn ask_within<R: Request>(
+        &self,
+        fences: &[Option<LockFence>],
+        mut request: impl FnMut(&Link) -> R,
+    ) -> Result<(R::Reply, Arc<Link>)> {
         let mut period = RetryPeriod::default();
         loop {
-            let link = self.locator.link().await?;
+            let link = self.link_within(fences).await?;
             let asked_at = Instant::now();
             match link.call(request(&link)).await {
                 Ok(reply) => return Ok((reply, link)),
@@ -112,7 +143,13 @@ impl LeaderHandle {
         }
     }
 
-    /// The same for a request that leaves the leader keeping something. Each try has a lease of its own.
+    async fn link_within(&self, fences: &[Option<LockFence>]) -> Result<Arc<Link>> {
+        let link = self.locator.link().await?;
+        fences.iter().flatten().try_for_each(|fence| fence.check(&link, &self.locator.leases))?;
+        Ok(link)
+    }
+
+    /// Like [`LeaderHandle::ask`], for a request that leaves the leader keeping something. Each try has a lease of its own.
     pub(crate) async fn ask_for_lease<R: Request>(
         &self,
         request: impl Fn(&Link, LeaseId) -> R,
@@ -210,14 +247,14 @@ impl LeaderHandle {
         &self,
         sequence: SequenceRef,
         operation: CounterOperation,
-        Drawer { txn, session, patience }: Drawer,
+        Drawer { txn, session, patience, fences }: Drawer,
     ) -> Result<(Vec<Run>, Position)> {
         let request =
             |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, patience };
         if !matches!(operation, CounterOperation::Set(_)) {
-            return Ok(self.ask(request).await?.0);
+            return Ok(self.ask_within(&fences, request).await?.0);
         }
-        let link = self.locator.link().await?;
+        let link = self.link_within(&fences).await?;
         link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
     }
 
@@ -238,8 +275,8 @@ impl LeaderHandle {
     ) -> Result<Admitted> {
         let ask =
             |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
-        let (routes, _, lease) = self.ask_for_lease(ask).await?;
-        Ok(Admitted { routes, _lease: lease })
+        let (routes, link, lease) = self.ask_for_lease(ask).await?;
+        Ok(Admitted { routes, link, lease })
     }
 
     pub async fn permit_memory_retry(&self) -> Result<Lease> {
@@ -248,6 +285,10 @@ impl LeaderHandle {
 
     pub fn generous_minimum(&self) -> usize {
         self.locator.admission.generous_minimum()
+    }
+
+    pub fn largest_minimum(&self) -> usize {
+        self.locator.admission.largest_minimum()
     }
 
     pub fn has_queued_queries(&self) -> bool {

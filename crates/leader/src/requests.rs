@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::Demand;
+use admission::{Demand, Recall, Ticket};
 use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
@@ -20,7 +20,7 @@ use tokio::sync::{RwLock, watch};
 
 use crate::lease_table::{LeaseId, LeaseTable, Leased, LinkId, LiveLeases, SessionEntry, link_lost, transaction_lost};
 use crate::row_counts::RowCountUpdate;
-use crate::sequences::{CounterOperation, Drawer, SequenceRef};
+use crate::sequences::{CounterOperation, SequenceRef};
 use crate::server::{News, Server};
 
 /// No statement needs more ids of one kind.
@@ -183,8 +183,19 @@ requests! {
             ReadPreference::Mirror => vec![true; segments.len()],
         };
         let routes = find_routes(server, table, &segments, preference, txn, &prefers_mirror).await?;
-        table.keep(lease, Leased::Query { _ticket: ticket, _routes: routes.clone() })?;
+        table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
         Ok(routes)
+    }
+
+    /// Waits until admission wants a running query's memory back at least so urgently.
+    "leader.await_recall": AwaitRecall { lease: LeaseId, urgency: Recall } -> () = |_, table| {
+        table.with_ticket(lease, |ticket| ticket.recalled(urgency))?.await;
+        Ok(())
+    }
+
+    /// Says that a query's segments have finished. It keeps its routes, since its last rows may still be on their way.
+    "leader.give_back_memory": GiveBackMemory { lease: LeaseId } -> () = |_, table| {
+        table.with_ticket(lease, Ticket::give_back)
     }
 
     "leader.permit_memory_retry": PermitMemoryRetry { lease: LeaseId } -> () = |server, table| {
@@ -287,9 +298,9 @@ requests! {
             (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
             // A standby could not name its transaction, so no deadlock of this wait would be found.
             _ if !version::allows(FormatVersion::V3) => None,
-            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, Drawer { txn, session, patience }).await?,
+            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn, session, patience).await?,
         };
-        server.counters.run(sequence, operation, txn).await
+        server.counters.run(sequence, operation, txn, &table.ended).await
     }
 
     "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
@@ -311,7 +322,9 @@ async fn keep_definition(
     server: &Server,
     table: &LeaseTable,
     sequence: ObjectId,
-    Drawer { txn, session, patience }: Drawer,
+    txn: Option<TxnId>,
+    session: Option<TxnId>,
+    patience: Option<Duration>,
 ) -> Result<Option<Transaction>> {
     // A query may outlast its transaction, as that of a cursor does.
     if let Some(Ok(transaction)) = txn.map(|txn| table.transaction(txn))

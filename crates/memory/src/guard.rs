@@ -23,12 +23,13 @@
 use std::alloc::{GlobalAlloc, Layout};
 use std::cell::Cell;
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::os::fd::AsRawFd;
 use std::ptr::null_mut;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::sync::{Mutex, MutexGuard, Once, OnceLock, PoisonError};
 use std::time::Duration;
 
+use nix::libc;
 use tikv_jemallocator::Jemalloc;
 
 use crate::owners::QueryAllocations;
@@ -145,6 +146,14 @@ pub(crate) fn excess_after(about_to_take: usize) -> usize {
     near.map_or(0, |limits| limits.shed(&limits.take_turn(), about_to_take))
 }
 
+/// The bytes of the pool that the process really uses, whoever holds them. It is slow to find out.
+pub(crate) fn pool_in_use() -> usize {
+    LIMITS.get().map_or(0, |limits| {
+        let set_aside = limits.shed_above.saturating_sub(crate::lendable_bytes(limits.cap_bytes));
+        limits.footprint().saturating_sub(heap::freed_bytes() + set_aside)
+    })
+}
+
 /// For what no account covers: whether the process could take so much more, and still have a quarter of its margin.
 pub fn has_room_for(bytes: usize) -> bool {
     LIMITS.get().is_none_or(|limits| excess_after(bytes) <= margin(limits.cap_bytes) / 4 * 3)
@@ -176,8 +185,11 @@ impl ResidentLimits {
     /// The most that the kernel could count against the cap without the heap growing.
     fn footprint(&self) -> usize {
         // This runs inside the allocator, so it must not allocate.
-        let mut line = [0; 128];
-        let length = self.statm.read_at(&mut line, 0).unwrap_or(0);
+        let mut line = [0_u8; 128];
+        let buffer = libc::iovec { iov_base: line.as_mut_ptr().cast(), iov_len: line.len() };
+        // The disks are read with `pread`. This is another call, so that holding up that one stages a hung disk and nothing else.
+        // SAFETY: the one buffer describes `line`, which outlives the call.
+        let length = unsafe { libc::preadv(self.statm.as_raw_fd(), &raw const buffer, 1, 0) }.max(0) as usize;
         let number = |digits: &[u8]| digits.iter().fold(0, |number, digit| number * 10 + usize::from(digit - b'0'));
         let mut fields = line[..length].split(|&byte| byte == b' ').skip(1);
         let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);

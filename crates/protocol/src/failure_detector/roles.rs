@@ -30,6 +30,7 @@ const DISK_STALL: Duration = Duration::from_secs(5);
 const SLOW_STREAK: Duration = Duration::from_secs(4);
 /// How long a copy must have answered before it is given back a role that another is filling.
 const PROBATION: Duration = Duration::from_secs(2);
+const OVERDUE_SWITCHOVER: Duration = Duration::from_secs(12);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
 const MOST_ANSWERING_COPIES: usize = 4;
 
@@ -40,7 +41,18 @@ pub(super) struct Trouble {
     stalled_mirror: Option<(Place, CommitNumber)>,
     /// The mirrors that have been shunned for stalling.
     blamed: BTreeSet<Place>,
+    /// Whether one has been since a whole mirror was last at home.
+    has_blamed_lately: bool,
     handover_due_since: Option<Duration>,
+    /// When a stand-in that is still the primary first had a whole mirror at home. A late answer does not restart this.
+    could_go_home_since: Option<Duration>,
+}
+
+impl Trouble {
+    /// Whether a switchover has been due for longer than it takes among short writers.
+    pub fn has_overdue_switchover(&self, now: Duration) -> bool {
+        self.could_go_home_since.is_some_and(|since| now >= since + OVERDUE_SWITCHOVER)
+    }
 }
 
 pub(super) struct Roles<'a> {
@@ -66,6 +78,9 @@ impl<'a> Roles<'a> {
         let Some(primary) = primary.filter(|primary| !self.is_gone(*primary, PRIMARY_SILENCE)) else {
             return self.replace_primary();
         };
+        if self.membership().rank(primary.place) < 2 {
+            self.trouble.could_go_home_since = None;
+        }
         // Until the primary is either heard or given up on, there is nothing to build on.
         let report = self.answer_of(primary)?.clone();
         if self.is_benched(primary)
@@ -97,9 +112,10 @@ impl<'a> Roles<'a> {
             Some(mirror) if self.is_gone(mirror, MIRROR_SILENCE) || !self.can_pair(primary, mirror) => {
                 self.replace_mirror(primary)
             }
-            Some(mirror) if mirror_is_stalled => {
+            Some(mirror) if mirror_is_stalled && !self.is_spared(mirror, &report) => {
                 self.sightings.distrust(self.now, self.segment, mirror.place);
                 self.trouble.blamed.insert(mirror.place);
+                self.trouble.has_blamed_lately = true;
                 self.trouble.stalled_mirror = Some((mirror.place, self.state.last_commit(self.segment)));
                 self.replace_mirror(primary)
             }
@@ -218,7 +234,11 @@ impl<'a> Roles<'a> {
             self.trouble.handover_due_since = None;
             return None;
         }
+        self.trouble.has_blamed_lately &= membership.rank(mirror.place) == 2;
         if membership.rank(mirror.place) < membership.rank(primary.place) {
+            if membership.rank(primary.place) == 2 {
+                self.trouble.could_go_home_since.get_or_insert(self.now);
+            }
             if let Some(switchover) = self.switch_over(primary, report, mirror) {
                 return Some(switchover);
             }
@@ -250,6 +270,15 @@ impl<'a> Roles<'a> {
             commit == self.state.last_commit(self.segment)
                 && self.membership().mirror.is_some_and(|mirror| mirror.place != place)
         })
+    }
+
+    /// If the mirror lags that stands in for one which lagged, the primary's own link is probably full. Then it is kept as on a
+    /// congested network. So is any mirror that follows such a one with no commit between.
+    fn is_spared(&self, mirror: Member, primarys: &Report) -> bool {
+        let stands_in = self.trouble.has_blamed_lately && self.membership().rank(mirror.place) == 2;
+        let has_no_commit =
+            self.trouble.stalled_mirror.is_some_and(|(_, at)| at == self.state.last_commit(self.segment));
+        (stands_in || has_no_commit) && primarys.mirror_stall <= self.stretch(CONGESTED_MIRROR_STALL)
     }
 
     /// The whole copy that is nearest home. While transactions are open, the mirror comes first, since it has their work.
