@@ -5,7 +5,7 @@ use std::sync::Arc;
 use expr::{Coercion, Expr};
 use itertools::Itertools;
 use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
-use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
+use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type, Value};
 
 use crate::Environment;
 use crate::binder::{Binder, Parameters};
@@ -151,6 +151,7 @@ impl Candidate {
         types.iter().enumerate().all(|(argument, &ty)| match (ty, self.wanted(argument)) {
             (Type::Unknown | Type::Varchar(_), Type::Text) => true,
             (Type::Char(_), Type::Text) => !DECLARED_FOR_CHAR.contains(&name),
+            (Type::Unknown, Type::Reg(Registry::Class)) => matches!(name, "nextval" | "currval" | "setval"),
             (_, Type::Unknown) => ty != Type::Unknown && takes_any_type(name, types),
             (_, wanted) => is_exact(ty, wanted),
         })

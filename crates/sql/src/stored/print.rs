@@ -78,6 +78,10 @@ impl Printer<'_> {
             let column_before = last_column.take();
             match term {
                 Term::Optional(_) if self.is_pretty => {}
+                // A serial column's default has its function's name as plain text.
+                Term::Sql(text) if text == "nextval(" && self.reader.hides_built_in("nextval") => {
+                    sql += "pg_catalog.nextval(";
+                }
                 Term::Sql(text) | Term::Optional(text) => sql += text,
                 Term::Alias(name) => sql += &quote_identifier(name),
                 Term::Name(name) => {

@@ -129,6 +129,11 @@ impl Snapshot {
         self.routines_named(std::slice::from_ref(&routine.name.name)).iter().any(|(id, _)| *id == routine.id)
     }
 
+    fn is_built_in_hidden(&self, name: &str, id: ObjectId) -> bool {
+        sql::Reader::hides_built_in(self, name)
+            && self.routines_named(&[name.to_owned()]).iter().all(|(found, _)| *found != id)
+    }
+
     fn find_only_routine(&self, text: &str) -> Result<Option<ObjectId>> {
         match self.routines_named(&split(text)?).as_slice() {
             [] => Ok(None),
@@ -195,11 +200,16 @@ impl Snapshot {
             Registry::Proc => {
                 let name = &self.listing.routine(id)?.name;
                 let is_overloaded = self.listing.routines().filter(|routine| routine.name == *name).count() > 1;
-                if is_overloaded { format!("{}.{name}", PG_CATALOG.0) } else { name.clone() }
+                if is_overloaded || self.is_built_in_hidden(name, id) {
+                    format!("{}.{name}", PG_CATALOG.0)
+                } else {
+                    name.clone()
+                }
             }
             Registry::Procedure => {
                 let routine = self.listing.routine(id)?;
-                format!("{}({})", routine.name, spell_parameters(routine, ","))
+                let schema = if self.is_built_in_hidden(&routine.name, id) { "pg_catalog." } else { "" };
+                format!("{schema}{}({})", routine.name, spell_parameters(routine, ","))
             }
         })
     }
