@@ -152,10 +152,18 @@ impl Candidate {
             (Type::Unknown | Type::Varchar(_), Type::Text) => true,
             (Type::Char(_), Type::Text) => !DECLARED_FOR_CHAR.contains(&name),
             (Type::Unknown, Type::Reg(Registry::Class)) => matches!(name, "nextval" | "currval" | "setval"),
+            (Type::Reg(_), Type::Oid) => is_declared_for_oid(name),
             (_, Type::Unknown) => ty != Type::Unknown && takes_any_type(name, types),
             (_, wanted) => is_exact(ty, wanted),
         })
     }
+}
+
+/// Whether PostgreSQL's function takes a plain `oid`. Others, such as `pg_relation_size`, take a `regclass`.
+fn is_declared_for_oid(name: &str) -> bool {
+    name.starts_with("pg_get_")
+        || name == "format_type"
+        || ["_description", "_privilege", "_is_visible"].iter().any(|end| name.ends_with(end))
 }
 
 fn is_exact(argument: Type, parameter: Type) -> bool {

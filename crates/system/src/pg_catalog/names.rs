@@ -129,7 +129,7 @@ impl Snapshot {
         self.routines_named(std::slice::from_ref(&routine.name.name)).iter().any(|(id, _)| *id == routine.id)
     }
 
-    fn is_built_in_hidden(&self, name: &str, id: ObjectId) -> bool {
+    pub(crate) fn is_built_in_hidden(&self, name: &str, id: ObjectId) -> bool {
         sql::Reader::hides_built_in(self, name)
             && self.routines_named(&[name.to_owned()]).iter().all(|(found, _)| *found != id)
     }

@@ -50,7 +50,10 @@ pub const MODULE: Module<Snapshot> = Module {
         function("pg_function_is_visible", &[Oid], Bool, |snapshot, args| {
             match snapshot.catalog.routine(args.object(0)) {
                 Some(routine) => Ok(snapshot.is_routine_visible(routine).into_value()),
-                None => is_routine(snapshot, args),
+                None => {
+                    let built_in = snapshot.listing.routine(args.object(0));
+                    Ok(built_in.map(|it| !snapshot.is_built_in_hidden(&it.name, it.id)).into_value())
+                }
             }
         }),
         // All of these are in `pg_catalog`, which is always searched.

@@ -16,6 +16,8 @@ CREATE FUNCTION cardinality(anyarray) RETURNS int LANGUAGE sql AS 'SELECT -1';
 CREATE FUNCTION generate_series(int, int) RETURNS SETOF int LANGUAGE sql AS 'SELECT -1';
 CREATE TABLE numbered (id serial, n int) DISTRIBUTED BY (n);
 CREATE FUNCTION nextval(regclass) RETURNS bigint LANGUAGE sql AS 'SELECT -1::bigint';
+CREATE FUNCTION col_description(oid, int) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
+CREATE FUNCTION pg_relation_size(oid) RETURNS bigint LANGUAGE sql AS 'SELECT -1::bigint';
 CREATE FUNCTION sum(int) RETURNS bigint LANGUAGE sql AS 'SELECT -1::bigint';
 CREATE FUNCTION shout(word text) RETURNS text LANGUAGE plpgsql AS 'BEGIN RETURN upper(word); END';
 SELECT upper('a'), shout('a'), length('a'::char(2)), pi() > 3, generate_series(1, 1), sum(1);
@@ -41,7 +43,11 @@ SELECT pg_get_viewdef('earlier') LIKE '%pg_catalog.upper(%pg_catalog.generate_se
 SELECT pg_get_constraintdef(oid) LIKE '%pg_catalog.upper(%' FROM pg_constraint WHERE conrelid = 'word'::regclass;
 INSERT INTO numbered (n) VALUES (1) RETURNING id, nextval('numbered_id_seq');
 SELECT pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'numbered'::regclass;
-SELECT 'upper(text)'::regprocedure::text, 'pg_catalog.upper(text)'::regprocedure::text;
+-- Each query is also run as a view, which may not hold a regprocedure constant that a user's function could answer to.
+SELECT 'upper(text)'::text::regprocedure::text, 'pg_catalog.upper(text)'::text::regprocedure::text;
+SELECT pronamespace = 11, pg_function_is_visible(oid) FROM pg_proc
+    WHERE oid IN ('upper(text)'::text::regprocedure, 'pg_catalog.upper(text)'::text::regprocedure) ORDER BY 1;
+SELECT col_description('word'::regclass, 1), pg_relation_size('word'::regclass) >= 0;
 CREATE VIEW later AS SELECT upper('a') AS own, pg_catalog.upper('a') AS built_in, n FROM generate_series(1, 2) n;
 DO $$ BEGIN EXECUTE 'CREATE VIEW again AS ' || pg_get_viewdef('later'); END $$;
 SELECT set_config('search_path', current_schema, false) IS NULL;
