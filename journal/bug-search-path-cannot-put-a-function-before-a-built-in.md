@@ -4,6 +4,10 @@
 - **Cause:** `beats_built_in` did not look at the order of the path.
 - **Fix:** A function whose schema the path names before `pg_catalog` replaces a built-in one of the same parameters, also one that returns a set. Syntax, `pg_catalog.f` and stored definitions
   never ask the path. A definition is printed with `pg_catalog.` where the reader's path has a namesake before it. The console sets its own path, and a file log writes `pg_catalog.now()`.
+- **Review:** An independent review planted a copy of some 490 built-in functions, and ran the SQL scripts beside PostgreSQL. None was called where PostgreSQL gave an answer without it. It mended three things.
+  A `regclass` that is passed for an `oid`, as to `col_description`, now finds the replacement. `pg_function_is_visible` is false for a replaced function. And a view's `regproc` constant keeps its
+  built-in function when a user defines a namesake, which also kept that view from being restored.
 - **Test:** `scripts/functions_before_built_ins.sql`, `wrong/search-path-cannot-put-a-function-before-a-built-in.sql`, and the console's tests.
 - **Cost:** As in PostgreSQL, a caller can now replace a built-in function in a SECURITY DEFINER function that has no path of its own, or in a masking function that does not write `pg_catalog`.
   A call that would so replace an aggregate is refused with `0A000`, since its arguments are by then bound as an aggregate's. It works with its schema.
+  A function with `SET` cannot be called for each row, so writing `pg_catalog` is a masking function's only defence. The changelog says to do both before upgrading.

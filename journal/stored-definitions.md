@@ -42,8 +42,8 @@ text as a moment and as something else, as in `CASE at WHEN 'today' THEN 'today'
 with 0A000 and a hint to add casts. This is the weakest part of the design: an identity on literals in `expr` would remove it.
 
 Only literals that need the session are stored as values: `timestamptz`, moments that mention the present, arrays of those,
-`regclass`, `regtype` and `regnamespace`. A `regrole` is refused, as in PostgreSQL. A `regproc` stays as text, since no function
-can be renamed. Release 0.1 kept a `regnamespace` as text too, which overlooked DROP SCHEMA. The binder now finds such a dependency among the
+`regclass`, `regtype` and `regnamespace`. A `regrole` is refused, as in PostgreSQL. A `regproc` stays as text, and
+always names a built-in function. Release 0.1 kept a `regnamespace` as text too, which overlooked DROP SCHEMA. The binder now finds such a dependency among the
 terms. It is not in the list of dependencies, where 0.1 expects only relations, and not checked by the catalog, whose copies must all decide alike. DateStyle and IntervalStyle have one value each, so other literals stay as text. If either gets a second value,
 the stored text must go on being read in the first.
 

@@ -79,3 +79,15 @@ A fifth review found that [an external table's error quoted a hidden column](bug
 | Portals | One that was bound before `NOSUPERUSER` alters no role and sets no role or setting. A function's query is checked anew when the caller runs it after a SECURITY DEFINER function has. Her portal or cursor, fetched by a superuser's SECURITY DEFINER function, runs as her, and a REFRESH cannot fetch his. |
 
 PostgreSQL 15 was seen to reveal these too: rows that were deleted before a grant, to a snapshot older than both; an added column's first default, in `attmissingval`; and `pg_authid`, to a portal bound before `NOSUPERUSER`.
+
+A sixth review came after [the search path could put a function before a built-in one](bug-search-path-cannot-put-a-function-before-a-built-in.md). It ran no code with another role's rights,
+and saw no value that PostgreSQL 15 would hide. These held:
+
+| Subject | What held |
+| --- | --- |
+| A hostile path | With a copy of some 490 built-in functions before `pg_catalog`: every system view, syntax, `pg_catalog.f`, and stored views, checks and defaults, also through `LIKE`, `ATTACH`, renames, retyping, REFRESH and a dump. |
+| Denied and masked values | None reached a notice, an error, a sequence, a setting or an advisory lock, in 1,148 combinations of a source, a call and a statement. |
+| Maintenance | None of 59 statements of a superuser's on her tables, views and functions ran her code as him, or left her search path behind. |
+| Her SECURITY DEFINER function | Called by a superuser, it could not use his role, prepared statements, temporary tables or sequences. |
+| Operators' functions | `gp_retire_host` and its kin, signals and hidden system views go by her role in a function, a cursor, a REFRESH and a validation that a superuser runs. |
+| External tables | Bad quotes, encodings, line ends and Parquet files quote no value through a view, nor does a cursor or a REFRESH in a SECURITY DEFINER function. As in PostgreSQL, a COPY in one does. |

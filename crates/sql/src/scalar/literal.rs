@@ -1,7 +1,7 @@
 //! Literals and casts.
 
 use expr::{Coercion, Expr};
-use model::{Result, SqlError, Type, Value};
+use model::{Registry, Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
@@ -46,6 +46,15 @@ impl Binder<'_> {
                 return Err(SqlError::unsupported(format!("making an {} with ARRAY", written.name)));
             }
             ast::Expr::Array(items) => self.array(items, target.ty.element())?,
+            // A stored constant names a built-in function, whatever users have defined since.
+            ast::Expr::Literal(ast::Literal::Text(text))
+                if matches!(target.ty, Type::Reg(Registry::Proc | Registry::Procedure))
+                    && self.is_in_stored_text()
+                    && self.has_users_namesake(text)
+                    && !text.contains('.') =>
+            {
+                self.scalar(&ast::Expr::Literal(ast::Literal::Text(format!("pg_catalog.{}", text.trim_start()))))?
+            }
             _ => self.scalar(operand)?,
         };
         self.modifiers.note_cast(input.ty(), target.ty);

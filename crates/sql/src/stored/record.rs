@@ -39,6 +39,11 @@ fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     (is_moment || matches!(to, Type::Reg(registry) if is_stored_by_oid(*registry))).then_some((text, *to))
 }
 
+/// The parts of the name in the text of a `regproc` or a `regprocedure`.
+fn function_name_in(text: &str) -> Option<Vec<String>> {
+    crate::syntax::parse_name(text.split('(').next()?).ok()
+}
+
 /// Whether the name of such an object may come to find another, by a rename, a drop or the search path.
 fn is_stored_by_oid(registry: Registry) -> bool {
     match registry {
@@ -374,7 +379,13 @@ impl Binder<'_> {
     /// A `regproc` constant is stored by its name, which could later find another of the users' functions.
     fn names_users_function(&self, expr: &Expr) -> bool {
         let Expr::Cast { input, to: Type::Reg(Registry::Proc | Registry::Procedure), .. } = expr else { return false };
-        let name = untyped_text(input).and_then(|text| crate::syntax::parse_name(text.split('(').next()?).ok()?.pop());
+        let name = untyped_text(input).filter(|text| self.has_users_namesake(text)).and_then(function_name_in);
+        name.is_some_and(|name| !self.candidate_routines(&name.join(".")).is_ok_and(|found| found.is_empty()))
+    }
+
+    /// Whether a user's function has the name in this text of a `regproc` or a `regprocedure`.
+    pub(crate) fn has_users_namesake(&self, text: &str) -> bool {
+        let name = function_name_in(text).and_then(|mut name| name.pop());
         name.is_some_and(|name| self.catalog.routines_named(&name).next().is_some())
     }
 
