@@ -8,6 +8,5 @@
   A `regclass` that is passed for an `oid`, as to `col_description`, now finds the replacement. `pg_function_is_visible` is false for a replaced function. And a view's `regproc` constant keeps its
   built-in function when a user defines a namesake, which also kept that view from being restored.
 - **Test:** `scripts/functions_before_built_ins.sql`, `wrong/search-path-cannot-put-a-function-before-a-built-in.sql`, and the console's tests.
-- **Cost:** As in PostgreSQL, a caller can now replace a built-in function in a SECURITY DEFINER function that has no path of its own, or in a masking function that does not write `pg_catalog`.
-  A call that would so replace an aggregate is refused with `0A000`, since its arguments are by then bound as an aggregate's. It works with its schema.
-  A function with `SET` cannot be called for each row, so writing `pg_catalog` is a masking function's only defence. The changelog says to do both before upgrading.
+- **Cost:** At first [a caller could replace a built-in function in another role's](bug-a-callers-path-replaces-a-built-in-in-another-roles-function.md), as in PostgreSQL.
+  A call that would replace an aggregate is refused with `0A000`, since its arguments are by then bound as an aggregate's. It works with its schema.

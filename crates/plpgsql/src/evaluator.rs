@@ -36,6 +36,7 @@ pub struct SessionFacts {
     current_role: RoleId,
     session_role: RoleId,
     callers_of_definers: Vec<RoleId>,
+    pub(crate) body_owner: Option<RoleId>,
     search_path: Vec<String>,
     temp_schema: String,
     segments: u16,
@@ -51,6 +52,7 @@ impl SessionFacts {
             current_role: session.current_role(),
             session_role: session.session_role(),
             callers_of_definers: session.callers_of_definers().to_vec(),
+            body_owner: session.body_owner(),
             search_path: session.search_path(),
             temp_schema: session.temp_schema(),
             segments: session.segments(),
@@ -63,6 +65,8 @@ pub struct Evaluator {
     pub(crate) facts: Arc<SessionFacts>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) context: Context,
+    /// Not the session's, if the routine is called for each row.
+    body_owner: Option<RoleId>,
     /// Set if a session can take over. It then evaluates nothing volatile, and keeps the notices here, so that it can
     /// give up at any point and leave no trace.
     pub(crate) tentative: Option<Arc<Notices>>,
@@ -79,9 +83,10 @@ impl Evaluator {
         facts: Arc<SessionFacts>,
         runtime: Arc<Runtime>,
         context: Context,
+        body_owner: Option<RoleId>,
         tentative: Option<Arc<Notices>>,
     ) -> Self {
-        Self { facts, runtime, context, tentative }
+        Self { facts, runtime, context, body_owner, tentative }
     }
 
     /// Computes or copies values, and fails with 53200 if the process has no room for them.
@@ -168,6 +173,10 @@ impl Environment for Evaluator {
 
     fn callers_of_definers(&self) -> &[RoleId] {
         &self.facts.callers_of_definers
+    }
+
+    fn body_owner(&self) -> Option<RoleId> {
+        self.body_owner
     }
 
     fn current_role(&self) -> RoleId {

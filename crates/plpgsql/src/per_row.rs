@@ -10,7 +10,7 @@ use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, Sy
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
-use model::{ObjectId, Result, SqlError, SqlState, Type, Value};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use sql::{Callee, Letters, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
@@ -45,7 +45,8 @@ impl Evaluator {
     /// One that leaves to its session whatever it cannot do itself.
     pub fn tentative(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Arc<Self> {
         let notices = Notices::new(&runtime.memory);
-        Routines::new(context, facts, runtime, Some(notices)).evaluator()
+        let body_owner = facts.body_owner;
+        Routines::new(context, facts, runtime, Some(notices)).evaluator(body_owner)
     }
 }
 
@@ -59,8 +60,9 @@ impl Routines {
         Context { system: Some(Arc::new(self.clone())), ..self.context.clone() }
     }
 
-    fn evaluator(&self) -> Arc<Evaluator> {
-        Arc::new(Evaluator::new(self.facts.clone(), self.runtime.clone(), self.context(), self.tentative.clone()))
+    fn evaluator(&self, body_owner: Option<RoleId>) -> Arc<Evaluator> {
+        let (facts, runtime) = (self.facts.clone(), self.runtime.clone());
+        Arc::new(Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone()))
     }
 
     fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
@@ -81,7 +83,7 @@ impl Routines {
         }
         let _restore = Restore(DEPTH.replace(depth + 1));
         let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
-        let mut host = RowHost { evaluator: self.evaluator() };
+        let mut host = RowHost { evaluator: self.evaluator(catalog.access(id).map(|it| it.owner)) };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
         Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))

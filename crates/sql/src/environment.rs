@@ -34,6 +34,10 @@ pub trait Environment {
     fn callers_of_definers(&self) -> &[RoleId] {
         &[]
     }
+    /// The owner of the routine in whose body the statement stands, if it stands in one.
+    fn body_owner(&self) -> Option<RoleId> {
+        None
+    }
     fn context(&self) -> &expr::Context;
     /// The role whose rights the statement has: `current_user`.
     fn current_role(&self) -> RoleId;

@@ -37,6 +37,11 @@ impl sql::Environment for Environment<'_> {
         &self.session.routines.scope.callers_of_definers
     }
 
+    fn body_owner(&self) -> Option<RoleId> {
+        // A portal's statement is the client's, even if a routine fetches from it.
+        self.session.routines.scope.body_owner.filter(|_| self.session.portal_names.is_none())
+    }
+
     fn context(&self) -> &expr::Context {
         &self.context
     }

@@ -39,6 +39,8 @@ pub(super) struct Routines {
 pub(super) struct Scope {
     /// The routines that are running, outermost first.
     stack: Vec<ObjectId>,
+    /// Its owner. A DO block is part of the body that runs it, if any does.
+    pub body_owner: Option<RoleId>,
     /// Set if it is not volatile, and so must see what its caller sees. Otherwise each statement has a view of its own.
     pub callers_view: Option<ReadView>,
     /// Set if it may write nothing.
@@ -303,6 +305,7 @@ impl Session {
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
         let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
         scope.stack.push(*id);
+        scope.body_owner = catalog.access(*id).map(|it| it.owner).or(scope.body_owner);
         scope.has_owners_rights |= is_security_definer;
         scope.callers_of_definers.extend(is_security_definer.then(|| self.current_role()));
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();

@@ -283,7 +283,19 @@ impl Binder<'_> {
     fn precedes_built_ins(&self, routine: &Routine) -> bool {
         let path = self.environment.search_path();
         let built_ins = path.iter().position(|schema| schema == "pg_catalog");
-        path[..built_ins.unwrap_or(0)].contains(&routine.name.schema)
+        path[..built_ins.unwrap_or(0)].contains(&routine.name.schema) && self.is_trusted_here(routine)
+    }
+
+    /// A body is bound by its caller's path. So only a role that could rewrite it may replace a built-in function in it.
+    fn is_trusted_here(&self, routine: &Routine) -> bool {
+        let owner_of = |id| self.catalog.access(id).map(|access| access.owner);
+        let body_owner = match self.calls.inlining.last() {
+            // One that is being created has no owner yet.
+            Some(inlined) => Some(owner_of(*inlined).unwrap_or_else(|| self.environment.current_role())),
+            None => self.environment.body_owner(),
+        };
+        let Some(body_owner) = body_owner else { return true };
+        owner_of(routine.id).is_some_and(|owner| self.catalog.roles().has_privileges_of(owner, body_owner))
     }
 
     /// The user's function that the search path puts in the place of a built-in aggregate or set-returning function.
