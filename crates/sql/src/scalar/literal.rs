@@ -51,7 +51,7 @@ impl Binder<'_> {
                 if matches!(target.ty, Type::Reg(Registry::Proc | Registry::Procedure))
                     && self.is_in_stored_text()
                     && self.has_users_namesake(text)
-                    && !text.contains('.') =>
+                    && text.split('(').next().is_some_and(|name| !name.contains('.')) =>
             {
                 self.scalar(&ast::Expr::Literal(ast::Literal::Text(format!("pg_catalog.{}", text.trim_start()))))?
             }

@@ -2,7 +2,7 @@
 CREATE TABLE word (id int, spelled text DEFAULT upper('d') CHECK (upper(spelled) <> 'mine'), code char(3)) DISTRIBUTED BY (id);
 CREATE VIEW earlier AS SELECT upper(spelled) AS big, trim(' a ') AS trimmed, n FROM word, generate_series(1, 2) n;
 CREATE MATERIALIZED VIEW kept AS SELECT upper(spelled) AS big FROM word;
-CREATE VIEW named AS SELECT 'upper(text)'::regprocedure::oid AS upper, 'pi'::regproc::oid AS pi;
+CREATE VIEW named AS SELECT 'upper(text)'::regprocedure::oid AS upper, 'pi'::regproc::oid AS pi, 'upper(pg_catalog.text)'::regprocedure::oid AS again;
 CREATE FUNCTION upper(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
 CREATE FUNCTION btrim(text) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
 CREATE FUNCTION "substring"(text, int) RETURNS text LANGUAGE sql AS $$SELECT 'mine'$$;
@@ -38,7 +38,7 @@ SELECT timestamptz '2020-01-01 00:00+00' AT TIME ZONE 'UTC', pg_catalog.sum(n) F
 
 -- A definition keeps its function, and is printed so that it would be found again.
 SELECT * FROM earlier ORDER BY n;
-SELECT pronamespace = 11 FROM pg_proc, named WHERE oid IN (upper, pi);
+SELECT pronamespace = 11 FROM pg_proc, named WHERE oid IN (upper, pi, again);
 REFRESH MATERIALIZED VIEW kept;
 SELECT * FROM kept;
 SELECT pg_get_viewdef('earlier') LIKE '%pg_catalog.upper(%pg_catalog.generate_series(%';
