@@ -33,8 +33,13 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.scope.is_restricted
     }
 
-    fn is_in_security_definer(&self) -> bool {
-        self.session.routines.scope.is_in_security_definer
+    fn callers_of_definers(&self) -> &[RoleId] {
+        &self.session.routines.scope.callers_of_definers
+    }
+
+    fn body_owner(&self) -> Option<RoleId> {
+        // A portal's statement is the client's, even if a routine fetches from it.
+        self.session.routines.scope.body_owner.filter(|_| self.session.portal_names.is_none())
     }
 
     fn context(&self) -> &expr::Context {
