@@ -1,14 +1,16 @@
-# One standby deposes a leader that the other knows to be starved
+# One standby deposed a leader that the other knew to be starved
 
-**Open.** An independent review found it.
+**Showed.** One standby had had nothing from the leader for 20 s, and the leader was then starved for 12 s. There was an election, which fails open writes. Nothing was lost. An independent review found it.
 
-**Shows.** One standby has had nothing from the leader for 20 s, and the leader is then starved for 12 s. There is an election, which fails open writes. Without the first part there is none. Nothing is lost.
-
-Starvation alone comes close to this. In a run of `starvation.py --cores 2 --hogs 6` that had no election, one standby's longest silence was 17.3 s and the other's 10.4 s.
+Starvation alone came close to this. In a run of `starvation.py --cores 2 --hogs 6` that had no election, one standby's longest silence was 17.3 s and the other's 10.4 s.
 So it may explain the [elections of two other runs](suspicions-failover.md), whose silences were not recorded.
 
-**Cause,** by reading. Patience holds back only a standby's own candidacy. The other grants its vote once the leader has been silent for 1.5 s, whatever the leader's host has told it.
+**Cause.** Patience held back only a standby's own candidacy. The other backed it once the leader had been silent for 1.5 s, whatever the leader's host had told it. By reading, so would the leader itself as it woke.
 
-**Why it stays.** No fix has been tried. A standby could refuse its vote while the leader's host says that it is only starved. But a vote that is wrongly withheld delays a real failover, so that needs the fault runs and the timing of elections again.
+**Fix.** A standby says no to a candidate's poll while the host's latest answer in this silence is that the leader is starved, until it would stand itself. A leader says no while its own timers have lately been late.
+Binding votes and handovers are as they were. No failed leader is kept: the first refusal ends after 18.4 s of silence at most, and two standbys are a majority without the leader.
 
-**Test.** The reproduction.
+**Cost.** A leader whose control threads spin for ever is replaced when both standbys have waited their 18 s, and not when the first has.
+
+**Tests.** The reproduction, and those in `raft/election.rs`. One run of `starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, at a load of about 90, had no election, changed no member and gave no wrong answer.
+It still exited with 1, since 2 of its 27 looks at `status` said unhealthy. Its clients retried 4 statements.

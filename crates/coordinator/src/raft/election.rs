@@ -5,6 +5,9 @@
 //! it. If the leader is waiting for a processor, the standby waits too, since a successor would inherit the same load. If
 //! the host is silent as well, the machine has most likely gone, and the standby stands sooner than the timer would.
 //!
+//! A candidate polls the others before it stands, and one more voice is a majority. So a standby that is waiting for a starved
+//! leader says no until it would stand itself, and so does a leader that has just been held up.
+//!
 //! Each vote is flushed before it counts. So on slow disks an election outlasts that timer, and the next one would undo it. The
 //! timer is therefore also held back for longer after each term that has found no leader.
 //!
@@ -63,6 +66,10 @@ pub struct Punctuality {
     /// That of this process's own timers alone.
     own_lateness: Mutex<Lateness>,
     last_message: Mutex<Option<LeaderMessage>>,
+    /// The message since which the leader has been starved, by its host's latest answer.
+    starved_since: Mutex<Option<LeaderMessage>>,
+    /// When this process's timers were last seen to run.
+    looked_at: Mutex<Instant>,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -79,6 +86,8 @@ impl Punctuality {
             lateness: Mutex::default(),
             own_lateness: Mutex::default(),
             last_message: Mutex::default(),
+            starved_since: Mutex::default(),
+            looked_at: Mutex::new(Instant::now()),
         }
     }
 
@@ -116,6 +125,27 @@ impl Punctuality {
 
     fn last_message(&self) -> Option<LeaderMessage> {
         *self.last_message.lock()
+    }
+
+    fn note_hosts_answer(&self, last: LeaderMessage, is_starved: bool) {
+        *self.starved_since.lock() = is_starved.then_some(last);
+        if is_starved {
+            // The silence so far counts as lateness, although it has yet to end.
+            self.note_delay(last.at.elapsed());
+        }
+    }
+
+    /// For a standby: whether the leader of `term` is silent only because it is starved, and has time left.
+    pub(super) fn awaits_starved_leader(&self, term: Term) -> bool {
+        let Some(last) = self.last_message().filter(|last| last.term == term) else { return false };
+        let is_starved = *self.starved_since.lock() == Some(last);
+        is_starved && last.at.elapsed() < self.patience().stretch(TIMER_SILENCE)
+    }
+
+    /// Whether this process has lately been held up, even if its timers have yet to notice.
+    pub(super) fn was_held_up(&self) -> bool {
+        let is_overdue = self.looked_at.lock().elapsed() >= PAUSE;
+        is_overdue || !Patience::given(self.own_lateness()).is_ordinary()
     }
 }
 
@@ -173,6 +203,7 @@ async fn hold_back_the_timer(peers: &Peers, raft: &Raft, store: &Store) -> Infal
         tokio::time::sleep_until(due).await;
         let delay = due.elapsed();
         punctuality.note_own_delay(delay);
+        *punctuality.looked_at.lock() = Instant::now();
         if delay >= PAUSE {
             // Without this line, a log cannot tell a coordinator that chose to wait from one that did not run.
             let patience = punctuality.patience();
@@ -215,11 +246,25 @@ async fn consult_the_leaders_host(peers: &Peers, raft: &Raft, store: &Store) -> 
             }
         };
         match answer {
-            // The silence so far counts as lateness, although it has yet to end.
-            Some(true) if is_still_silent() => punctuality.note_delay(last.at.elapsed()),
+            Some(is_starved) if is_still_silent() => punctuality.note_hosts_answer(last, is_starved),
             None if is_first_question && !stand.is_terminated() => stand.await,
             _ => {}
         }
+    }
+}
+
+/// Whether to say no to the poll of a candidate who would end `term`, since that term's leader is only starved.
+pub(super) fn stands_by_the_leader(peers: &Peers, raft: &Raft, term: Term) -> bool {
+    let (current_term, leader) = {
+        let metrics = raft.metrics();
+        let metrics = metrics.borrow_watched();
+        (Term(metrics.current_term), metrics.current_leader)
+    };
+    match leader {
+        _ if current_term != term => false,
+        // The two standbys are a majority without it, so this cannot keep a failed leader in place.
+        Some(leader) if leader == peers.me => peers.punctuality.was_held_up(),
+        _ => peers.punctuality.awaits_starved_leader(term),
     }
 }
 
@@ -232,5 +277,57 @@ async fn is_starved(peers: &Peers, coordinator: CoordinatorId) -> Option<bool> {
         // The cluster version is too old for this question.
         Err(CallError::Refused(_)) => Some(false),
         Err(CallError::NotSent(_) | CallError::Lost(_)) => None,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const TERM: Term = Term(3);
+
+    /// Moves the past back, look by look. The host always says the same.
+    fn silence(punctuality: &mut Punctuality, seconds: u32, is_starved: Option<bool>) {
+        for _ in 0..10 * seconds {
+            punctuality.started_at -= LOOK_EVERY;
+            let messages = [punctuality.last_message.get_mut(), punctuality.starved_since.get_mut()];
+            messages.into_iter().flatten().for_each(|message| message.at -= LOOK_EVERY);
+            if let Some(is_starved) = is_starved {
+                punctuality.note_hosts_answer(punctuality.last_message().unwrap(), is_starved);
+            }
+        }
+    }
+
+    fn starved_for(seconds: u32) -> Punctuality {
+        let mut punctuality = Punctuality::new();
+        punctuality.heard_from_leader(TERM, CoordinatorId(0));
+        silence(&mut punctuality, seconds, Some(true));
+        punctuality
+    }
+
+    #[test]
+    fn a_standby_stands_by_a_starved_leader_only_until_it_would_stand_itself() {
+        for (seconds, expected) in [(3, true), (12, true), (19, false)] {
+            let punctuality = starved_for(seconds);
+            assert_eq!(punctuality.awaits_starved_leader(TERM), expected, "after {seconds} s");
+            assert!(!punctuality.awaits_starved_leader(Term(4)));
+        }
+    }
+
+    #[test]
+    fn it_does_not_once_that_leader_is_stopped_or_its_host_is_gone() {
+        for (seconds, answer) in [(1, Some(false)), (7, None)] {
+            let mut punctuality = starved_for(5);
+            silence(&mut punctuality, seconds, answer);
+            assert!(!punctuality.awaits_starved_leader(TERM), "{answer:?}");
+        }
+    }
+
+    #[test]
+    fn an_earlier_starvation_does_not_count_for_a_new_silence() {
+        let mut punctuality = starved_for(5);
+        punctuality.heard_from_leader(TERM, CoordinatorId(0));
+        silence(&mut punctuality, 2, None);
+        assert!(!punctuality.awaits_starved_leader(TERM));
     }
 }

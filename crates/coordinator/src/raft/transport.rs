@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use super::election::stands_by_the_leader;
 use super::fence::Fenced;
 use super::format::{
     Append, AppendRefusal, AskForVote, EntryId, HandOver, HandOverRefusal, InstallSnapshot, VoteRecord, VoteReply,
@@ -92,12 +93,21 @@ pub fn serve(peers: &Arc<Peers>, raft: &Arc<SetOnce<Raft>>, store: &Store) {
             Ok(reply.map(|last| last.map(Into::into)).map_err(|error| StreamAppendError::from(error).into()))
         }
     });
-    handle(peers, raft, move |raft, ask: AskForVote| async move {
-        let is_poll = ask.is_poll;
-        let request = VoteRequest::from(ask);
-        check_sender(me, &request.vote, Sender::Candidate)?;
-        let reply = if is_poll { raft.pre_vote(request).await } else { raft.vote(request).await };
-        Ok(reply.map_err(stopped)?.into())
+    let voter = peers.clone();
+    handle(peers, raft, move |raft, ask: AskForVote| {
+        let peers = voter.clone();
+        async move {
+            let is_poll = ask.is_poll;
+            let request = VoteRequest::from(ask);
+            check_sender(me, &request.vote, Sender::Candidate)?;
+            let ending_term = Term(request.vote.leader_id.term.saturating_sub(1));
+            if is_poll && stands_by_the_leader(&peers, &raft, ending_term) {
+                let own_vote = raft.metrics().borrow_watched().vote;
+                return Ok(VoteResponse::new(own_vote, None, false).into());
+            }
+            let reply = if is_poll { raft.pre_vote(request).await } else { raft.vote(request).await };
+            Ok(reply.map_err(stopped)?.into())
+        }
     });
     handle(peers, raft, move |raft, hand_over: HandOver| async move {
         let request = TransferLeaderRequest::from(hand_over);
