@@ -10,7 +10,7 @@ So it may explain the [elections of two other runs](suspicions-failover.md), who
 **Fix.** A standby says no to a candidate's poll while the host's latest answer in this silence is that the leader is starved, until it would stand itself. A leader says no while its own timers have lately been late.
 Binding votes and handovers are as they were. No failed leader is kept: the first refusal ends after 18.4 s of silence at most, and two standbys are a majority without the leader.
 
-**Cost.** A leader whose control threads spin for ever is replaced when both standbys have waited their 18 s, and not when the first has.
+**Cost.** A leader whose control threads spin for ever is replaced when both standbys have waited their 18 s, and not when the first has. Staged, that took 18.2 s.
 
 **Tests.** The reproduction, and those in `raft/election.rs`. One run of `starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, at a load of about 90, had no election, changed no member and gave no wrong answer.
 It still exited with 1, since 2 of its 27 looks at `status` said unhealthy. Its clients retried 4 statements.

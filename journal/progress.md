@@ -57,6 +57,9 @@ All 42 were run once, on the tests' build, on one machine at a load of 170 to 32
 
 These clients' queries are short and seldom spill, so the third and last rows understate what a long one waits. The reproductions time that: a query of 12 s ended after 26.
 
+`--only freeze_in` deals 8 more, in which a coordinator is frozen while the segments ask it for a serial column's values. All passed, at a load of 100 to 200, and reads and commits stopped for 3.2 s at most.
+On 220bd883 the one that was tried stopped both for as long as it lasted. A first draft of the fault failed twice by its own mistake: it wanted `healthy` to stay false after the host had killed and restarted the frozen process.
+
 `bench/robustness/starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, on that machine at a load of 220 to 400. No run changed a member, and no answer was wrong. Each row is one run.
 
 | Build | Elections | Statements run again | Looks at `status` that said unhealthy | The load, and the close |

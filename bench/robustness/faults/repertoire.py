@@ -6,14 +6,15 @@ Most last until the clients have service again, so that the outage is the cluste
 import itertools
 import shutil
 import time
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
+import psycopg
 from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patient_clients
 from promises.clients import now
 
-from .rig import HOSTS, PORT, Stuck, address, kill, paused, traced, wait_for
+from .rig import HOSTS, PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
 COMMIT_STEPS = {
@@ -35,9 +36,13 @@ DEGRADED_SECONDS = 15
 WORKLOADS = ["with writers", "readers alone"]
 # A host that does no work has been found out by then.
 IDLE_HOST_SECONDS = 30
+# It would run for hours, and needs a new value now and then. So many of them could take every thread of a segment.
+SERIAL_INSERT = b"INSERT INTO numbered (n) SELECT n FROM seeds, generate_series(1, 100000) g WHERE md5((n + g)::text) < '001'"
+SERIAL_INSERTS = 2
+FROZEN_UNNOTICED_SECONDS = 5
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
-OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host"]
+OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
 
 
 def deck(has_relays=False):
@@ -69,6 +74,7 @@ def deck(has_relays=False):
         "second_failure_in_backfill": [["source", "tail", "source's host", "coordinator"]],
         "kill_everything": [DISKS],
         "flurry": [],
+        "freeze_in_serial_insert": [["coordinator", "standby"], ["alone", "with its supervisor"], WORKLOADS],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
@@ -240,7 +246,13 @@ class Fault:
             if not (status := wait_for(is_relieved, 5, every=0.3)) or status["term"] != term:
                 raise Stuck(f"{host} is still degraded, yet it has a role again or there was another election")
 
-    def do_no_work(self, workload, fault):
+    def require_unhealthy(self, is_mended):
+        for _ in range(10):
+            if self.rig.status()["healthy"] and not is_mended():
+                raise Stuck("the cluster is called healthy, though a host does no work")
+            time.sleep(0.5)
+
+    def do_no_work(self, workload, fault, is_mended=lambda: False):
         """A host answers heartbeats and does no work. That lasts until every client has been served since it was found out."""
         has_writers = workload == "with writers"
         self.line |= {"serves_everyone": True, "is_without_writers": not has_writers}
@@ -254,10 +266,7 @@ class Fault:
                 since, clients = now(), patient_clients(self.recording.lines, has_writers)
                 served = lambda: {line["client"] for line in self.recording.lines[-5000:] if line["began"] > since and is_served(line)}
                 wait_for(lambda: clients <= served(), PROMISED_RECOVERY + 1, every=0.5)
-                for _ in range(10):
-                    if self.rig.status()["healthy"]:
-                        raise Stuck("the cluster is called healthy, though a host does no work")
-                    time.sleep(0.5)
+                self.require_unhealthy(is_mended)
         finally:
             self.recording.writers_rest.clear()
 
@@ -282,6 +291,36 @@ class Fault:
 
     def keep_crashing(self, whose, workload):
         self.do_no_work(workload, self.rig.crashing(self.hit_host(self.host(whose)), self.random.uniform(2, 6)))
+
+    def freeze_in_serial_insert(self, role, company, workload):
+        """The segments are asking that coordinator for a sequence's values. Its host's process, unless frozen too, kills it in the end."""
+        coordinator = self.hit(self.having(role))
+        supervisors = [self.rig.supervisors[coordinator["host"]].pid] if company != "alone" else []
+        is_killed = lambda: "T" not in thread_states(coordinator["pid"])
+        self.do_no_work(workload, self.frozen_while_numbering(coordinator["host"], [coordinator["pid"], *supervisors]), is_killed)
+
+    @contextmanager
+    def frozen_while_numbering(self, host, pids):
+        with ExitStack() as sessions:
+            connect = lambda: sessions.enter_context(closing(psycopg.connect(self.rig.dsn, host=address(host), port=PORT, autocommit=True)))
+            watcher, *inserters = [connect() for _ in range(1 + SERIAL_INSERTS)]
+            watcher.execute("CREATE TABLE IF NOT EXISTS seeds AS SELECT n FROM generate_series(1, 100000) n DISTRIBUTED BY (n)")
+            watcher.execute("CREATE TABLE IF NOT EXISTS numbered (n int, id bigserial) DISTRIBUTED BY (n)")
+            drawn = lambda: watcher.execute("SELECT last_value FROM numbered_id_seq").fetchone()
+            before = drawn()
+            for inserter in inserters:
+                inserter.pgconn.send_query(SERIAL_INSERT)
+            if not wait_for(lambda: drawn() != before, 20):
+                raise Stuck("no INSERT drew from its sequence, so nothing was tested")
+            time.sleep(self.random.uniform(0.5, 2))
+            for inserter in inserters:
+                inserter.pgconn.consume_input()
+            self.line |= {"at": now(), "missed": not all(inserter.pgconn.is_busy() for inserter in inserters)}
+            with paused(*pids):
+                time.sleep(FROZEN_UNNOTICED_SECONDS)
+                if self.rig.status()["healthy"]:
+                    raise Stuck("the cluster is called healthy, though a coordinator is frozen")
+                yield
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""
