@@ -255,9 +255,8 @@ impl<T> Queue<T> {
         let is_due =
             |demand: &Demand| !demand.is_probe && self.lane(demand) != Lane::Short && self.has_turn(demand, tally);
         let is_shut_out = |demand: &Demand| {
-            !demand.is_probe
-                && !(demand.is_memory_retry && tally.has_memory_retry)
-                && demand.origin.is_some_and(|origin| !tally.has_origin[origin as usize])
+            let stands_aside = demand.is_probe || demand.is_memory_retry && tally.has_memory_retry;
+            !stands_aside && demand.origin.is_some_and(|origin| !tally.has_origin[origin as usize])
         };
         let ahead = self.waiting.iter().take_while(move |(_, (demand, _))| tally.loads > 0 && !is_due(demand));
         ahead.filter(move |(_, (demand, _))| is_shut_out(demand)).map(|(place, _)| *place)
