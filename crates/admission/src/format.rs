@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use executor::MemoryNeed;
 
-use crate::{Demand, Origin, Recall};
+use crate::{Demand, Recall};
 
 model::formats! {
     struct Demand {
@@ -14,10 +14,7 @@ model::formats! {
         3 => blocks_others: bool,
         4 => is_probe: bool,
         #[advisory(V3)] 5 => is_memory_retry: bool,
-        #[advisory(V3)] 6 => origin: Option<Origin>,
     }
-
-    enum Origin { 0 => Client, 1 => Files, 2 => ExternalTable }
 
     enum Recall { #[since(V3)] 0 => Asked, #[since(V3)] 1 => Forced }
 }

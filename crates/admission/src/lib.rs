@@ -12,8 +12,7 @@
 //!   soon as that has memory for it.
 //! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
 //!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
-//!   the last one's size is kept free. Loads of one [`Origin`] may fill that half for hours, so one of each other origin
-//!   may run beyond it, in memory that is free.
+//!   the last one's size is kept free.
 //! - **Long** queries share a few *places*: enough to keep the processors busy, and few enough to spill little. They take
 //!   them in order of arrival, except that the cheapest wait less, in proportion to their estimated work. They are also
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
@@ -79,15 +78,6 @@ pub struct Demand {
     pub is_probe: bool,
     /// Whether it is being run again because it was refused memory.
     pub is_memory_retry: bool,
-    /// What a load reads. An older standby does not say.
-    pub origin: Option<Origin>,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Origin {
-    Client,
-    Files,
-    ExternalTable,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -134,8 +124,6 @@ struct Tally {
     places: usize,
     places_by_class: [usize; CLASSES],
     has_memory_retry: bool,
-    /// Whether a load of each [`Origin`] is running.
-    has_origin: [bool; 3],
     stays: Stays,
 }
 
@@ -180,7 +168,7 @@ impl<T> Queue<T> {
         self.is_rarests_turn = short.and(self.is_rarests_turn);
         let firsts = [short, long_or_load, long_or_load.and_then(|first| self.first_to_pass(first, tally))];
         let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe).map(|(place, _)| *place);
-        let place = self.loads_beyond_share(tally).chain(firsts.into_iter().flatten()).chain(probes).find(|place| {
+        let place = firsts.into_iter().flatten().chain(probes).find(|place| {
             let (demand, _) = &self.waiting[place];
             self.has_memory(self.lane(demand), demand.memory.minimum, tally)
         })?;
@@ -206,9 +194,6 @@ impl<T> Queue<T> {
                 Lane::Long => tally.long += minimum,
             }
             tally.has_memory_retry |= running.demand.is_memory_retry;
-            if let Some(origin) = running.demand.origin {
-                tally.has_origin[origin as usize] = true;
-            }
             if running.lane == Lane::Long && !running.demand.is_probe {
                 tally.places += 1;
                 tally.places_by_class[class(running.work(now))] += 1;
@@ -247,19 +232,6 @@ impl<T> Queue<T> {
             place == oldest || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum, tally)
         };
         due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
-    }
-
-    /// The waiting loads for which their lane has no room, though none of their origin is running. They hold up nobody.
-    /// Nor do they pass a load or long query whose turn it is, which a stream of them could otherwise starve.
-    fn loads_beyond_share(&self, tally: &Tally) -> impl Iterator<Item = u64> {
-        let is_due =
-            |demand: &Demand| !demand.is_probe && self.lane(demand) != Lane::Short && self.has_turn(demand, tally);
-        let is_shut_out = |demand: &Demand| {
-            let stands_aside = demand.is_probe || demand.is_memory_retry && tally.has_memory_retry;
-            !stands_aside && demand.origin.is_some_and(|origin| !tally.has_origin[origin as usize])
-        };
-        let ahead = self.waiting.iter().take_while(move |(_, (demand, _))| tally.loads > 0 && !is_due(demand));
-        ahead.filter(move |(_, (demand, _))| is_shut_out(demand)).map(|(place, _)| *place)
     }
 
     /// The oldest load or long query that may start while `first` waits for far longer ones to end.
@@ -483,7 +455,6 @@ mod tests {
             blocks_others: false,
             is_probe: false,
             is_memory_retry: false,
-            origin: None,
         }
     }
 
@@ -671,39 +642,6 @@ mod tests {
         assert!(cursors.iter_mut().all(|cursor| cursor.as_mut().poll(&mut context).is_pending()));
         drop(cursors);
         assert!(!admission.has_waiters());
-    }
-
-    fn load(origin: Origin) -> Demand {
-        Demand { is_load: true, origin: Some(origin), ..demand(15, 1000) }
-    }
-
-    #[test]
-    fn loads_that_fill_their_lane_leave_one_place_to_each_other_origin() {
-        let mut queue = queue_of(&[(load(Origin::ExternalTable), "endless"); 10]);
-        let now = Instant::now();
-        assert_eq!(started(&mut queue, now), ["endless", "endless"]);
-        let first = queue.join(load(Origin::Client), "client");
-        queue.join(load(Origin::Client), "second client");
-        queue.join(load(Origin::Files), "files");
-        assert_eq!(started(&mut queue, now), ["client", "files"]);
-        queue.leave(first);
-        assert_eq!(started(&mut queue, now), ["second client"]);
-    }
-
-    #[test]
-    fn a_load_beyond_the_share_neither_starves_a_long_query_nor_holds_one_up() {
-        let mut queue = queue_of(&[(load(Origin::Files), "night"); 3]);
-        let now = Instant::now();
-        let first = queue.join(load(Origin::Client), "client");
-        assert_eq!(started(&mut queue, now), ["night", "night", "client"]);
-        let large = queue.join(demand(40, 1000), "large");
-        queue.join(load(Origin::Client), "next client");
-        queue.leave(first);
-        assert_eq!(started(&mut queue, now), ["large"]);
-        queue.join(demand(5, 1000), "small");
-        assert_eq!(started(&mut queue, now), ["small"]);
-        queue.leave(large);
-        assert_eq!(started(&mut queue, now), ["next client"]);
     }
 
     #[test]

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Origin, Recall};
+use admission::{Demand, Recall};
 use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
@@ -60,8 +60,7 @@ pub(crate) struct Attempt<'a> {
     pub is_repeatable: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
-    /// What it reads, if it is a load.
-    pub load_origin: Option<Origin>,
+    pub is_load: bool,
     pub is_probe: bool,
     pub hindsight: Hindsight,
     /// Is told when the attempt has been admitted, if somebody watches it.
@@ -222,9 +221,8 @@ impl Attempt<'_> {
         let estimate =
             Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
         let work = estimate.max(self.hindsight.least_work);
-        let Attempt { load_origin: origin, is_probe, .. } = *self;
-        let is_load = origin.is_some();
-        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry, origin };
+        let Attempt { is_load, is_probe, .. } = *self;
+        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })

@@ -7,7 +7,6 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
-use admission::Origin;
 use copy::{HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
@@ -26,14 +25,6 @@ use crate::status::QueryRecord;
 /// The first thing that the query reads from files or from its client. A COPY FROM has only one.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
     query.root.loads().first().copied()
-}
-
-pub(crate) fn origin_of(load: &CopyIn) -> Origin {
-    match load.origin {
-        CopyOrigin::Client => Origin::Client,
-        CopyOrigin::Files { .. } => Origin::Files,
-        CopyOrigin::External { .. } => Origin::ExternalTable,
-    }
 }
 
 /// Every segment writes to a load's log of rejected rows, which lay on all of them when the statement was bound.

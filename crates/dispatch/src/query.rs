@@ -455,7 +455,7 @@ impl Dispatch {
             has_effect: self.query.root.has_effect(),
             is_repeatable: self.is_repeatable(),
             checkpoints: Arc::default(),
-            load_origin: copy_files::load_of(&self.query).map(copy_files::origin_of),
+            is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
             hindsight,
             watcher: None,
