@@ -247,14 +247,14 @@ impl<'a> Binder<'a> {
         self.begin_calls(parsed);
         self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
-        let statement = statement.map_err(|error| self.refuse_row_type(error))?;
+        let mut statement = statement.map_err(|error| self.refuse_row_type(error))?;
         self.check_volatile_reads(&statement)?;
         if let Some(denial) = self.denial.take().filter(|_| !self.is_describing()) {
             return Err(denial);
         }
-        if let Some(query) = statement.query() {
+        if let Some(query) = statement.query_mut() {
             check_depth(&query.root, 0)?;
-            self.sequence_uses.check_order(&query.root)?;
+            self.sequence_uses.check_order(query)?;
             if self.is_describing() {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }

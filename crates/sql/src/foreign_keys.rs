@@ -14,8 +14,8 @@ use model::{ColumnNumber, Result};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::on_conflict::refuse_rows;
 use crate::orphans::{Orphans, Referrers, all_equal, pick, refusal};
+use crate::refusal::refuse_rows;
 use crate::scalar::not;
 use crate::scope::columns_of;
 

@@ -24,7 +24,7 @@ use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::column_names::column_position;
 use crate::earlier_writes::Keys;
-use crate::refusal::fail;
+use crate::refusal::{fail, refuse_rows};
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
@@ -38,11 +38,6 @@ const SUPERSEDED_ROWS: u64 = 10_000;
 fn affected_twice() -> SqlError {
     SqlError::new(SqlState::CARDINALITY_VIOLATION, "ON CONFLICT DO UPDATE command cannot affect row a second time")
         .hint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
-}
-
-/// Raises an error if a condition holds for any row.
-pub(crate) fn refuse_rows(plan: Logical, condition: Expr, error: &SqlError) -> Result<Logical> {
-    Ok(plan.filter(Expr::Case { branches: vec![(condition, fail(error)?)], otherwise: Box::new(Expr::TRUE) }))
 }
 
 fn ascending(expr: Expr) -> SortKey {

@@ -13,6 +13,11 @@ pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
     raising("(fail)", error)
 }
 
+/// Raises an error if a condition holds for any row.
+pub(crate) fn refuse_rows(plan: Logical, condition: Expr, error: &SqlError) -> Result<Logical> {
+    Ok(plan.filter(Expr::Case { branches: vec![(condition, fail(error)?)], otherwise: Box::new(Expr::TRUE) }))
+}
+
 /// A plan that raises an error as soon as it is asked for a row.
 pub(crate) fn failing_rows(columns: Vec<Column>, error: &SqlError) -> Result<Logical> {
     let failure = raising("(failure)", error)?;

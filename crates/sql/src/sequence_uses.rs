@@ -1,8 +1,11 @@
 //! Where a statement uses sequences, for the few cases in which the order of evaluation would show.
 
-use expr::Expr;
-use model::{Result, SqlError, Value};
-use plan::logical::Logical;
+use expr::{Aggregate, CompareOp, Expr};
+use model::{Result, SqlError, Type, Value};
+use plan::logical::{Logical, Query};
+use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
+
+use crate::refusal::refuse_rows;
 
 /// The sequences that a statement advances, and those whose `currval` it reads. `None` may be any.
 #[derive(Default)]
@@ -13,20 +16,62 @@ pub(crate) struct SequenceUses {
 
 impl SequenceUses {
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
-    pub fn check_order(&self, plan: &Logical) -> Result<()> {
+    pub fn check_order(&self, query: &mut Query) -> Result<()> {
         let may_be_advanced = |read: &Option<Value>| {
             self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
         };
-        let alternates =
-            || calls_for_many_rows(plan, &["(nextval)"]) && calls_for_many_rows(plan, &["(currval)", "(lastval)"]);
-        if self.read.iter().any(may_be_advanced) && (!plan.has_at_most_one_row() || has_write(plan) || alternates()) {
-            return Err(SqlError::unsupported(
-                "currval or lastval beside nextval, in a write or in a query of many rows,",
-            )
-            .hint("Call nextval in a subquery, or use RETURNING."));
+        if !self.read.iter().any(may_be_advanced) {
+            return Ok(());
         }
-        Ok(())
+        let refusal =
+            SqlError::unsupported("currval or lastval beside nextval, in a write or in a query of many rows,")
+                .hint("Call nextval in a subquery, or use RETURNING.");
+        let plan = &query.root;
+        if !plan.has_at_most_one_row() || has_write(plan) {
+            return Err(refusal);
+        }
+        if !calls_for_many_rows(plan, &["(nextval)"]) || !calls_for_many_rows(plan, &["(currval)", "(lastval)"]) {
+            return Ok(());
+        }
+        if calls_in_one_pass(plan) {
+            refuse_second_row(&mut query.root, &mut query.columns, &refusal)
+        } else {
+            Err(refusal)
+        }
     }
+}
+
+fn makes_calls(node: &Logical) -> bool {
+    node.exprs().into_iter().any(uses_sequence)
+}
+
+/// Whether one node makes all the calls, once for each row of its only input.
+fn calls_in_one_pass(plan: &Logical) -> bool {
+    let mut nodes = Vec::new();
+    plan.visit(&mut |node| nodes.push(node));
+    let is_repeated = |node: &&Logical| matches!(node, Logical::Recursive { .. }) || !node.free_columns().is_empty();
+    let callers: Vec<_> = nodes.iter().filter(|node| makes_calls(node)).collect();
+    matches!(callers[..], [Logical::Project { .. } | Logical::Aggregate { .. }]) && !nodes.iter().any(is_repeated)
+}
+
+/// Has the query fail, before it makes any call, if it finds several rows to make them for.
+fn refuse_second_row(plan: &mut Logical, columns: &mut Columns, refusal: &SqlError) -> Result<()> {
+    let is_caller = makes_calls(plan);
+    for input in plan.inputs_mut() {
+        if !is_caller {
+            refuse_second_row(input, columns, refusal)?;
+            continue;
+        }
+        let count = columns.add("count", Type::Int8);
+        let call = WindowCall { function: WindowFunction::Aggregate(Aggregate::count_rows()), frame: Frame::default() };
+        let counted = Logical::Window {
+            input: Box::new(input.take()),
+            window: Window { calls: vec![(count, call)], ..Window::default() },
+        };
+        let are_several = expr::compare(CompareOp::Gt, count.into(), Expr::bigint(1))?;
+        *input = refuse_rows(counted, are_several, refusal)?.fenced();
+    }
+    Ok(())
 }
 
 fn has_write(plan: &Logical) -> bool {

@@ -110,6 +110,18 @@ impl Statement {
             _ => None,
         }
     }
+
+    pub(crate) fn query_mut(&mut self) -> Option<&mut Query> {
+        match self {
+            Statement::Query(query)
+            | Statement::CopyOut { query, .. }
+            | Statement::CopyToFile { query, .. }
+            | Statement::Declare { query, .. } => Some(query),
+            Statement::Write(write) => Some(&mut write.query),
+            Statement::Explain { statement, .. } => statement.query_mut(),
+            _ => None,
+        }
+    }
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.

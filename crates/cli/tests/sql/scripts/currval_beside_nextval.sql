@@ -7,6 +7,17 @@ SELECT nextval('s'), currval('s'), count(*) FROM t;
 SELECT max(nextval('s')), currval('s') FROM t;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c) one;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c FROM t LIMIT 1) one;
+-- Only running these shows that they find one row, or none.
+SELECT sum(nextval('s') - currval('s')), max(id) FROM t WHERE id = 3;
+SELECT sum(nextval('s') - currval('s')) FROM t WHERE id = 6;
+SELECT (SELECT nextval('s') || '-' || currval('s') FROM t WHERE id = 3);
+SELECT DISTINCT nextval('s'), lastval() FROM t WHERE id = 3 LIMIT 1;
+WITH w AS (SELECT nextval('s') AS n, currval('s') AS c FROM t WHERE id = 3) SELECT * FROM w LIMIT 1;
+SELECT json_agg(one)::text FROM (SELECT nextval('s') AS n, currval('s') AS c FROM t WHERE id = 3) one;
+-- expect: 0A000
+SELECT sum(nextval('s') - currval('s')) FROM t WHERE id < 3;
+-- expect: 0A000
+SELECT max(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c, id FROM t) many WHERE id = 3;
 -- expect: 0A000
 SELECT sum(nextval('s') - currval('s')) FROM t;
 -- expect: 0A000
