@@ -1,0 +1,37 @@
+"""A host is added with a segment while a COPY with LOG ERRORS is under way. The load stands still for a minute, with its transaction open,
+and then fails with 40001. It should finish, or fail at once.
+Cause: `check_reject_log` (crates/dispatch/src/copy_files.rs) gives an interruption, so the round is run again, though no attempt can succeed.
+"""
+
+import time
+
+import _machines
+import psycopg
+import rig
+
+PATIENCE = 45
+ROWS = 1000
+COPY = "COPY t FROM STDIN LOG ERRORS SEGMENT REJECT LIMIT 5 ROWS"
+
+with _machines.Machines("abc", spare="d") as cluster:
+    cluster.start("d", "--join")
+    admin, loader = cluster.connect(), cluster.connect()
+    admin.execute("CREATE TABLE t (n int) DISTRIBUTED BY (n)")
+    with loader.cursor().copy(COPY) as copy:
+        copy.write("bad\n")
+    # Short rounds stand for a load of gigabytes.
+    loader.execute("SET ledgerline.load_round_bytes = 4096")
+    outcome = "done"
+    try:
+        with loader.cursor().copy(COPY) as copy:
+            admin.execute(f"SELECT gp_add_host('d', '{_machines.address('d')}', 5432, 1)")
+            if not cluster.await_health():
+                rig.undecided("the new host did not join")
+            began = time.monotonic()
+            for _ in range(100):
+                copy.write("1\n" * ROWS)
+    except psycopg.Error as error:
+        outcome = error.sqlstate
+    took = time.monotonic() - began
+    (rows,) = admin.execute("SELECT count(*) FROM t").fetchone()
+    rig.verdict(took > PATIENCE or rows != 100 * ROWS * (outcome == "done"), f"the load gave {outcome} after {took:.0f} s, and left {rows} rows")
