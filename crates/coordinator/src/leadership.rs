@@ -197,7 +197,10 @@ impl Coordinator {
                 never = self.act_on(log, elected) => match never {},
             };
             self.leadership.send_replace(Leadership::Unknown);
-            self.clients.pause_for(Duration::ZERO);
+            // Until somebody has won, the last leader could still begin a transaction that its successor would not know.
+            if elected.is_some() {
+                self.clients.pause_for(Duration::ZERO);
+            }
         }
     }
 

@@ -18,6 +18,12 @@ HOSTS, PORT, PORTS_PER_HOST = 3, 11000, 13
 DIALLERS_GREETING, LISTENERS_GREETING = [64], [36, 32]
 SO_ORIGINAL_DST, RELAYS_MARK = 80, 1
 CALL, REPLY = 0, 2
+# Among a host's ports, those on which its coordinator answers the other coordinators themselves, and their sessions.
+CONTROL, REQUESTS = 1, 2
+
+
+def port_of(host, offset):
+    return PORT + host * PORTS_PER_HOST + offset
 
 
 def cbor_head(data):
@@ -52,6 +58,7 @@ class Relay:
         threading.Thread(target=self.accept, daemon=True).start()
 
     def hold(self, kind, name):
+        """A name such as `raft.term@11001` means only the calls that are made to that port."""
         with self.changed:
             self.holding.add((kind, name))
 
@@ -90,9 +97,9 @@ class Relay:
             names = {}
             for way in (dialler, listener, DIALLERS_GREETING), (listener, dialler, LISTENERS_GREETING):
                 way[0].setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
-                threading.Thread(target=self.carry, args=(*way, names), daemon=True).start()
+                threading.Thread(target=self.carry, args=(*way, names, port), daemon=True).start()
 
-    def carry(self, source, target, greeting, names):
+    def carry(self, source, target, greeting, names, port):
         reader = source.makefile("rb")
         with suppress(OSError, IndexError):
             for length in greeting:
@@ -104,6 +111,8 @@ class Relay:
                 with self.changed:
                     if kind == REPLY and what[1] in self.unanswered:
                         self.unanswered.remove(what[1])
+                    if (to_port := (kind, f"{what[1]}@{port}")) in self.holding:
+                        what = to_port
                     if what in self.holding:
                         self.held.append((what, prefix + body, target))
                     else:
@@ -114,9 +123,9 @@ class Relay:
 
 
 @contextmanager
-def relayed_cluster():
+def relayed_cluster(offset=REQUESTS):
     relay = Relay()
-    ports = ", ".join(str(PORT + host * PORTS_PER_HOST + 2) for host in range(HOSTS))
+    ports = ", ".join(str(port_of(host, offset)) for host in range(HOSTS))
     rule = f"meta mark != {RELAYS_MARK} tcp dport {{ {ports} }} redirect to :{relay.listener.getsockname()[1]}"
     subprocess.run(["nft", f"table ip held {{ chain output {{ type nat hook output priority 0; {rule}; }}; }}"], check=True)
     with rig.Cluster(hosts=HOSTS, segments_per_host=1, port=PORT) as cluster:

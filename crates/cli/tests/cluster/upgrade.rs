@@ -154,8 +154,8 @@ async fn a_busy_cluster_goes_forward_back_and_forward_and_after_the_raise_refuse
     stop.cancel();
     assert!(slow_clients.join_all().await.iter().all(|dismissals| *dismissals >= 3));
     let experience = workload.finish(&cluster).await;
-    assert_eq!(experience.failed_commits, 0);
-    assert!(experience.error_states.iter().all(|state| state == "57P01"), "{:?}", experience.error_states);
+    assert_eq!(experience.failed_commits, 0, "{:#?}", experience.errors);
+    assert!(experience.errors.keys().all(|state| state == "57P01"), "{:#?}", experience.errors);
     let entries = cluster.connect().await.value("SELECT count(*), max(memo) FROM entries").await;
 
     // This test is itself an old build, and has no folder that would stop it.

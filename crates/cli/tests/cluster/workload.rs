@@ -7,7 +7,7 @@
 //! - a batch whose transaction was reported as rolled back is never seen;
 //! - every error is one that the contract allows for a fault.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::{Arc, Mutex, MutexGuard};
 use std::time::{Duration, Instant};
 
@@ -29,6 +29,9 @@ const AUDIT: &str = "
     SELECT batch, count(*), sum(line) FROM entries GROUP BY batch
     UNION ALL SELECT 0, sum(moves), sum(balance) FROM accounts";
 
+/// Every SQLSTATE that a reader or a writer was given, and "timeout" if one gave up, with who was told what.
+type Errors = BTreeMap<String, BTreeSet<String>>;
+
 #[derive(Default)]
 struct History {
     batches_begun: u64,
@@ -39,7 +42,7 @@ struct History {
     committed: BTreeSet<u64>,
     rolled_back: BTreeSet<u64>,
     read_errors: Vec<String>,
-    error_states: BTreeSet<String>,
+    errors: Errors,
     failed_commits: usize,
     last_commit: Option<Instant>,
     longest_pause: Duration,
@@ -63,8 +66,7 @@ pub struct Workload {
 /// What the clients went through.
 pub struct Experience {
     pub read_errors: Vec<String>,
-    /// Every SQLSTATE that a reader or a writer was given, and "timeout" if one gave up.
-    pub error_states: BTreeSet<String>,
+    pub errors: Errors,
     pub failed_commits: usize,
 }
 
@@ -122,13 +124,13 @@ impl Workload {
         println!("{committed} committed, {rolled_back} rolled back, longest pause in commits {pause:.1?}");
         Experience {
             read_errors: history.read_errors.clone(),
-            error_states: history.error_states.clone(),
+            errors: history.errors.clone(),
             failed_commits: history.failed_commits,
         }
     }
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, Debug)]
 enum Role {
     Writer(usize),
     Reader,
@@ -146,20 +148,19 @@ async fn keep_working(dsn: String, role: Role, history: SharedHistory) {
             Role::Writer(writer) => tokio::time::timeout(CLIENT_PATIENCE, write(session, writer, &history)).await,
             Role::Reader => tokio::time::timeout(CLIENT_PATIENCE, audit(session, &history)).await,
         };
-        let complaint = match outcome {
+        let (state, complaint) = match outcome {
             Ok(Ok(())) => continue,
             Ok(Err(error)) => {
                 let is_allowed =
                     matches!(sqlstate(&error), None | Some("40001" | "08007" | "57P03" | "57P01" | "08006"));
                 assert!(is_allowed, "a fault does not explain {error:?}");
-                history.get().error_states.extend(sqlstate(&error).map(str::to_owned));
-                format!("{error:?}")
+                (sqlstate(&error).map(str::to_owned), format!("{error:?}"))
             }
-            Err(elapsed) => {
-                history.get().error_states.insert("timeout".to_owned());
-                elapsed.to_string()
-            }
+            Err(elapsed) => (Some("timeout".to_owned()), elapsed.to_string()),
         };
+        if let Some(state) = state {
+            history.get().errors.entry(state).or_default().insert(format!("{role:?}: {complaint}"));
+        }
         if let Role::Reader = role {
             history.get().read_errors.push(complaint);
         }
