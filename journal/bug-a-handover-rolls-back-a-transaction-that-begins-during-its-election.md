@@ -1,6 +1,7 @@
 # A handover rolled back a transaction that began during its election
 
-**Showed.** On a starved machine, a client of the rolling upgrade's test got 40001, once. The test did not keep the message, so this cause was found by reading and then staged. It keeps the messages now.
+**Showed.** On a starved machine, a client of the rolling upgrade's test got 40001, once. The test did not keep the message, as it does now.
+The same kind of load then got "the leading coordinator was lost during the transaction" once in 187 upgrades and drains, on the successor, in an election of 16 ms.
 
 **Cause.** A standby ended the drain's pause at any news of an election, and for the successor that is its own candidacy. Until its requests for votes arrived, the other two still
 confirmed the old term. So a client that had been waiting could take a snapshot and begin its transaction with the old leader, and lost it a moment later.
