@@ -108,10 +108,12 @@ impl Snapshot {
             [schema, name] => (vec![schema], name),
             _ => return Vec::new(),
         };
-        let mut found = Vec::new();
+        let mut found: Vec<(ObjectId, Vec<u32>)> = Vec::new();
         for schema in schemas {
             let built_in = self.listing.routines().filter(|routine| schema == PG_CATALOG.0 && routine.name == *name);
-            found.extend(built_in.map(|it| (it.id, it.parameters.iter().map(|&ty| in_signature(ty).0).collect())));
+            let built_in = built_in.map(|it| (it.id, it.parameters.iter().map(|&ty| in_signature(ty).0).collect()));
+            let is_visible = |(_, types): &(_, Vec<u32>)| found.iter().all(|(_, other)| other != types);
+            found.extend(Vec::from_iter(built_in.filter(is_visible)));
             let earlier = found.len();
             for routine in self.catalog.routines_named(name).filter(|routine| routine.name.schema == schema) {
                 let types: Vec<_> = routine.input_types().map(SignatureType::oid).collect();
@@ -125,6 +127,11 @@ impl Snapshot {
 
     pub(crate) fn is_routine_visible(&self, routine: &catalog::Routine) -> bool {
         self.routines_named(std::slice::from_ref(&routine.name.name)).iter().any(|(id, _)| *id == routine.id)
+    }
+
+    pub(crate) fn is_built_in_hidden(&self, name: &str, id: ObjectId) -> bool {
+        sql::Reader::hides_built_in(self, name)
+            && self.routines_named(&[name.to_owned()]).iter().all(|(found, _)| *found != id)
     }
 
     fn find_only_routine(&self, text: &str) -> Result<Option<ObjectId>> {
@@ -193,11 +200,16 @@ impl Snapshot {
             Registry::Proc => {
                 let name = &self.listing.routine(id)?.name;
                 let is_overloaded = self.listing.routines().filter(|routine| routine.name == *name).count() > 1;
-                if is_overloaded { format!("{}.{name}", PG_CATALOG.0) } else { name.clone() }
+                if is_overloaded || self.is_built_in_hidden(name, id) {
+                    format!("{}.{name}", PG_CATALOG.0)
+                } else {
+                    name.clone()
+                }
             }
             Registry::Procedure => {
                 let routine = self.listing.routine(id)?;
-                format!("{}({})", routine.name, spell_parameters(routine, ","))
+                let schema = if self.is_built_in_hidden(&routine.name, id) { "pg_catalog." } else { "" };
+                format!("{schema}{}({})", routine.name, spell_parameters(routine, ","))
             }
         })
     }
