@@ -11,6 +11,7 @@
 //!
 //! To share a run between machines, copy this test's executable and `ledgerline` to each, and give each its own seeds.
 //! They need only PostgreSQL 15. Each prints a line that begins with `FUZZ seeds`, and exits with 0 if it passed.
+//! With `FUZZ_MINUTES`, no round is begun after so many minutes.
 //!
 //! ```text
 //! cargo test --workspace --test fuzz --no-run     # prints where the executable is
@@ -42,6 +43,7 @@ mod write;
 
 use std::any::Any;
 use std::panic::AssertUnwindSafe;
+use std::time::Instant;
 
 use futures::{FutureExt, StreamExt};
 use testbed::{Cluster, Postgres};
@@ -67,11 +69,13 @@ async fn random_statements_give_postgresqls_answers() {
             outcome.unwrap_or_else(|panic| Tally::of_finding(format!("FUZZ_SEED={seed}: {}", message_of(&*panic))))
         })
     };
-    let mut tallies =
-        futures::stream::iter(first..first + rounds).map(run).buffer_unordered(variable("FUZZ_CLIENTS", 4));
-    let mut tally = Tally::default();
+    let (started, minutes) = (Instant::now(), variable("FUZZ_MINUTES", usize::MAX) as u64);
+    let seeds = (first..first + rounds).take_while(|_| started.elapsed().as_secs() / 60 < minutes);
+    let mut tallies = futures::stream::iter(seeds).map(run).buffer_unordered(variable("FUZZ_CLIENTS", 4));
+    let (mut tally, mut rounds) = (Tally::default(), 0);
     while let Some(round) = tallies.next().await {
         tally.add(round);
+        rounds += 1;
         println!("{} statements agreed, {} did not", tally.total("agreed"), tally.findings.len());
     }
     for cluster in &clusters {
