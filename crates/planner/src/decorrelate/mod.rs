@@ -364,6 +364,8 @@ impl Decorrelator<'_> {
         offset: u64,
         limit: Option<u64>,
     ) -> Logical {
+        // PostgreSQL never starts such an input, which may be huge once it is joined with every outer value.
+        let input = if limit == Some(0) { Logical::Limit { input: Box::new(input), offset: 0, limit } } else { input };
         let number = self.columns.add("row_number", Type::Int8);
         let calls = vec![(number, WindowCall { function: WindowFunction::RowNumber, frame: Frame::default() })];
         let window = Window {
