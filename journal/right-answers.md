@@ -312,3 +312,14 @@ This was the first with ordered statements, checks and [a dump after each round]
 - In seeds 27000029 and 27030053, a drawn value broke a CHECK. The INSERT was run again with exact subqueries, drew later values, and succeeded.
 
 The last 75,952 statements ran after the first three causes were mended, and had no finding. Six of the seven were ordered statements, so `FUZZ_STATEMENTS=0` is the quickest way to more.
+
+### The fourteenth run failed, by four timeouts, and was not a million
+
+This was the first with exact numerics. It ran on a share of 10 very busy cores, from seeds between 91000000 and 91080012, and about a third of it on a release build.
+150,553 statements agreed. None gave other rows or another error, and no process panicked or passed its cap. The servers take over 90% of the processor time, so the harness has little to give.
+
+- Seed 91000000 had [a correlated LIMIT 0](bug-a-correlated-limit-of-zero-computes-its-input.md), and timed out under default settings too. It is mended.
+- Three are **not mended**. Each was making rows when it was stopped, and the code from before these fixes is slow on it too.
+  - Seed 91050003 sends 2.8 million rows through several sorts and relayed motions of one byte, with 26 rules disabled. Alone it gave the same answer as under default settings, in 97 s instead of 0.4 s.
+  - One statement of seed 91060049 groups a join of 29 million rows, which an uncorrelated NOT EXISTS then rejects whole. Under default settings it takes 10 s or more.
+  - Another of that seed, with most rules disabled, takes under a second with them. It was not looked into further.
