@@ -6,3 +6,4 @@
 - **Test:** The reproduction, and `folded_conditions.sql`. Once, 898 calls, operators and casts from PostgreSQL's catalog were each put in a condition, and all columns agreed.
 - **Cost:** None.
 - **What failed:** At first every such call was made first, and each has the statement bound again. An independent review found that 1,500 of them in a VALUES list timed out. A body that folds by itself is inlined as before.
+  A second review found the same for a body that is only stable, such as `to_char`. So a call is now made first only within a CASE or COALESCE, where it can change a column. Thousands of those are still slow.

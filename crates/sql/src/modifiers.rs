@@ -37,6 +37,8 @@ pub(crate) struct Modifiers {
     stable_nodes: HashSet<*const ast::Expr>,
     /// Set for a query whose folded modifiers become those of a table.
     pub make_a_table: bool,
+    /// Set within a CASE or COALESCE, the only places where folding changes a modifier.
+    pub is_in_choice: bool,
 }
 
 impl Modifiers {
@@ -73,6 +75,10 @@ impl Modifiers {
 /// Where several values meet, a modifier is kept only if all have the same.
 pub(crate) fn agreed(modifiers: impl IntoIterator<Item = Option<Modifier>>) -> Option<Modifier> {
     modifiers.into_iter().all_equal_value().ok().flatten()
+}
+
+pub(crate) fn is_choice(node: &ast::Expr) -> bool {
+    matches!(node, ast::Expr::Case { .. }) || matches!(node, ast::Expr::Call(call) if call.name == "coalesce")
 }
 
 /// The modifier for a value of this type. An array has that of its elements.

@@ -81,6 +81,7 @@ impl Binder<'_> {
         }
         // PostgreSQL makes such a call while it plans, whatever its body reads, and a new table's columns can show that.
         let must_fold = self.modifiers.make_a_table
+            && self.modifiers.is_in_choice
             && self.calls.are_made_first
             && call.callee.routine.volatility == Volatility::Immutable
             && call.arguments.iter().all(|argument| argument.columns().is_empty() && argument.is_immutable());

@@ -99,7 +99,11 @@ impl Binder<'_> {
             self.prepared_literals.note(text, self.environment.context());
         }
         let stable_values = self.modifiers.stable_values;
-        let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)))?;
+        let was_in_choice = self.modifiers.is_in_choice;
+        self.modifiers.is_in_choice |= crate::modifiers::is_choice(expr);
+        let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
+        self.modifiers.is_in_choice = was_in_choice;
+        let value = value?;
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);

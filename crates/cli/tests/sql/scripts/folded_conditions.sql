@@ -67,3 +67,9 @@ DO $$ BEGIN
     EXECUTE 'CREATE TABLE many (n) AS VALUES ' || (SELECT string_agg(format('(doubled(%s))', i), ',') FROM generate_series(1, 10000) i);
 END $$;
 SELECT sum(n) FROM many;
+-- Nor does a body that is only stable, outside a CASE or COALESCE.
+CREATE FUNCTION padded(int) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT to_char($1, 'FM00000') $$;
+DO $$ BEGIN
+    EXECUTE 'CREATE TABLE codes (code) AS VALUES ' || (SELECT string_agg(format('(padded(%s))', i), ',') FROM generate_series(1, 10000) i);
+END $$;
+SELECT max(code) FROM codes;
