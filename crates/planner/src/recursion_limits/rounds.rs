@@ -141,7 +141,11 @@ fn counter<'a>(
         Logical::Project { input, exprs } => match &exprs.iter().find(|(made, _)| *made == output)?.1 {
             Expr::Column(source) => counter(input, *source, added, column),
             Expr::Call { name, args, ty } if added.is_none() && matches!(&**name, "+" | "-") && is_exact(*ty) => {
-                let [Expr::Column(source), stride] = &args[..] else { return None };
+                let (source, stride) = match &args[..] {
+                    [Expr::Column(source), stride] => (source, stride),
+                    [stride, Expr::Column(source)] if &**name == "+" => (source, stride),
+                    _ => return None,
+                };
                 counter(input, *source, Some((name, stride)), column).filter(|_| is_stride(stride))
             }
             _ => None,

@@ -70,3 +70,8 @@ SELECT n FROM naturals LIMIT (SELECT k FROM t ORDER BY k LIMIT 1);
 WITH c AS (SELECT min(k) AS k FROM t) SELECT n FROM naturals LIMIT (TABLE c) OFFSET (TABLE c);
 SELECT count(*) BETWEEN 1 AND 4 FROM (SELECT n FROM naturals LIMIT (SELECT 1 + (random() * 3)::int)) q;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r WHERE n < 20) SELECT n FROM r LIMIT (SELECT count(*) / 5 FROM r);
+
+-- The constant that a counter gains may be written first.
+WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT 1 + n FROM r) SELECT n FROM (SELECT n, row_number() OVER () AS i FROM r) q WHERE i <= 3;
+WITH RECURSIVE r (day) AS (SELECT date '2020-01-01' UNION SELECT 7 + day FROM r) SELECT day FROM r WHERE EXISTS (SELECT FROM t WHERE k > extract(day FROM day) - 100) LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT 5 - n FROM r) SELECT n FROM (SELECT n, row_number() OVER () AS i FROM r) q WHERE i <= 3;
