@@ -21,6 +21,8 @@ pub struct Columns {
     pub modifiers: HashMap<ColumnId, Modifier>,
     /// The marks that stand for ANY or ALL over an array. PostgreSQL tests those as it does any expression.
     pub array_tests: HashSet<ColumnId>,
+    /// The results of SQL functions. PostgreSQL computes them all when it calls one, whichever are read.
+    pub function_results: HashSet<ColumnId>,
     ctes: u32,
 }
 
@@ -39,6 +41,9 @@ impl Columns {
         self.set_modifier(new, self.modifier(column));
         if self.array_tests.contains(&column.id) {
             self.array_tests.insert(new.id);
+        }
+        if self.function_results.contains(&column.id) {
+            self.function_results.insert(new.id);
         }
         new
     }

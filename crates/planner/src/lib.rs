@@ -114,6 +114,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
         census = Census::of(&root);
     }
     conditions_before_calls::sink(&mut root, &mut columns);
+    written_order::drop_unread_windows(&mut root, &wanted, &columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);
     written_order::make_explicit(&mut root, &mut columns);

@@ -13,6 +13,7 @@
 //! reader and a sort pass their rows on in order.
 
 mod join;
+mod unread_windows;
 mod window;
 
 use std::collections::{BTreeMap, HashMap};
@@ -23,6 +24,7 @@ use model::{Type, Value};
 use plan::logical::{CteId, Logical, Series};
 use plan::{Columns, RowOrder, RowOrders};
 
+pub use self::unread_windows::drop_unread_windows;
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
 use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size, substitute};

@@ -273,6 +273,7 @@ impl Binder<'_> {
         refuse(plan.is_volatile() && !call.is_made_once, "calling a function that is a volatile query for each row")?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
         let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
+        self.columns.function_results.extend(renamed.iter().map(|(column, _)| column.id));
         let columns = renamed.iter().map(|(column, _)| *column).collect();
         Ok((plan.project(renamed), columns))
     }
