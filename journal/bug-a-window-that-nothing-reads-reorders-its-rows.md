@@ -5,4 +5,6 @@
 - **Cause:** A window's keys became [the order of its rows](written-order.md) before unused columns were dropped. PostgreSQL drops such a window first.
 - **Fix:** `written_order/unread_windows.rs` drops it first too. As there, one stays in a WITH query that is stored and in a function that is called.
 - **Test:** `unread_windows.sql`.
-- **Cost:** One more walk of a plan that has a window. Every column of a UNION ALL still counts as read, and so does every result of a SQL function that PostgreSQL would inline.
+- **Cost:** One more walk of a plan that has a window.
+- **Still open:** Every column of a UNION ALL, a SQL function or a WITH query with two readers counts as read, and so does one that an unused subquery reads. PostgreSQL keeps the window or drops it
+  as it can merge those into their reader, which the plan here no longer shows. `wrong/order-of-an-unread-window-survives-a-union.sql` is an expected failure.
