@@ -275,7 +275,7 @@ impl Binder<'_> {
         // This also keeps an outer filter from taking rows away between the limit and the calls.
         let plan = match skipped {
             Skipped::Unless(is_returned) => plan.fenced().filter(is_returned.into()),
-            Skipped::First(0) if !all_come_last || ordering.limit.is_none() => plan,
+            Skipped::First(0) if !all_come_last || ordering.limit.is_none() && ordering.offset.is_none() => plan,
             Skipped::First(offset) => Logical::Limit { input: Box::new(plan), offset, limit: None },
         };
         Ok(Rows { plan, outputs: rows.outputs })
