@@ -21,8 +21,9 @@ pub struct Columns {
     pub modifiers: HashMap<ColumnId, Modifier>,
     /// The marks that stand for ANY or ALL over an array. PostgreSQL tests those as it does any expression.
     pub array_tests: HashSet<ColumnId>,
-    /// The results of SQL functions. PostgreSQL computes them all when it calls one, whichever are read.
-    pub function_results: HashSet<ColumnId>,
+    /// The results of the SQL functions and set operations that PostgreSQL does not merge into their reader. It computes
+    /// them all, whichever are read.
+    pub always_computed: HashSet<ColumnId>,
     ctes: u32,
 }
 
@@ -42,8 +43,8 @@ impl Columns {
         if self.array_tests.contains(&column.id) {
             self.array_tests.insert(new.id);
         }
-        if self.function_results.contains(&column.id) {
-            self.function_results.insert(new.id);
+        if self.always_computed.contains(&column.id) {
+            self.always_computed.insert(new.id);
         }
         new
     }

@@ -163,7 +163,7 @@ impl Binder<'_> {
                     && query.ordering.is_empty() =>
             {
                 self.with_ctes(query.with.as_ref(), |binder| {
-                    let seed = binder.set_operations(first, earlier)?;
+                    let seed = binder.set_operations(first, earlier, false)?;
                     let fields = binder.working_fields(&seed, alias)?;
                     binder.ctes[position].rows = Ok((id, fields.clone()));
                     let step = binder.query(right)?;

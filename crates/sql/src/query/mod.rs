@@ -42,16 +42,17 @@ impl Rows {
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         self.nested(|binder| {
-            binder.record_query(|binder| {
-                binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(&query.body, &query.ordering))
-            })
+            binder.record_query(|binder| binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(query)))
         })
     }
 
-    fn ordered_body(&mut self, body: &ast::Body, ordering: &ast::Ordering) -> Result<Rows> {
+    fn ordered_body(&mut self, query: &ast::Query) -> Result<Rows> {
+        let ast::Query { body, ordering, .. } = query;
         let rows = match body {
             ast::Body::Select(select) => return self.select(select, ordering),
-            ast::Body::SetOperations(first, operations) => self.set_operations(first, operations)?,
+            ast::Body::SetOperations(first, operations) => {
+                self.set_operations(first, operations, set_operation::only_appends(query))?
+            }
             ast::Body::Values(values) => self.values(values)?,
             ast::Body::Write(_) => return Err(cte::misplaced_write()),
         };

@@ -18,13 +18,21 @@ use crate::syntax::ast::{self, SetOperator};
 use crate::syntax::syntax_error;
 
 impl Binder<'_> {
-    pub(super) fn set_operations(&mut self, first: &ast::Query, operations: &[ast::SetOperation]) -> Result<Rows> {
+    /// PostgreSQL merges the arms into their reader if the query [`only_appends`] them, and they agree in their types.
+    pub(super) fn set_operations(
+        &mut self,
+        first: &ast::Query,
+        operations: &[ast::SetOperation],
+        mut is_merged: bool,
+    ) -> Result<Rows> {
         // The operations so far are the union of `arms`.
         let mut arms = vec![self.query(first)?];
         let mut distinct = false;
         let mut types: Vec<_> = arms[0].outputs.iter().map(|(_, output)| output.ty().unconstrained()).collect();
         for &ast::SetOperation { operator, all, ref right } in operations {
             let mut right = self.query(right)?;
+            let agree = |a: Type, b: Type| a == Type::Unknown || b == Type::Unknown || a.oid() == b.oid();
+            is_merged &= types.iter().zip(&right.outputs).all(|(ty, (_, output))| agree(*ty, output.ty()));
             let is_retyped = resolve_pair(operator, &mut types, &mut right)? && arms.len() > 1;
             if operator == SetOperator::Union && !(all && distinct) && !is_retyped {
                 distinct = !all;
@@ -39,7 +47,11 @@ impl Binder<'_> {
                 _ => vec![self.compare_counts(left, right, operator, all)?],
             };
         }
-        self.union(arms, distinct)
+        let rows = self.union(arms, distinct)?;
+        if !is_merged && !operations.is_empty() {
+            self.columns.always_computed.extend(rows.outputs.iter().flat_map(|(_, output)| output.columns()));
+        }
+        Ok(rows)
     }
 
     pub(super) fn union(&mut self, mut arms: Vec<Rows>, distinct: bool) -> Result<Rows> {
@@ -130,6 +142,14 @@ impl SetOperator {
             SetOperator::Except => "EXCEPT",
         }
     }
+}
+
+/// Whether a set operation is made of nothing but UNION ALL.
+pub(super) fn only_appends(query: &ast::Query) -> bool {
+    let ast::Body::SetOperations(_, operations) = &query.body else { return false };
+    query.with.is_none()
+        && query.ordering.is_empty()
+        && operations.iter().all(|it| it.all && it.operator == SetOperator::Union)
 }
 
 /// Advances `types`, those of the arms so far, over one more arm, and says whether any changed.

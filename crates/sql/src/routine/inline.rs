@@ -106,7 +106,7 @@ impl Binder<'_> {
             return self.substitute(value, body.stand_ins).map(Some);
         }
         self.check_subquery_is_allowed()?;
-        let (plan, columns) = self.as_subquery(call, body)?;
+        let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
         let plan = plan.project(vec![(value, columns[0].into())]);
         Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).pop())
@@ -115,8 +115,9 @@ impl Binder<'_> {
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
         let Some(query) = self.inlinable(call)? else { return Ok(None) };
         self.count_join()?;
+        let is_merged = self.is_merged(call);
         let body = self.body(call, &query)?;
-        let (plan, columns) = self.as_subquery(call, body)?;
+        let (plan, columns) = self.as_subquery(call, body, is_merged)?;
         Ok(Some(match call.callee.routine.returns_set {
             true => (plan, columns),
             false => (Logical::unit().join(JoinKind::Left, plan, Expr::TRUE), columns),
@@ -255,7 +256,7 @@ impl Binder<'_> {
         outcome.and_then(|()| check_depth(&value, 0)).map(|()| value)
     }
 
-    fn as_subquery(&mut self, call: &Call, body: Body) -> Result<(Logical, Vec<Column>)> {
+    fn as_subquery(&mut self, call: &Call, body: Body, is_merged: bool) -> Result<(Logical, Vec<Column>)> {
         let Body { rows, stand_ins, is_called } = body;
         let outputs = rows.outputs.iter().map(|(name, output)| (name.as_str(), output.clone()));
         let (mut plan, columns) = self.project(rows.plan, outputs)?;
@@ -273,9 +274,20 @@ impl Binder<'_> {
         refuse(plan.is_volatile() && !call.is_made_once, "calling a function that is a volatile query for each row")?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
         let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
-        self.columns.function_results.extend(renamed.iter().map(|(column, _)| column.id));
+        if !is_merged {
+            self.columns.always_computed.extend(renamed.iter().map(|(column, _)| column.id));
+        }
         let columns = renamed.iter().map(|(column, _)| *column).collect();
         Ok((plan.project(renamed), columns))
+    }
+
+    /// Whether PostgreSQL too puts the body in the place of a call in FROM.
+    fn is_merged(&self, Call { callee, arguments, .. }: &Call) -> bool {
+        let routine = &callee.routine;
+        routine.returns_set
+            && !routine.is_strict
+            && routine.volatility != Volatility::Volatile
+            && !arguments.iter().any(|argument| argument.is_volatile() || self.has_deferred(argument))
     }
 }
 

@@ -14,6 +14,14 @@ INSERT INTO copied (id) SELECT id FROM ranked;
 SELECT sum(n * id) FROM copied;
 WITH RECURSIVE r (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM r) SELECT n FROM (SELECT n, rank() OVER (ORDER BY n DESC) FROM r) q LIMIT 2;
 
+-- Nor does it through a UNION ALL, a function that PostgreSQL merges into its caller, a computed limit or an unused subquery.
+CREATE FUNCTION merged(int) RETURNS TABLE (id int, r bigint) LANGUAGE sql STABLE AS 'SELECT id, r FROM ranked WHERE id > $1';
+SELECT id FROM (TABLE ranked UNION ALL TABLE ranked) u LIMIT 3;
+SELECT md5(string_agg(id::text, ',')) FROM (SELECT id, r FROM ranked UNION ALL SELECT 0, NULL UNION ALL SELECT k, r FROM ranked) u;
+SELECT id FROM merged(0) LIMIT 3;
+SELECT sum(id) FROM (SELECT id, r FROM ranked LIMIT (SELECT 3)) q;
+SELECT id FROM (SELECT id, (SELECT max(id) FROM t WHERE id < r), r IN (SELECT k FROM t) FROM ranked) q LIMIT 3;
+
 -- One that is read does, wherever that is.
 SELECT id, r FROM ranked LIMIT 3;
 SELECT id FROM ranked WHERE r > 5 LIMIT 3;
@@ -26,6 +34,11 @@ SELECT count(*) FROM (SELECT r FROM ranked GROUP BY ROLLUP (r)) q;
 SELECT count(*) FROM ranked JOIN t ON t.id = r;
 SELECT count(*) FROM t WHERE id IN (SELECT r FROM ranked);
 SELECT count(*) FROM (SELECT r FROM ranked UNION SELECT 0) q;
+SELECT id, r FROM merged(0) LIMIT 3;
+SELECT sum(id * b) FROM (SELECT id, r AS a, r AS b FROM ranked UNION ALL SELECT id, r, share FROM ranked) u;
+SELECT sum(id * r) FROM (SELECT id, r FROM ranked LIMIT (SELECT 3)) q;
+SELECT sum(id) FROM (SELECT id, r IN (SELECT k FROM t) AS is_early FROM ranked) q WHERE is_early;
+SELECT sum(b) FROM ranked, LATERAL (SELECT id, r UNION ALL SELECT id, share) u (a, b);
 
 -- So does one in a WITH query that is stored, or in a function that is called.
 WITH w AS MATERIALIZED (SELECT id, r FROM ranked) SELECT id FROM w LIMIT 3;
@@ -34,3 +47,11 @@ CREATE FUNCTION called() RETURNS TABLE (id int, r bigint) LANGUAGE sql AS 'SELEC
 SELECT id FROM called() LIMIT 3;
 CREATE FUNCTION best(OUT id int, OUT r bigint) LANGUAGE sql STABLE AS 'SELECT id, r FROM ranked';
 SELECT id FROM best();
+CREATE FUNCTION strictly(int) RETURNS TABLE (id int, r bigint) LANGUAGE sql STABLE STRICT AS 'SELECT id, r FROM ranked';
+SELECT id FROM strictly(0) LIMIT 3;
+SELECT id FROM merged((SELECT 0)) LIMIT 3;
+
+-- And one in a set operation that does more than append rows of the same types.
+SELECT id FROM (SELECT id, r FROM ranked UNION ALL SELECT 0, 0) u LIMIT 3;
+SELECT id FROM (TABLE ranked UNION ALL TABLE ranked LIMIT 5) u LIMIT 3;
+SELECT id FROM (WITH w AS (TABLE ranked) TABLE w UNION ALL TABLE ranked) u LIMIT 3;
