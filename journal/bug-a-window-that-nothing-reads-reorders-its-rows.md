@@ -4,7 +4,9 @@
   PostgreSQL and 220bd883 take them by `id`. Over a plain table the limit sorted every row for nothing, and over an endless recursion it never answered.
 - **Cause:** A window's keys became [the order of its rows](written-order.md) before unused columns were dropped. PostgreSQL drops such a window first.
 - **Fix:** `written_order/unread_windows.rs` drops it first too. As there, one stays in a WITH query that is stored and in a function that is called.
+  A second review found it kept through a UNION ALL, a STABLE SQL function, a computed limit and an unused subquery. The binder now marks the results of only those functions and set operations
+  that PostgreSQL does not merge into their reader, such as a STRICT function or a union whose arms differ in type.
 - **Test:** `unread_windows.sql`.
 - **Cost:** One more walk of a plan that has a window.
-- **Still open:** Every column of a UNION ALL, a SQL function or a WITH query with two readers counts as read, and so does one that an unused subquery reads. PostgreSQL keeps the window or drops it
-  as it can merge those into their reader, which the plan here no longer shows. `wrong/order-of-an-unread-window-survives-a-union.sql` is an expected failure.
+- **Still open:** A NOT MATERIALIZED query with two readers is stored, since the syntax tree does not keep those words. And a branch that constants rule out counts as a reader, since they are folded later.
+  220bd883 gave PostgreSQL's rows for both. `wrong/order-of-an-unread-window-survives-not-materialized.sql` is an expected failure.

@@ -1,8 +1,6 @@
 # An endless recursion under a running total never stops (open)
 
 **Shows.** `... sum(n) OVER (ROWS UNBOUNDED PRECEDING) AS s FROM r) q WHERE s > 100 LIMIT 1` runs until it is cancelled. So do the [other shapes that are not ended](recursion-limits.md#not-ended). None gives a wrong row.
-Nor does FETCH get a row of one that is joined to a table or passes a window, as at 220bd883. A cursor has no limit that a tally could count to.
-Since [a join keeps its sorted side's order](bug-order-of-a-join-is-lost-after-a-recursive-union.md), that holds too for a UNION before such a side, unless its step plainly grows.
 One fails instead: a subquery with a limit that CASE or OR guards in the WHERE is computed for every row, so it can raise an error that PostgreSQL does not. The recursion absorbs it before its guard has been found.
 
 **Cause.** A [tally](recursion-limits.md) cannot count through these, and the recursion cannot compute them in one round.

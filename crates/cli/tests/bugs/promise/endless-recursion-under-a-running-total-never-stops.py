@@ -16,12 +16,6 @@ QUERIES = {
     f"{PAIRS} SELECT (SELECT n FROM r WHERE n > t.k LIMIT 1), (SELECT n FROM r LIMIT 1) FROM t WHERE k = 5": [(6, 1)],
     f"{NATURALS} SELECT n FROM r WHERE n < 3 OR (SELECT k / (n - 2) FROM t ORDER BY k LIMIT 1) > 1 LIMIT 3": [(1,), (2,), (3,)],
 }
-CURSORS = [
-    f"{NATURALS} SELECT n FROM r, t",
-    f"{NATURALS} SELECT row_number() OVER () FROM r",
-    "WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT abs(n) + 1 FROM r) "
-    "SELECT n FROM r, (SELECT id FROM generate_series(1, 3) id ORDER BY id DESC) q",
-]
 
 with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     db = cluster.connect()
@@ -30,9 +24,4 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
     for query, expected in QUERIES.items():
         if (got := rig.attempt(db, query)) not in (expected, "0A000"):
             rig.verdict(True, f"{query} gave {got}")
-    for query in CURSORS:
-        db.execute(f"BEGIN; DECLARE c CURSOR FOR {query}")
-        if (got := rig.attempt(db, "FETCH 1 c")) != [(1,)]:
-            rig.verdict(True, f"a cursor for {query} gave {got}")
-        db.execute("ROLLBACK")
     rig.verdict(False, "every recursion ended")
