@@ -25,7 +25,7 @@ impl FormatVersion {
     pub const FIRST: FormatVersion = FormatVersion(1);
     /// Build 220bd883, which has been deployed.
     pub const V2: FormatVersion = FormatVersion(2);
-    /// The next release, which has yet to be made.
+    /// Release 0.2.
     pub const V3: FormatVersion = FormatVersion(3);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
@@ -42,7 +42,7 @@ const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V3;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
-pub const LAST_RELEASED: FormatVersion = FormatVersion::V2;
+pub const LAST_RELEASED: FormatVersion = FormatVersion::V3;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };

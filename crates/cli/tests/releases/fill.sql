@@ -96,3 +96,12 @@ CREATE VIEW freight.usual_price AS SELECT (u).price FROM freight.usual_rate() u;
 CREATE MATERIALIZED VIEW freight.kept_prices AS SELECT (r).price FROM freight.rate r;
 CREATE VIEW freight.early_prices AS SELECT DISTINCT (e).price FROM freight.early e;
 CREATE VIEW freight.names AS SELECT id, name FROM freight.shipper GROUP BY id;
+
+-- What format version 3 added.
+CREATE TABLE freight.staged (price int CONSTRAINT is_priced CHECK (price > 0), memo text, kilos int, shipper int, day int) DISTRIBUTED BY (day);
+INSERT INTO freight.staged VALUES (200, 'staged', 9, 1, 25);
+ALTER TABLE freight.charge ATTACH PARTITION freight.staged FOR VALUES FROM (20) TO (30);
+CREATE TABLE freight.share (shipper int, part numeric CHECK (part > 0) NO INHERIT);
+ALTER TABLE freight.share ADD FOREIGN KEY (shipper) REFERENCES freight.shipper ON DELETE SET NULL (shipper) NOT VALID;
+INSERT INTO freight.share SELECT n, (n / 7.0) * (n / 11.0) * (n / 13.0) FROM generate_series(1, 20) n;
+CREATE WRITABLE EXTERNAL TABLE freight.outbox (n int) LOCATION ('outbox') FORMAT 'CSV';

@@ -21,3 +21,6 @@ SELECT urilocation, rejectlimit FROM pg_exttable;
 SELECT * FROM freight.prices, freight.expanded, freight.usual_price, freight.kept_prices, freight.early_prices;
 SELECT * FROM freight.names WHERE id = 3;
 SELECT count(*) FROM pg_description WHERE description LIKE 'Forgotten%';
+SELECT * FROM freight.staged;
+SELECT sum(part), count(*) FILTER (WHERE part = (shipper / 7.0) * (shipper / 11.0) * (shipper / 13.0)) FROM freight.share;
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'freight.share'::regclass ORDER BY 1;
