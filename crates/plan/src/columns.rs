@@ -21,6 +21,9 @@ pub struct Columns {
     pub modifiers: HashMap<ColumnId, Modifier>,
     /// The marks that stand for ANY or ALL over an array. PostgreSQL tests those as it does any expression.
     pub array_tests: HashSet<ColumnId>,
+    /// The results of the SQL functions and set operations that PostgreSQL does not merge into their reader. It computes
+    /// them all, whichever are read.
+    pub always_computed: HashSet<ColumnId>,
     ctes: u32,
 }
 
@@ -39,6 +42,9 @@ impl Columns {
         self.set_modifier(new, self.modifier(column));
         if self.array_tests.contains(&column.id) {
             self.array_tests.insert(new.id);
+        }
+        if self.always_computed.contains(&column.id) {
+            self.always_computed.insert(new.id);
         }
         new
     }
