@@ -5,7 +5,8 @@
 - WHERE tests the drawn value in one of several readers of a WITH query, above a second ORDER BY, or above a window, unless that is `row_number() OVER ()` right over the calls.
   Or it does so with a subquery whose join spills, is expected to hold more than 16 MB, or refuses more than about 8,000 values.
 - A correlated limit is over a subquery or a UNION ALL, is in the step of a recursion, or takes more than 255 rows. The later outer rows also get higher values.
-  So it is if its WHERE can fail, as `(n + 1) % 3 = 1` can, since that is guarded by a join.
+  So it is if a condition that does not read the drawn value can fail, as `(id + 1) % 2 = 0` can. A join keeps that from sinking to rows that no outer row selects.
+  [A condition on the drawn value](bug-a-condition-that-can-fail-keeps-a-correlated-limit-from-pacing.md) needs no such join, and is mended.
 - A limit has made 4,096 round trips, counting all outer rows of a correlated one, and goes by forecasts. Those are wrong if WHERE calls `random()`, or another session draws meanwhile.
 - The limit is over a VALUES list, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
 - A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.

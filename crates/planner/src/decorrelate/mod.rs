@@ -48,7 +48,7 @@ use gate::node_can_fail;
 use lift::Lifted;
 pub use reuse::is_repeatable;
 pub use turns::Turns;
-use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect};
+use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect, joins_sequence_read};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -117,10 +117,12 @@ pub fn decorrelate(
 
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
 /// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
+/// A subquery with `currval` must wait for the calls of the rows that do.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
     rules.is_enabled(Rule::SpeculativeSubqueries)
         && !root.has_effect()
         && !contains(root, &joins_effect)
+        && !(root.runs_even_if_unused() && contains(root, &joins_sequence_read))
         && !must_keep_rows_in_place(root)
 }
 

@@ -209,6 +209,21 @@ pub(super) fn joins_effect(node: &Logical) -> bool {
     matches!(node, Logical::Join { kind, right, .. } if is_subquery(kind) && right.runs_even_if_unused())
 }
 
+/// Whether a subquery reads what a sequence last gave. PostgreSQL computes that of an IN before the value that it looks for.
+pub(super) fn joins_sequence_read(node: &Logical) -> bool {
+    let is_read =
+        |part: &Expr| matches!(part, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name));
+    let reads = |node: &Logical| {
+        let mut is_found = false;
+        node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| is_found |= is_read(part)));
+        is_found
+    };
+    let Logical::Join { kind, right, .. } = node else { return false };
+    let looks_for_value =
+        matches!(kind, JoinKind::Mark { test, .. } if !test.columns().is_subset(&ids(&right.outputs())));
+    is_subquery(kind) && !looks_for_value && contains(right, &reads)
+}
+
 /// Moves a WITH query that has an effect into the one subquery that reads it, so that it runs only if that does.
 pub(super) fn move_into_reader(node: &mut Logical) {
     let Logical::With { cte, definition, body } = node else { return };

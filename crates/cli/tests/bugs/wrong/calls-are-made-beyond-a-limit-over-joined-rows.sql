@@ -27,7 +27,7 @@ SELECT count(*) FROM (SELECT id, nextval('s') FROM t UNION SELECT id, nextval('s
 SELECT nextval('s'), setval('s', 1, false);
 -- A subquery that can both fail and vary is not tested before the calls of a union.
 SELECT max(n) FROM (SELECT id, nextval('s') AS n FROM t UNION ALL SELECT id, nextval('s') FROM t) u WHERE id = (SELECT 3 / id FROM t ORDER BY id LIMIT 1);
--- A correlated limit is over a WHERE that can fail, which is guarded by a join.
+-- A correlated limit is over a condition on another column that can fail, which is guarded by a join.
 SELECT setval('s', 1, false);
-SELECT (SELECT n FROM (SELECT nextval('s') AS n FROM generate_series(o.id, 12)) q WHERE (n + 1) % 3 = 1 LIMIT 1) FROM (VALUES (1), (2)) o (id);
+SELECT (SELECT n FROM (SELECT g, nextval('s') AS n FROM generate_series(o.id, 12) g) q WHERE (g + 1) % 2 = 0 AND n % 3 = 1 LIMIT 1) FROM (VALUES (1), (2)) o (id);
 SELECT nextval('s'), setval('s', 1, false);

@@ -119,6 +119,11 @@ SELECT id, (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t WHERE id > o.i
 SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t WHERE id > o.id ORDER BY id) d WHERE n % 3 = 0 ORDER BY id DESC LIMIT 1) FROM (SELECT * FROM o ORDER BY id) o;
 SELECT nextval('s'), setval('s', 1, false);
+-- A condition that can fail meets no value beyond the limit.
+SELECT id, (SELECT n FROM (SELECT nextval('s') AS n FROM generate_series(o.id, 12)) d WHERE (n + 1) % 3 = 1 LIMIT 1) FROM (VALUES (1), (2)) o (id);
+SELECT nextval('s'), setval('s', 1, false);
+SELECT id, (SELECT n FROM (SELECT id, nextval('s') AS n FROM t ORDER BY id) d WHERE id > o.id AND 10 / (n - 9) < 0 LIMIT 1) FROM (VALUES (1), (2)) o (id);
+SELECT nextval('s'), setval('s', 1, false);
 
 -- An INSERT reads no more.
 INSERT INTO i SELECT n FROM ((SELECT id, k, nextval('s') AS n FROM t ORDER BY id) UNION ALL (SELECT id, k, nextval('s') AS n FROM t ORDER BY id)) u LIMIT 14;
