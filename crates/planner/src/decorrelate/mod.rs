@@ -119,10 +119,11 @@ pub fn decorrelate(
 /// So is one with `nextval` in a subquery, which must not be computed for rows that do not reach it.
 /// A subquery with `currval` must wait for the calls of the rows that do.
 fn may_speculate(root: &Logical, rules: &Rules) -> bool {
+    let reads_beside_calls = root.runs_even_if_unused() && contains(root, &joins_sequence_read);
     rules.is_enabled(Rule::SpeculativeSubqueries)
         && !root.has_effect()
         && !contains(root, &joins_effect)
-        && !(root.runs_even_if_unused() && contains(root, &joins_sequence_read))
+        && !reads_beside_calls
         && !must_keep_rows_in_place(root)
 }
 

@@ -122,7 +122,7 @@ SELECT nextval('s'), setval('s', 1, false);
 -- A condition that can fail meets no value beyond the limit.
 SELECT id, (SELECT n FROM (SELECT nextval('s') AS n FROM generate_series(o.id, 12)) d WHERE (n + 1) % 3 = 1 LIMIT 1) FROM (VALUES (1), (2)) o (id);
 SELECT nextval('s'), setval('s', 1, false);
-SELECT id, (SELECT n FROM (SELECT id, nextval('s') AS n FROM t ORDER BY id) d WHERE id > o.id AND 10 / (n - 9) < 0 LIMIT 1) FROM (VALUES (1), (2)) o (id);
+SELECT id, (SELECT n FROM (SELECT id, nextval('s') AS n FROM t WHERE id > o.id ORDER BY id) d WHERE 10 / (n - 9) < 0 LIMIT 1) FROM (VALUES (1), (2)) o (id);
 SELECT nextval('s'), setval('s', 1, false);
 
 -- An INSERT reads no more.

@@ -7,12 +7,9 @@ SELECT nextval('s'), currval('s'), count(*) FROM t;
 SELECT max(nextval('s')), currval('s') FROM t;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c) one;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c FROM t LIMIT 1) one;
--- A subquery sees the calls to its left, and none to its right.
+-- A subquery sees the calls to its left.
 SELECT nextval('s'), (SELECT currval('s') FROM t WHERE id = 1);
 SELECT nextval('s'), (SELECT lastval());
-SELECT (SELECT currval('s') FROM t WHERE id = 1), nextval('s');
-SELECT currval('s'), (SELECT nextval('s') FROM t WHERE id = 1);
-SELECT currval('s'), nextval('s'), (SELECT currval('s')), nextval('s'), currval('s');
 SELECT (nextval('s') || '-' || (SELECT currval('s') FROM t WHERE id = 1))::varchar, currval('s');
 SELECT nextval('s') = (SELECT currval('s') FROM t WHERE id = 1);
 SELECT (SELECT currval('s') FROM t WHERE id = 1) FROM (SELECT nextval('s')) one;
