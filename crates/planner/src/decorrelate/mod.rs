@@ -88,7 +88,7 @@ pub fn decorrelate(
         decorrelator.draw_joined_sources_once(&mut root)?;
         if !speculates {
             decorrelator.inline_fallible_ctes(&mut root)?;
-            root = Pushdown { context, has_subqueries: true }.normalise(root);
+            root = sink_filters(root, context);
         }
         rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
         root = postpone::postpone_subqueries(
@@ -113,6 +113,27 @@ pub fn decorrelate(
     }
     decorrelator.rewrite(&mut root)?;
     Ok(root)
+}
+
+/// Folding an empty input may take a subquery's last outer column with it. If that subquery is volatile it would then be
+/// drawn once for all outer rows, so such a plan is left as it was written.
+fn sink_filters(root: Logical, context: &Context) -> Logical {
+    let volatile_joins = |plan: &Logical, is_correlated: bool| {
+        let mut count = 0;
+        plan.visit(&mut |node| {
+            if let Logical::Join { right, .. } = node {
+                count += usize::from(right.is_volatile() && right.free_columns().is_empty() != is_correlated);
+            }
+        });
+        count
+    };
+    let written = (root.is_volatile() && volatile_joins(&root, true) > 0).then(|| root.clone());
+    let sunk = Pushdown { context, has_subqueries: true }.normalise(root);
+    let has_lost_correlation = |written: &Logical| {
+        volatile_joins(&sunk, true) < volatile_joins(written, true)
+            && volatile_joins(&sunk, false) > volatile_joins(written, false)
+    };
+    written.filter(has_lost_correlation).unwrap_or(sunk)
 }
 
 /// A speculative statement may be run twice, so one that calls `set_config` or the like is exact from the start.
