@@ -7,6 +7,7 @@
 - A correlated limit is over a subquery or a UNION ALL, is in the step of a recursion, or takes more than 255 rows. The later outer rows also get higher values.
   So it is if a condition that does not read the drawn value can fail, as `(id + 1) % 2 = 0` can. A join keeps that from sinking to rows that no outer row selects.
   [A condition on the drawn value](bug-a-condition-that-can-fail-keeps-a-correlated-limit-from-pacing.md) needs no such join, and is mended.
+  With every rule disabled, a condition on an outer column that is written above the calls is also tested too late.
 - A limit has made 4,096 round trips, counting all outer rows of a correlated one, and goes by forecasts. Those are wrong if WHERE calls `random()`, or another session draws meanwhile.
 - The limit is over a VALUES list, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
 - A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.
