@@ -42,7 +42,7 @@ use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
 use recall::Stays;
-pub use recall::{EARLIEST_RECALL, Recall};
+pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
 
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);

@@ -5,6 +5,9 @@
 //! memory back if nobody would notice: their segments have finished, or they can start again with their true work as
 //! their estimate. Only if that frees nothing for a long time is the youngest forced to stop.
 //!
+//! The queue knows only how long a query has run, and on a busy cluster all run long. So a query answers a recall only once
+//! its own work [`proves_misjudged`].
+//!
 //! Invariant: a promise stands until its holder has given it back, so a recall never lets memory be promised twice.
 
 use std::cmp::Reverse;
@@ -23,12 +26,20 @@ const PATIENCE: Duration = Duration::from_secs(60);
 const SHORT_PATIENCE: Duration = Duration::from_secs(5);
 /// A query that has run for this long may well run for hours.
 const LONG_STAY: Duration = Duration::from_secs(10);
+/// A query that has spent less than this on a site gains nothing by starting again, whatever its estimate.
+const LEAST_MISJUDGED_WORK: Duration = Duration::from_millis(250);
 
 /// How urgently a running query's memory is wanted back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Recall {
     Asked,
     Forced,
+}
+
+/// Whether a recalled query is long by its own doing, having `spent` so much on one site.
+/// Not every cause of delay is measured, so one that outlasts a lane's patience is taken for long too.
+pub fn proves_misjudged(estimate: Duration, spent: Duration, age: Duration) -> bool {
+    spent >= estimate.saturating_mul(FAR_LONGER).max(LEAST_MISJUDGED_WORK) || age >= PATIENCE
 }
 
 impl Running {
@@ -255,6 +266,14 @@ mod tests {
             let place = queue.join(waiter, "long");
             assert!(!queue.recall_for(place, 10 * SECOND, now + 10 * SECOND));
         }
+    }
+
+    #[test]
+    fn a_query_that_has_only_waited_is_not_misjudged_until_it_outlasts_a_lanes_patience() {
+        let estimate = SECOND / 100;
+        assert!(!proves_misjudged(estimate, 10 * estimate, 30 * SECOND));
+        assert!(proves_misjudged(estimate, SECOND, SECOND));
+        assert!(proves_misjudged(estimate, Duration::ZERO, PATIENCE));
     }
 
     #[test]

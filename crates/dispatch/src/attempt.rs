@@ -8,8 +8,9 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Recall};
-use executor::{Checkpoints, Job, JobReport, MemoryNeed, Role, Tuning};
+use admission::{Demand, EARLIEST_RECALL, Recall};
+use executor::{Checkpoints, GetTimeSpent, Job, JobReport, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning};
+use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
@@ -166,7 +167,8 @@ impl Attempt<'_> {
         drop(own_memory);
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
-        let (reports, have_all_reported) = self.wait(query, root, &mut calls, &participants, admitted.as_ref()).await?;
+        let (reports, have_all_reported) =
+            self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
@@ -219,14 +221,17 @@ impl Attempt<'_> {
             let permit = if is_memory_retry { Some(leader.permit_memory_retry().await?) } else { None };
             return Ok(Promise { need: memory, admitted: None, _permit: permit });
         }
-        let estimate =
-            Duration::from_nanos((planned.plan.cost / segments.len() as f64) as u64) + interpreting_time(&planned.plan);
-        let work = estimate.max(self.hindsight.least_work);
+        let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
         let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
+    }
+
+    fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
+        let estimate = Duration::from_nanos((plan.cost / segments as f64) as u64) + interpreting_time(plan);
+        estimate.max(self.hindsight.least_work)
     }
 
     fn job(
@@ -318,13 +323,15 @@ impl Attempt<'_> {
     async fn wait(
         &self,
         query: QueryId,
+        plan: &Plan,
         root: impl Future<Output = Result<JobReport>> + Unpin,
         calls: &mut (impl Stream<Item = Result<Reports>> + Unpin),
         participants: &Participants,
         admitted: Option<&Admitted>,
     ) -> Result<(Reports, bool)> {
         let segments_done = watch::Sender::new(false);
-        let mut stopped = Box::pin(self.answer_recalls(query, admitted, segments_done.subscribe()).fuse());
+        let stopped = self.answer_recalls(query, plan, admitted, segments_done.subscribe());
+        let mut stopped = Box::pin(stopped.fuse());
         let mut root = root.fuse();
         let mut lost = pin!(self.view.leader.any_route_lost(&participants.segments, &participants.routes).fuse());
         let may_use_other_copies = self.read_preference != ReadPreference::Primary && !self.has_effect;
@@ -370,12 +377,15 @@ impl Attempt<'_> {
     async fn answer_recalls(
         &self,
         query: QueryId,
+        plan: &Plan,
         admitted: Option<&Admitted>,
         mut segments_done: watch::Receiver<bool>,
     ) -> Result<()> {
         let Some(admitted) = admitted else { return Ok(()) };
+        let began = Instant::now();
         admitted.recalled(Recall::Asked).await;
         let must_stop = async {
+            self.proven_misjudged(query, plan, &admitted.routes, began).await;
             let can_start_again = self.is_repeatable && !self.delivery.has_begun();
             if !can_start_again {
                 admitted.recalled(Recall::Forced).await;
@@ -389,6 +399,30 @@ impl Attempt<'_> {
         self.dispatcher.executor.give_up_minimum(query);
         admitted.give_back_memory().await;
         Ok(())
+    }
+
+    /// Resolves once the query is seen to be long by its own work. One that full links or busy processors have slowed
+    /// would only add to their load by starting again.
+    async fn proven_misjudged(&self, query: QueryId, plan: &Plan, routes: &[Route], began: Instant) {
+        // A batch's time is counted when it ends, and in a user's function that may be never.
+        if !interpreting_time(plan).is_zero() {
+            return;
+        }
+        let estimate = self.expected_work(plan, routes.len());
+        let call = GetTimeSpent { query };
+        let ask = async |route: &Route| {
+            let answer = tokio::time::timeout(EARLIEST_RECALL, self.dispatcher.network.call(&route.address, &call));
+            answer.await.ok()?.ok()
+        };
+        for some in routes.chunks(OBSERVED_SEGMENTS).cycle() {
+            let questions: Vec<_> = some.iter().map(ask).collect();
+            let answers = join_all(questions).await.into_iter().flatten();
+            let spent = answers.fold(self.dispatcher.executor.time_spent(call), Duration::max);
+            if admission::proves_misjudged(estimate, spent, began.elapsed()) {
+                return;
+            }
+            tokio::time::sleep(EARLIEST_RECALL).await;
+        }
     }
 }
 

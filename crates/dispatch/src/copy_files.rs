@@ -27,15 +27,26 @@ pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
     query.root.loads().first().copied()
 }
 
-/// Every segment writes to a load's log of rejected rows, which lay on all of them when the statement was bound.
-pub(crate) fn check_reject_log(query: &Query, catalog: &Catalog, segments: u16) -> Result<()> {
-    for log in query.root.loads().into_iter().filter_map(|load| load.rejects.as_ref()?.log.as_ref()) {
-        let mut tables = catalog.tables();
-        if tables.any(|table| table.segments < segments && table.storages().any(|storage| storage == log.storage)) {
-            return Err(SqlError::interrupted("the cluster gained a segment while the load began"));
-        }
+/// How many of the cluster's `segments` a query is planned for. Each writes to a load's log of rejected rows, which lay on all
+/// of them when the statement was bound. So the load does without those that were added since.
+pub(crate) fn usable_segments(query: &Query, catalog: &Catalog, segments: u16) -> Result<u16> {
+    let logs = query.root.loads().into_iter().filter_map(|load| load.rejects.as_ref()?.log.as_ref());
+    let tables = logs.filter_map(|log| catalog.tables().find(|table| table.storages().any(|it| it == log.storage)));
+    let usable = tables.map(|table| table.segments).fold(segments, u16::min);
+    let mut is_enough = true;
+    query.root.visit(&mut |node| match node {
+        Logical::Scan(scan) => is_enough &= scan.table.segments <= usable,
+        Logical::Insert { table, .. } | Logical::Delete { table, .. } => is_enough &= table.segments <= usable,
+        _ => {}
+    });
+    if usable < segments && !is_enough {
+        // Only binding the statement again can help, so another attempt is not asked for.
+        return Err(SqlError::new(
+            SqlState::SERIALIZATION_FAILURE,
+            "the cluster gained a segment while the load began",
+        ));
     }
-    Ok(())
+    Ok(usable)
 }
 
 impl Dispatch {
@@ -47,7 +58,8 @@ impl Dispatch {
         };
         let give_up_at = Instant::now() + RETRY_FOR;
         loop {
-            match self.list(pattern, *is_parquet, leader.segments(), &mut MatchedFiles::default()).await {
+            let segments = usable_segments(&self.query, &self.view.catalog, leader.segments())?;
+            match self.list(pattern, *is_parquet, segments, &mut MatchedFiles::default()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(LONGEST_PAUSE).await;
                 }

@@ -295,8 +295,7 @@ impl Dispatch {
         let statistics = self.statistics().await;
 
         let leader = &self.view.leader;
-        let segments = leader.segments();
-        copy_files::check_reject_log(&self.query, &self.view.catalog, segments)?;
+        let segments = copy_files::usable_segments(&self.query, &self.view.catalog, leader.segments())?;
         let candidates = planner::segments_with_every_copy(&self.query.root, segments);
         let first = rand::random_range(0..candidates);
         let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));

@@ -26,6 +26,11 @@ impl Sleep {
         _ = self.end_micros.try_update(Relaxed, Relaxed, |end| Some(later(end)));
     }
 
+    /// From the first call until the end of the last, which may be yet to come.
+    pub fn length(&self) -> Duration {
+        Duration::from_micros(self.end_micros.load(Relaxed))
+    }
+
     /// When the query may go on, unless that is now.
     pub fn end(&self) -> Option<Instant> {
         let end = *self.first_call.get()? + Duration::from_micros(self.end_micros.load(Relaxed));

@@ -13,7 +13,7 @@ use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
-use crate::runtime::observation::ObserveJob;
+use crate::runtime::observation::{GetTimeSpent, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
@@ -56,6 +56,10 @@ impl Executor {
     /// The total time that queries' tasks have spent running or waiting for a worker, since the process started.
     pub fn task_time(&self) -> Duration {
         self.scheduler.task_time()
+    }
+
+    pub fn time_spent(&self, GetTimeSpent { query }: GetTimeSpent) -> Duration {
+        self.jobs.get(query).map_or(Duration::ZERO, |(run, _)| run.time_spent())
     }
 
     pub async fn observe(&self, ObserveJob { query, scans }: ObserveJob) -> Option<Vec<NodeObservation>> {

@@ -6,6 +6,7 @@
 //! Invariant: observing a job never changes or fails it. A sample has a memory account of its own, and its errors are dropped.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use columnar::ScanRequest;
 use expr::Context;
@@ -41,6 +42,19 @@ impl Call for ObserveJob {
     const LANE: Lane = Lane::Queries;
 }
 
+/// Asks a segment how long one job has computed or slept there. That leaves out its waits for threads and for other sites.
+#[derive(Clone, Copy, Debug)]
+pub struct GetTimeSpent {
+    pub query: QueryId,
+}
+
+impl Call for GetTimeSpent {
+    /// Zero if the job has not begun here, or has ended.
+    type Reply = Duration;
+    const NAME: &'static str = "get_time_spent";
+    const LANE: Lane = Lane::Queries;
+}
+
 /// The rows of a scan's sample that pass its filters, yet to be counted.
 pub struct PendingSample {
     node: NodeId,
@@ -49,6 +63,10 @@ pub struct PendingSample {
 }
 
 impl Run {
+    pub fn time_spent(&self) -> Duration {
+        Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum()) + self.local.sleep.length()
+    }
+
     /// Returns what each node that has been opened has done so far.
     pub fn observe(&self, plan: &Plan) -> Vec<NodeObservation> {
         let meters = self.local.meters.lock().clone();

@@ -188,8 +188,7 @@ impl<'a> Roles<'a> {
     /// Takes a member's role away without failing a statement. A primary first switches over and stays on as the
     /// mirror. A mirror leaves once its reads have finished and a stand-in is answering.
     fn drain(&mut self, primary: Member, report: &Report, mirror: Member) -> Option<Command> {
-        // Reads that began before a switchover may still be running on the old primary.
-        if self.membership().mirrors_tenure.is_some_and(|tenure| self.is_in_use(RouteTarget::Primary(tenure))) {
+        if self.has_reads_from_before_switchover() {
             return None;
         }
         if self.is_draining(mirror) {
@@ -227,7 +226,7 @@ impl<'a> Roles<'a> {
                 && self.can_pair(primary, *other)
         });
         if let Some((returning, _)) = returning {
-            let has_readers = self.is_in_use(RouteTarget::Mirror(mirror));
+            let has_readers = self.is_in_use(RouteTarget::Mirror(mirror)) || self.has_reads_from_before_switchover();
             return (!has_readers).then(|| self.reconfigure(Some(primary), Some(returning)));
         }
         if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
@@ -319,6 +318,11 @@ impl<'a> Roles<'a> {
 
     fn is_in_use(&self, target: RouteTarget) -> bool {
         self.routes_in_use.contains(&(self.segment, target))
+    }
+
+    /// Whether the mirror is still running reads that began while it was the primary.
+    fn has_reads_from_before_switchover(&self) -> bool {
+        self.membership().mirrors_tenure.is_some_and(|tenure| self.is_in_use(RouteTarget::Primary(tenure)))
     }
 
     fn is_starting(&self, place: Place) -> bool {

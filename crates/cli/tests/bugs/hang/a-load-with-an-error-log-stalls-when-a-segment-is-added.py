@@ -1,6 +1,6 @@
-"""A host is added with a segment while a COPY with LOG ERRORS is under way. The load stands still for a minute, with its transaction open,
-and then fails with 40001. It should finish, or fail at once.
-Cause: `check_reject_log` (crates/dispatch/src/copy_files.rs) gives an interruption, so the round is run again, though no attempt can succeed.
+"""A host is added with a segment while a COPY with LOG ERRORS is under way. The load should finish, and not stand still for a minute
+and then fail with 40001.
+Cause: the check of the log (crates/dispatch/src/copy_files.rs) gave an interruption, so the round was run again, though no attempt could succeed.
 """
 
 import time
@@ -34,4 +34,4 @@ with _machines.Machines("abc", spare="d") as cluster:
         outcome = error.sqlstate
     took = time.monotonic() - began
     (rows,) = admin.execute("SELECT count(*) FROM t").fetchone()
-    rig.verdict(took > PATIENCE or rows != 100 * ROWS * (outcome == "done"), f"the load gave {outcome} after {took:.0f} s, and left {rows} rows")
+    rig.verdict(took > PATIENCE or outcome != "done" or rows != 100 * ROWS, f"the load gave {outcome} after {took:.0f} s, and left {rows} rows")

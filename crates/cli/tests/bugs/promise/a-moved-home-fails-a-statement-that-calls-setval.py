@@ -1,5 +1,5 @@
 """A primary's home is moved while a statement that reads a table and calls setval is running. Nothing has failed, yet it gets 40001.
-Cause: outside a drain, a former primary is dropped without waiting for its reads. Others are run again unseen, and this one cannot be.
+Cause: outside a drain, a former primary was dropped without waiting for its reads. Others are run again unseen, and this one cannot be.
 """
 
 import time

@@ -1,6 +1,6 @@
 """Queries that take milliseconds are slowed only by full links. Admission takes them for misjudged, and has them start again, so they
 send their rows over those links twice. docs/promises.md says that no live query is given up on full links.
-Cause: crates/admission/src/recall.rs holds a query's estimate against the time since it began, whatever it waited for.
+Cause: crates/admission/src/recall.rs held a query's estimate against the time since it began, whatever it waited for.
 """
 
 from concurrent.futures import ThreadPoolExecutor
