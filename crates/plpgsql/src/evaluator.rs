@@ -35,7 +35,8 @@ pub struct SessionFacts {
     pub(crate) settings: crate::Settings,
     current_role: RoleId,
     session_role: RoleId,
-    is_in_security_definer: bool,
+    callers_of_definers: Vec<RoleId>,
+    pub(crate) body_owner: Option<RoleId>,
     search_path: Vec<String>,
     temp_schema: String,
     segments: u16,
@@ -50,7 +51,8 @@ impl SessionFacts {
             settings,
             current_role: session.current_role(),
             session_role: session.session_role(),
-            is_in_security_definer: session.is_in_security_definer(),
+            callers_of_definers: session.callers_of_definers().to_vec(),
+            body_owner: session.body_owner(),
             search_path: session.search_path(),
             temp_schema: session.temp_schema(),
             segments: session.segments(),
@@ -63,6 +65,8 @@ pub struct Evaluator {
     pub(crate) facts: Arc<SessionFacts>,
     pub(crate) runtime: Arc<Runtime>,
     pub(crate) context: Context,
+    /// Not the session's, if the routine is called for each row.
+    body_owner: Option<RoleId>,
     /// Set if a session can take over. It then evaluates nothing volatile, and keeps the notices here, so that it can
     /// give up at any point and leave no trace.
     pub(crate) tentative: Option<Arc<Notices>>,
@@ -79,9 +83,10 @@ impl Evaluator {
         facts: Arc<SessionFacts>,
         runtime: Arc<Runtime>,
         context: Context,
+        body_owner: Option<RoleId>,
         tentative: Option<Arc<Notices>>,
     ) -> Self {
-        Self { facts, runtime, context, tentative }
+        Self { facts, runtime, context, body_owner, tentative }
     }
 
     /// Computes or copies values, and fails with 53200 if the process has no room for them.
@@ -166,8 +171,12 @@ impl Environment for Evaluator {
         self.runtime.survey(routine)
     }
 
-    fn is_in_security_definer(&self) -> bool {
-        self.facts.is_in_security_definer
+    fn callers_of_definers(&self) -> &[RoleId] {
+        &self.facts.callers_of_definers
+    }
+
+    fn body_owner(&self) -> Option<RoleId> {
+        self.body_owner
     }
 
     fn current_role(&self) -> RoleId {
