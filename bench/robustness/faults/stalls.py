@@ -136,8 +136,6 @@ def reads_go_forward_while_the_leaders_log_lags(rig):
 
     with traced([leader["pid"]], "write,writev,sendto,sendmsg", "delay_exit=5ms"), meanwhile(write, *map(reader, HOSTS[:3] * 2)):
         time.sleep(20)
-        # Every send waits for the one tracer, so on a busy machine the same commits take longer.
-        wait_for(lambda: latest[0] > 10, PROMISED_RECOVERY)
     require(latest[0] > 10, "hardly anything was committed, so nothing was tested")
     require(not steps_back, f"{len(steps_back)} reads went back in time: {steps_back[:3]}")
 
