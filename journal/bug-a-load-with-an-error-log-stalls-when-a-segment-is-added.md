@@ -8,5 +8,6 @@ Nothing was lost. An independent review found it, and 220bd883 has it too.
 **Fix.** The load's files are shared out, and its rounds planned, for the segments that its log has (`usable_segments`), so it finishes. If one of the statement's tables has more, it fails at once with `40001`.
 
 **Cost.** That load does not use the new segments.
+A load with `FILE_LOG` binds each round anew, so its next round gets `42809`, as any later load into that log does. Once the log is renamed, running it again loads the rest.
 
 **Test.** `hang/a-load-with-an-error-log-stalls-when-a-segment-is-added.py`.

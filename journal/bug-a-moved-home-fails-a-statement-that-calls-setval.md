@@ -7,6 +7,6 @@
 
 **Fix.** `restore_balance` waits for both kinds. That also spares such reads when roles go home after a failure.
 
-**Cost.** A move, or a return home, now lasts until those reads have ended. The segment has two whole copies meanwhile.
+**Cost.** A move, or a return home, now lasts until those reads have ended. An open cursor is such a read. The segment has two whole copies meanwhile, though `ledgerline status` says degraded.
 
 **Test.** `promise/a-moved-home-fails-a-statement-that-calls-setval.py`.

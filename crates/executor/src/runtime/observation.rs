@@ -64,7 +64,8 @@ pub struct PendingSample {
 
 impl Run {
     pub fn time_spent(&self) -> Duration {
-        Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum()) + self.local.sleep.length()
+        let busy = Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum());
+        busy.max(self.local.tasks.longest_overrun()) + self.local.sleep.length()
     }
 
     /// Returns what each node that has been opened has done so far.

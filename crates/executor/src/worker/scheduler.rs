@@ -75,6 +75,8 @@ type Runnable = async_task::Runnable<Arc<Usage>>;
 /// What the tasks of one query share.
 pub struct Usage {
     nanos: AtomicU64,
+    /// The furthest that a slice had gone when it waited for a turn. `nanos` has it only once it ends, which may be never.
+    overrun_nanos: AtomicU64,
     /// The runtime that owns the sockets and timers that the tasks use.
     runtime: tokio::runtime::Handle,
 }
@@ -134,7 +136,8 @@ impl Scheduler {
 
     /// Must be called on a tokio runtime.
     pub fn admit(&self, memory: Account) -> Spawner {
-        let usage = Usage { nanos: AtomicU64::new(0), runtime: tokio::runtime::Handle::current() };
+        let runtime = tokio::runtime::Handle::current();
+        let usage = Usage { nanos: AtomicU64::new(0), overrun_nanos: AtomicU64::new(0), runtime };
         Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory, wanted: Wanted::default() }
     }
 }
@@ -147,18 +150,23 @@ impl Drop for Scheduler {
 }
 
 /// A pool, as the task that one of its threads is running sees it.
-struct Workers(Arc<Pool>);
+struct Workers {
+    pool: Arc<Pool>,
+    usage: Arc<Usage>,
+}
 
 impl ThreadPool for Workers {
     fn patience(&self) -> Duration {
         // Hundreds of long tasks would together keep every thread for seconds.
-        if self.0.absent.load(Relaxed) < CROWD_PER_THREAD * self.0.threads { PATIENCE } else { LEAST_SLICE }
+        if self.pool.absent.load(Relaxed) < CROWD_PER_THREAD * self.pool.threads { PATIENCE } else { LEAST_SLICE }
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {
-        if !HAS_LEFT.get() && self.0.start_thread().is_ok() {
+        let overrun = SLICE.with_borrow(|slice| slice.as_ref().map_or(Duration::ZERO, |slice| slice.start.elapsed()));
+        self.usage.overrun_nanos.fetch_max(overrun.as_nanos() as u64, Relaxed);
+        if !HAS_LEFT.get() && self.pool.start_thread().is_ok() {
             HAS_LEFT.set(true);
-            self.0.absent.fetch_add(1, Relaxed);
+            self.pool.absent.fetch_add(1, Relaxed);
         }
         wait();
     }
@@ -252,7 +260,7 @@ impl Spawner {
     pub fn spawn<T: Send + 'static>(&self, work: impl Future<Output = Result<T>> + Send + 'static) -> Task<T> {
         let mut work = Box::pin(work);
         let memory = self.memory.clone();
-        let workers = Workers(self.pool.clone());
+        let workers = Workers { pool: self.pool.clone(), usage: self.usage.clone() };
         let wanted = self.wanted.clone();
         let work = std::future::poll_fn(move |context| {
             let check = || wanted.check();
@@ -279,6 +287,11 @@ impl Spawner {
     /// How long the query's tasks have run in this process.
     pub fn time_worked(&self) -> Duration {
         Duration::from_nanos(self.usage.nanos.load(Relaxed))
+    }
+
+    /// The longest that one of them has been seen in a single batch, whether or not that has ended.
+    pub fn longest_overrun(&self) -> Duration {
+        Duration::from_nanos(self.usage.overrun_nanos.load(Relaxed))
     }
 
     /// How many workers the calling task should split into: its fair part of the threads. On a saturated pool that
