@@ -1,10 +1,12 @@
 # A subquery reads `currval` before the `nextval` to its left (partly open)
 
-- **Seen:** By an independent review, and 220bd883 has it too. `SELECT nextval('s'), (SELECT currval('s') FROM one)` gave 2 and 1, where PostgreSQL gives 2 and 2. `currval` to the left of a subquery that draws came too late.
-- **Cause:** The subquery is a join. The binder put the `nextval` into the join's left side, but a speculative plan does not wait for that side. It left `currval`, and the operands within one output, above the join.
-- **Fix:** Such a statement is planned exactly, so the subquery waits for the stored left side (`may_speculate`). `keep_order_of_calls` also computes `currval` beforehand, and the earlier operands of calls, comparisons and casts.
-- **Test:** `scripts/currval_beside_nextval.sql`, and `wrong/a-subquery-reads-currval-or-draws-out-of-turn.sql`.
+- **Seen:** By an independent review, and 220bd883 has it too. `SELECT nextval('s'), (SELECT currval('s') FROM one)` gave 2 and 1, where PostgreSQL gives 2 and 2. `currval` to the left of a subquery that draws comes too late.
+- **Cause:** The subquery is a join. The binder put the `nextval` into the join's left side, but a speculative plan does not wait for that side. It leaves `currval`, and the operands within one output, above the join.
+- **Fix:** Such a statement is planned exactly, so the subquery waits for the stored left side (`may_speculate`).
+- **Test:** `scripts/currval_beside_nextval.sql`.
 - **Cost:** A statement that moves any sequence, and reads any in a subquery, has no speculative plan.
 - **Failed:** Making the subquery of an IN wait too. That broke `nextval('s') IN (SELECT currval('s') FROM one)`, where PostgreSQL computes the subquery first. So an IN that looks for anything but a constant is as it was.
-- **Still open:** A query with a LIMIT, both calls in one CASE or COALESCE, and `currval` in a WITH query or such an IN. A call cannot simply be made beforehand if a limit or a branch may spare it.
+- **Undone:** Having `keep_order_of_calls` also compute `currval` beforehand, and the earlier operands of calls, comparisons and casts. An independent review found three right answers that it broke.
+  `LATERAL (SELECT nextval('s') + (SELECT random()) + t.id)` gave [all rows one value](bug-a-lateral-query-draws-once-left-of-a-volatile-subquery.md). And such a sum drew though a NULL operand, or a limit over a UNION ALL, spares it.
+- **Still open:** A query with a LIMIT, both calls in one expression, `currval` in a WITH query, and `currval` to the left of a subquery that draws. A call cannot simply be made beforehand if a limit or a branch may spare it.
   A refusal would also hit queries that are answered rightly, as when the subquery finds no row. `wrong/a-subquery-reads-currval-before-the-nextval-to-its-left.sql` is an expected failure.

@@ -14,7 +14,6 @@ use plan::logical::{JoinKind, Logical};
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::scalar::{is_null, not};
-use crate::sequence_uses::uses_sequence;
 
 /// One step of a CASE, COALESCE, AND or OR.
 struct Branch<'e> {
@@ -167,27 +166,14 @@ impl Binder<'_> {
     }
 
     /// What an output waits for is computed before the whole list. So in a list for one row, where the order shows, the
-    /// outputs to its left that use a sequence are computed beforehand too.
+    /// outputs to its left that move a sequence are computed beforehand too.
     pub fn keep_order_of_calls(&mut self, plan: &Logical, outputs: &mut [(&str, Expr)]) {
         if self.deferred.is_empty() || !plan.has_at_most_one_row() {
             return;
         }
-        self.compute_in_order(outputs.iter_mut().map(|(_, output)| output).collect());
-    }
-
-    /// The same holds among the operands of one output, if all of them are always computed.
-    fn compute_in_order(&mut self, exprs: Vec<&mut Expr>) {
-        let Some(last) = exprs.iter().rposition(|expr| self.waits_for(expr, Expr::is_volatile)) else { return };
-        for (position, expr) in exprs.into_iter().enumerate().filter(|(_, expr)| uses_sequence(expr)) {
-            match expr {
-                Expr::Call { args, .. } => self.compute_in_order(args.iter_mut().collect()),
-                Expr::Compare(_, left, right) => self.compute_in_order(vec![left, right]),
-                Expr::Cast { input, .. } => self.compute_in_order(vec![input]),
-                _ => {}
-            }
-            if position < last {
-                *expr = self.evaluated_once(std::mem::replace(expr, Expr::TRUE));
-            }
+        let last = outputs.iter().rposition(|(_, output)| self.waits_for(output, Expr::is_volatile)).unwrap_or(0);
+        for (_, output) in outputs[..last].iter_mut().filter(|(_, output)| output.moves_sequence()) {
+            *output = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
         }
     }
 

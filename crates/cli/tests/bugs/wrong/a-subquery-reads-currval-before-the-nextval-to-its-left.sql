@@ -6,3 +6,8 @@ SELECT nextval('s');
 SELECT nextval('s'), (SELECT currval('s') FROM one) FROM one LIMIT 1;
 SELECT CASE WHEN (SELECT id FROM one) = 1 THEN nextval('s') + (SELECT currval('s')) END;
 WITH w AS (SELECT currval('s') AS c FROM one) SELECT nextval('s'), (SELECT c FROM w);
+SELECT (nextval('s') || '-' || (SELECT currval('s') FROM one))::varchar, currval('s');
+SELECT nextval('s') = (SELECT currval('s') FROM one);
+SELECT (SELECT currval('s') FROM one), nextval('s');
+SELECT currval('s'), (SELECT nextval('s') FROM one);
+SELECT currval('s'), nextval('s'), (SELECT currval('s')), nextval('s'), currval('s');

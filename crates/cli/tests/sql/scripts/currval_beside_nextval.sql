@@ -10,8 +10,6 @@ SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c FROM t LIMIT
 -- A subquery sees the calls to its left.
 SELECT nextval('s'), (SELECT currval('s') FROM t WHERE id = 1);
 SELECT nextval('s'), (SELECT lastval());
-SELECT (nextval('s') || '-' || (SELECT currval('s') FROM t WHERE id = 1))::varchar, currval('s');
-SELECT nextval('s') = (SELECT currval('s') FROM t WHERE id = 1);
 SELECT (SELECT currval('s') FROM t WHERE id = 1) FROM (SELECT nextval('s')) one;
 -- Only running these shows that they find one row, or none.
 SELECT sum(nextval('s') - currval('s')), max(id) FROM t WHERE id = 3;
