@@ -1,11 +1,11 @@
-# A filter passes a sequence beside a window (open)
+# A filter passed a sequence beside a window
 
-**Shows.** A subquery has `nextval('s')` and `rank() OVER (ORDER BY id)` in its list, and the outer query says `WHERE id = 10`. That row gets 1, and one value is drawn. PostgreSQL gives it 10, and draws for every row.
-220bd883 did the same, unless the condition had a subquery. No value is given twice.
-
-**Cause.** A condition sinks through the select list, and stops at the window. In PostgreSQL one that cannot pass the window stays above the list too.
-
-**Still open.** The plan does not show whether a window belongs to the list's own query or to one in its FROM, where the condition does come first. A fence from the binder would also stop a condition on the
-partition's keys and a bound on the rank, and PostgreSQL draws nothing for the rows that those drop.
-
-**Test.** `wrong/a-filter-passes-a-sequence-beside-a-window.sql`, an expected failure.
+- **Seen:** A subquery has `nextval('s')` and `rank() OVER (ORDER BY id)` in its list, and the outer query says `WHERE id = 10`. That row got 1, and one value was drawn. PostgreSQL gives it 10, and draws for every row.
+  220bd883 did the same, unless the condition had a subquery. No value was given twice.
+- **Cause:** A condition sank through the select list, and stopped at the window. PostgreSQL takes one into such a query only if it reads just the keys of every partition, or bounds a rank or a count.
+- **Fix:** The binder marks the windows of a list that makes calls. `calls_beside_windows.rs` says which conditions must wait. If one must, the list gets a fence, and the others are put beneath it.
+  A fence from the binder would have stopped those too.
+- **Test:** `calls_beside_windows.sql` and `wrong/a-filter-passes-a-sequence-beside-a-window.sql`.
+- **Cost:** Such a statement makes its calls for every row, as in PostgreSQL. Others keep their plans.
+- **Still open:** Unless a sort comes between, PostgreSQL also computes the list for the first row past a bound on the rank, in each partition, and throws it away. Here that row draws nothing.
+  And a condition that is derived from an IN subquery is made after the fences are placed. `wrong/a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.sql` is an expected failure.

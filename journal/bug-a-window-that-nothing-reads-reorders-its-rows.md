@@ -6,7 +6,9 @@
 - **Fix:** `written_order/unread_windows.rs` drops it first too. As there, one stays in a WITH query that is stored and in a function that is called.
   A second review found it kept through a UNION ALL, a STABLE SQL function, a computed limit and an unused subquery. The binder now marks the results of only those functions and set operations
   that PostgreSQL does not merge into their reader, such as a STRICT function or a union whose arms differ in type.
-- **Test:** `unread_windows.sql`.
+  A NOT MATERIALIZED query computes only what one of its readers uses, and a view keeps those words. A branch that a test of constant numbers or truth values rules out is no reader.
+- **Test:** `unread_windows.sql` and `wrong/order-of-an-unread-window-survives-not-materialized.sql`.
 - **Cost:** One more walk of a plan that has a window.
-- **Still open:** A NOT MATERIALIZED query with two readers is stored, since the syntax tree does not keep those words. And a branch that constants rule out counts as a reader, since they are folded later.
-  220bd883 gave PostgreSQL's rows for both. `wrong/order-of-an-unread-window-survives-not-materialized.sql` is an expected failure.
+- **Still open:** If one reader of a NOT MATERIALIZED query uses the window, all get its order. A copy for each reader was rejected: two copies could number ties differently, and a join of them would then be wrong.
+  Tests of texts are not folded, since the binder turns a session's values into literals too, which PostgreSQL does not fold. For that reason `pg_backend_pid() > 0` does count as constant here.
+  `wrong/order-of-a-window-reaches-a-reader-that-ignores-it.sql` is an expected failure.

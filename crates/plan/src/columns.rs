@@ -24,6 +24,10 @@ pub struct Columns {
     /// The results of the SQL functions and set operations that PostgreSQL does not merge into their reader. It computes
     /// them all, whichever are read.
     pub always_computed: HashSet<ColumnId>,
+    /// The results of the windows of each query whose select list has an effect or moves a sequence.
+    pub windows_beside_calls: HashSet<ColumnId>,
+    /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
+    pub merged_ctes: HashSet<CteId>,
     ctes: u32,
 }
 
@@ -45,6 +49,9 @@ impl Columns {
         }
         if self.always_computed.contains(&column.id) {
             self.always_computed.insert(new.id);
+        }
+        if self.windows_beside_calls.contains(&column.id) {
+            self.windows_beside_calls.insert(new.id);
         }
         new
     }

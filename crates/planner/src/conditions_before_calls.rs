@@ -7,6 +7,8 @@
 //!
 //! All conditions are carried to a left join that makes such calls, since [`crate::decorrelate`] may store its sides.
 //!
+//! A condition that has to wait for [`crate::calls_beside_windows`] is held back by a fence, and the others go beneath it.
+//!
 //! Invariant: a condition is taken from its filter only if each row that comes there has met it. A subquery that might
 //! give two results is computed once.
 
@@ -15,6 +17,7 @@ use itertools::Itertools;
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
+use crate::calls_beside_windows::{Turn, turn_of};
 use crate::condition::{Condition, results_of, store};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::{contains, writes};
@@ -22,7 +25,8 @@ use crate::scalar::{ColumnSet, equal_means_same, ids, is_swayed_by_order, reject
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 pub fn sink(root: &mut Logical, columns: &mut Columns) {
-    if !root.runs_even_if_unused() || !contains(root, &|node| matches!(node, Logical::Join { .. })) {
+    let is_join = |node: &Logical| matches!(node, Logical::Join { .. });
+    if !root.runs_even_if_unused() || columns.windows_beside_calls.is_empty() && !contains(root, &is_join) {
         return;
     }
     let mut pass = Pass { columns, origins: 0, copied: Vec::new(), varying: ColumnSet::new(), must_store: false };
@@ -81,7 +85,8 @@ impl Pass<'_> {
         }
         let makes_calls = node.exprs().into_iter().any(Expr::runs_even_if_unused);
         match node {
-            Logical::Project { input, exprs } => self.visit_input(input, beneath(exprs, sinking), makes_calls),
+            Logical::Project { .. } if makes_calls => self.visit_calls(node, sinking),
+            Logical::Project { input, exprs } => self.visit(input, beneath(exprs, sinking)),
             Logical::Filter { input, predicate } => {
                 let conjuncts = predicate.clone().into_conjuncts().into_iter().zip(self.origins..).collect_vec();
                 self.origins += conjuncts.len();
@@ -123,6 +128,30 @@ impl Pass<'_> {
                 node.inputs_mut().into_iter().flat_map(visit).collect()
             }
         }
+    }
+
+    fn visit_calls(&mut self, node: &mut Logical, sinking: Vec<Sinking>) -> Vec<Origin> {
+        let Logical::Project { input, exprs } = node else { unreachable!("the caller matched a projection") };
+        let mut early = Vec::new();
+        let mut has_late = false;
+        for it in beneath(exprs, sinking) {
+            match turn_of(&it.condition, input, self.columns) {
+                Turn::Before => early.push(it),
+                Turn::After { bound } => {
+                    has_late = true;
+                    early.extend(bound.map(|condition| Sinking { condition, origin: None }));
+                }
+            }
+        }
+        let mut met = self.visit_input(input, early.clone(), true);
+        if has_late {
+            let with_subqueries = early.iter().rposition(|it| it.condition.has_subquery());
+            early.drain(..with_subqueries.map_or(0, |last| last + 1));
+            early.retain(|it| it.origin.is_none_or(|origin| !met.contains(&origin)));
+            met.extend(self.apply(input, early));
+            *node = node.take().fenced();
+        }
+        met
     }
 
     fn visit_input(&mut self, input: &mut Logical, mut sinking: Vec<Sinking>, feeds_calls: bool) -> Vec<Origin> {

@@ -22,6 +22,7 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod calls_beside_windows;
 mod calls_on_demand;
 mod capped_broadcast;
 mod census;

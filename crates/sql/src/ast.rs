@@ -192,7 +192,8 @@ pub(crate) struct With {
 pub(crate) struct Cte {
     pub alias: Alias,
     pub query: Query,
-    pub materialized: bool,
+    /// `None` if it says neither MATERIALIZED nor NOT MATERIALIZED.
+    pub materialized: Option<bool>,
 }
 
 #[derive(PartialEq)]

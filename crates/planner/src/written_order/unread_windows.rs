@@ -5,16 +5,17 @@
 //!
 //! Invariant: [`crate::rewrite::prune`] would drop each of these windows later, so only the order of rows changes.
 
-use expr::{Column, Expr};
+use expr::{Column, Context, Expr};
+use model::{Type, Value};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use crate::rewrite::{contains, writes};
-use crate::scalar::{ColumnSet, columns_of, ids};
+use crate::scalar::{ColumnSet, ids};
 
 pub fn drop_unread_windows(root: &mut Logical, wanted: &ColumnSet, columns: &Columns) {
     if contains(root, &is_sorting_window) {
-        visit(root, wanted.clone(), columns);
+        visit(root, wanted.clone(), columns, &mut ColumnSet::new());
     }
 }
 
@@ -26,6 +27,47 @@ fn must_run(expr: &Expr) -> bool {
     expr.is_volatile() || expr.runs_even_if_unused()
 }
 
+/// The columns outside the branches that constants rule out.
+fn read_by<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
+    let of_one = |expr: &Expr| if must_run(expr) { expr.columns() } else { live_columns(expr) };
+    exprs.into_iter().flat_map(of_one).collect()
+}
+
+fn live_columns(expr: &Expr) -> ColumnSet {
+    let is = |expr: &Expr, truth| constant(expr) == Some(Value::Bool(truth));
+    let live: Vec<&Expr> = match expr {
+        Expr::Column(_) => return expr.columns(),
+        Expr::And(operands) if operands.iter().any(|it| is(it, false)) => Vec::new(),
+        Expr::Or(operands) if operands.iter().any(|it| is(it, true)) => Vec::new(),
+        Expr::Coalesce(operands) => {
+            operands.iter().take_while(|it| constant(it).is_none_or(|value| value == Value::Null)).collect()
+        }
+        Expr::Case { branches, otherwise } => {
+            let mut live = Vec::new();
+            let taken = branches.iter().find(|(condition, result)| {
+                let value = constant(condition);
+                live.extend(value.is_none().then_some([condition, result]).into_iter().flatten());
+                value == Some(Value::Bool(true))
+            });
+            live.push(taken.map_or(&**otherwise, |(_, result)| result));
+            live
+        }
+        _ => expr.children().into_iter().collect(),
+    };
+    live.into_iter().flat_map(live_columns).collect()
+}
+
+/// The value of a test of numbers and truth values, which depends on no setting. PostgreSQL computes it while it plans.
+fn constant(expr: &Expr) -> Option<Value> {
+    fn is_plain(expr: &Expr) -> bool {
+        use Expr::*;
+        matches!(expr, Literal(..) | Cast { .. } | Compare(..) | InList(..) | IsNull(_) | Not(_) | And(_) | Or(_))
+            && (expr.ty() == Type::Bool || expr.ty().is_exact_number())
+            && expr.children().into_iter().all(is_plain)
+    }
+    is_plain(expr).then(|| expr::evaluate_constant(expr, &Context::default()).ok())?
+}
+
 fn is_unused_subquery(kind: &JoinKind, subquery: &Logical, wanted: &ColumnSet) -> bool {
     let is_unread = match kind {
         JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
@@ -35,8 +77,8 @@ fn is_unused_subquery(kind: &JoinKind, subquery: &Logical, wanted: &ColumnSet) -
     is_unread && !(subquery.is_volatile() || subquery.runs_even_if_unused() || writes(subquery))
 }
 
-/// `wanted` may also hold columns that the node does not have.
-fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns) {
+/// `wanted` may also hold columns that the node does not have. `scanned` gathers those that are read of WITH queries.
+fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns, scanned: &mut ColumnSet) {
     let makes_calls = node.exprs().into_iter().any(must_run);
     let may_be_dropped = is_sorting_window(node) && !makes_calls;
     let is_read = |column: &Column| wanted.contains(&column.id) || columns.always_computed.contains(&column.id);
@@ -46,29 +88,38 @@ fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns) {
                 && window.unconditional_results().is_empty()
                 && window.calls.iter().all(|(result, _)| !wanted.contains(&result.id)) =>
         {
-            visit(input, wanted, columns);
+            visit(input, wanted, columns, scanned);
             let nulls = window.calls.iter().map(|(result, _)| (*result, Expr::null(result.ty))).collect();
             *node = input.take().extend(nulls);
             return;
         }
         Logical::Project { input, exprs } => {
             let computed = exprs.iter().filter(|(column, expr)| is_read(column) || must_run(expr));
-            return visit(input, columns_of(computed.map(|(_, expr)| expr)), columns);
+            return visit(input, read_by(computed.map(|(_, expr)| expr)), columns, scanned);
         }
         Logical::UnionAll { columns: united, inputs } => {
             for (input, own) in inputs {
                 let read = united.iter().zip(own).filter(|(united, _)| is_read(united));
-                visit(input, read.map(|(_, own)| own.id).collect(), columns);
+                visit(input, read.map(|(_, own)| own.id).collect(), columns, scanned);
             }
             return;
         }
         Logical::Join { kind, left, right, .. } if is_unused_subquery(kind, right, &wanted) && !makes_calls => {
-            return visit(left, wanted, columns);
+            right.visit(&mut |node| {
+                if let Logical::CteScan { columns: names, .. } = node {
+                    scanned.extend(names.iter().map(|(_, shared)| *shared));
+                }
+            });
+            return visit(left, wanted, columns, scanned);
         }
-        Logical::With { definition, body, .. } => {
-            visit(body, wanted, columns);
-            let all = ids(&definition.outputs());
-            return visit(definition, all, columns);
+        Logical::CteScan { columns: names, .. } => {
+            scanned.extend(names.iter().filter(|(own, _)| is_read(own)).map(|(_, shared)| *shared));
+        }
+        Logical::With { cte, definition, body } => {
+            visit(body, wanted, columns, scanned);
+            let mut computed = ids(&definition.outputs());
+            computed.retain(|id| !columns.merged_ctes.contains(cte) || scanned.contains(id));
+            return visit(definition, computed, columns, scanned);
         }
         Logical::Aggregate { keys, .. } => wanted = ids(keys),
         Logical::Join { right, .. } => wanted.extend(ids(&right.free_columns())),
@@ -76,6 +127,6 @@ fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns) {
         Logical::Filter { .. } | Logical::Limit { .. } | Logical::Series { .. } | Logical::Window { .. } => {}
         _ => node.inputs().into_iter().for_each(|input| wanted.extend(ids(&input.outputs()))),
     }
-    wanted.extend(columns_of(node.exprs()));
-    node.inputs_mut().into_iter().for_each(|input| visit(input, wanted.clone(), columns));
+    wanted.extend(read_by(node.exprs()));
+    node.inputs_mut().into_iter().for_each(|input| visit(input, wanted.clone(), columns, scanned));
 }

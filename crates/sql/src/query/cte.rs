@@ -75,7 +75,10 @@ impl Binder<'_> {
             });
             let returns_rows = write.is_none_or(|write| write.returning.is_some());
             self.declare_cte(&alias.name, returns_rows.then_some((id, fields)).ok_or(NotYet::ReturnsNothing));
-            definitions.push((id, plan, *materialized, write.is_some()));
+            if *materialized == Some(false) && write.is_none() && !plan.is_volatile() {
+                self.columns.merged_ctes.insert(id);
+            }
+            definitions.push((id, plan, *materialized == Some(true), write.is_some()));
         }
         let mut rows = bind(self)?;
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;

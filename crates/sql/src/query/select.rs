@@ -123,6 +123,10 @@ impl Binder<'_> {
             if let Some(error) = offset_error {
                 plan = failing_rows(plan.outputs(), &error)?;
             }
+            if !windows.is_empty() && targets.exprs.iter().any(|it| binder.any_operand(it, Expr::runs_even_if_unused)) {
+                let results = windows.iter().flat_map(|window| &window.calls).map(|(result, _)| result.id);
+                binder.columns.windows_beside_calls.extend(results);
+            }
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }

@@ -47,7 +47,12 @@ impl Writer {
     fn cte(&mut self, ast::Cte { alias, query, materialized }: &ast::Cte) -> Result<()> {
         self.term(Term::Alias(alias.name.clone()));
         self.column_names(&alias.columns)?;
-        self.between(if *materialized { " AS MATERIALIZED (" } else { " AS (" }, ")", |w| w.query(query))
+        let opening = match materialized {
+            Some(true) => " AS MATERIALIZED (",
+            Some(false) => " AS NOT MATERIALIZED (",
+            None => " AS (",
+        };
+        self.between(opening, ")", |w| w.query(query))
     }
 
     fn column_names(&mut self, names: &[String]) -> Result<()> {

@@ -1,5 +1,5 @@
--- An outer WHERE is tested before a `nextval` that stands beside a window, so the rows that it drops draw no value.
--- Cause: crates/planner/src/rewrite/pushdown.rs and conditions_before_calls.rs sink it through the select list, down to the window.
+-- An outer WHERE was tested before a `nextval` that stands beside a window, so the rows that it dropped drew no value.
+-- Cause: crates/planner/src/rewrite/pushdown.rs and conditions_before_calls.rs sank it through the select list, down to the window.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 300) id;
 CREATE SEQUENCE s;
 CREATE VIEW numbered AS SELECT id, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t;

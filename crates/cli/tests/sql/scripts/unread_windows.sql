@@ -20,7 +20,13 @@ SELECT id FROM (TABLE ranked UNION ALL TABLE ranked) u LIMIT 3;
 SELECT md5(string_agg(id::text, ',')) FROM (SELECT id, r FROM ranked UNION ALL SELECT 0, NULL UNION ALL SELECT k, r FROM ranked) u;
 SELECT id FROM merged(0) LIMIT 3;
 SELECT sum(id) FROM (SELECT id, r FROM ranked LIMIT (SELECT 3)) q;
+SELECT id FROM (SELECT id, (SELECT t.id FROM t WHERE r IS NULL) AS other FROM ranked) q LIMIT 3;
 SELECT id FROM (SELECT id, (SELECT max(id) FROM t WHERE id < r), r IN (SELECT k FROM t) FROM ranked) q LIMIT 3;
+
+-- Nor in a NOT MATERIALIZED query, or if only a branch that constants rule out reads it.
+WITH w AS NOT MATERIALIZED (TABLE ranked) SELECT id, (SELECT count(*) FROM w) FROM w LIMIT 3;
+SELECT id FROM ranked WHERE CASE WHEN true THEN id > 0 ELSE r > 1 END LIMIT 3;
+SELECT CASE 2 WHEN 1 THEN r WHEN 2 THEN id ELSE r END, coalesce(1, r), r > 1 AND 1 = 0 FROM ranked WHERE 1 = 1 OR r > 5 LIMIT 3;
 
 -- One that is read does, wherever that is.
 SELECT id, r FROM ranked LIMIT 3;
@@ -39,6 +45,10 @@ SELECT sum(id * b) FROM (SELECT id, r AS a, r AS b FROM ranked UNION ALL SELECT 
 SELECT sum(id * r) FROM (SELECT id, r FROM ranked LIMIT (SELECT 3)) q;
 SELECT sum(id) FROM (SELECT id, r IN (SELECT k FROM t) AS is_early FROM ranked) q WHERE is_early;
 SELECT sum(b) FROM ranked, LATERAL (SELECT id, r UNION ALL SELECT id, share) u (a, b);
+WITH w AS NOT MATERIALIZED (TABLE ranked) SELECT id, r, (SELECT count(*) FROM w) FROM w LIMIT 3;
+WITH w AS NOT MATERIALIZED (TABLE ranked) SELECT count(*), (SELECT sum(id * r) FROM w) FROM w;
+SELECT CASE WHEN false THEN 0 WHEN id > 5 THEN r WHEN true THEN 1 END FROM ranked LIMIT 3;
+SELECT coalesce(NULL::int, r) FROM ranked WHERE 1 = 0 OR r > 5 LIMIT 3;
 
 -- So does one in a WITH query that is stored, or in a function that is called.
 WITH w AS MATERIALIZED (SELECT id, r FROM ranked) SELECT id FROM w LIMIT 3;

@@ -161,7 +161,11 @@ impl Lowering<'_> {
             Ok(Cte {
                 alias: Alias { name: cte.ctename.clone(), columns: strings(&cte.aliascolnames)? },
                 query: lowering.with_query(required(&cte.ctequery)?)?,
-                materialized: cte.ctematerialized() == raw::CteMaterialize::Always,
+                materialized: match cte.ctematerialized() {
+                    raw::CteMaterialize::Always => Some(true),
+                    raw::CteMaterialize::Never => Some(false),
+                    _ => None,
+                },
             })
         })?;
         Ok(Some(With { recursive: with.recursive, ctes }))
