@@ -15,7 +15,7 @@ pub enum Turn {
     Before,
     /// The `bound` follows from the condition, and is tested before.
     After {
-        bound: Option<Condition>,
+        bound: Option<Box<Condition>>,
     },
 }
 
@@ -62,9 +62,9 @@ pub fn turn_of(condition: &Condition, rows: &Logical, columns: &Columns) -> Turn
             let mut bound = condition.clone();
             let Expr::Compare(op, ..) = &mut bound.test else { return Turn::After { bound: None } };
             *op = at_most;
-            Turn::After { bound: Some(bound) }
+            Turn::After { bound: Some(Box::new(bound)) }
         }
-        _ => Turn::After { bound: common_part(condition, rows, columns) },
+        _ => Turn::After { bound: common_part(condition, rows, columns).map(Box::new) },
     }
 }
 

@@ -139,7 +139,7 @@ impl Pass<'_> {
                 Turn::Before => early.push(it),
                 Turn::After { bound } => {
                     has_late = true;
-                    early.extend(bound.map(|condition| Sinking { condition, origin: None }));
+                    early.extend(bound.map(|bound| Sinking { condition: *bound, origin: None }));
                 }
             }
         }
