@@ -7,3 +7,6 @@ CREATE VIEW parted AS SELECT id, nextval('s') AS n, rank() OVER (PARTITION BY k 
 SELECT * FROM parted WHERE r = 1 ORDER BY id;
 SELECT setval('s', 1, false);
 SELECT * FROM parted WHERE id IN (SELECT id FROM t WHERE id = 10);
+-- Nor does it for those that a WHERE drops above a correlated query in LATERAL. The outer rows also take turns to draw.
+SELECT setval('s', 1, false);
+SELECT t.id, n FROM t, LATERAL (SELECT * FROM (SELECT id, nextval('s') AS n, rank() OVER (ORDER BY id) FROM t z WHERE z.k = t.k) q WHERE id < 7) l WHERE t.id < 3;

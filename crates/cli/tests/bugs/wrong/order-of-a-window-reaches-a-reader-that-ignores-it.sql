@@ -5,3 +5,5 @@ CREATE TABLE t AS SELECT id, md5(id::text) AS x FROM generate_series(1, 300) id;
 CREATE VIEW ranked AS SELECT id, rank() OVER (ORDER BY x) AS r FROM (SELECT * FROM t ORDER BY id DESC) newest;
 WITH w AS NOT MATERIALIZED (TABLE ranked) SELECT id, (SELECT max(r) FROM w) FROM w LIMIT 3;
 SELECT CASE WHEN 'a' = 'a' THEN id ELSE r END FROM ranked LIMIT 3;
+-- The reverse: the binder makes a literal of a session's number, so the branch counts as ruled out. PostgreSQL keeps this window.
+SELECT CASE WHEN pg_backend_pid() > 0 THEN id ELSE r END FROM ranked LIMIT 3;
