@@ -26,7 +26,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
 use self::absorb::{absorbed, looks_up, numbers_rows};
-use self::rounds::{has_one_row_a_round, is_plainly_endless, keeps_growing};
+use self::rounds::{always_rises, has_one_row_a_round, is_plainly_endless, keeps_growing};
 use crate::decorrelate::{can_fail, is_repeatable};
 use crate::rewrite::contains;
 use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
@@ -712,6 +712,7 @@ fn has_repeatable_count(plan: &Logical) -> bool {
 fn cannot_end(node: &Logical) -> bool {
     is_plainly_endless(node)
         || keeps_growing(node)
+        || always_rises(node)
         || matches!(node, Logical::Series { series, .. } if series.is_endless())
 }
 

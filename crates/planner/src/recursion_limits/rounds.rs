@@ -60,6 +60,47 @@ pub(super) fn keeps_growing(node: &Logical) -> bool {
     growths.collect::<Option<Vec<_>>>().is_some_and(|growths| growths.contains(&true))
 }
 
+/// Whether an integer of its one row is larger in each round than in the last, as with `abs(n) + 1`.
+pub(super) fn always_rises(node: &Logical) -> bool {
+    fn rises(plan: &Logical, value: Expr, column: ColumnId) -> bool {
+        match plan {
+            _ if size(&value) > LARGEST_EXPRESSION => false,
+            Logical::Project { input, exprs } => rises(input, substitute(value, exprs), column),
+            Logical::CteScan { columns, .. } => {
+                columns.iter().any(|(own, id)| *id == column && least_gain(&value, *own) > Some(0))
+            }
+            _ => false,
+        }
+    }
+    let Logical::Recursive { columns, seed: (seed, firsts), step: (step, outputs), .. } = node else { return false };
+    let is_rising = |((column, first), output): ((&Column, &Column), &Column)| {
+        let first = as_constant(seed, (*first).into()).and_then(|first| value_of(&first)?.as_int());
+        first.is_some() && rises(step, (*output).into(), column.id)
+    };
+    has_one_row_a_round(node) && columns.iter().zip(firsts).zip(outputs).any(is_rising)
+}
+
+/// By how much an integer is sure to exceed a column that is not NULL. If that is known, it is not NULL either.
+fn least_gain(value: &Expr, column: Column) -> Option<i128> {
+    let gain = |part: &Expr| least_gain(part, column);
+    let constant = |part: &Expr| as_literal(uncast(part))?.as_int();
+    match value {
+        _ if !value.ty().is_integer() => None,
+        Expr::Column(own) => (*own == column).then_some(0),
+        Expr::Cast { input, .. } => gain(input),
+        Expr::Coalesce(values) => gain(values.first()?),
+        Expr::Case { branches, otherwise } => branches.iter().map(|it| &it.1).chain([&**otherwise]).map(gain).min()?,
+        Expr::Call { name, args, .. } => match (&**name, args.as_slice()) {
+            ("abs", [operand]) => gain(operand),
+            ("greatest", _) => args.iter().map(gain).max()?,
+            ("+", [a, b] | [b, a]) if let Some(stride) = constant(b) => gain(a)?.checked_add(stride),
+            ("-", [a, b]) => gain(a)?.checked_sub(constant(b)?),
+            _ => None,
+        },
+        _ => None,
+    }
+}
+
 /// Then its rows have one order, however it is run.
 pub(super) fn has_one_row_a_round(node: &Logical) -> bool {
     fn adds_no_rows(node: &Logical, own: &impl Fn(&Logical) -> bool) -> bool {

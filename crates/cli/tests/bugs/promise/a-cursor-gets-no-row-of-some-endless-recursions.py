@@ -8,7 +8,7 @@ import rig
 
 NATURALS = "WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION ALL SELECT n + 1 FROM r)"
 QUERIES = [
-    "WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT abs(n) + 1 FROM r) "
+    "WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT n + 1 + n % 2 FROM r) "
     "SELECT n FROM r, (SELECT id FROM generate_series(1, 3) id ORDER BY id DESC) q",
     f"{NATURALS} SELECT n FROM r, t",
     f"{NATURALS} SELECT row_number() OVER () FROM r",

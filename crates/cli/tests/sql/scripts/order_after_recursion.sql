@@ -27,3 +27,7 @@ WITH RECURSIVE r (n) AS (SELECT 1::bigint UNION SELECT n * 2 % 1000003 FROM r) S
 
 -- A join of two sorted sides.
 SELECT b.id FROM (SELECT id FROM t ORDER BY parent) a, sorted b WHERE a.id = 7 LIMIT 3;
+-- These only seem to rise for ever.
+WITH RECURSIVE r (n) AS (SELECT -1 UNION SELECT 2 * n + 1 FROM r) SELECT id FROM r, sorted WHERE random() < 2 LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT NULL::int UNION SELECT abs(n) + 1 FROM r) SELECT id FROM r, sorted WHERE random() < 2 LIMIT 3;
+WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT abs(n - 2) + 1 FROM r) SELECT id FROM r, sorted WHERE n = 2 AND random() < 2 LIMIT 3;
