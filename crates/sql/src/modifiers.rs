@@ -16,7 +16,6 @@ use model::{Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
-use crate::deferred::Deferred;
 use crate::syntax::ast;
 use crate::type_name;
 
@@ -159,8 +158,7 @@ impl Binder<'_> {
 
     /// PostgreSQL does not merge a subquery that has such an output.
     pub fn prevents_merging(&self, output: &Expr) -> bool {
-        let is_volatile = |id| matches!(&self.deferred[id], Deferred::Subquery { plan, .. } if plan.is_volatile());
-        self.any_operand(output, Expr::is_volatile) || self.operands_of(output).iter().any(is_volatile)
+        output.is_volatile() || self.waits_for(output, Expr::is_volatile)
     }
 
     /// Gives a statement's outputs their folded modifiers.
