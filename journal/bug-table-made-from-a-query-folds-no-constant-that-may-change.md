@@ -1,6 +1,6 @@
 # A table made from a query folds no constant that may change (open)
 
-**Shows.** A materialized view's column lacks the modifier of a CASE's only live branch if the query reads a view, calls a user's function, or casts a float or a `bytea` to text.
+**Shows.** A materialized view's column lacks the modifier of a CASE's only live branch if the query reads a view, calls a user's function, or casts a float to text.
 So does a column of CREATE TABLE AS if the constant is a call in FROM, as in `FROM abs(1) y`. The rows that the query itself makes are right in both.
 
 **Cause.** [The other materialized views are folded](bug-table-made-from-a-query-folds-no-constant-of-a-subquery.md). In these, replacing the view or the function, or changing a setting, can bring another branch to life.

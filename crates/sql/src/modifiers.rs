@@ -43,7 +43,7 @@ pub(crate) struct Modifiers {
     stable_nodes: HashSet<*const ast::Expr>,
     /// Set for a query whose folded modifiers become those of a table.
     pub make_a_table: bool,
-    /// Whether a cast that counts as immutable follows a setting all the same, such as `bytea_output`.
+    /// Whether a cast that counts as immutable follows a setting all the same, as a float's text may.
     pub follows_settings: bool,
     /// Set within a CASE or COALESCE, the only places where folding changes a modifier.
     pub is_in_choice: bool,
@@ -53,7 +53,7 @@ impl Modifiers {
     /// A cast of a constant is made as it is bound.
     pub fn note_cast(&mut self, from: Type, to: Type) {
         self.stable_values += usize::from(!expr::is_immutable_cast(from, to));
-        self.follows_settings |= to.is_string() && matches!(from, Type::Float4 | Type::Float8 | Type::Bytea);
+        self.follows_settings |= to.is_string() && matches!(from, Type::Float4 | Type::Float8);
     }
 
     /// Some functions cast their arguments to text.
