@@ -26,12 +26,6 @@ pub(crate) struct Modifiers {
     folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
     /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
     folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
-    /// The outputs of merged subqueries that are constants. They are kept only for a query that makes a table.
-    constants: HashMap<ColumnId, Expr>,
-    /// Whether the query that was bound last is merged so. Its quoted literals get their columns only afterwards.
-    pub shows_constants: bool,
-    /// Whether a CASE or COALESCE has read one of those.
-    has_chosen_by_constant: bool,
     /// That of the first output of the subquery that was bound last.
     pub of_subquery: Option<Modifier>,
     folded_of_subquery: Option<Modifier>,
@@ -43,8 +37,6 @@ pub(crate) struct Modifiers {
     stable_nodes: HashSet<*const ast::Expr>,
     /// Set for a query whose folded modifiers become those of a table.
     pub make_a_table: bool,
-    /// Whether a cast that counts as immutable follows a setting all the same, as a float's text may.
-    pub follows_settings: bool,
     /// Set within a CASE or COALESCE, the only places where folding changes a modifier.
     pub is_in_choice: bool,
 }
@@ -53,7 +45,6 @@ impl Modifiers {
     /// A cast of a constant is made as it is bound.
     pub fn note_cast(&mut self, from: Type, to: Type) {
         self.stable_values += usize::from(!expr::is_immutable_cast(from, to));
-        self.follows_settings |= to.is_string() && matches!(from, Type::Float4 | Type::Float8);
     }
 
     /// Some functions cast their arguments to text.
@@ -69,26 +60,6 @@ impl Modifiers {
             Some(folded) => self.folded_of_columns.insert(column.id, (folded, is_merged)),
             None => self.folded_of_columns.remove(&column.id),
         };
-    }
-
-    pub fn constant(&self, column: Column) -> Option<Expr> {
-        self.constants.get(&column.id).cloned()
-    }
-
-    pub fn set_constant(&mut self, column: Column, constant: Option<Expr>) {
-        match constant {
-            Some(constant) => self.constants.insert(column.id, constant),
-            None => self.constants.remove(&column.id),
-        };
-    }
-
-    pub fn forget_constants(&mut self, columns: impl IntoIterator<Item = Column>) {
-        columns.into_iter().for_each(|column| self.set_constant(column, None));
-    }
-
-    /// Whether an outer query may have taken a modifier from the column that it has only if the two are merged.
-    pub fn relies_on_merging(&self, column: Column) -> bool {
-        self.folded(column).is_some() || self.has_chosen_by_constant && self.constants.contains_key(&column.id)
     }
 
     pub fn note_subquery(&mut self, first: Option<Column>) {
@@ -133,8 +104,6 @@ impl Binder<'_> {
             true => self.modifiers.stable_nodes.insert(node),
             false => self.modifiers.stable_nodes.remove(&from_ref(node)),
         };
-        self.modifiers.has_chosen_by_constant |= self.modifiers.is_in_choice
-            && value.as_column().is_some_and(|column| self.modifiers.constants.contains_key(&column.id));
         match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
             Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
             None => self.modifiers.of_nodes.remove(&from_ref(node)),
@@ -149,21 +118,9 @@ impl Binder<'_> {
         self.modifiers.folded_of_nodes.get(&from_ref(node)).copied().or_else(|| self.modifier_of(node))
     }
 
-    /// The constant that an outer query would see in the place of this output, if it can matter.
-    pub fn constant_output(&self, node: &ast::Expr, value: &Expr) -> Option<Expr> {
-        let is_known = || value.columns().iter().all(|id| self.modifiers.constants.contains_key(id));
-        let constant = (self.modifiers.make_a_table && is_known()).then(|| self.folded(node, value))??;
-        Some(Expr::Literal(constant, value.ty()))
-    }
-
-    /// PostgreSQL does not merge a subquery that has such an output.
-    pub fn prevents_merging(&self, output: &Expr) -> bool {
-        output.is_volatile() || self.waits_for(output, Expr::is_volatile)
-    }
-
     /// Gives a statement's outputs their folded modifiers.
-    pub fn fold_modifiers(&mut self, outputs: impl IntoIterator<Item = Column>) {
-        for column in outputs {
+    pub fn fold_modifiers(&mut self, outputs: &[(String, Expr)]) {
+        for column in outputs.iter().filter_map(|(_, output)| output.as_column()) {
             if let Some((folded, _)) = self.modifiers.folded_of_columns.get(&column.id) {
                 self.columns.set_modifier(column, Some(*folded));
             }
@@ -220,9 +177,7 @@ impl Binder<'_> {
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
     fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
         if value.is_immutable() && !self.has_stable_value(node) {
-            let mut value = value.clone();
-            value.replace(&mut |part| self.modifiers.constant(part.as_column()?));
-            let simple = expr::simplify(value, self.environment.context());
+            let simple = expr::simplify(value.clone(), self.environment.context());
             return if let Expr::Literal(constant, _) = simple { Some(constant) } else { None };
         }
         // One operand can decide, whatever the others are.

@@ -134,7 +134,7 @@ impl Binder<'_> {
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
                 if *with_data {
-                    self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
+                    self.fold_modifiers(&rows.outputs);
                 }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),

@@ -95,8 +95,8 @@ impl Binder<'_> {
         self.ctes.truncate(in_scope);
         for (id, definition, materialized, writes) in definitions.into_iter().rev() {
             let scans = count_scans(&rows.plan, id);
-            let is_kept = scans > 1 || scans == 1 && (materialized || writes || definition.is_volatile());
-            if is_kept && definition.outputs().into_iter().any(|column| self.modifiers.relies_on_merging(column)) {
+            let is_kept = scans > 1 || scans == 1 && (materialized || definition.is_volatile());
+            if is_kept && definition.outputs().into_iter().any(|column| self.modifiers.folded(column).is_some()) {
                 let outputs = rows.outputs.iter().filter_map(|(_, output)| output.as_column());
                 outputs.for_each(|column| self.modifiers.set_folded(column, None, false));
             }
@@ -109,9 +109,6 @@ impl Binder<'_> {
                 _ => share(&mut rows.plan, id, definition),
             }
         }
-        // PostgreSQL does not merge a subquery that has a WITH.
-        self.modifiers.shows_constants = false;
-        self.modifiers.forget_constants(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
         Ok(rows)
     }
 
@@ -147,7 +144,6 @@ impl Binder<'_> {
         for field in defined {
             let column = self.column_for(format!("{name}.{}", field.name), &field.column.into());
             self.modifiers.set_folded(column, self.modifiers.folded(field.column), true);
-            self.modifiers.set_constant(column, self.modifiers.constant(field.column));
             columns.push((column, field.column.id));
             fields.push(Field { name: field.name.clone(), column });
         }

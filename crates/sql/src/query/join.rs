@@ -77,7 +77,6 @@ impl Binder<'_> {
         for (side, sources, other_side) in [(left, own, Preserved::Right), (right, others, Preserved::Left)] {
             if preserved == other_side || preserved == Preserved::Both {
                 sources.iter_mut().for_each(|source| source.outer_joins += 1);
-                self.modifiers.forget_constants(sources.iter().flat_map(|it| &it.fields).map(|field| field.column));
                 for presence in &mut self.level().presences {
                     presence.outer_joins += usize::from(side.plan.outputs().contains(&presence.anchor));
                 }

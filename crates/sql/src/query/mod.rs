@@ -56,7 +56,6 @@ impl Binder<'_> {
             ast::Body::Values(values) => self.values(values)?,
             ast::Body::Write(_) => return Err(cte::misplaced_write()),
         };
-        self.modifiers.shows_constants = false;
         if ordering.is_empty() {
             return Ok(rows);
         }
@@ -71,7 +70,6 @@ impl Binder<'_> {
                 is_set_operation && targets.exprs.len() > targets.names.len(),
                 "ordering a set operation by an expression",
             )?;
-            binder.modifiers.forget_constants(plan.outputs());
             binder.deliver(plan, targets, ordering)
         })
     }
@@ -86,11 +84,6 @@ impl Binder<'_> {
             fields.push(self.field(format!("column{}", position + 1), ty));
             let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
             self.columns.set_modifier(fields[position].column, modifier);
-            if let ([written], [row]) = (values, rows.as_slice()) {
-                let constant = self.constant_output(&written[position], &row[position]);
-                let is_merged = constant.is_some() && !row.iter().any(|it| self.prevents_merging(it));
-                self.modifiers.set_constant(fields[position].column, constant.filter(|_| is_merged));
-            }
         }
         rows.iter_mut().try_for_each(|row| self.record_row(row))?;
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
@@ -147,17 +140,8 @@ impl Binder<'_> {
     /// Makes the last projection. What is still of unknown type becomes text.
     pub fn materialize(&mut self, rows: Rows) -> Result<(Logical, Vec<Field>)> {
         let (names, exprs): (Vec<_>, Vec<_>) = rows.outputs.into_iter().unzip();
-        let shows_constants = std::mem::take(&mut self.modifiers.shows_constants);
-        let literal = |output: &Expr| match output {
-            Expr::Literal(value, Type::Unknown) if shows_constants => Some(Expr::Literal(value.clone(), Type::Text)),
-            _ => None,
-        };
-        let literals: Vec<_> = exprs.iter().map(literal).collect();
         let exprs = exprs.into_iter().map(resolve_unknown).collect::<Result<Vec<_>>>()?;
         let (plan, columns) = self.project(rows.plan, names.iter().map(String::as_str).zip(exprs))?;
-        for (column, literal) in columns.iter().zip(literals).filter(|(_, literal)| literal.is_some()) {
-            self.modifiers.set_constant(*column, literal);
-        }
         Ok((plan, names.into_iter().zip(columns).map(|(name, column)| Field { name, column }).collect()))
     }
 

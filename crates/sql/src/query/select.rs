@@ -21,8 +21,8 @@ use crate::syntax::{ast, syntax_error};
 const MAX_OUTPUTS: usize = 1664;
 
 type Outputs = Vec<(String, Expr)>;
-/// The modifier of an output as it is written, that once its constants have been folded, and its value if it is a constant.
-type Folding = (Option<Modifier>, Option<Modifier>, Option<Expr>);
+/// That of an output as it is written, and once its constants have been folded.
+type BothModifiers = (Option<Modifier>, Option<Modifier>);
 
 /// Puts windows in the order in which PostgreSQL computes them, since each takes its peers as the one before left them.
 /// It numbers the keys as it meets them: in ORDER BY, GROUP BY, the WINDOW clause and then the calls. The window with the
@@ -55,10 +55,6 @@ impl Binder<'_> {
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
             binder.define_windows(&select.windows)?;
-            if select.group_by.iter().any(|item| !matches!(item, ast::GroupingItem::Keys(_))) {
-                // A subtotal has NULL for a key, though that be a constant.
-                binder.modifiers.forget_constants(plan.outputs());
-            }
             let (outputs, modifiers) = binder.select_list(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
@@ -92,10 +88,6 @@ impl Binder<'_> {
                 && sets.is_empty()
                 && ordering.is_empty()
                 && select.distinct.is_none();
-            let shows_constants = binder.modifiers.make_a_table
-                && is_simple
-                && !select.locks_rows
-                && !targets.exprs.iter().any(|output| binder.prevents_merging(output));
             let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
             if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
                 // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
@@ -143,14 +135,12 @@ impl Binder<'_> {
             }
             let rows = binder.deliver(plan, targets, ordering)?;
             // An output may be a column of FROM, of which nothing else can be seen from here on.
-            for ((_, output), (modifier, folded, constant)) in rows.outputs.iter().zip(modifiers) {
+            for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
                     binder.columns.set_modifier(column, modifier);
                     binder.modifiers.set_folded(column, folded.filter(|it| Some(*it) != modifier), is_simple);
-                    binder.modifiers.set_constant(column, constant.filter(|_| shows_constants));
                 }
             }
-            binder.modifiers.shows_constants = shows_constants;
             Ok(rows)
         })
     }
@@ -175,7 +165,7 @@ impl Binder<'_> {
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
     pub fn returning_list(&mut self, items: &[ast::Output]) -> Result<Outputs> {
         let (mut outputs, modifiers) = self.select_list(items)?;
-        for ((name, output), (modifier, ..)) in outputs.iter_mut().zip(modifiers) {
+        for ((name, output), (modifier, _)) in outputs.iter_mut().zip(modifiers) {
             if self.modifier_of_column(output) != modifier {
                 let column = self.column_for(name.clone(), output);
                 self.columns.set_modifier(column, modifier);
@@ -186,7 +176,7 @@ impl Binder<'_> {
         Ok(outputs)
     }
 
-    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<Folding>)> {
+    fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {
@@ -194,27 +184,21 @@ impl Binder<'_> {
                 let fields = self.wildcard(item, qualifier)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
-                    Expr::Column(it) => {
-                        (self.columns.modifier(*it), self.modifiers.folded(*it), self.modifiers.constant(*it))
-                    }
-                    _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None, None),
+                    Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
+                    _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None),
                 }));
                 outputs.extend(fields);
             } else if is_expansion(item) {
                 for (name, value, modifier) in self.expansion(item)? {
                     outputs.push((name, value));
-                    modifiers.push((modifier, None, None));
+                    modifiers.push((modifier, None));
                 }
             } else {
                 let bound = self.output(item, outputs.len())?;
                 let name = alias.clone().unwrap_or_else(|| self.output_name(item));
                 self.record_label(item, outputs.len(), &name);
-                modifiers.push((
-                    self.modifier_of(item),
-                    self.folded_modifier_of(item),
-                    self.constant_output(item, &bound),
-                ));
                 outputs.push((name, bound));
+                modifiers.push((self.modifier_of(item), self.folded_modifier_of(item)));
             }
             if outputs.len() > MAX_OUTPUTS {
                 let message = format!("target lists can have at most {MAX_OUTPUTS} entries");

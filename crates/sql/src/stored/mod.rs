@@ -74,7 +74,6 @@ impl<'a> Binder<'a> {
     /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
     pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let mut binder = self.recording();
-        binder.modifiers.make_a_table = self.modifiers.make_a_table;
         let mut defined = binder.definition_of(query, names);
         // A dump may hold a view that an earlier build stored.
         if defined.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
