@@ -8,4 +8,8 @@ A materialized view's columns are never [folded](bug-table-made-from-a-query-los
 **Still open.** A materialized view could fold as a table does. But REFRESH casts to its columns' types, so once a view or a function beneath it was replaced, it would round a branch that PostgreSQL does not.
 That is worse than a missing modifier, which PostgreSQL's own WITH NO DATA lacks too.
 
-**Test.** `wrong/table-made-from-a-query-folds-no-constant-of-a-subquery.sql`, an expected failure.
+**What failed.** The binder noted the constant outputs of the subqueries that PostgreSQL merges, and folded materialized views that read no view or function. That mended the reproduction, but was undone.
+An independent review found four columns that gained a modifier which PostgreSQL does not give, so that later amounts were rounded: the constant came from a VOLATILE SQL function, stood beside a call of a volatile PL/pgSQL one,
+was read as a whole row, or came from a WITH query that an unused one also names. And a column beside a MATERIALIZED query of a constant lost the modifier that it had.
+
+**Test.** `wrong/table-made-from-a-query-folds-no-constant-of-a-subquery.sql`, an expected failure. `unfolded_subquery_constants.sql` holds the five cases that the attempt broke.
