@@ -26,6 +26,8 @@ pub struct Columns {
     pub always_computed: HashSet<ColumnId>,
     /// The results of the windows of each query whose select list has an effect or moves a sequence.
     pub windows_beside_calls: HashSet<ColumnId>,
+    /// The operands and marks that are made beforehand for a correlated select list. They are still part of that list.
+    pub of_correlated_lists: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
     ctes: u32,
@@ -52,6 +54,9 @@ impl Columns {
         }
         if self.windows_beside_calls.contains(&column.id) {
             self.windows_beside_calls.insert(new.id);
+        }
+        if self.of_correlated_lists.contains(&column.id) {
+            self.of_correlated_lists.insert(new.id);
         }
         new
     }

@@ -109,6 +109,16 @@ impl Binder<'_> {
         needed
     }
 
+    /// The volatile operands that an expression waits for, and the marks whose tests are volatile.
+    pub fn drawn_beforehand(&self, expr: &Expr) -> BTreeSet<ColumnId> {
+        if !self.has_deferred(expr) {
+            return BTreeSet::new();
+        }
+        let mut needed = self.columns_needed_by(expr);
+        needed.retain(|id| self.deferred.get(id).is_some_and(|made| made.exprs().into_iter().any(Expr::is_volatile)));
+        needed
+    }
+
     /// The operands and subqueries of `late` that can wait with them, because `early` does not need them.
     pub fn late_operands<'e>(&self, late: impl Iterator<Item = &'e Expr>, early: &[Expr]) -> BTreeSet<ColumnId> {
         let needed_early: BTreeSet<_> = early.iter().flat_map(|expr| self.columns_needed_by(expr)).collect();

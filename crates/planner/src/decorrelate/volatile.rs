@@ -93,6 +93,7 @@ impl Decorrelator<'_> {
         let is_correlated = !node.free_columns().is_empty();
         match node {
             _ if is_correlated && !merged.takes(node) => {}
+            _ if self.draws_for_correlated_list(node) => {}
             _ if !is_correlated && draws(node) => *node = self.store(node)?.around(node.take()),
             Logical::With { body: input, .. } => self.draw_once(input, merged)?,
             Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left, merged)?,
@@ -100,6 +101,16 @@ impl Decorrelator<'_> {
             _ => node.inputs_mut().into_iter().try_for_each(|input| self.draw_once(input, merged))?,
         }
         Ok(())
+    }
+
+    /// Whether a node makes a call that the binder took out of a correlated select list. PostgreSQL merges no such list.
+    fn draws_for_correlated_list(&self, node: &Logical) -> bool {
+        let is_of_list = |column: &Column| self.columns.of_correlated_lists.contains(&column.id);
+        match node {
+            Logical::Project { exprs, .. } => exprs.iter().any(|(made, expr)| is_of_list(made) && expr.is_volatile()),
+            Logical::Join { kind: JoinKind::Mark { mark, .. }, .. } => is_of_list(mark),
+            _ => false,
+        }
     }
 
     /// Keeps a WITH query that only subqueries read from having its effects if no row can reach them.

@@ -125,6 +125,7 @@ impl Binder<'_> {
         // A mark is renamed, so that the planner can take a filter right above its join for its only use.
         let is_mark = |column: &Column| self.deferred.get(&column.id).is_some_and(Deferred::is_mark);
         let marks: Vec<_> = exprs.iter().filter_map(|(_, expr)| expr.as_column()).filter(is_mark).collect();
+        let drawn: Vec<_> = exprs.iter().flat_map(|(_, expr)| self.drawn_beforehand(expr)).collect();
         let plan = self.attach(plan, exprs.iter().map(|(_, expr)| expr))?;
         let inputs = plan.outputs();
         let mut unclaimed: HashSet<_> = inputs.iter().copied().filter(|input| !marks.contains(input)).collect();
@@ -134,7 +135,11 @@ impl Binder<'_> {
         };
         let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
         let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();
-        Ok((if columns == inputs { plan } else { plan.project(exprs) }, columns))
+        let plan = if columns == inputs { plan } else { plan.project(exprs) };
+        if !drawn.is_empty() && !plan.free_columns().is_empty() {
+            self.columns.of_correlated_lists.extend(drawn);
+        }
+        Ok((plan, columns))
     }
 
     /// Makes the last projection. What is still of unknown type becomes text.

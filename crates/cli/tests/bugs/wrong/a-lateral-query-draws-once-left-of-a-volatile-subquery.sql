@@ -1,5 +1,17 @@
--- A LATERAL query of one row gives every outer row the same `nextval`, if a later output has a volatile subquery.
--- Cause: `keep_order_of_calls` in crates/sql/src/effects.rs moves the call beneath everything that uses the outer row.
+-- A LATERAL query gave every outer row the same `nextval`, if the binder made the call ahead of the rest of its select list.
+-- Cause: `draw_once` in crates/planner/src/decorrelate/volatile.rs took that call for an uncorrelated item of FROM.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id;
 CREATE SEQUENCE s;
+CREATE FUNCTION twice(a bigint) RETURNS bigint LANGUAGE sql AS 'SELECT a + a';
 SELECT count(DISTINCT x), count(y), count(z) FROM t, LATERAL (SELECT nextval('s') AS x, (SELECT random()) AS y, t.id AS z) d;
+SELECT count(DISTINCT x), count(DISTINCT y) FROM t, LATERAL (SELECT nextval('s') AS x, (SELECT random() + t.id) AS y) d;
+SELECT count(DISTINCT x), count(z) FROM t, LATERAL (SELECT twice(nextval('s')) AS x, t.id AS z FROM t u) d;
+SELECT count(DISTINCT x), count(z) FROM t, LATERAL (SELECT twice((random() * 1e15)::bigint) AS x, t.id AS z) d;
+SELECT setval('s', 1);
+SELECT count(x) FROM t, LATERAL (SELECT CASE nextval('s') WHEN 2 THEN 1 WHEN 3 THEN t.id END AS x) d;
+SELECT setval('s', 1);
+SELECT count(*) FILTER (WHERE x), count(z) FROM t, LATERAL (SELECT nextval('s') IN (SELECT id FROM t u) AS x, t.id AS z) d;
+-- An item of FROM that uses no outer value is still drawn once.
+SELECT count(DISTINCT x), count(y), count(z)
+FROM t, LATERAL (SELECT x, y, t.id AS z FROM (SELECT nextval('s') AS x, (SELECT random()) AS y) q) d;
+SELECT nextval('s');
