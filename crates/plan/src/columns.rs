@@ -28,6 +28,8 @@ pub struct Columns {
     pub windows_beside_calls: HashSet<ColumnId>,
     /// The operands and marks that are made beforehand for a correlated select list. They are still part of that list.
     pub of_correlated_lists: HashSet<ColumnId>,
+    /// Likewise, those that are made for a condition that uses an outer value.
+    pub of_correlated_conditions: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
     ctes: u32,
@@ -57,6 +59,9 @@ impl Columns {
         }
         if self.of_correlated_lists.contains(&column.id) {
             self.of_correlated_lists.insert(new.id);
+        }
+        if self.of_correlated_conditions.contains(&column.id) {
+            self.of_correlated_conditions.insert(new.id);
         }
         new
     }

@@ -5,7 +5,9 @@
 //!
 //! Invariant: a subquery that draws for each outer row is never lifted, since that computes it for each inner row instead.
 
-use expr::{Column, Expr, SortKey};
+use std::collections::HashSet;
+
+use expr::{Column, ColumnId, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, Type};
 use plan::logical::{CteId, JoinKind, Logical};
@@ -93,7 +95,13 @@ impl Decorrelator<'_> {
         let is_correlated = !node.free_columns().is_empty();
         match node {
             _ if is_correlated && !merged.takes(node) => {}
-            _ if self.draws_for_correlated_list(node) => {}
+            // PostgreSQL merges no query whose select list is volatile, and no EXISTS whose condition is.
+            _ if draws_any_of(node, &self.columns.of_correlated_lists) => {}
+            _ if draws_any_of(node, &self.columns.of_correlated_conditions) => {
+                if merged != Merged::Exists {
+                    self.draw_once(node.inputs_mut().remove(0), merged)?;
+                }
+            }
             _ if !is_correlated && draws(node) => *node = self.store(node)?.around(node.take()),
             Logical::With { body: input, .. } => self.draw_once(input, merged)?,
             Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left, merged)?,
@@ -101,16 +109,6 @@ impl Decorrelator<'_> {
             _ => node.inputs_mut().into_iter().try_for_each(|input| self.draw_once(input, merged))?,
         }
         Ok(())
-    }
-
-    /// Whether a node makes a call that the binder took out of a correlated select list. PostgreSQL merges no such list.
-    fn draws_for_correlated_list(&self, node: &Logical) -> bool {
-        let is_of_list = |column: &Column| self.columns.of_correlated_lists.contains(&column.id);
-        match node {
-            Logical::Project { exprs, .. } => exprs.iter().any(|(made, expr)| is_of_list(made) && expr.is_volatile()),
-            Logical::Join { kind: JoinKind::Mark { mark, .. }, .. } => is_of_list(mark),
-            _ => false,
-        }
     }
 
     /// Keeps a WITH query that only subqueries read from having its effects if no row can reach them.
@@ -186,6 +184,17 @@ fn beneath_subqueries(plan: &Logical) -> Option<&Logical> {
 /// Whether one of the node's own expressions is volatile.
 fn draws(node: &Logical) -> bool {
     node.exprs().into_iter().any(Expr::is_volatile)
+}
+
+/// Whether a node makes one of these operands or marks, which the binder took out of an expression above it.
+fn draws_any_of(node: &Logical, made: &HashSet<ColumnId>) -> bool {
+    match node {
+        Logical::Project { exprs, .. } => {
+            exprs.iter().any(|(column, expr)| made.contains(&column.id) && expr.is_volatile())
+        }
+        Logical::Join { kind: JoinKind::Mark { mark, .. }, .. } => made.contains(&mark.id),
+        _ => false,
+    }
 }
 
 /// Whether two outer rows that have the same values may get different results from a subquery. They cannot if all that is

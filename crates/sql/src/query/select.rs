@@ -161,7 +161,13 @@ impl Binder<'_> {
             predicate.into_conjuncts().into_iter().partition(|part| self.has_deferred(part));
         let mut plan = plan.filter(Expr::all(first));
         for conjunct in later {
-            plan = self.attach(plan, [&conjunct])?.filter(conjunct);
+            let drawn = self.drawn_beforehand(&conjunct);
+            plan = self.attach(plan, [&conjunct])?;
+            if !drawn.is_empty() && !conjunct.columns().is_subset(&plan.outputs().iter().map(|made| made.id).collect())
+            {
+                self.columns.of_correlated_conditions.extend(drawn);
+            }
+            plan = plan.filter(conjunct);
         }
         Ok(plan)
     }

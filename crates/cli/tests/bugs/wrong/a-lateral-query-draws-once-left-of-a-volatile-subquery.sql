@@ -11,6 +11,8 @@ SELECT setval('s', 1);
 SELECT count(x) FROM t, LATERAL (SELECT CASE nextval('s') WHEN 2 THEN 1 WHEN 3 THEN t.id END AS x) d;
 SELECT setval('s', 1);
 SELECT count(*) FILTER (WHERE x), count(z) FROM t, LATERAL (SELECT nextval('s') IN (SELECT id FROM t u) AS x, t.id AS z) d;
+SELECT setval('s', 1);
+SELECT count(x) FROM t, LATERAL (SELECT t.id AS x WHERE CASE nextval('s') WHEN 2 THEN t.id > 0 WHEN 3 THEN true END) d;
 -- An item of FROM that uses no outer value is still drawn once.
 SELECT count(DISTINCT x), count(y), count(z)
 FROM t, LATERAL (SELECT x, y, t.id AS z FROM (SELECT nextval('s') AS x, (SELECT random()) AS y) q) d;
