@@ -1,6 +1,10 @@
-# A LATERAL query draws once to the left of a volatile subquery (open)
+# A LATERAL query drew once to the left of a volatile subquery
 
-- **Seen:** By an independent review. In `t, LATERAL (SELECT nextval('s'), (SELECT random()), t.id) d`, all rows of `t` get the same value. 220bd883 gives each its own, though it has the fault if the subquery calls `nextval` instead.
-- **Cause:** `keep_order_of_calls` computes the call beforehand, in a projection that uses no outer column. That seems then to be computed once.
-- **Not done:** No fix has been tried. Either leave the calls of a correlated list in place, or have decorrelation draw that projection for each outer row.
-- **Test:** `wrong/a-lateral-query-draws-once-left-of-a-volatile-subquery.sql`, an expected failure.
+- **Seen:** By an independent review. In `t, LATERAL (SELECT nextval('s'), (SELECT random()), t.id) d`, all rows of `t` got the same value. 220bd883 gave each its own.
+  So it was with any call that the binder makes beforehand: the operand of a CASE or an IN, or the argument of a SQL function, in the select list or in WHERE.
+- **Cause:** Such a call is in a node of its own, which uses no outer column. `draw_once` took it for an uncorrelated item of FROM, and stored it.
+  An exact plan could also postpone the subquery that had the list's only outer column, which left the call uncorrelated.
+- **Fix:** The binder notes the calls that it takes out of a correlated list or condition. They are not stored, and no subquery is postponed out of such a list's LATERAL item. No format changes.
+- **Test:** `wrong/a-lateral-query-draws-once-left-of-a-volatile-subquery.sql`.
+- **Cost:** These calls are made for each outer row. A subquery beside them is computed also for rows that a later join or filter drops.
+- **Not changed:** A correlated EXISTS with such a `nextval` can still be refused with 0A000, as in 220bd883.

@@ -14,8 +14,9 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::{Kept, is_repeatable};
+use super::volatile::draws_any_of;
 use super::{Turns, pass_on};
-use crate::rewrite::prune_with_subqueries;
+use crate::rewrite::{contains, prune_with_subqueries};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 
@@ -252,7 +253,12 @@ impl Postponer<'_> {
                 if self.is_exact =>
             {
                 let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
-                let right = self.postpone(*right, Goal::FilterOrJoin);
+                // A subquery that left a LATERAL list might take the only outer column away from that list's calls.
+                let draws = |node: &Logical| draws_any_of(node, &self.columns.of_correlated_lists);
+                let right = match contains(&right, &draws) && !right.free_columns().is_empty() {
+                    true => Partial::complete(self.settled(*right)),
+                    false => self.postpone(*right, Goal::FilterOrJoin),
+                };
                 if kind == JoinKind::Left {
                     return self.left_join(left, right, condition);
                 }

@@ -99,7 +99,7 @@ impl Decorrelator<'_> {
             _ if draws_any_of(node, &self.columns.of_correlated_lists) => {}
             _ if draws_any_of(node, &self.columns.of_correlated_conditions) => {
                 if merged != Merged::Exists {
-                    self.draw_once(node.inputs_mut().remove(0), merged)?;
+                    node.inputs_mut().into_iter().take(1).try_for_each(|input| self.draw_once(input, merged))?;
                 }
             }
             _ if !is_correlated && draws(node) => *node = self.store(node)?.around(node.take()),
@@ -187,12 +187,13 @@ fn draws(node: &Logical) -> bool {
 }
 
 /// Whether a node makes one of these operands or marks, which the binder took out of an expression above it.
-fn draws_any_of(node: &Logical, made: &HashSet<ColumnId>) -> bool {
+pub(super) fn draws_any_of(node: &Logical, made: &HashSet<ColumnId>) -> bool {
     match node {
         Logical::Project { exprs, .. } => {
             exprs.iter().any(|(column, expr)| made.contains(&column.id) && expr.is_volatile())
         }
         Logical::Join { kind: JoinKind::Mark { mark, .. }, .. } => made.contains(&mark.id),
+        Logical::Values { columns, .. } => draws(node) && columns.iter().any(|column| made.contains(&column.id)),
         _ => false,
     }
 }
