@@ -7,4 +7,6 @@
 - **Fix:** The binder notes the calls that it takes out of a correlated list or condition. They are not stored, and no subquery is postponed out of such a list's LATERAL item. No format changes.
 - **Test:** `wrong/a-lateral-query-draws-once-left-of-a-volatile-subquery.sql`.
 - **Cost:** These calls are made for each outer row. A subquery beside them is computed also for rows that a later join or filter drops.
+- **What it broke:** That subquery [can fail for such a row](bug-a-lateral-subquery-beside-a-call-fails-for-a-dropped-row.md). And where PostgreSQL draws beneath a join, these calls are now [made above it](bug-a-lateral-condition-draws-for-each-pair-of-rows.md), as a plain `nextval` is.
+  An independent review found both. The fix stays, since one value for all rows was worse.
 - **Not changed:** A correlated EXISTS with such a `nextval` can still be refused with 0A000, as in 220bd883.
