@@ -33,6 +33,8 @@ const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
 const LONG_PAUSE: Duration = Duration::from_secs(30);
 /// A transaction of this age may be polling for a lock. Sessions that merely try each other's locks must not keep each other going.
 const AGE_OF_POLLER: Duration = Duration::from_millis(500);
+/// The least time between two pauses that are tried only because an old transaction may be polling.
+const BETWEEN_TRIES_FOR_POLLERS: Duration = Duration::from_secs(20);
 /// The age that a standby reports for a session with advisory locks. No pause would see them released.
 const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
@@ -101,6 +103,8 @@ pub(crate) fn is_on_draining_host(state: &ClusterState, coordinator: Coordinator
 struct TransactionAges {
     oldest_open: Duration,
     oldest_ended: Duration,
+    /// For how long the handover must have been due before a polled lock earns another pause.
+    next_try_for_pollers: Duration,
 }
 
 impl TransactionAges {
@@ -119,6 +123,11 @@ impl TransactionAges {
     /// second connection. So it counts only if it is seen again, after the others have had their turn.
     fn forget_open(&mut self) {
         self.oldest_open = Duration::ZERO;
+    }
+
+    /// The old transaction may be no poller and never end, so such tries grow ever rarer.
+    fn note_try_for_pollers(&mut self, due_for: Duration) {
+        self.next_try_for_pollers = due_for * 2 + BETWEEN_TRIES_FOR_POLLERS;
     }
 
     fn pause_limit(&self, due_for: Duration) -> Duration {
@@ -277,21 +286,27 @@ impl Leader {
             sleep(LOOK_EVERY).await;
             if self.is_on_draining_host(self.log.peers.me) {
                 let (since, ages) = due.get_or_insert_with(|| (Instant::now(), TransactionAges::default()));
-                self.try_quiet_handover(ages.pause_limit(since.elapsed()), ages).await;
+                self.try_quiet_handover(since.elapsed(), ages).await;
                 continue;
             }
             due = None;
         }
     }
 
-    async fn try_quiet_handover(&self, pause_limit: Duration, ages: &mut TransactionAges) {
+    async fn try_quiet_handover(&self, due_for: Duration, ages: &mut TransactionAges) {
+        let pause_limit = ages.pause_limit(due_for);
         let mut oldest = self.oldest_transaction(None).await.unwrap_or_default();
         ages.note(oldest);
-        // A transaction that has already lasted as long as the pause could is unlikely to end within it.
-        if oldest > pause_limit {
+        // A transaction that has already lasted as long as the pause could is unlikely to end within it, unless it polls
+        // for a lock. Polling is not fair, so it may get its turn only once a pause keeps the holder from taking another.
+        let is_too_old = oldest > pause_limit;
+        if is_too_old && (due_for < ages.next_try_for_pollers || self.locks.polled_advisory_holders().is_empty()) {
             return;
         }
         let Some(successor) = self.fit_standby().await else { return };
+        if is_too_old {
+            ages.note_try_for_pollers(due_for);
+        }
         let began = Instant::now();
         let mut pause = self.clients.pause();
         while let Some(age) = self.oldest_transaction(Some(self.passes(oldest))).await {
