@@ -14,6 +14,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::{Kept, is_repeatable};
+use super::turns::correlate;
 use super::volatile::draws_any_of;
 use super::{Turns, pass_on};
 use crate::rewrite::{contains, prune_with_subqueries};
@@ -176,6 +177,8 @@ impl Partial {
 enum Goal {
     None,
     FilterOrJoin,
+    /// The join of a LATERAL item that draws for each outer row. PostgreSQL may drop such a row before it runs the item.
+    LateralJoin,
     Limit,
 }
 
@@ -217,6 +220,10 @@ impl Postponer<'_> {
             {
                 project(self.postpone(*input, goal), exprs)
             }
+            Logical::Project { input, exprs } if goal == Goal::LateralJoin => {
+                let calls = exprs.iter().map(|(_, expr)| expr).filter(|expr| expr.is_volatile());
+                project(self.postpone(*input, goal).attach(columns_of(calls)), exprs)
+            }
             Logical::With { cte, definition, body } if goal != Goal::None && definition.free_columns().is_empty() => {
                 let mut body = self.postpone(*body, Goal::FilterOrJoin);
                 body.ctes.push(Kept::new(cte, self.settled(*definition)));
@@ -253,12 +260,7 @@ impl Postponer<'_> {
                 if self.is_exact =>
             {
                 let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
-                // A subquery that left a LATERAL list might take the only outer column away from that list's calls.
-                let draws = |node: &Logical| draws_any_of(node, &self.columns.of_correlated_lists);
-                let right = match contains(&right, &draws) && !right.free_columns().is_empty() {
-                    true => Partial::complete(self.settled(*right)),
-                    false => self.postpone(*right, Goal::FilterOrJoin),
-                };
+                let right = self.right_side(&kind, *right);
                 if kind == JoinKind::Left {
                     return self.left_join(left, right, condition);
                 }
@@ -275,6 +277,28 @@ impl Postponer<'_> {
                 Partial::complete(node)
             }
         }
+    }
+
+    /// A subquery that leaves a LATERAL list might take its only outer columns along. The list's calls are still to be
+    /// made for each outer row, so it is given those columns again.
+    fn right_side(&mut self, kind: &JoinKind, right: Logical) -> Partial {
+        let outer = right.free_columns();
+        let draws_in_list = |node: &Logical| {
+            let has_calls = matches!(node, Logical::Project { .. }) && node.exprs().into_iter().any(Expr::is_volatile);
+            has_calls && node.free_columns().iter().any(|column| outer.contains(column))
+                || draws_any_of(node, &self.columns.of_correlated_lists)
+        };
+        if outer.is_empty() || !contains(&right, &draws_in_list) {
+            return self.postpone(right, Goal::FilterOrJoin);
+        }
+        if *kind != JoinKind::Inner {
+            return Partial::complete(self.settled(right));
+        }
+        let mut right = self.postpone(right, Goal::LateralJoin);
+        let kept = right.plan.free_columns();
+        let lost = outer.into_iter().filter(|column| !kept.contains(column)).collect_vec();
+        correlate(&mut right.plan, &lost, self.columns);
+        right
     }
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.

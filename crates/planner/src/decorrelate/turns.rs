@@ -112,7 +112,7 @@ fn needs_turns(subquery: &Logical) -> bool {
 }
 
 /// Has a subquery read these outer columns. Pruning keeps such a column of a volatile subquery, though nothing uses it.
-fn correlate(subquery: &mut Logical, turns: &[Column], columns: &mut Columns) {
+pub(super) fn correlate(subquery: &mut Logical, turns: &[Column], columns: &mut Columns) {
     *subquery = subquery.take().extend(turns.iter().map(|turn| (columns.add_like(*turn), (*turn).into())).collect());
 }
 
