@@ -1,10 +1,11 @@
-# A LATERAL condition draws for each pair of rows (open)
+# A LATERAL condition drew for each pair of rows
 
-- **Seen:** In `t, LATERAL (SELECT FROM u WHERE nextval('s') > t.id) d`, five rows on each side draw 25 values. PostgreSQL tests such a condition on `t` alone, and draws five.
-  And over five rows, `nextval('s') BETWEEN SYMMETRIC 4 AND 2` passes other rows and draws another number of values. 220bd883 has both faults.
-- **Newer than 220bd883:** An independent review found two more forms. The operand of a CASE or the argument of a SQL function in such a condition now draws for each pair too,
-  since [another fix](bug-a-lateral-query-draws-once-left-of-a-volatile-subquery.md). And a LATERAL list draws again for each row of a FROM item that it does not use, where PostgreSQL's join order spares that.
-  220bd883 did so too if that item came between the two, but not for a nested LATERAL query.
-- **Cause:** Not traced. The calls seem to stay above the whole join. BETWEEN SYMMETRIC repeats its operand, and each copy seems to be computed for all rows before the next.
-- **Not done:** No fix has been tried.
-- **Test:** `wrong/a-lateral-condition-draws-for-each-pair-of-rows.sql`, an expected failure.
+- **Seen:** In `t, LATERAL (SELECT FROM u WHERE nextval('s') > t.id) d`, five rows on each side drew 25 values. PostgreSQL tests such a condition on `t` alone, and draws five.
+  Since [another fix](bug-a-lateral-query-draws-once-left-of-a-volatile-subquery.md), so it was with the operand of a CASE or the argument of a SQL function, as an independent review found.
+  And a LATERAL list inside another LATERAL query drew again for each outer row, though it used none of that row's columns.
+- **Cause:** A volatile condition stays where it was written, which is above the join once the query is flattened. And `draw_once` stored single nodes that use no outer value, but not a join with a LATERAL item.
+- **Fix:** `planner/src/conditions_of_outer_rows.rs` moves such a condition, with its operands and the other conditions on the same rows, onto the item of FROM whose columns it uses. It does so only in a query that PostgreSQL merges.
+  `draw_once` stores the inner join, unless a condition ties it to the outer row. Only plans with a volatile call in a LATERAL query change. No format changes.
+- **Test:** `wrong/a-lateral-condition-draws-for-each-pair-of-rows.sql`.
+- **Cost:** As in PostgreSQL, the condition is tested, and can fail, also for an outer row that has no partner. The inner join's rows are stored.
+- **Still open:** [BETWEEN, a plain join, and a condition that has a subquery](bug-a-condition-draws-for-other-rows-or-in-another-order.md).

@@ -1,0 +1,9 @@
+-- A subquery in a volatile LATERAL select list is computed, and fails, for outer rows that a join or an IN drops,
+-- if it is in one expression with the call, or the item is the right side of a left join.
+CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id;
+CREATE TABLE one AS SELECT 1 AS id;
+ANALYZE;
+SELECT count(x) FROM t, LATERAL (SELECT random() + (SELECT u.id FROM t u WHERE u.id <= t.id) AS x) d
+WHERE t.id IN (SELECT id FROM one);
+SELECT count(x), count(y) FROM t LEFT JOIN LATERAL (SELECT random() AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d ON true
+WHERE t.id IN (SELECT id FROM one);
