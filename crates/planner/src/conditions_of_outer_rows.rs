@@ -34,6 +34,7 @@ pub fn move_to_outer_rows(root: &mut Logical, columns: &Columns) {
 fn move_conditions(left: &mut Logical, right: &mut Logical, columns: &Columns) {
     let mut operands = Operands::new();
     let mut conjuncts = Vec::new();
+    let mut own = ColumnSet::new();
     let mut has_semi_join = false;
     let mut node = &*right;
     while is_merged(node, columns) {
@@ -41,6 +42,8 @@ fn move_conditions(left: &mut Logical, right: &mut Logical, columns: &Columns) {
             Logical::Filter { predicate, .. } => conjuncts.extend(predicate.clone().into_conjuncts()),
             Logical::Project { exprs, .. } => {
                 operands.extend(exprs.iter().filter(|it| it.1.is_volatile()).map(|it| (it.0.id, it.1.clone())));
+                let computed = exprs.iter().filter(|it| !it.1.is_volatile() && it.1.as_column() != Some(it.0));
+                own.extend(computed.map(|(column, _)| column.id));
             }
             Logical::Join { kind: JoinKind::Mark { mark, .. }, .. } => {
                 let asks = |test: &Expr| test.as_column().or_else(|| negated(test)?.as_column()) == Some(*mark);
@@ -70,6 +73,11 @@ fn move_conditions(left: &mut Logical, right: &mut Logical, columns: &Columns) {
         let used = sources(needed_by([test], &operands));
         !used.is_empty() && used.is_subset(available)
     };
+    // A condition on neither side's rows, such as one on a subquery's value, cannot go along, and may protect the others.
+    own.extend(ids(&node.outputs()));
+    if conjuncts.iter().any(|test| !is_within(test, &outer) && needed_by([test], &operands).is_disjoint(&own)) {
+        return;
+    }
     let drawn: Vec<_> = conjuncts.iter().filter(|test| is_drawn(test) && is_within(test, &outer)).collect();
     if drawn.is_empty() {
         return;

@@ -231,7 +231,10 @@ impl Postponer<'_> {
             }
             Logical::Filter { input, predicate } => self.postpone(*input, Goal::FilterOrJoin).filter(predicate),
             Logical::Sort { input, keys } if goal == Goal::Limit => {
-                let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                let draws_in_list = contains(&input, &|node| draws_any_of(node, &self.columns.of_correlated_lists));
+                let outer = if draws_in_list { input.free_columns() } else { Vec::new() };
+                let mut input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                self.keep_correlated(&mut input.plan, outer);
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
             Logical::Limit { input, offset, limit: limit @ Some(_) }
@@ -279,8 +282,6 @@ impl Postponer<'_> {
         }
     }
 
-    /// A subquery that leaves a LATERAL list might take its only outer columns along. The list's calls are still to be
-    /// made for each outer row, so it is given those columns again.
     fn right_side(&mut self, kind: &JoinKind, right: Logical) -> Partial {
         let outer = right.free_columns();
         let draws_in_list = |node: &Logical| {
@@ -295,10 +296,15 @@ impl Postponer<'_> {
             return Partial::complete(self.settled(right));
         }
         let mut right = self.postpone(right, Goal::LateralJoin);
-        let kept = right.plan.free_columns();
-        let lost = outer.into_iter().filter(|column| !kept.contains(column)).collect_vec();
-        correlate(&mut right.plan, &lost, self.columns);
+        self.keep_correlated(&mut right.plan, outer);
         right
+    }
+
+    /// A subquery that leaves a correlated list might take its only outer columns along. The list's calls are still to
+    /// be made for each outer row, so it is given those columns again.
+    fn keep_correlated(&mut self, plan: &mut Logical, mut outer: Vec<Column>) {
+        outer.retain(|column| !plan.free_columns().contains(column));
+        correlate(plan, &outer, self.columns);
     }
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.

@@ -8,6 +8,7 @@ WHERE t.id IN (SELECT id FROM one);
 SELECT count(x), count(y)
 FROM t, LATERAL (SELECT CASE (random() * 2)::int WHEN 0 THEN 1 WHEN 1 THEN 2 ELSE 3 END AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d
 WHERE t.id IN (SELECT id FROM one);
+ANALYZE;
 SELECT count(x), count(y) FROM t, LATERAL (SELECT (SELECT u.id FROM t u WHERE u.id <= t.id) AS y, random() AS x) d, one
 WHERE one.id = t.id;
 -- The subquery has the list's only outer column, and the call is still made for each outer row.

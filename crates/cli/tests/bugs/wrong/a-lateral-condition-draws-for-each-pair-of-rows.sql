@@ -14,6 +14,8 @@ SELECT count(*) FROM t v, t, LATERAL (SELECT FROM t u WHERE twice(nextval('s') +
 SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE u.id <= t.id AND twice(nextval('s')) > 0 * t.id) d;
 SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE t.id <> 3 AND nextval('s') > 0 / (t.id - 3)) d;
 SELECT nextval('s');
+-- A condition that stays still protects the call.
+SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE t.id <> (SELECT 3) AND twice((random() * 0)::int + 9 / (t.id - 3)) > 0) d;
 -- PostgreSQL merges none of these, and draws for each pair.
 SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE nextval('s') > 0 * t.id LIMIT 100) d;
 SELECT count(*) FROM t, LATERAL (SELECT random() FROM t u WHERE nextval('s') > 0 * t.id) d;
