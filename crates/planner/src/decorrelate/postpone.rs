@@ -14,6 +14,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::{Kept, is_repeatable};
+use super::turns::correlate;
 use super::volatile::draws_any_of;
 use super::{Turns, pass_on};
 use crate::rewrite::{contains, prune_with_subqueries};
@@ -176,6 +177,8 @@ impl Partial {
 enum Goal {
     None,
     FilterOrJoin,
+    /// The join of a LATERAL item that draws for each outer row. PostgreSQL may drop such a row before it runs the item.
+    LateralJoin,
     Limit,
 }
 
@@ -217,6 +220,10 @@ impl Postponer<'_> {
             {
                 project(self.postpone(*input, goal), exprs)
             }
+            Logical::Project { input, exprs } if goal == Goal::LateralJoin => {
+                let calls = exprs.iter().map(|(_, expr)| expr).filter(|expr| expr.is_volatile());
+                project(self.postpone(*input, goal).attach(columns_of(calls)), exprs)
+            }
             Logical::With { cte, definition, body } if goal != Goal::None && definition.free_columns().is_empty() => {
                 let mut body = self.postpone(*body, Goal::FilterOrJoin);
                 body.ctes.push(Kept::new(cte, self.settled(*definition)));
@@ -224,7 +231,10 @@ impl Postponer<'_> {
             }
             Logical::Filter { input, predicate } => self.postpone(*input, Goal::FilterOrJoin).filter(predicate),
             Logical::Sort { input, keys } if goal == Goal::Limit => {
-                let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                let draws_in_list = contains(&input, &|node| draws_any_of(node, &self.columns.of_correlated_lists));
+                let outer = if draws_in_list { input.free_columns() } else { Vec::new() };
+                let mut input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
+                self.keep_correlated(&mut input.plan, outer);
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
             Logical::Limit { input, offset, limit: limit @ Some(_) }
@@ -253,12 +263,7 @@ impl Postponer<'_> {
                 if self.is_exact =>
             {
                 let left = self.postpone(*left, Goal::FilterOrJoin).attach(ids(&right.free_columns()));
-                // A subquery that left a LATERAL list might take the only outer column away from that list's calls.
-                let draws = |node: &Logical| draws_any_of(node, &self.columns.of_correlated_lists);
-                let right = match contains(&right, &draws) && !right.free_columns().is_empty() {
-                    true => Partial::complete(self.settled(*right)),
-                    false => self.postpone(*right, Goal::FilterOrJoin),
-                };
+                let right = self.right_side(&kind, *right);
                 if kind == JoinKind::Left {
                     return self.left_join(left, right, condition);
                 }
@@ -275,6 +280,31 @@ impl Postponer<'_> {
                 Partial::complete(node)
             }
         }
+    }
+
+    fn right_side(&mut self, kind: &JoinKind, right: Logical) -> Partial {
+        let outer = right.free_columns();
+        let draws_in_list = |node: &Logical| {
+            let has_calls = matches!(node, Logical::Project { .. }) && node.exprs().into_iter().any(Expr::is_volatile);
+            has_calls && node.free_columns().iter().any(|column| outer.contains(column))
+                || draws_any_of(node, &self.columns.of_correlated_lists)
+        };
+        if outer.is_empty() || !contains(&right, &draws_in_list) {
+            return self.postpone(right, Goal::FilterOrJoin);
+        }
+        if *kind != JoinKind::Inner {
+            return Partial::complete(self.settled(right));
+        }
+        let mut right = self.postpone(right, Goal::LateralJoin);
+        self.keep_correlated(&mut right.plan, outer);
+        right
+    }
+
+    /// A subquery that leaves a correlated list might take its only outer columns along. The list's calls are still to
+    /// be made for each outer row, so it is given those columns again.
+    fn keep_correlated(&mut self, plan: &mut Logical, mut outer: Vec<Column>) {
+        outer.retain(|column| !plan.free_columns().contains(column));
+        correlate(plan, &outer, self.columns);
     }
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.
