@@ -3,6 +3,7 @@
 //!
 //! A coordinator is *unfit* while its disk is stuck or failing and the other hosts' are not, while it keeps dying, or while
 //! large packets cannot pass between it and some primary. It still votes, but it gives up the leadership and its clients.
+//! One that restarts should be known for that before its first client comes, so it is asked as it rejoins, and again as it links to the leader.
 //! A thread that waits for a disk cannot even end its session, so one whose disk stays stuck exits.
 
 use std::collections::BTreeMap;
@@ -11,17 +12,19 @@ use std::time::Duration;
 
 use model::call::{Call, Lane};
 use model::config::ConfigDigest;
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Restarts};
-use tokio::time::{Instant, sleep};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
 
 use crate::raft::Peers;
 use crate::{Coordinator, Leader, Leadership};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
-/// A coordinator that has restarted should be known for that before its first client comes.
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+const FRESH_CHECK_PATIENCE: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(20);
 const HEARSAY_LASTS: Duration = Duration::from_millis(2500);
@@ -58,6 +61,7 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
     let asked = coordinator.clone();
     let incarnation = Incarnation(rand::random());
     let own_digest = peers.config.digest();
+    let own_peers = peers.clone();
     let told_at = Mutex::new(None);
     peers.network.handle(move |CheckUp { config_digest, is_unfit, keeps_dying }| {
         if config_digest != own_digest {
@@ -67,6 +71,9 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
             asked.give_up("its disk is stuck");
         }
         let mut told_at = told_at.lock();
+        if keeps_dying && told_at.is_none() {
+            own_peers.hasten_check_of(own_peers.me);
+        }
         *told_at = keeps_dying.then(Instant::now).or(*told_at).filter(|at| at.elapsed() < HEARSAY_LASTS);
         let applied = asked.last_applied_commit();
         let keeps_dying = told_at.is_some();
@@ -85,10 +92,18 @@ async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: 
         let is_unfit = matches!(coordinator.leadership(), Leadership::Here(leader) if leader.is_unfit(other));
         let keeps_dying = checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
         let call = CheckUp { config_digest, is_unfit, keeps_dying };
+        let asked_at = Instant::now();
         let vitals = peers.call(other, &call, CALL_TIMEOUT).await.ok();
         let applied_here = coordinator.last_applied_commit().unwrap_or_default();
         checkups.with_record(other, |record, now| record.note(now, vitals, applied_here));
-        sleep(if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL }).await;
+        if vitals.is_some() {
+            checkups.last_answered.send_modify(|checks| _ = checks.insert(other, asked_at));
+        }
+        let has_news = !keeps_dying && checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
+        if !has_news {
+            let wait = if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL };
+            let _or_it_is_due = timeout(wait, peers.check_soon[usize::from(other.0)].notified()).await;
+        }
     }
 }
 
@@ -96,11 +111,13 @@ async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: 
 pub(crate) struct Checkups {
     started: Instant,
     records: Mutex<BTreeMap<CoordinatorId, Record>>,
+    /// When the last check that each answered was begun.
+    last_answered: watch::Sender<BTreeMap<CoordinatorId, Instant>>,
 }
 
 impl Checkups {
     pub fn new() -> Checkups {
-        Checkups { started: Instant::now(), records: Mutex::default() }
+        Checkups { started: Instant::now(), records: Mutex::default(), last_answered: watch::Sender::default() }
     }
 
     fn with_record<T>(&self, coordinator: CoordinatorId, work: impl FnOnce(&mut Record, Duration) -> T) -> T {
@@ -135,6 +152,18 @@ impl Record {
 }
 
 impl Leader {
+    /// Waits briefly for a check that begins now, since the last may have been answered by an earlier process.
+    pub async fn check_afresh(&self, coordinator: CoordinatorId) {
+        if !version::allows(FormatVersion::V3) {
+            return;
+        }
+        let now = Instant::now();
+        self.log.peers.hasten_check_of(coordinator);
+        let mut checks = self.checkups.last_answered.subscribe();
+        let answered = checks.wait_for(|checks| checks.get(&coordinator).is_some_and(|asked_at| *asked_at >= now));
+        let _or_it_is_out_of_reach = timeout(FRESH_CHECK_PATIENCE, answered).await;
+    }
+
     /// Whether a coordinator should neither lead nor take clients.
     pub fn is_unfit(&self, coordinator: CoordinatorId) -> bool {
         let (keeps_dying, disk_trouble) = self.checkups.with_record(coordinator, |record, now| {

@@ -54,7 +54,14 @@ impl Coordinator {
         dir: &Path,
     ) -> io::Result<Arc<Coordinator>> {
         let network = Network::new(credentials);
-        let peers = Arc::new(Peers { me, network, config, directory, punctuality: Punctuality::new() });
+        let peers = Arc::new(Peers {
+            me,
+            network,
+            config,
+            directory,
+            punctuality: Punctuality::new(),
+            check_soon: Default::default(),
+        });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);
         let handovers = Handovers::new();

@@ -377,6 +377,7 @@ mod tests {
             let network = Network::new(Credentials::new(config.cluster_id, b"key", None));
             let directory = Directory::new(config.clone());
             Arc::new(Peers {
+                check_soon: Default::default(),
                 me: CoordinatorId(me),
                 directory,
                 config,

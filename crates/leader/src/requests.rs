@@ -64,7 +64,7 @@ macro_rules! requests {
 
         /// Answers the standbys whenever this process leads.
         pub(crate) fn serve(network: &Network, current: &watch::Receiver<Option<Arc<Server>>>) {
-            serve_one(network, current, async |server, request: OpenLink| request.answer(&server));
+            serve_one(network, current, async |server, request: OpenLink| request.answer_standby(&server).await);
             $(serve_one(network, current, async |server, request: $name| answer(&server, request).await);)*
         }
     };
@@ -119,6 +119,12 @@ impl Call for OpenLink {
 }
 
 impl OpenLink {
+    /// The first news tells a process that has just started whether to take clients.
+    async fn answer_standby(self, server: &Server) -> Result<Opened> {
+        server.leader.check_afresh(server.leader.check_attestation(self.attestation)?).await;
+        self.answer(server)
+    }
+
     pub fn answer(self, server: &Server) -> Result<Opened> {
         let coordinator = server.leader.check_attestation(self.attestation)?;
         let (link, queries_numbered) = server.open_link(coordinator, self.sessions)?;

@@ -36,7 +36,7 @@ use model::directory::Directory;
 use model::{CommitNumber, CoordinatorId, Term};
 use openraft::{EmptyNode, SnapshotPolicy, alias};
 use protocol::{Command, Rejection};
-use tokio::sync::{SemaphorePermit, SetOnce, watch};
+use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
 
 use self::backlog::Backlog;
 pub use self::bounds::Room;
@@ -99,9 +99,15 @@ pub struct Peers {
     pub directory: Directory,
     pub network: Arc<Network>,
     pub punctuality: Punctuality,
+    /// For each coordinator, cuts short the wait for its next [check-up](crate::checkups).
+    pub check_soon: [Notify; model::config::COORDINATORS],
 }
 
 impl Peers {
+    pub fn hasten_check_of(&self, coordinator: CoordinatorId) {
+        self.check_soon.get(usize::from(coordinator.0)).inspect(|signal| signal.notify_one());
+    }
+
     pub fn others(&self) -> impl Iterator<Item = CoordinatorId> {
         self.config.coordinator_ids().filter(|id| *id != self.me)
     }

@@ -104,6 +104,7 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Co
     let asked = peers.clone();
     peers.network.handle(move |Inspect { from, config_digest, generations }| {
         let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
+        asked.hasten_check_of(from);
         let store = inspected.clone();
         // At version 1 no host has vouched for the log.
         let has_continuity = continuity.update(None) && version::allows(FormatVersion::V2);
