@@ -3,7 +3,6 @@
 //! A plan goes through these steps, in the order in which to read them:
 //!
 //! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
-//!    [`conditions_of_outer_rows`] takes out of a LATERAL query the volatile conditions that use none of its rows,
 //!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
@@ -31,7 +30,6 @@ mod checkpoints;
 mod computed_limits;
 mod condition;
 mod conditions_before_calls;
-mod conditions_of_outer_rows;
 mod constant_errors;
 mod cost;
 mod counts;
@@ -112,7 +110,6 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
-    conditions_of_outer_rows::move_to_outer_rows(&mut root, &columns);
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
     if recursion_limits::end_recursions(&mut root, &mut columns) {

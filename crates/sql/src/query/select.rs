@@ -162,11 +162,9 @@ impl Binder<'_> {
         let mut plan = plan.filter(Expr::all(first));
         for conjunct in later {
             let drawn = self.drawn_beforehand(&conjunct);
-            let mut used = conjunct.columns();
-            let operands = self.operands_of(&conjunct);
-            used.extend(operands.iter().flat_map(|id| self.deferred[id].exprs()).flat_map(Expr::columns));
             plan = self.attach(plan, [&conjunct])?;
-            if !drawn.is_empty() && !used.is_subset(&plan.outputs().iter().map(|made| made.id).collect()) {
+            if !drawn.is_empty() && !conjunct.columns().is_subset(&plan.outputs().iter().map(|made| made.id).collect())
+            {
                 self.columns.of_correlated_conditions.extend(drawn);
             }
             plan = plan.filter(conjunct);

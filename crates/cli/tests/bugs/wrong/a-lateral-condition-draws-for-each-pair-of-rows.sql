@@ -1,5 +1,5 @@
--- A condition of a LATERAL query that uses only outer columns drew for each pair of rows. PostgreSQL draws for each outer row.
--- Cause: the call stayed where it was written. See crates/planner/src/conditions_of_outer_rows.rs.
+-- A condition of a LATERAL query that uses only outer columns draws for each pair of rows. PostgreSQL draws for each outer row.
+-- Cause: the call stays where it was written.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id DISTRIBUTED BY (id);
 CREATE SEQUENCE s;
 CREATE FUNCTION twice(a bigint) RETURNS bigint LANGUAGE sql AS 'SELECT a + a';
