@@ -136,6 +136,10 @@ struct Record {
 }
 
 impl Record {
+    fn keeps_dying(&self, now: Duration) -> bool {
+        self.is_said_to_keep_dying || self.restarts.keeps_dying(now)
+    }
+
     fn note(&mut self, now: Duration, vitals: Option<Vitals>, applied_here: CommitNumber) {
         if vitals.and_then(|vitals| vitals.applied).is_some_and(|applied| applied < self.due) {
             self.checks_behind += 1;
@@ -164,11 +168,19 @@ impl Leader {
         let _or_it_is_out_of_reach = timeout(FRESH_CHECK_PATIENCE, answered).await;
     }
 
+    /// Whether it has won an election though it keeps dying, and so will end its sessions as soon as it has handed over.
+    pub async fn is_about_to_give_way(&self) -> bool {
+        let me = self.log.peers.me;
+        if !self.checkups.last_answered.borrow().contains_key(&me) {
+            self.check_afresh(me).await;
+        }
+        self.checkups.with_record(me, |record, now| record.keeps_dying(now)) && self.fit_standby().await.is_some()
+    }
+
     /// Whether a coordinator should neither lead nor take clients.
     pub fn is_unfit(&self, coordinator: CoordinatorId) -> bool {
-        let (keeps_dying, disk_trouble) = self.checkups.with_record(coordinator, |record, now| {
-            (record.is_said_to_keep_dying || record.restarts.keeps_dying(now), record.disk_trouble)
-        });
+        let (keeps_dying, disk_trouble) =
+            self.checkups.with_record(coordinator, |record, now| (record.keeps_dying(now), record.disk_trouble));
         keeps_dying || self.heartbeats.is_unfit_for_sessions(self.layout().coordinator_host(coordinator), disk_trouble)
     }
 

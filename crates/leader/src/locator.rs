@@ -83,6 +83,7 @@ impl Locator {
         loop {
             let changed = self.coordinator.leadership_changed();
             match self.coordinator.leadership() {
+                Leadership::Here(leader) if leader.is_about_to_give_way().await => return Err(host_is_failing()),
                 Leadership::Here(_) => return Ok(None),
                 Leadership::Elsewhere(leader, _) => {
                     self.refuse_if_unfit().await?;
@@ -119,9 +120,7 @@ impl Locator {
         let _ = timeout(FIRST_LINK_PATIENCE, links.wait_for(Option::is_some)).await;
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
         if self.link.borrow().as_ref().is_some_and(is_unfit) {
-            return Err(no_leader()
-                .detail("This coordinator's host is failing.")
-                .hint("Connect to another of the cluster's three."));
+            return Err(host_is_failing());
         }
         Ok(())
     }
@@ -314,6 +313,10 @@ impl Locator {
 /// A leader of an earlier build answers no requests, so until the cluster version is raised, standbys only forward.
 fn standbys_have_sessions() -> bool {
     version::allows(FormatVersion::V2)
+}
+
+fn host_is_failing() -> SqlError {
+    no_leader().detail("This coordinator's host is failing.").hint("Connect to another of the cluster's three.")
 }
 
 pub(crate) fn no_leader() -> SqlError {
