@@ -90,7 +90,7 @@ pub fn decorrelate(
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = sink_filters(root, context);
         }
-        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), decorrelator.columns, &context.rules);
         root = postpone::postpone_subqueries(
             root,
             outputs,
@@ -109,7 +109,7 @@ pub fn decorrelate(
         guard::guard_subqueries(&mut root, outputs, !speculates);
         decorrelator.gate_effects_of_ctes(&mut root)?;
     } else if root.runs_even_if_unused() {
-        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), decorrelator.columns, &context.rules);
     }
     decorrelator.rewrite(&mut root)?;
     Ok(root)

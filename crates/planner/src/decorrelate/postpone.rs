@@ -37,11 +37,11 @@ pub(super) fn postpone_subqueries(
     }
     let mut postponed = postponer.settled(root.clone());
     // A subquery that was copied into a join's condition may have no reader left where it was.
-    prune_with_subqueries(&mut postponed, outputs.clone(), rules);
+    prune_with_subqueries(&mut postponed, outputs.clone(), postponer.columns, rules);
     if postponer.has_two_versions(&postponed) {
         postponer.may_copy_what_varies = false;
         postponed = postponer.settled(root);
-        prune_with_subqueries(&mut postponed, outputs.clone(), rules);
+        prune_with_subqueries(&mut postponed, outputs.clone(), postponer.columns, rules);
     }
     postponed
 }

@@ -8,6 +8,7 @@ use std::collections::HashMap;
 
 use expr::{CompareOp, Expr};
 use model::{Rule, Rules, Value};
+use plan::Columns;
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 use plan::{CopyOrigin, WindowCall, WindowFunction};
 
@@ -17,13 +18,15 @@ use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: false, columns: None, outer: ColumnSet::new(), read: HashMap::new() }
+        .prune(root, wanted);
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
-pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
+pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, columns: &mut Columns, rules: &Rules) {
+    Pruner { rules, has_subqueries: true, columns: Some(columns), outer: ColumnSet::new(), read: HashMap::new() }
+        .prune(root, wanted);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -58,6 +61,8 @@ fn is_distinct_by_clause(plan: &Logical, columns: &ColumnSet) -> bool {
 struct Pruner<'a> {
     rules: &'a Rules,
     has_subqueries: bool,
+    /// Only a plan with subqueries can need a new column.
+    columns: Option<&'a mut Columns>,
     /// The outer columns of the volatile subqueries around the node. Without them those would be computed only once.
     outer: ColumnSet,
     /// The columns of each CTE that the scans seen so far read.
@@ -85,6 +90,18 @@ impl Pruner<'_> {
             // PostgreSQL drops such a written join, and with it the calls there.
             (false, true) => self.has_subqueries && is_distinct_by_clause(right, &equated()),
             (false, false) => is_unique(right, &equated()) && self.rules.try_fire(Rule::JoinElimination),
+        }
+    }
+
+    /// Gives the left side of a dropped join the outer columns that only the rest of that join used.
+    fn with_outer_columns_of(&mut self, rest: &Logical, left: Logical) -> Logical {
+        let Some(columns) = self.columns.as_deref_mut().filter(|_| !self.outer.is_empty()) else { return left };
+        let (mut lost, kept) = (rest.free_columns(), left.free_columns());
+        lost.retain(|column| self.outer.contains(&column.id) && !kept.contains(column));
+        if lost.is_empty() {
+            left
+        } else {
+            left.extend(lost.into_iter().map(|it| (columns.add_like(it), it.into())).collect())
         }
     }
 
@@ -125,7 +142,8 @@ impl Pruner<'_> {
             }
             Logical::Join { kind, left, right, condition } => {
                 if self.may_drop_join(kind, right, condition, &wanted) {
-                    *node = left.take();
+                    let kept = left.take();
+                    *node = self.with_outer_columns_of(node, kept);
                     return self.prune(node, wanted);
                 }
                 wanted.extend(condition.columns());

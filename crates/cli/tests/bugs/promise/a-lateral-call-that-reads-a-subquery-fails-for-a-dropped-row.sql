@@ -7,3 +7,8 @@ SELECT count(x) FROM t, LATERAL (SELECT random() + (SELECT u.id FROM t u WHERE u
 WHERE t.id IN (SELECT id FROM one);
 SELECT count(x), count(y) FROM t LEFT JOIN LATERAL (SELECT random() AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d ON true
 WHERE t.id IN (SELECT id FROM one);
+-- So it is under the item's ORDER BY and LIMIT.
+CREATE SEQUENCE s;
+SELECT * FROM t, LATERAL (SELECT nextval('s'), (SELECT 1 / (t.id - 3)) FROM one ORDER BY 1 LIMIT 1) d WHERE t.id IN (SELECT id FROM one);
+SELECT * FROM t CROSS JOIN LATERAL (SELECT CASE (random() * 0)::int WHEN 0 THEN 1 END AS r, (SELECT 1 / (t.id - 3)) AS a FROM one ORDER BY id LIMIT 1) d
+JOIN one USING (id);
