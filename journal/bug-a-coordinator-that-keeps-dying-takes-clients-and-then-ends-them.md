@@ -10,6 +10,6 @@ An independent review found the same of a leader that won its election again. It
 
 **Test.** `promise/a-coordinator-that-keeps-dying-takes-clients-and-then-ends-them.py`.
 
-**Cost.** A standby's link opens one round trip later, or half a second if the leader cannot reach it. No format changes.
+**Cost.** A standby's link opens one round trip later, or half a second if the leader cannot reach it. A leader that keeps dying examines the standbys at each login, which took a second beside a frozen one, and can take six. No format changes.
 
 **Limits.** Each wait for a check gives up after half a second, and then lets clients in. In a cluster that has never had a commit, the first one or two are still forwarded to the leader, and are served.

@@ -18,15 +18,29 @@ use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: false, columns: None, outer: ColumnSet::new(), read: HashMap::new() }
-        .prune(root, wanted);
+    Pruner {
+        rules,
+        has_subqueries: false,
+        columns: None,
+        outer: ColumnSet::new(),
+        lateral: ColumnSet::new(),
+        read: HashMap::new(),
+    }
+    .prune(root, wanted);
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
 pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, columns: &mut Columns, rules: &Rules) {
-    Pruner { rules, has_subqueries: true, columns: Some(columns), outer: ColumnSet::new(), read: HashMap::new() }
-        .prune(root, wanted);
+    Pruner {
+        rules,
+        has_subqueries: true,
+        columns: Some(columns),
+        outer: ColumnSet::new(),
+        lateral: ColumnSet::new(),
+        read: HashMap::new(),
+    }
+    .prune(root, wanted);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -65,6 +79,8 @@ struct Pruner<'a> {
     columns: Option<&'a mut Columns>,
     /// The outer columns of the volatile subqueries around the node. Without them those would be computed only once.
     outer: ColumnSet,
+    /// Those of them that a LATERAL item uses.
+    lateral: ColumnSet,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
 }
@@ -97,7 +113,10 @@ impl Pruner<'_> {
     fn with_outer_columns_of(&mut self, rest: &Logical, left: Logical) -> Logical {
         let Some(columns) = self.columns.as_deref_mut().filter(|_| !self.outer.is_empty()) else { return left };
         let (mut lost, kept) = (rest.free_columns(), left.free_columns());
-        lost.retain(|column| self.outer.contains(&column.id) && !kept.contains(column));
+        // PostgreSQL drops an unread subquery before it asks whether the subquery around that is correlated.
+        let is_of_subquery = matches!(rest, Logical::Join { kind, .. } if is_subquery(kind));
+        let outer = if is_of_subquery { &self.lateral } else { &self.outer };
+        lost.retain(|column| outer.contains(&column.id) && !kept.contains(column));
         if lost.is_empty() {
             left
         } else {
@@ -150,12 +169,14 @@ impl Pruner<'_> {
                 if let JoinKind::Mark { test, .. } = kind {
                     wanted.extend(test.columns());
                 }
-                let outer = self.outer.clone();
+                let around = (self.outer.clone(), self.lateral.clone());
                 if self.has_subqueries && right.is_volatile() {
-                    self.outer.extend(ids(&right.free_columns()));
+                    let free = ids(&right.free_columns());
+                    self.lateral.extend(free.iter().filter(|_| !is_subquery(kind)));
+                    self.outer.extend(free);
                 }
                 self.prune(right, wanted.clone());
-                self.outer = outer;
+                (self.outer, self.lateral) = around;
                 wanted.extend(ids(&right.free_columns()));
                 return self.prune(left, wanted);
             }
