@@ -79,7 +79,7 @@ struct Pruner<'a> {
     columns: Option<&'a mut Columns>,
     /// The outer columns of the volatile subqueries around the node. Without them those would be computed only once.
     outer: ColumnSet,
-    /// Those of them that a LATERAL item uses.
+    /// Those of them that a LATERAL item takes from the items before it.
     lateral: ColumnSet,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
@@ -172,7 +172,9 @@ impl Pruner<'_> {
                 let around = (self.outer.clone(), self.lateral.clone());
                 if self.has_subqueries && right.is_volatile() {
                     let free = ids(&right.free_columns());
-                    self.lateral.extend(free.iter().filter(|_| !is_subquery(kind)));
+                    if !is_subquery(kind) {
+                        self.lateral.extend(ids(&left.outputs()).intersection(&free));
+                    }
                     self.outer.extend(free);
                 }
                 self.prune(right, wanted.clone());

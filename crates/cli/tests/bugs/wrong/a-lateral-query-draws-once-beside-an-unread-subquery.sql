@@ -13,3 +13,4 @@ SELECT count(DISTINCT r) FROM t, LATERAL (SELECT f(random()) AS r, (SELECT u.id 
 -- An unread subquery does not correlate a scalar one, but a join that is dropped does.
 SELECT count(DISTINCT (SELECT r FROM (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t;
 SELECT count(DISTINCT (SELECT max(nextval('s')) FROM one LEFT JOIN (SELECT DISTINCT id FROM t u) y ON y.id = t.id)) FROM t;
+SELECT count(DISTINCT (SELECT max(r) FROM one, LATERAL (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t;
