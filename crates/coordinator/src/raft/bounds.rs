@@ -257,7 +257,7 @@ fn temporary_bytes(catalog: &Catalog) -> BTreeMap<RoleId, usize> {
     let definitions = definitions.map(|relation| {
         (relation.id(), encoded_size(relation) + catalog.access(relation.id()).map_or(0, encoded_size))
     });
-    let comments = catalog.comments().filter_map(|(subject, text)| match subject {
+    let comments = catalog.stored_comments().filter_map(|(subject, text)| match subject {
         Subject::Object(id, _) if catalog.get(id)?.name().is_temporary() => Some((id, text.len())),
         _ => None,
     });

@@ -1,6 +1,7 @@
 //! What COMMENT ON keeps. Like a grant, a comment lies beside its object, so writing one disturbs no load.
 //!
-//! Invariant: the subject of every comment exists.
+//! Invariant: the subject of every comment that can be read exists. A partition loses a column when its table does, with
+//! no change of its own, so the comment on that column lies hidden until the partition is next altered.
 
 use std::sync::Arc;
 
@@ -25,10 +26,15 @@ pub enum Part {
 
 impl Catalog {
     pub fn comment(&self, subject: Subject) -> Option<&str> {
-        self.comments.get(&subject).map(|text| &**text)
+        self.comments.get(&subject).filter(|_| self.has_subject(subject)).map(|text| &**text)
     }
 
     pub fn comments(&self) -> impl Iterator<Item = (Subject, &str)> {
+        self.stored_comments().filter(|(subject, _)| self.has_subject(*subject))
+    }
+
+    /// The hidden ones too, which take room all the same.
+    pub fn stored_comments(&self) -> impl Iterator<Item = (Subject, &str)> {
         self.comments.iter().map(|(subject, text)| (*subject, &**text))
     }
 
