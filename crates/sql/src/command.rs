@@ -238,6 +238,7 @@ pub(crate) enum TableElement {
 /// What LIKE copies besides the columns.
 #[derive(Clone, Copy)]
 pub(crate) struct Including {
+    pub comments: bool,
     pub defaults: bool,
     pub constraints: bool,
     pub identity: bool,

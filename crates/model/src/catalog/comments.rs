@@ -1,7 +1,7 @@
 //! What COMMENT ON keeps. Like a grant, a comment lies beside its object, so writing one disturbs no load.
 //!
 //! Invariant: the subject of every comment that can be read exists. A partition loses a column when its table does, with
-//! no change of its own, so the comment on that column lies hidden until the partition is next altered.
+//! no change of its own. DROP COLUMN takes off the comments that it sees, and any other lies hidden.
 
 use std::sync::Arc;
 

@@ -5,7 +5,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{
-    Bounds, Distribution, Partition, Partitioning, Privileges, QualifiedName, RangeBound, Relation, Table, TableColumn,
+    Bounds, CatalogChange, Distribution, Part, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
+    Relation, Subject, Table, TableColumn,
 };
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
@@ -121,7 +122,9 @@ impl Binder<'_> {
                     Distribution::Hashed(table.columns.iter().take(1).map(|column| column.number).collect());
                 let default =
                     self.distribution_of_partitioned_model(elements)?.or_else(|| distribution_for_keys(&table));
+                let comments = self.comments_of_models(&table, elements)?;
                 self.create(table, distribution, default.unwrap_or(by_first_column))?;
+                comments.into_iter().try_for_each(|comment| self.change(comment))?;
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
@@ -229,6 +232,28 @@ impl Binder<'_> {
         check_distinct_columns(table.columns.iter().map(|column| &column.name))?;
         self.add_first_constraints(&mut table, constraints)?;
         Ok(table)
+    }
+
+    /// What LIKE ... INCLUDING COMMENTS gives the columns and checks of a table that is about to be made.
+    fn comments_of_models(&mut self, table: &Table, elements: &[TableElement]) -> Result<Vec<CatalogChange>> {
+        let mut comments = Vec::new();
+        for element in elements {
+            let TableElement::Like(model, including @ Including { comments: true, .. }) = element else { continue };
+            let model = self.table_for("LIKE", model)?;
+            let columns = model.columns.iter().filter_map(|original| {
+                let copy = table.columns.iter().find(|it| it.name == original.name)?;
+                Some((Part::Column(original.number), Part::Column(copy.number)))
+            });
+            let checks = model.checks.iter().filter(|_| including.constraints).filter_map(|original| {
+                let copy = table.checks.iter().find(|it| it.name == original.name)?;
+                Some((Part::Constraint(original.id), Part::Constraint(copy.id)))
+            });
+            comments.extend(columns.chain(checks).filter_map(|(original, copy)| {
+                let text = self.catalog.comment(Subject::Object(model.id, original))?;
+                Some(CatalogChange::Comment(Subject::Object(table.id, copy), Some(text.into())))
+            }));
+        }
+        Ok(comments)
     }
 
     /// LIKE copies defaults and checks as they are stored, so they mean what they mean in the model.

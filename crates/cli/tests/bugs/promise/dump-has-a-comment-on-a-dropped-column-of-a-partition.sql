@@ -16,3 +16,7 @@ SELECT objsubid, description FROM pg_description WHERE objoid IN ('middle'::regc
 SELECT col_description('leaf'::regclass, 2), col_description('leaf'::regclass, 4);
 ALTER TABLE middle DETACH PARTITION leaf;
 SELECT objsubid, description FROM pg_description WHERE objoid IN ('middle'::regclass, 'leaf'::regclass) ORDER BY 1, 2;
+-- Nor does it come back on the column that gets its number.
+CREATE TABLE q (y int, x int, id int) PARTITION BY RANGE (id);
+ALTER TABLE q ATTACH PARTITION p FOR VALUES FROM (0) TO (100);
+SELECT description FROM pg_description WHERE objoid = 'middle'::regclass;

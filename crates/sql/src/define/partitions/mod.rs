@@ -18,8 +18,8 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{
-    Bounds, CatalogChange, NamedPartition, OwnColumns, Partition, QualifiedName, Relation, Repartition, Strategy,
-    Table, TableColumn, changed_meanwhile,
+    Bounds, CatalogChange, NamedPartition, OwnColumns, Part, Partition, QualifiedName, Relation, Repartition, Strategy,
+    Subject, Table, TableColumn, changed_meanwhile,
 };
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 use plan::logical::Query;
@@ -317,6 +317,10 @@ impl Binder<'_> {
             return Err(invalid_definition(message));
         }
         for id in self.catalog.descendants(table.id) {
+            let column = Subject::Object(id, Part::Column(number));
+            if self.catalog.comment(column).is_some() {
+                self.change(CatalogChange::Comment(column, None))?;
+            }
             let old = self.named_partition(id)?;
             if old.checks.iter().any(|check| check.condition.checks_column(number)) {
                 let mut new = NamedPartition::clone(&old);

@@ -130,6 +130,7 @@ impl Lowering<'_> {
     }
 
     fn table_element(&mut self, element: &Node) -> Result<TableElement> {
+        const LIKE_COMMENTS: u32 = 1;
         const LIKE_CONSTRAINTS: u32 = 1 << 2;
         const LIKE_DEFAULTS: u32 = 1 << 3;
         const LIKE_IDENTITY: u32 = 1 << 5;
@@ -139,6 +140,7 @@ impl Lowering<'_> {
             Kind::Constraint(constraint) => TableElement::Constraint(self.constraint(constraint, None)?),
             Kind::TableLikeClause(like) => {
                 let including = Including {
+                    comments: like.options & LIKE_COMMENTS != 0,
                     defaults: like.options & LIKE_DEFAULTS != 0,
                     constraints: like.options & LIKE_CONSTRAINTS != 0,
                     identity: like.options & LIKE_IDENTITY != 0,
