@@ -473,3 +473,13 @@ bench/benchmarks/close.py --workload bench/workloads/WORKLOAD --rows 50000000 --
 Each of the twelve runs had 4,000 queries, with none wrong, failed or retried, and no process over its cap or restarted.
 Both medians again lie inside 220bd883's range, so the close shows neither a cost in speed nor a gain. Its queries ran for 20 to 28 s, and that range is 4 to 6% wide.
 Memory did grow: by 5 MiB on the coordinator, and by 2 to 3% over all processes. The cause was not looked for.
+
+7830c48b was measured in the same way, with `--seed 197 --draw 897 --decks 20`. The few fixes after it were not timed.
+
+| Queries an hour | 220bd883 | 7830c48b | Ratio of medians |
+| --- | --- | --- | ---: |
+| kestrel | 537,711 / 609,574 / 671,058 | 611,938 / 672,694 / 688,269 | 1.10 |
+| scattered | 446,362 / 518,243 / 529,384 | 420,306 / 526,400 / 532,183 | 1.02 |
+
+Every answer was right. The 1.10 is no gain: the machine was busy at first, and 7830c48b always ran second. The quietest pair gives 1.03 and 1.01, and a cost of a few percent could hide in the spread.
+The coordinator's peak grew from 83 MiB to 90, and that of all processes together by about 5%.
