@@ -8,7 +8,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use model::{Result, SqlError};
 use nix::errno::Errno;
-use nix::sys::statvfs::statvfs;
+use nix::sys::statvfs::{Statvfs, statvfs};
 
 use crate::disk_watch::{DiskWork, lacks_descriptors, note_failure, watched};
 use crate::spill_extents::Descriptors;
@@ -52,7 +52,9 @@ impl SpillArea {
     /// A failing disk is a failure of the host, and no fault of the statement, which can be run again.
     pub(crate) fn observe<T>(&self, outcome: io::Result<T>) -> Result<T> {
         outcome.map_err(|error| {
-            if !is_disk_failure(&error) {
+            let is_out_of_inodes = error.kind() == io::ErrorKind::StorageFull
+                && statvfs(&self.dir).is_ok_and(|disk| !lacks_bytes(&disk) && lacks_inodes(&disk));
+            if !is_disk_failure(&error) && !is_out_of_inodes {
                 return error.into();
             }
             self.is_suspect.store(true, Relaxed);
@@ -72,11 +74,10 @@ impl SpillArea {
     pub(crate) fn try_the_disk(&self, flushes: bool) {
         let trial = || {
             let disk = watched(DiskWork::Read, || Ok(statvfs(&self.dir)?))?;
-            if disk.blocks_available() * disk.fragment_size() < LEAST_BYTES_FOR_A_TRIAL {
+            if lacks_bytes(&disk) {
                 return Ok(());
             }
-            // Some file systems do not count their inodes.
-            if disk.files() > 0 && disk.files_available() < LEAST_FREE_INODES {
+            if lacks_inodes(&disk) {
                 return Err(io::ErrorKind::StorageFull.into());
             }
             self.write_and_read_back(flushes)
@@ -94,6 +95,15 @@ impl SpillArea {
         }
         watched(DiskWork::Read, || file.read_exact_at(&mut [0], 0))
     }
+}
+
+fn lacks_bytes(disk: &Statvfs) -> bool {
+    disk.blocks_available() * disk.fragment_size() < LEAST_BYTES_FOR_A_TRIAL
+}
+
+/// Some file systems do not count their inodes.
+fn lacks_inodes(disk: &Statvfs) -> bool {
+    disk.files() > 0 && disk.files_available() < LEAST_FREE_INODES
 }
 
 fn is_disk_failure(error: &io::Error) -> bool {
