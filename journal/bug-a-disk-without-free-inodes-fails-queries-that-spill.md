@@ -5,3 +5,4 @@
 - **Fix:** If the disk has bytes but no inodes, a failed spill counts as a failure of the host, as on a read-only disk. The query is run again until the roles have moved. The soak is unchanged.
 - **Test:** `promise/a-disk-without-free-inodes-fails-queries-that-spill.py`.
 - **Cost:** Where the roles cannot move, as when most hosts lack inodes, such a query is tried for a minute and then gets 40001. It got 53100 at once.
+  A statement that spills on that host's own coordinator, such as a held cursor, waits until the coordinator ends its session with 57P01. It too got 53100 at once.

@@ -3,18 +3,23 @@
 //! Invariant: only a superuser is shown a value of a deleted row. Another role may have been given the table since.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use expr::system::Request;
 use model::catalog::{Table, TableColumn};
 use model::statistics::{ColumnStatistics, TableStatistics};
 use model::{Type, Value};
 use system::{Module, NULL, any_array, array, relation};
+use tokio::time::{Instant, sleep};
 
 use super::Live;
 
 /// The positions of `schemaname` and `tablename`.
 const SCHEMA: usize = 0;
 const TABLE: usize = 1;
+/// The planner does without the statistics of segments that are slow. One read of the view waits this long for them.
+const PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) const MODULE: Module<Live> = Module {
     relations: &[relation!(pg_catalog.pg_stats(12053), |live, request|
@@ -55,13 +60,14 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
         lists.all(|(_, names)| names.contains(&Value::Text(name.to_owned())))
     };
     let own_temp_schema = crate::temporary::schema_name(live.watcher.pid);
+    let deadline = Instant::now() + PATIENCE;
     let mut described = Vec::new();
     for table in view.catalog.tables() {
         if is_wanted(SCHEMA, &table.name.schema)
             && is_wanted(TABLE, &table.name.name)
             && (!table.name.is_temporary() || table.name.schema == own_temp_schema)
             && view.may_read(live.watcher.role, table.id)
-            && let Some(statistics) = shown_statistics(live, table).await
+            && let Some(statistics) = awaited_statistics(live, table, deadline).await
             && statistics.rows > 0.0
         {
             described.extend(table.columns.iter().filter_map(|column| {
@@ -75,6 +81,16 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
         }
     }
     described
+}
+
+async fn awaited_statistics(live: &Live, table: &Table, deadline: Instant) -> Option<Arc<TableStatistics>> {
+    loop {
+        let statistics = shown_statistics(live, table).await;
+        if statistics.is_some() || Instant::now() >= deadline {
+            return statistics;
+        }
+        sleep(RETRY_INTERVAL).await;
+    }
 }
 
 async fn shown_statistics(live: &Live, table: &Table) -> Option<Arc<TableStatistics>> {
