@@ -55,9 +55,7 @@ class Office:
         self.closebench("--via", "sql", "load")
         self.connect("public").execute("CREATE SCHEMA loads")
         options = SimpleNamespace(workload=Path(closebench.__file__).with_name("kestrel"), rows=ROWS, seed=1, draw=1, single_node=False)
-        self.books, self.loads = closebench.Books(options), Loads(options)
-        self.books.open(self.connect("public"))
-        self.loads.open(self.connect("loads"))
+        self.books, self.loads = closebench.Books(self.connect("public"), options), Loads(self.connect("loads"), options)
         self.loads.corrections = []
         # From here on, the table no longer grows.
         for _ in range(Loads.KEPT):

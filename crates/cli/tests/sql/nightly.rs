@@ -10,7 +10,7 @@ use tokio::process::Command;
 
 use crate::{LEDGERLINE, REPOSITORY, python};
 
-const CLOSE: &str = "bench/workloads/closebench.py";
+const CLOSE: &str = "bench/robustness/close_amid_faults.py";
 
 #[derive(Clone, Copy)]
 enum Victim {
