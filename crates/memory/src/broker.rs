@@ -226,11 +226,11 @@ impl Holder {
         let before = Holding { seen: self.seen(), ..registry.line(self.id).holding };
         self.reported.store(before.seen, Relaxed);
         registry.set(self.id, before);
-        if matches!(purpose, Some(Purpose::Keep | Purpose::Hoard)) && registry.ledger.has_crowd_beside(before) {
-            registry.audit();
-        }
         let mut after = before;
         change(&mut after);
+        if purpose.is_some_and(|purpose| registry.ledger.with(before, after).counts_unaccounted(after, purpose)) {
+            registry.audit();
+        }
         let is_promised = after.borrowed + after.required <= after.minimum && purpose != Some(Purpose::Scratch);
         let granted = purpose.is_none_or(|purpose| {
             is_promised || !is_pressed && registry.ledger.with(before, after).allows(after, purpose)

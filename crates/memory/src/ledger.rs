@@ -128,10 +128,16 @@ impl Ledger {
         self.pool
     }
 
-    /// Whether clients other than this holding's have so much that what no account covers must count against them.
-    pub fn has_crowd_beside(self, holding: Holding) -> bool {
+    /// Whether clients have so much that what no account covers must count against this growth. It does for a client
+    /// that keeps much all by itself, or the errors of its estimates would be held against the next.
+    pub fn counts_unaccounted(self, holding: Holding, purpose: Purpose) -> bool {
         let own = if holding.is_client { holding.claim() } else { 0 };
-        self.claimed_by_clients - own > self.pool / 4
+        let has_crowd_beside = self.claimed_by_clients - own > self.pool / 4;
+        match purpose {
+            Purpose::Keep => has_crowd_beside || self.is_mostly_clients(),
+            Purpose::Hoard => has_crowd_beside,
+            Purpose::Borrow | Purpose::Require | Purpose::Scratch => false,
+        }
     }
 
     fn free(self) -> usize {
@@ -161,8 +167,7 @@ impl Ledger {
     /// What small clients keep between statements stays within seven eighths, however many they are.
     fn has_room_for_client(self, holding: Holding, purpose: Purpose) -> bool {
         let free_of = |part: usize| part.saturating_sub(self.claimed_by_clients);
-        let is_for_statement = !matches!(purpose, Purpose::Keep | Purpose::Hoard);
-        let unaccounted = if is_for_statement || !self.has_crowd_beside(holding) { 0 } else { self.unaccounted };
+        let unaccounted = if self.counts_unaccounted(holding, purpose) { self.unaccounted } else { 0 };
         let really_free_of = |part: usize| free_of(part).saturating_sub(unaccounted);
         let as_large_client = really_free_of(self.pool / 4 * 3).saturating_mul(HOARDERS_APPETITE);
         let for_superusers = if holding.is_superuser { 0 } else { self.pool / POOL_PER_SUPERUSERS_ROOM };
@@ -211,5 +216,23 @@ mod tests {
         let culprit = Holding { seen: 30 << 20, ..Holding::default() };
         assert!(culprit.cancellation_rank() < borrower.cancellation_rank());
         assert!(borrower.cancellation_rank() < Holding::default().cancellation_rank());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_lone_client_whose_estimates_are_low_leaves_room_for_another_to_keep_a_little() {
+        let keeping = |required| Holding { is_client: true, required, ..Holding::default() };
+        let beside = |bytes: usize| Ledger {
+            unaccounted: bytes / 3,
+            ..Ledger::new(crate::lendable_bytes(1 << 30)).with(Holding::default(), keeping(bytes))
+        };
+        let sizes = (1..).map(|mebibytes| mebibytes << 20);
+        let most = sizes.take_while(|bytes| beside(*bytes).allows(keeping(*bytes), Purpose::Keep)).last().unwrap();
+        let little = keeping(4096);
+        assert!(beside(most).with(Holding::default(), little).allows(little, Purpose::Keep));
     }
 }
