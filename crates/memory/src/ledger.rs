@@ -217,11 +217,6 @@ mod tests {
         assert!(culprit.cancellation_rank() < borrower.cancellation_rank());
         assert!(borrower.cancellation_rank() < Holding::default().cancellation_rank());
     }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
 
     #[test]
     fn a_lone_client_whose_estimates_are_low_leaves_room_for_another_to_keep_a_little() {
