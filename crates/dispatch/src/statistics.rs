@@ -121,8 +121,8 @@ impl Statistics {
 
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
-        let up = (0..table.segments).map(SegmentId).filter(|&segment| view.leader.is_up(segment));
-        let segments: Vec<_> = up.take(slices.into()).collect();
+        let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect()).await;
+        segments.truncate(slices.into());
         // One segment speaks for each row of the grid, so that the merging is shared out.
         let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
         let rows: Vec<_> = segments.chunk_by(|a, b| a.0 / width == b.0 / width).map(<[_]>::to_vec).collect();

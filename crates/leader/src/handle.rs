@@ -336,6 +336,18 @@ impl LeaderHandle {
         self.news().down.binary_search(&segment).is_err()
     }
 
+    /// A standby's news is a moment old, so the leader is asked about any that it gives as down. A suspected host stays out.
+    pub async fn up_among(&self, mut segments: Vec<SegmentId>) -> Vec<SegmentId> {
+        if segments.iter().all(|segment| self.is_up(*segment)) {
+            return segments;
+        }
+        let mut back = self.roster().await.map(|roster| roster.copies).unwrap_or_default();
+        let news = self.news();
+        back.retain(|copy| copy.is_primary && copy.is_up && !news.suspects.contains(&copy.place.host));
+        segments.retain(|segment| self.is_up(*segment) || back.iter().any(|copy| copy.segment == *segment));
+        segments
+    }
+
     /// Waits out a failover. If `txn` is given, no planned switchover moves these primaries until it has ended.
     pub async fn primaries(&self, segments: &[SegmentId], txn: Option<TxnId>) -> Result<Vec<Route>> {
         Ok(self.ask(|link| FindPrimaries { link: link.id, segments: segments.to_vec(), txn }).await?.0)
