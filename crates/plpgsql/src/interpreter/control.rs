@@ -132,7 +132,7 @@ impl Interpreter<'_> {
         };
         let (content, types) = match kind {
             Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
-                (Err(error), Some(table)) => row(sql::column_types(&*evaluator, table).map_err(|_| error)?),
+                (Err(_), Some(table)) if let Ok(columns) = sql::column_types(&*evaluator, table) => row(columns),
                 (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(&*evaluator, error))?),
             },
             Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => scalar(

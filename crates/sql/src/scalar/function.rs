@@ -232,13 +232,16 @@ impl Binder<'_> {
         }
         if let Some((schema, own_name)) = name.split_once('.')
             && !own_name.contains('.')
-            && !is_reserved(schema)
             && !expr::has_function(name)
-            && !self.catalog.has_schema(schema)
+            && self.lacks_schema(schema)
         {
             return Err(no_such_schema(schema));
         }
         self.any_function(name, args)
+    }
+
+    pub(super) fn lacks_schema(&self, schema: &str) -> bool {
+        !is_reserved(schema) && !self.catalog.has_schema(schema)
     }
 
     /// Also finds the functions that statements cannot name.

@@ -2,7 +2,7 @@
 
 use expr::{Coercion, Expr};
 use itertools::Itertools;
-use model::catalog::Relation;
+use model::catalog::{Relation, no_such_schema};
 use model::{ObjectId, Result, RowShape, SqlError, SqlState, Type, Value};
 use plan::Modifier;
 
@@ -191,8 +191,14 @@ impl Binder<'_> {
     }
 
     /// Most names of types are resolved without the catalog, so a relation's row type is taken for a mistake.
+    /// Nor is it known there whether the type's schema exists.
     pub fn refuse_row_type(&self, error: SqlError) -> SqlError {
         let name = missing_type(&error).map(|name| name.split('.').map(str::to_owned).collect_vec());
+        if let Some([schema, _]) = name.as_deref()
+            && self.lacks_schema(schema)
+        {
+            return no_such_schema(schema);
+        }
         match name.and_then(|name| self.find_relation(&name).ok()?) {
             Some(relation) => {
                 SqlError::unsupported(format!("the row type of \"{}\" in this place", relation.name().name))

@@ -11,7 +11,7 @@ use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_
 use crate::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window};
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
-use crate::type_name::{by_name, check_collation};
+use crate::type_name::{by_name, check_collation, missing_type, resolve};
 
 /// The bits of a window's `frame_options`. Each bit about the start of a frame is followed by its like for the end.
 mod frame_option {
@@ -43,15 +43,26 @@ impl Lowering<'_> {
         self.expr(required(node)?).map(Box::new)
     }
 
+    fn cast(&mut self, cast: &raw::TypeCast) -> Result<Expr> {
+        let operand = self.operand(&cast.arg)?;
+        let target = type_name(required(&cast.type_name)?)?;
+        // Unlike PostgreSQL, the library reads `date $1` as a cast, with no location. After any other name an operator is missing.
+        if let Expr::Parameter(number) = *operand
+            && cast.location < 0
+            && resolve(&target).is_err_and(|error| missing_type(&error).is_some())
+        {
+            return Err(syntax_error(format!("syntax error at or near \"${number}\"")));
+        }
+        Ok(Expr::Cast(operand, Box::new(target)))
+    }
+
     fn expr_node(&mut self, node: &Node) -> Result<Expr> {
         Ok(match kind(node)? {
             Kind::ColumnRef(column) => self.column(column)?,
             Kind::AConst(constant) => Expr::Literal(literal(constant)?),
             Kind::ParamRef(parameter) => Expr::Parameter(parameter.number),
             Kind::SetToDefault(_) => Expr::Default,
-            Kind::TypeCast(cast) => {
-                Expr::Cast(self.operand(&cast.arg)?, Box::new(type_name(required(&cast.type_name)?)?))
-            }
+            Kind::TypeCast(cast) => self.cast(cast)?,
             Kind::CollateClause(collate) => {
                 let name = strings(&collate.collname)?;
                 check_collation(&name)?;
