@@ -1,6 +1,6 @@
 //! The parameters and variables that the statements of a routine may name.
 
-use expr::Expr;
+use expr::{ColumnId, Expr};
 use model::{Result, SqlError, SqlState, Type};
 
 /// The type of a variable.
@@ -76,6 +76,11 @@ impl Variables {
             let rests = [Some(name), unqualified].map(|name| name?.strip_prefix(std::slice::from_ref(&variable.name)));
             Some((position, rests.into_iter().flatten().find(|rest| rest.len() <= most_fields)?))
         })
+    }
+
+    /// Whether the column stands for an argument of a function that is being inlined.
+    pub(crate) fn uses(&self, column: ColumnId) -> bool {
+        self.list.iter().any(|it| matches!(it.content, Content::Scalar(Expr::Column(own)) if own.id == column))
     }
 
     fn follow(&self, position: usize) -> usize {

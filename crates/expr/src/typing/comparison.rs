@@ -29,17 +29,18 @@ pub fn in_list(sought: Expr, mut items: Vec<Expr>) -> Result<Expr> {
     Ok(Expr::InList(Box::new(items.remove(0)), items))
 }
 
-/// PostgreSQL gives the constants of an IN list, if there are several, the type that they have in common with the sought
-/// value. That can round a number to a `real`, or decide whether a string's last blanks count, unlike a comparison with each.
-pub fn items_of_in(sought: Type, items: Vec<Expr>) -> Result<Vec<Expr>> {
-    let is_constant = |item: &Expr| item.columns().is_empty();
-    let constants = items.iter().filter(|item| is_constant(item)).map(Expr::ty);
-    let types: Vec<Type> = [sought].into_iter().chain(constants).collect();
+/// PostgreSQL gives the items of an IN list that use no column of their own query, if there are several, the type that they
+/// have in common with the sought value. That can round a number to a float, move a time that the clocks skip, or decide
+/// whether a string's last blanks count, unlike a comparison with each.
+pub fn items_of_in(sought: Type, items: Vec<Expr>, is_fixed: impl Fn(&Expr) -> bool) -> Result<Vec<Expr>> {
+    use Type::*;
+    let fixed = items.iter().filter(|item| is_fixed(item)).map(Expr::ty);
+    let types: Vec<Type> = [sought].into_iter().chain(fixed).collect();
     match common_type("IN", &types).map(Type::unconstrained) {
         // In PostgreSQL a "char" has no type in common with a string.
-        _ if types.contains(&Type::InternalChar) => Ok(items),
-        Ok(ty @ (Type::Float4 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Name)) if types.len() > 2 => {
-            let convert = |item| if is_constant(&item) { coerce(item, ty, Coercion::Implicit) } else { Ok(item) };
+        _ if types.contains(&InternalChar) => Ok(items),
+        Ok(ty @ (Float4 | Float8 | TimestampTz | Text | Varchar(_) | Char(_) | Name)) if types.len() > 2 => {
+            let convert = |item| if is_fixed(&item) { coerce(item, ty, Coercion::Implicit) } else { Ok(item) };
             items.into_iter().map(convert).collect()
         }
         _ => Ok(items),

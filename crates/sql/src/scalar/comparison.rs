@@ -3,9 +3,7 @@
 //! Two rows that are both written out are compared field by field, so a NULL may leave the answer unknown. Any other row is a
 //! [record](super::record), in which NULL equals NULL.
 
-use std::collections::HashSet;
-
-use expr::{Column, CompareOp, Expr};
+use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, SqlError, SqlState, Type};
 use plan::logical::Logical;
@@ -153,7 +151,8 @@ impl Binder<'_> {
     pub(super) fn membership(&mut self, value: &ast::Expr, items: &[ast::Expr]) -> Result<Expr> {
         if row_fields(value).is_none() {
             let value = self.scalar(value)?;
-            let items = expr::items_of_in(value.ty(), self.scalars(items)?)?;
+            let items = self.scalars(items)?;
+            let items = expr::items_of_in(value.ty(), items, |item| self.is_fixed(item))?;
             let is_volatile = value.is_volatile() || self.waits_for(&value, Expr::is_volatile);
             return if is_volatile { self.in_list_with_draws(value, items) } else { self.in_list(value, items) };
         }
@@ -168,16 +167,21 @@ impl Binder<'_> {
         Ok(self.guard_branches(any(tests)))
     }
 
+    /// Whether it uses no column of its own query. It may use those of outer ones, and a function's arguments.
+    fn is_fixed(&self, item: &Expr) -> bool {
+        let is_outer = |id: &ColumnId| {
+            let sources = self.levels.iter().rev().skip(1).flat_map(|level| &level.sources);
+            sources.flat_map(|source| &source.fields).any(|field| field.column.id == *id)
+        };
+        let is_given = |id: &ColumnId| self.deferred.contains_key(id) || self.calls.variables.uses(*id) || is_outer(id);
+        self.columns_needed_by(item).iter().all(is_given)
+    }
+
     /// PostgreSQL computes the value once for all the items that use no column of their own query, if there are several.
     /// Then it computes it again for each other item, until one is equal.
     fn in_list_with_draws(&mut self, value: Expr, mut items: Vec<Expr>) -> Result<Expr> {
-        let outer_sources = self.levels.iter().rev().skip(1).flat_map(|level| &level.sources);
-        let outer: HashSet<_> = outer_sources.flat_map(|source| &source.fields).map(|field| field.column.id).collect();
-        let is_fixed = |item: &Expr| {
-            self.columns_needed_by(item).iter().all(|id| outer.contains(id) || self.deferred.contains_key(id))
-        };
-        let are_listed = items.iter().filter(|item| is_fixed(item)).count() > 1;
-        let listed: Vec<_> = items.extract_if(.., |item| are_listed && is_fixed(item)).collect();
+        let are_listed = items.iter().filter(|item| self.is_fixed(item)).count() > 1;
+        let listed: Vec<_> = items.extract_if(.., |item| are_listed && self.is_fixed(item)).collect();
         let mut tests = Vec::new();
         if are_listed {
             let value = self.repetition_of(std::slice::from_ref(&value))?.remove(0);
