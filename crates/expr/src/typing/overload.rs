@@ -102,6 +102,7 @@ fn null_if(args: Vec<Expr>) -> Result<Expr> {
     // Comparing may hide scales or padding, which the result must still show.
     let args = match (first, second) {
         _ if [first, second].iter().any(|ty| ty.element().is_some()) => unify("NULLIF", args)?,
+        (_, Type::Float4) => comparison::alike(CompareOp::Eq, args)?,
         (Type::Numeric | Type::Jsonb | Type::Record(_), _) | (_, Type::Jsonb) => unify("NULLIF", args)?,
         (Type::Char(None), Type::Char(_) | Type::Varchar(_) | Type::Unknown)
         | (Type::Varchar(_) | Type::Unknown, Type::Char(_)) => {
