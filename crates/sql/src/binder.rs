@@ -18,6 +18,7 @@ use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
 use crate::invocation::Invocation;
 use crate::letter_case::LetterCases;
+use crate::mentions::Mention;
 use crate::modifiers::Modifiers;
 use crate::orphans::Referrers;
 use crate::prepared_literals::PreparedLiterals;
@@ -464,6 +465,7 @@ impl<'a> Binder<'a> {
             _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
             Parameters::Values(values) => {
+                self.mention(|| Mention::Parameter(index));
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)
             }
             Parameters::Types(types) => {

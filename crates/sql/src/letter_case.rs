@@ -11,6 +11,7 @@ use expr::{Coercion, Column, ColumnId, Expr};
 use model::{Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
+use crate::mentions::Mention;
 use crate::refusal::refuse;
 use crate::scope::Field;
 use crate::type_name::{check_collatable, knows_unicode};
@@ -142,6 +143,7 @@ impl Binder<'_> {
     }
 
     pub fn variable(&mut self, position: usize, rest: &[String]) -> Result<Expr> {
+        self.mention(|| Mention::Variable(position, rest.to_vec()));
         let variables = self.calls.variables.clone();
         let value = self.copy_of(variables.value(position, rest)?)?;
         // The fields of a record have the collations of their columns.

@@ -31,6 +31,7 @@ mod in_memory;
 mod invocation;
 mod keywords;
 mod letter_case;
+mod mentions;
 mod merge;
 mod modifiers;
 mod on_conflict;

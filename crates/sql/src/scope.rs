@@ -12,6 +12,7 @@ use plan::Window;
 use plan::logical::CteId;
 
 use crate::binder::Binder;
+use crate::mentions::MentionLog;
 use crate::set_functions::Set;
 use crate::syntax::{Name, ast};
 
@@ -144,6 +145,7 @@ pub(crate) struct Level {
     /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
     pub written_keys: Vec<WrittenKey>,
+    pub mentions: MentionLog,
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
     pub merged_columns: HashMap<ColumnId, Expr>,

@@ -10,11 +10,13 @@ use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, 
 use itertools::{Itertools, izip};
 use model::catalog::Table;
 use model::{Result, SqlError, SqlState, Type, Value};
+use plan::Window;
 use plan::logical::{Logical, ScanColumn};
 
 use super::ordering::Targets;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
+use crate::mentions::Mentions;
 use crate::refusal::{fail, refuse};
 use crate::scalar::{comparable, is_null};
 use crate::scope::{Clause, WrittenKey, unqualified_fields};
@@ -32,6 +34,7 @@ struct Key {
     expr: Expr,
     /// The target that shows it, if any does.
     target: Option<usize>,
+    mentions: Mentions,
 }
 
 pub(super) struct GroupBy {
@@ -60,7 +63,45 @@ pub(super) struct Grouped {
     casts_to_text: bool,
     /// What stands for each key, and for each call of `GROUPING()`.
     replacements: Vec<(Expr, Expr)>,
+    /// What stands for each key of a window that equals several keys of the grouping.
+    window_keys: Vec<(Expr, Expr)>,
+    /// See [`crate::mentions::MentionLog`].
+    closed_calls: Vec<(Expr, Vec<Expr>)>,
     lost: HashSet<ColumnId>,
+}
+
+impl Grouped {
+    pub fn choose_keys_of(&self, window: &mut Window) {
+        for key in window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)) {
+            if let Some((_, shown)) = self.window_keys.iter().find(|(written, _)| written == key) {
+                *key = shown.clone();
+            }
+        }
+    }
+
+    fn replacement(&self, part: &Expr) -> Option<Expr> {
+        // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
+        if matches!(part, Expr::Literal(..)) {
+            return None;
+        }
+        let key = self.replacements.iter().find(|(key, _)| key == part);
+        key.map(|(_, new)| new.clone()).or_else(|| self.call_over_keys(part))
+    }
+
+    /// Computes a closed call from its arguments alone, if those are known for a group.
+    fn call_over_keys(&self, part: &Expr) -> Option<Expr> {
+        let (call, arguments) = self.closed_calls.iter().find(|(call, _)| call == part)?;
+        let mut value = call.clone();
+        value.replace(&mut |inner| {
+            let mut operand =
+                (inner.as_column().is_some() || inner != call && arguments.contains(inner)).then(|| inner.clone())?;
+            if operand != *call {
+                operand.replace(&mut |it| self.replacement(it));
+            }
+            Some(operand)
+        });
+        value.columns().iter().all(|id| !self.lost.contains(id)).then_some(value)
+    }
 }
 
 fn grouping_error(message: impl Into<String>) -> SqlError {
@@ -237,13 +278,18 @@ impl Binder<'_> {
     fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Key> {
         let named = if self.is_input_column(item) { None } else { targets.output(item, "GROUP BY")? };
         let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
-            let expr = comparable(self.in_clause(Clause::GroupBy, |binder| binder.scalar(item))?)?;
-            let target = targets.exprs.iter().position(|target| *target == expr);
-            return self.check_key(Key { expr, target });
+            let (expr, mentions) =
+                self.in_clause(Clause::GroupBy, |binder| binder.with_mentions(|it| it.scalar(item)))?;
+            let expr = comparable(expr)?;
+            let log = &self.level().mentions;
+            let target =
+                (0..targets.exprs.len()).find(|&it| targets.exprs[it] == expr && log.is_of_target(it, &mentions));
+            return self.check_key(Key { expr, target, mentions });
         };
         self.record_output(item, output);
         targets.settle_type(output)?;
-        self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output) })
+        let mentions = self.level().mentions.of_targets.get(&output).cloned().unwrap_or_default();
+        self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output), mentions })
     }
 
     /// A key may have been bound in the select list, where more is allowed.
@@ -271,7 +317,9 @@ impl Binder<'_> {
         mut aggregates: Vec<(Column, Aggregate)>,
         groupings: Vec<(Column, Vec<Expr>)>,
     ) -> Result<(Logical, Grouped)> {
-        let (keys, targets): (Vec<_>, Vec<_>) = keys.into_iter().map(|key| (key.expr, key.target)).unzip();
+        let log = std::mem::take(&mut self.level().mentions);
+        let written = keys;
+        let keys: Vec<_> = written.iter().map(|key| key.expr.clone()).collect();
         let arguments = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         let plan = self.attach(plan, keys.iter().chain(arguments))?;
         let mut lost: HashSet<_> = plan.outputs().into_iter().map(|column| column.id).collect();
@@ -316,18 +364,28 @@ impl Binder<'_> {
         };
         lost.retain(|id| outputs.iter().all(|output| output.id != *id));
         for (column, args) in groupings {
-            replacements.push((column.into(), grouping_function(&args, &keys, &sets, set_number)?));
+            let positions = args.iter().zip(&log.of_groupings[&column.id]).map(|(arg, mentions)| {
+                let is_it = |key: &Key| key.expr == *arg && key.mentions == *mentions;
+                written.iter().position(is_it).or_else(|| keys.iter().position(|key| key == arg))
+            });
+            replacements.push((column.into(), grouping_function(positions.collect(), &sets, set_number)?));
         }
         let mut key_targets = Vec::new();
+        let mut window_keys = Vec::new();
+        let has_twin = |key: &Key| written.iter().any(|other| other.expr == key.expr && other.mentions != key.mentions);
         // Of equal keys, the first in the select list stands for the expression wherever else it is used.
-        let in_select_order = izip!(targets, &keys, &outputs, padded).sorted_by_key(|(target, ..)| *target);
-        for (target, key, &output, padded) in in_select_order {
+        let in_select_order = izip!(&written, &outputs, padded)
+            .sorted_by_key(|(key, ..)| (key.target.is_none() && has_twin(key), key.target));
+        for (own @ Key { expr: key, target, mentions }, &output, padded) in in_select_order {
             // A grouping set that leaves the key out shows NULL.
             let shown = padded.map_or(output.into(), |padded| Expr::Case {
                 branches: vec![(is_null(output.into()), Expr::null(padded.ty))],
                 otherwise: Box::new(padded.into()),
             });
             key_targets.extend(target.map(|target| (target, shown.clone())));
+            let of_windows =
+                log.window_keys.iter().filter(|it| it.value == *key && it.mentions == *mentions && has_twin(own));
+            window_keys.extend(of_windows.map(|it| (expr::key_of(it.stand_in.clone()), expr::key_of(shown.clone()))));
             replacements.push((key.clone(), shown.clone()));
             if let Some(definition) = key.as_column().and_then(|column| self.level().merged_columns.get(&column.id)) {
                 if let Expr::Cast { input, to, .. } = definition {
@@ -351,7 +409,12 @@ impl Binder<'_> {
         if casts_to_text {
             replacements.iter_mut().for_each(|(form, _)| expr::spell_casts_to_text(form));
         }
-        Ok((plan, Grouped { key_targets, has_several_sets: sets.len() > 1, casts_to_text, replacements, lost }))
+        let has_several_sets = sets.len() > 1;
+        let closed_calls = if has_several_sets { log.closed_calls } else { Vec::new() };
+        Ok((
+            plan,
+            Grouped { key_targets, has_several_sets, casts_to_text, replacements, window_keys, closed_calls, lost },
+        ))
     }
 
     /// The other columns that are used of each table whose primary key is in every grouping set.
@@ -458,14 +521,11 @@ impl Binder<'_> {
         grouped: &Grouped,
         exprs: impl IntoIterator<Item = &'e mut Expr>,
     ) -> Result<()> {
-        let replacement =
-            |part: &Expr| grouped.replacements.iter().find(|(key, _)| key == part).map(|(_, new)| new.clone());
         for expr in exprs {
             if grouped.casts_to_text {
                 expr::spell_casts_to_text(expr);
             }
-            // `GROUP BY 1` may name a constant. Others that happen to equal it are not keys.
-            expr.replace(&mut |part| replacement(part).filter(|_| !matches!(part, Expr::Literal(..))));
+            expr.replace(&mut |part| grouped.replacement(part));
             if self.recorder.is_some() {
                 expr.visit(&mut |part| self.record_shown(part));
             }
@@ -559,8 +619,7 @@ fn is_widened_key(expr: &Expr, keys: &[Expr]) -> bool {
 }
 
 /// `GROUPING(args)`: a bit for each argument, set where the row's set leaves it out.
-fn grouping_function(args: &[Expr], keys: &[Expr], sets: &[Set], set_number: Option<Column>) -> Result<Expr> {
-    let positions: Option<Vec<_>> = args.iter().map(|arg| keys.iter().position(|key| key == arg)).collect();
+fn grouping_function(positions: Option<Vec<usize>>, sets: &[Set], set_number: Option<Column>) -> Result<Expr> {
     let positions = positions.ok_or_else(|| {
         grouping_error("arguments to GROUPING must be grouping expressions of the associated query level")
     })?;

@@ -199,10 +199,14 @@ impl Binder<'_> {
                 output
             }
             None => {
-                let expr = self.scalar(item)?;
+                let (expr, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
                 let has_subquery = self.has_deferred(&expr);
-                let is_it = |existing: &Expr| *existing == expr || has_subquery && self.means_the_same(existing, &expr);
-                targets.exprs.iter().position(is_it).unwrap_or_else(|| {
+                let is_it = |(target, existing): (usize, &Expr)| match has_subquery {
+                    true => *existing == expr || self.means_the_same(existing, &expr),
+                    false => *existing == expr && self.level().mentions.is_of_target(target, &mentions),
+                };
+                targets.exprs.iter().enumerate().position(is_it).unwrap_or_else(|| {
+                    self.level().mentions.of_targets.insert(targets.exprs.len(), mentions);
                     targets.exprs.push(expr);
                     targets.exprs.len() - 1
                 })

@@ -12,6 +12,7 @@ use plan::logical::Logical;
 use super::Rows;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
+use crate::mentions::Mention;
 use crate::refusal::failing_rows;
 use crate::scalar::is_expansion;
 use crate::scope::{Clause, Level, unqualified_fields};
@@ -54,6 +55,8 @@ impl Binder<'_> {
 
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
+            binder.level().mentions.is_kept =
+                select.group_by.iter().any(|it| !matches!(it, ast::GroupingItem::Keys(_)));
             binder.define_windows(&select.windows)?;
             let (outputs, modifiers) = binder.select_list(&select.outputs)?;
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
@@ -73,6 +76,7 @@ impl Binder<'_> {
                 direct_arguments,
                 mut groupings,
                 merged_columns,
+                mentions,
                 mut windows,
                 mut sets,
                 presences,
@@ -80,7 +84,7 @@ impl Binder<'_> {
                 offset_error,
                 ..
             } = std::mem::take(binder.level());
-            *binder.level() = Level { sources, merged_columns, ..Level::default() };
+            *binder.level() = Level { sources, merged_columns, mentions, ..Level::default() };
             let counts_rows = having.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
             let is_simple = group_by.is_none()
                 && !counts_rows
@@ -110,6 +114,7 @@ impl Binder<'_> {
                 plan = binder.plan_nested_sets(plan, in_keys)?;
                 let grouped;
                 (plan, grouped) = binder.group(plan, group_by, aggregates, groupings)?;
+                windows.iter_mut().for_each(|window| grouped.choose_keys_of(window));
                 let later = (targets.exprs.iter_mut().chain(&mut having))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut));
@@ -197,6 +202,10 @@ impl Binder<'_> {
                     Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
                     _ => (record.and_then(|record| self.modifier_of_variable(record, field)), None),
                 }));
+                if let Some(record) = record.filter(|_| self.level().mentions.is_kept) {
+                    let mentions = fields.iter().map(|(name, _)| vec![Mention::Variable(record, vec![name.clone()])]);
+                    self.level().mentions.of_targets.extend((outputs.len()..).zip(mentions));
+                }
                 outputs.extend(fields);
             } else if is_expansion(item) {
                 for (name, value, modifier) in self.expansion(item)? {
@@ -221,7 +230,8 @@ impl Binder<'_> {
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let unshared_calls = self.unshared_calls;
         let effects = self.calls.effects;
-        let bound = self.scalar(item)?;
+        let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
+        self.level().mentions.of_targets.insert(position, mentions);
         self.infer_from(&bound);
         if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));

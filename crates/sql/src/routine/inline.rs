@@ -16,6 +16,7 @@ use super::once;
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::Callee;
+use crate::mentions::Mention;
 use crate::query::Rows;
 use crate::refusal::refuse;
 use crate::scalar::{coerce_or, is_null, not};
@@ -65,6 +66,23 @@ fn as_expression(rows: &Rows) -> Option<Expr> {
     (*plan == Logical::unit()).then_some(value)
 }
 
+/// Whether PostgreSQL leaves this body out of its caller, since it is less immutable or less strict than it was declared.
+fn stays_a_call(routine: &Routine, body: &Expr, has_stable_value: bool) -> bool {
+    let mut is_stable = has_stable_value || !body.is_immutable();
+    let mut takes_nulls = false;
+    body.visit(&mut |part| match part {
+        // Joining a text with another type is stable, whatever that type is.
+        Expr::Call { name, args, .. } if name == "||" => {
+            is_stable |= args
+                .iter()
+                .any(|it| matches!(it, Expr::Cast { input, explicit: false, .. } if !input.ty().is_string()));
+        }
+        Expr::Case { .. } | Expr::Coalesce(_) | Expr::And(_) | Expr::Or(_) | Expr::IsNull(_) => takes_nulls = true,
+        _ => {}
+    });
+    routine.volatility == Volatility::Immutable && is_stable || routine.is_strict && takes_nulls
+}
+
 fn first_row(plan: Logical) -> Logical {
     if plan.has_at_most_one_row() { plan } else { Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) } }
 }
@@ -99,11 +117,19 @@ impl Binder<'_> {
             return Ok(None);
         }
         if let Some(mut value) = value {
+            let routine = &call.callee.routine;
+            let is_closed = self.level().mentions.is_kept
+                && stays_a_call(routine, &value, self.modifiers.stable_values > stable_values);
             if body.is_called != Expr::TRUE {
                 let otherwise = Box::new(Expr::null(value.ty()));
                 value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
             }
-            return self.substitute(value, body.stand_ins).map(Some);
+            let value = self.substitute(value, body.stand_ins)?;
+            self.mention(|| Mention::Function(routine.id));
+            if is_closed {
+                self.level().mentions.closed_calls.push((value.clone(), call.arguments.clone()));
+            }
+            return Ok(Some(value));
         }
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body, false)?;

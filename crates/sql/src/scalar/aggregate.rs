@@ -371,14 +371,19 @@ impl Binder<'_> {
     pub(super) fn grouping_call(&mut self, args: &[ast::Expr]) -> Result<Expr> {
         refuse(args.len() > MAX_GROUPING_ARGUMENTS, "GROUPING with more than 31 arguments")?;
         let first_reference = self.referenced_levels.len();
-        let args = self.in_clause(Clause::AggregateArgument, |binder| binder.scalars(args))?;
+        let bind = |arg| self.in_clause(Clause::AggregateArgument, |binder| binder.with_mentions(|it| it.scalar(arg)));
+        let (args, mentions): (Vec<_>, Vec<_>) = args.iter().map(bind).collect::<Result<_>>()?;
         let level = self.aggregate_level(first_reference, "grouping operations")?;
         self.check_not_nested(level, &args)?;
-        let groupings = &mut self.levels[level].groupings;
-        let existing = groupings.iter().find(|(_, other)| *other == args).map(|(column, _)| *column);
-        Ok(Expr::Column(existing.unwrap_or_else(|| {
-            groupings.push((self.columns.add("grouping", Type::Int4), args));
-            groupings[groupings.len() - 1].0
+        let level = &mut self.levels[level];
+        let mentioned = &mut level.mentions.of_groupings;
+        let existing =
+            level.groupings.iter().find(|(column, other)| *other == args && mentioned[&column.id] == mentions);
+        Ok(Expr::Column(existing.map(|(column, _)| *column).unwrap_or_else(|| {
+            let column = self.columns.add("grouping", Type::Int4);
+            level.groupings.push((column, args));
+            mentioned.insert(column.id, mentions);
+            column
         })))
     }
 

@@ -239,7 +239,8 @@ impl Binder<'_> {
 
     /// A volatile key has one value for each row, in all the windows and frames of its query that spell it alike.
     fn window_key(&mut self, key: &ast::Expr) -> Result<Expr> {
-        let mut value = comparable(self.scalar(key)?)?;
+        let (value, mentions) = self.with_mentions(|binder| binder.scalar(key))?;
+        let mut value = comparable(value)?;
         if value.is_volatile() || self.waits_for(&value, Expr::is_volatile) {
             let earlier =
                 self.level().volatile_window_keys.iter().find(|(other, _)| other == key).map(|it| it.1.clone());
@@ -248,6 +249,8 @@ impl Binder<'_> {
                 self.level().volatile_window_keys.push((key.clone(), value.clone()));
                 value
             });
+        } else {
+            value = self.distinct_window_key(value, mentions);
         }
         Ok(expr::key_of(value))
     }
