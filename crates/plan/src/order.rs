@@ -99,6 +99,13 @@ impl RowOrders {
                     _ if left.has_at_most_one_row() => of_right,
                     _ if right.has_at_most_one_row() => of_left,
                     _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
+                    // The elements of the arrays within an array.
+                    _ if [of_left, of_right] == [Positional; 2]
+                        && is_lateral(left, right)
+                        && !node.may_be_endless() =>
+                    {
+                        Positional
+                    }
                     // PostgreSQL keeps the order of the side that probes. If only one side is sorted, that one is meant.
                     _ if of_right >= Windowed && !left.may_be_endless() => of_left.max(of_right),
                     _ => only_sorted(of_left),
