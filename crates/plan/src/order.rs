@@ -32,6 +32,7 @@ const LONGEST_SORTED_SERIES: u128 = 999_999_999;
 #[derive(Default)]
 pub struct RowOrders {
     ctes: HashMap<CteId, RowOrder>,
+    single_row_ctes: Vec<CteId>,
 }
 
 impl RowOrders {
@@ -46,12 +47,20 @@ impl RowOrders {
             Logical::With { cte, definition, body } => {
                 self.note_ctes(definition);
                 self.ctes.insert(*cte, self.of(definition));
+                if self.has_at_most_one_row(definition) {
+                    self.single_row_ctes.push(*cte);
+                }
                 return self.note_ctes(body);
             }
             Logical::Recursive { cte, .. } => _ = self.ctes.insert(*cte, RowOrder::Unspecified),
             _ => {}
         }
         node.inputs().into_iter().for_each(|input| self.note_ctes(input));
+    }
+
+    /// Unlike the node itself, this knows the CTEs that it reads.
+    pub fn has_at_most_one_row(&self, node: &Logical) -> bool {
+        node.has_at_most_one_row_given(&self.single_row_ctes)
     }
 
     /// A CTE that is defined outside the plan is taken to be sorted.
@@ -63,7 +72,7 @@ impl RowOrders {
             Logical::Sort { input, keys } if keys.is_empty() && self.of(input) == Unspecified => Unspecified,
             Logical::Sort { .. } => Written,
             Logical::Values { rows, .. } if rows.len() > 1 => Positional,
-            Logical::Series { input, .. } if input.has_at_most_one_row() => Positional,
+            Logical::Series { input, .. } if self.has_at_most_one_row(input) => Positional,
             Logical::Window { window, .. } if window.partition_by.iter().any(Expr::is_volatile) => Unspecified,
             Logical::Window { window, .. } if window.has_volatile_keys() => Windowed,
             Logical::Window { input, window } if !window.order_by.is_empty() && !input.has_at_most_one_row() => {
@@ -96,8 +105,8 @@ impl RowOrders {
                 match kind {
                     JoinKind::Full if node.may_be_endless() => Unspecified,
                     JoinKind::Full => only_sorted(of_left.max(of_right)),
-                    _ if left.has_at_most_one_row() => of_right,
-                    _ if right.has_at_most_one_row() => of_left,
+                    _ if self.has_at_most_one_row(left) => of_right,
+                    _ if self.has_at_most_one_row(right) => of_left,
                     _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
                     // The elements of the arrays within an array.
                     _ if [of_left, of_right] == [Positional; 2]

@@ -58,21 +58,26 @@ impl Logical {
 
     /// Whether its shape alone shows that it outputs one row or none.
     pub fn has_at_most_one_row(&self) -> bool {
+        self.has_at_most_one_row_given(&[])
+    }
+
+    /// The same, where it is known of these CTEs.
+    pub(crate) fn has_at_most_one_row_given(&self, ctes: &[CteId]) -> bool {
         use Logical::*;
+        let is_single = |node: &Logical| node.has_at_most_one_row_given(ctes);
         match self {
             Values { rows, .. } => rows.len() <= 1,
-            Aggregate { keys, input, .. } => keys.is_empty() || input.has_at_most_one_row(),
-            Limit { limit, input, .. } => limit.is_some_and(|limit| limit <= 1) || input.has_at_most_one_row(),
+            CteScan { cte, .. } => ctes.contains(cte),
+            Aggregate { keys, input, .. } => keys.is_empty() || is_single(input),
+            Limit { limit, input, .. } => limit.is_some_and(|limit| limit <= 1) || is_single(input),
             Join { kind: JoinKind::Full, .. } => false,
-            Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => {
-                left.has_at_most_one_row() && right.has_at_most_one_row()
-            }
+            Join { kind: JoinKind::Inner | JoinKind::Left, left, right, .. } => is_single(left) && is_single(right),
             Join { left: input, .. }
             | With { body: input, .. }
             | Filter { input, .. }
             | Project { input, .. }
             | Window { input, .. }
-            | Sort { input, .. } => input.has_at_most_one_row(),
+            | Sort { input, .. } => is_single(input),
             _ => false,
         }
     }

@@ -1,0 +1,8 @@
+# An array beside a WITH query of one row lost its order
+
+- **Seen:** By the fuzzer, with seed 92050068, though not on each run. `string_agg` over `latest, unnest(lines)` was shuffled by a look-up if `latest` was a stored WITH query of one row.
+  Seed 92040043 found [a sibling](bug-nested-arrays-lose-their-order-after-a-look-up.md).
+- **Cause:** A set keeps its order beside one row, but a scan of a WITH query did not know that it has one row.
+- **Fix:** `RowOrders` notes which WITH queries have at most one row.
+- **Test:** `wrong/an-array-beside-a-with-query-of-one-row-loses-its-order.sql`, which has both seeds' shapes.
+- **Cost:** An aggregate that collects such rows sorts them.
