@@ -4,4 +4,4 @@
 - **Cause:** The view gathered statistics as the planner does, which gives up after 5 s, or as soon as a host is suspected.
 - **Fix:** The view asks again, for up to 30 s. The test that failed is unchanged.
 - **Test:** `wrong/pg-stats-leaves-out-a-table-whose-segments-are-slow.py`.
-- **Cost:** While none of a table's segments answers, a read of `pg_stats` takes 30 s or more, and then [leaves that table out](bug-pg-stats-leaves-out-a-table-whose-segments-stay-silent.md) as before.
+- **Cost:** While none of a table's segments answers, a read of `pg_stats` takes 30 s or more, and then [fails](bug-pg-stats-leaves-out-a-table-whose-segments-stay-silent.md).

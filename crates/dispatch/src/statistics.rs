@@ -2,20 +2,23 @@
 //!
 //! Every file carries its own sketch, so gathering reads no rows, and nobody has to remember ANALYZE.
 //! Statistics only steer plans: if a segment is down or slow, the others stand in for it.
+//!
+//! Invariant: a table is given as empty only if every segment has said so, and no row may have come since.
 
 use std::cmp::Ordering;
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::StreamExt;
+use futures::{StreamExt, TryStreamExt};
 use interconnect::Network;
 use model::catalog::{Catalog, Distribution, Table};
 use model::statistics::TableStatistics;
-use model::{SegmentId, StorageId, Term};
+use model::{Result, SegmentId, Site, SqlError, StorageId, Term};
 use parking_lot::Mutex;
 use plan::Grid;
 use segment_api::{Describe, Description};
+use tokio::time::timeout;
 
 use crate::read_view::ReadView;
 
@@ -48,7 +51,7 @@ impl Known {
         let changed_since = match term.cmp(&gathered_in) {
             Ordering::Less => 0,
             Ordering::Equal => changed.saturating_sub(changed_before),
-            Ordering::Greater if is_every_segment_up() => return true,
+            Ordering::Greater if self.statistics.rows == 0.0 || is_every_segment_up() => return true,
             Ordering::Greater => changed,
         };
         (changed_since + own_rows) as f64 > self.statistics.rows / 10.0
@@ -89,16 +92,15 @@ impl Statistics {
         let entry = self.entry(storages, &view.catalog);
         let mut known = entry.lock().await;
         let is_every_segment_up = || (0..table.segments).all(|segment| view.leader.is_up(SegmentId(segment)));
-        if known.as_ref().is_none_or(|known| known.is_stale(now, own_rows, is_every_segment_up))
-            && let Some(statistics) = self.gather(table, view).await
-        {
+        let is_stale = known.as_ref().is_none_or(|known| known.is_stale(now, own_rows, is_every_segment_up));
+        if is_stale && let Some(statistics) = self.gather(table, view).await {
             // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
             if own_rows == 0 && view.is_fresh {
                 *known = Some(Known { statistics: statistics.clone(), gathered_at: now });
             }
             return Some(statistics);
         }
-        known.as_ref().map(|known| known.statistics.clone())
+        known.as_ref().map(|known| known.statistics.clone()).filter(|statistics| !is_stale || statistics.rows > 0.0)
     }
 
     /// Those of just the rows that `view` sees, however few have changed since they were last gathered.
@@ -110,6 +112,25 @@ impl Statistics {
             *self.entry(storages, &view.catalog).lock().await = Some(known);
         }
         Some(statistics)
+    }
+
+    /// Like [`Statistics::current`], but each segment is asked by itself. Fails with 57P03 for one that does not answer.
+    pub async fn complete(&self, table: &Table, view: &ReadView) -> Result<Arc<TableStatistics>> {
+        let mut segments: Vec<_> = (0..table.segments).map(SegmentId).collect();
+        if table.distribution == Distribution::Replicated {
+            segments.sort_by_key(|segment| !view.leader.is_up(*segment));
+            segments.truncate(1);
+        }
+        let ask = |segment| async move {
+            let part = timeout(PATIENCE, self.ask(vec![segment], table, view)).await;
+            part.ok().flatten().ok_or_else(|| SqlError::unavailable(Site::Segment(segment)))
+        };
+        let mut parts = futures::stream::iter(segments).map(ask).buffered(CONCURRENT_CALLS);
+        let mut whole = Description::default();
+        while let Some(part) = parts.try_next().await? {
+            whole.sketch.merge(&part.sketch);
+        }
+        Ok(Arc::new(whole.sketch.statistics()))
     }
 
     /// Whether those that the planner is given hold no value but of rows that `view` sees.
@@ -129,8 +150,9 @@ impl Statistics {
         let parts =
             futures::stream::iter(rows).map(|row| self.ask(row, table, view)).buffer_unordered(CONCURRENT_CALLS);
         let Description { sketch, slices: answered } = Description::of_all(parts, PATIENCE).await;
-        (answered > 0).then(|| {
-            let mut statistics = sketch.statistics();
+        let mut statistics = sketch.statistics();
+        // Segments without a row cannot stand in for the others.
+        (answered == slices || statistics.rows > 0.0).then(|| {
             statistics.rows *= f64::from(slices) / f64::from(answered);
             Arc::new(statistics)
         })

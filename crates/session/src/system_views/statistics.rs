@@ -8,7 +8,7 @@ use std::time::Duration;
 use expr::system::Request;
 use model::catalog::{Table, TableColumn};
 use model::statistics::{ColumnStatistics, TableStatistics};
-use model::{Type, Value};
+use model::{Result, Type, Value};
 use system::{Module, NULL, any_array, array, relation};
 use tokio::time::{Instant, sleep};
 
@@ -17,13 +17,13 @@ use super::Live;
 /// The positions of `schemaname` and `tablename`.
 const SCHEMA: usize = 0;
 const TABLE: usize = 1;
-/// The planner does without the statistics of segments that are slow. One read of the view waits this long for them.
+/// The planner does without the statistics of segments that are slow. One read of the view waits this long, and then fails.
 const PATIENCE: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) const MODULE: Module<Live> = Module {
     relations: &[relation!(pg_catalog.pg_stats(12053), |live, request|
-        for Described { table, column, rows, known } in describe(live, request).await => {
+        for Described { table, column, rows, known } in describe(live, request).await? => {
             schemaname: Name = &table.name.schema,
             tablename: Name = &table.name.name,
             attname: Name = &column.name,
@@ -53,7 +53,7 @@ struct Described<'a> {
 }
 
 /// The columns of the tables that have rows, that the role may read, and that are not another session's.
-async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
+async fn describe<'a>(live: &'a Live, request: &Request) -> Result<Vec<Described<'a>>> {
     let view = &live.watcher.view;
     let is_wanted = |position, name: &str| {
         let mut lists = request.allowed.iter().filter(|(column, _)| *column == position);
@@ -67,7 +67,7 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
             && is_wanted(TABLE, &table.name.name)
             && (!table.name.is_temporary() || table.name.schema == own_temp_schema)
             && view.may_read(live.watcher.role, table.id)
-            && let Some(statistics) = awaited_statistics(live, table, deadline).await
+            && let statistics = shown_statistics(live, table, deadline).await?
             && statistics.rows > 0.0
         {
             described.extend(table.columns.iter().filter_map(|column| {
@@ -80,33 +80,37 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Vec<Described<'a>> {
             }));
         }
     }
-    described
+    Ok(described)
 }
 
-async fn awaited_statistics(live: &Live, table: &Table, deadline: Instant) -> Option<Arc<TableStatistics>> {
-    loop {
-        let statistics = shown_statistics(live, table).await;
-        if statistics.is_some() || Instant::now() >= deadline {
-            return statistics;
-        }
-        sleep(RETRY_INTERVAL).await;
-    }
-}
-
-async fn shown_statistics(live: &Live, table: &Table) -> Option<Arc<TableStatistics>> {
+async fn awaited_statistics(live: &Live, table: &Table, deadline: Instant) -> Result<Arc<TableStatistics>> {
     let view = &live.watcher.view;
-    if view.catalog.roles().is_superuser(live.watcher.role) {
-        return live.dispatcher.statistics.of(table, view).await;
+    let statistics = &live.dispatcher.statistics;
+    loop {
+        let found =
+            if is_superuser(live) { statistics.of(table, view).await } else { statistics.current(table, view).await };
+        match found {
+            Some(found) => return Ok(found),
+            None if Instant::now() >= deadline => return statistics.complete(table, view).await,
+            None => sleep(RETRY_INTERVAL).await,
+        }
     }
-    let mut statistics = live.dispatcher.statistics.current(table, view).await?;
-    if statistics.has_deleted_rows {
+}
+
+fn is_superuser(live: &Live) -> bool {
+    live.watcher.view.catalog.roles().is_superuser(live.watcher.role)
+}
+
+async fn shown_statistics(live: &Live, table: &Table, deadline: Instant) -> Result<Arc<TableStatistics>> {
+    let mut statistics = awaited_statistics(live, table, deadline).await?;
+    if statistics.has_deleted_rows && !is_superuser(live) {
         for column in Arc::make_mut(&mut statistics).columns.values_mut() {
             column.frequent.clear();
             column.min = Value::Null;
             column.max = Value::Null;
         }
     }
-    Some(statistics)
+    Ok(statistics)
 }
 
 fn single(number: f64) -> f64 {
