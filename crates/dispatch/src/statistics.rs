@@ -18,7 +18,7 @@ use model::{Result, SegmentId, Site, SqlError, StorageId, Term};
 use parking_lot::Mutex;
 use plan::Grid;
 use segment_api::{Describe, Description};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
 use crate::read_view::ReadView;
 
@@ -142,14 +142,16 @@ impl Statistics {
 
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
-        let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect()).await;
+        let began = Instant::now();
+        let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect(), PATIENCE).await;
         segments.truncate(slices.into());
         // One segment speaks for each row of the grid, so that the merging is shared out.
         let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
         let rows: Vec<_> = segments.chunk_by(|a, b| a.0 / width == b.0 / width).map(<[_]>::to_vec).collect();
         let parts =
             futures::stream::iter(rows).map(|row| self.ask(row, table, view)).buffer_unordered(CONCURRENT_CALLS);
-        let Description { sketch, slices: answered } = Description::of_all(parts, PATIENCE).await;
+        let patience = PATIENCE.saturating_sub(began.elapsed());
+        let Description { sketch, slices: answered } = Description::of_all(parts, patience).await;
         let mut statistics = sketch.statistics();
         // Segments without a row cannot stand in for the others.
         (answered == slices || statistics.rows > 0.0).then(|| {

@@ -333,19 +333,13 @@ impl LeaderHandle {
     }
 
     pub fn is_up(&self, segment: SegmentId) -> bool {
-        self.news().down.binary_search(&segment).is_err()
+        self.news().is_up(segment)
     }
 
     /// A standby's news is a moment old, so the leader is asked about any that it gives as down. A suspected host stays out.
-    pub async fn up_among(&self, mut segments: Vec<SegmentId>) -> Vec<SegmentId> {
-        if segments.iter().all(|segment| self.is_up(*segment)) {
-            return segments;
-        }
-        let mut back = self.roster().await.map(|roster| roster.copies).unwrap_or_default();
-        let news = self.news();
-        back.retain(|copy| copy.is_primary && copy.is_up && !news.suspects.contains(&copy.place.host));
-        segments.retain(|segment| self.is_up(*segment) || back.iter().any(|copy| copy.segment == *segment));
-        segments
+    /// If no leader answers within `patience`, the news is believed.
+    pub async fn up_among(&self, segments: Vec<SegmentId>, patience: Duration) -> Vec<SegmentId> {
+        up_among(segments, || self.news(), self.roster(), patience).await
     }
 
     /// Waits out a failover. If `txn` is given, no planned switchover moves these primaries until it has ended.
@@ -391,9 +385,65 @@ impl LeaderHandle {
     }
 }
 
+async fn up_among(
+    mut segments: Vec<SegmentId>,
+    latest_news: impl Fn() -> Arc<News>,
+    roster: impl Future<Output = Result<Roster>>,
+    patience: Duration,
+) -> Vec<SegmentId> {
+    let news = latest_news();
+    if segments.iter().all(|segment| news.is_up(*segment)) {
+        return segments;
+    }
+    let roster = timeout(patience, roster).await.ok().and_then(Result::ok);
+    let mut back = roster.map(|roster| roster.copies).unwrap_or_default();
+    let news = latest_news();
+    back.retain(|copy| copy.is_primary && copy.is_up && !news.suspects.contains(&copy.place.host));
+    segments.retain(|segment| news.is_up(*segment) || back.iter().any(|copy| copy.segment == *segment));
+    segments
+}
+
 #[cfg(test)]
 mod tests {
+    use std::future::{pending, ready};
+
+    use coordinator::CopyStatus;
+    use futures::FutureExt;
+    use model::{Epoch, Slot};
+
     use super::*;
+
+    const SEGMENTS: [SegmentId; 4] = [SegmentId(0), SegmentId(1), SegmentId(2), SegmentId(3)];
+
+    /// Only the first segment is up, and the last one's host is suspected.
+    fn old_news() -> Arc<News> {
+        Arc::new(News { down: SEGMENTS[1..].to_vec(), suspects: vec![HostId(3)], ..News::default() })
+    }
+
+    #[tokio::test]
+    async fn a_segment_that_has_come_up_since_the_latest_news_counts_as_up() {
+        let copy = |segment: SegmentId, is_primary: bool, is_up| CopyStatus {
+            segment,
+            place: Place { host: HostId(segment.0 + u16::from(!is_primary) * 4), slot: Slot(0) },
+            is_primary,
+            is_preferred: is_primary,
+            is_member: true,
+            is_up,
+            is_in_sync: true,
+        };
+        let copies = SEGMENTS.map(|segment| [copy(segment, true, segment != SegmentId(2)), copy(segment, false, true)]);
+        let roster = ready(Ok(Roster { epoch: Epoch(1), copies: copies.concat() }));
+        assert_eq!(up_among(SEGMENTS.to_vec(), old_news, roster, Duration::ZERO).await, SEGMENTS[..2]);
+    }
+
+    #[tokio::test]
+    async fn the_news_is_believed_if_no_leader_answers() {
+        let mut up = Box::pin(up_among(SEGMENTS.to_vec(), old_news, pending(), Duration::from_millis(1)));
+        let at_once = (&mut up).now_or_never();
+        // Timers fire in the order of their deadlines, so its own is over when this one is.
+        sleep(Duration::from_millis(10)).await;
+        assert_eq!(at_once.or_else(|| up.now_or_never()), Some(vec![SegmentId(0)]));
+    }
 
     /// How often a request is made if each try fails after so long.
     fn tries(length: Duration) -> Option<u32> {

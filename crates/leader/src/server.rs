@@ -56,6 +56,12 @@ pub(crate) struct News {
     pub unfit: Vec<CoordinatorId>,
 }
 
+impl News {
+    pub fn is_up(&self, segment: SegmentId) -> bool {
+        self.down.binary_search(&segment).is_err()
+    }
+}
+
 pub(crate) struct Server {
     pub leader: Arc<Leader>,
     pub log: LocalLog,
