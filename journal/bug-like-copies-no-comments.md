@@ -2,6 +2,6 @@
 
 - **Seen:** By an independent review. `CREATE TABLE ... (LIKE t INCLUDING COMMENTS)`, or ALL, made a table without any, and said nothing.
 - **Cause:** The option was never read.
-- **Fix:** The comments on columns and checks are copied. One on a key, or on a partition's own check, is not.
+- **Fix:** The comments on columns and checks are copied. One on a key is not.
 - **Test:** `promise/catalogs-forget-the-comments-that-like-should-copy.sql`.
 - **Cost:** The copies count towards the catalog's size.

@@ -107,6 +107,9 @@ impl Binder<'_> {
         let constrained = related.filter_map(|id| self.catalog.partition(id)).filter(|it| !it.checks.is_empty());
         for partition in constrained.cloned().collect::<Vec<_>>() {
             for check in &partition.checks {
+                if self.catalog.original_check(partition.id, check).is_some() {
+                    continue;
+                }
                 let fails = not(self.check_condition(table, &check.condition, row_of(table, values))?);
                 let violated =
                     Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };

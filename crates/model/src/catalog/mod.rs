@@ -150,6 +150,13 @@ pub struct CheckConstraint {
     pub is_uninherited: bool,
 }
 
+impl CheckConstraint {
+    /// Whether a partition that has one of the two, and inherits the other, has just one check.
+    pub fn merges_with(&self, other: &CheckConstraint) -> bool {
+        self.name == other.name && self.condition == other.condition
+    }
+}
+
 /// Has a table's files keep a Bloom filter on each of some columns. Its name is in its table's schema.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Index {

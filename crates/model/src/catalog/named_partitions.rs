@@ -24,7 +24,7 @@ pub struct NamedPartition {
     pub table: ObjectId,
     /// What Greenplum's clauses call it.
     pub label: Option<String>,
-    /// Those that it has besides its table's.
+    /// Those that it has besides its table's, and a copy of each inherited one on which it has a comment.
     pub checks: Vec<CheckConstraint>,
     pub own: Option<OwnColumns>,
     /// It has only the indexes of its table. The names of any others are kept so that those can be dropped.
@@ -80,6 +80,12 @@ impl Catalog {
             return Vec::new();
         };
         root.partitioning.path(id).filter_map(|member| member.parent).chain([root.id]).collect()
+    }
+
+    /// If this check of a partition is a copy of one that it inherits, the outermost such one.
+    pub fn original_check(&self, partition: ObjectId, check: &CheckConstraint) -> Option<&CheckConstraint> {
+        let of = |holder| self.get(holder)?.checks().iter().find(|it| it.merges_with(check));
+        of(self.partition(partition)?.table).or_else(|| self.ancestors(partition).into_iter().rev().find_map(of))
     }
 
     /// The partitions within a table or a branch, at any depth, parents first.

@@ -28,10 +28,13 @@ impl Binder<'_> {
             Subject::Role(_) => return Err(SqlError::denied("must have CREATEROLE privilege")),
         }
         self.change(CatalogChange::Comment(subject, (!text.is_empty()).then(|| text.into())))?;
+        if let (Subject::Object(id, Part::Constraint(constraint)), "") = (subject, text) {
+            self.drop_copy_of_check(id, constraint)?;
+        }
         Ok(self.defined("COMMENT"))
     }
 
-    fn subject(&self, commented: &Commented) -> Result<Subject> {
+    fn subject(&mut self, commented: &Commented) -> Result<Subject> {
         let relation = |name: &[String]| self.find_relation(name)?.ok_or_else(|| no_such_relation(name));
         let missing = |state, part: &str, relation: &Relation| {
             SqlError::new(state, format!("{part} \"{}\" does not exist", relation.name().name))
@@ -58,9 +61,11 @@ impl Binder<'_> {
                 Subject::Object(relation.id(), Part::Column(column.ok_or_else(missing)?.number))
             }
             Commented::Constraint { name, table } => {
-                let relation = relation(table)?;
+                let mut relation = relation(table)?;
                 if relation.as_partition().is_some() {
                     version::require(FormatVersion::V3, "a comment on a partition's check")?;
+                    self.copy_inherited_check(relation.id(), name)?;
+                    relation = self.catalog.get(relation.id()).cloned().unwrap_or(relation);
                 }
                 let found = relation.constraints().find(|constraint| constraint.name() == name);
                 let missing =

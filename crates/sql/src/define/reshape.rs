@@ -169,6 +169,9 @@ impl Binder<'_> {
             new.checks.iter().filter(is_due).map(|check| self.validation(new, new, new.id, check)).collect();
         for partition in self.catalog.descendants(new.id).into_iter().filter_map(|id| self.catalog.get(id)) {
             for check in partition.checks().iter().filter(|check| !check.is_unvalidated && sees_new_values(check)) {
+                if self.catalog.original_check(partition.id(), check).is_some_and(|original| !original.is_unvalidated) {
+                    continue;
+                }
                 let own_rows = self.catalog.table_of(partition);
                 validations.extend(own_rows.map(|own_rows| self.validation(&own_rows, new, partition.id(), check)));
             }

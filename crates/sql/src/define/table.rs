@@ -244,13 +244,14 @@ impl Binder<'_> {
                 let copy = table.columns.iter().find(|it| it.name == original.name)?;
                 Some((Part::Column(original.number), Part::Column(copy.number)))
             });
-            let checks = model.checks.iter().filter(|_| including.constraints).filter_map(|original| {
-                let copy = table.checks.iter().find(|it| it.name == original.name)?;
-                Some((Part::Constraint(original.id), Part::Constraint(copy.id)))
-            });
-            comments.extend(columns.chain(checks).filter_map(|(original, copy)| {
+            comments.extend(columns.filter_map(|(original, copy)| {
                 let text = self.catalog.comment(Subject::Object(model.id, original))?;
                 Some(CatalogChange::Comment(Subject::Object(table.id, copy), Some(text.into())))
+            }));
+            let on_checks = self.comments_on_checks(model.id).into_iter().filter(|_| including.constraints);
+            comments.extend(on_checks.filter_map(|(name, text)| {
+                let copy = table.checks.iter().find(|it| it.name == name)?;
+                Some(CatalogChange::Comment(Subject::Object(table.id, Part::Constraint(copy.id)), Some(text)))
             }));
         }
         Ok(comments)

@@ -23,6 +23,10 @@ fn as_foreign(constraint: Constraint<'_>) -> Option<&ForeignKey> {
     if let Constraint::Foreign(foreign) = constraint { Some(foreign) } else { None }
 }
 
+fn is_inherited(snapshot: &Snapshot, table: &Relation, constraint: Constraint<'_>) -> bool {
+    matches!(constraint, Constraint::Check(check) if snapshot.catalog.original_check(table.id(), check).is_some())
+}
+
 fn numbers(columns: Vec<ColumnNumber>) -> Option<Value> {
     (!columns.is_empty()).then(|| array(Type::INT2_ARRAY, columns))
 }
@@ -67,8 +71,9 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         confdeltype: InternalChar = as_foreign(constraint).map_or(' ', |foreign| foreign.options.on_delete.letter()),
         confmatchtype: InternalChar =
             as_foreign(constraint).map_or(' ', |foreign| if foreign.options.is_match_full { 'f' } else { 's' }),
+        // A partition's copy of an inherited check is local too, or `pg_dump` would not restore its comment.
         conislocal: Bool = true,
-        coninhcount: Int4 = 0,
+        coninhcount: Int4 = i32::from(is_inherited(snapshot, table, constraint)),
         connoinherit: Bool = !matches!(constraint, Constraint::Check(check) if !check.is_uninherited),
         conkey: INT2_ARRAY = numbers(shown_numbers(snapshot, table.id(), &constraint.columns(table.columns()))),
         confkey: INT2_ARRAY = as_foreign(constraint)

@@ -1,7 +1,50 @@
--- A partition cannot have a comment on a check that its table has too. ATTACH drops one, and COMMENT gives 42704.
+-- A partition could have no comment on a check that its table has too. ATTACH dropped one, and COMMENT gave 42704.
+-- Cause: the check was the table's alone. See crates/sql/src/define/partitions/checks.rs.
 CREATE TABLE p (id int CONSTRAINT positive CHECK (id > 0)) PARTITION BY RANGE (id);
 CREATE TABLE staged (LIKE p INCLUDING ALL);
 COMMENT ON CONSTRAINT positive ON staged IS 'kept';
 ALTER TABLE p ATTACH PARTITION staged FOR VALUES FROM (1) TO (10);
 SELECT description FROM pg_description WHERE objoid IN (SELECT oid FROM pg_constraint WHERE conrelid = 'staged'::regclass);
 COMMENT ON CONSTRAINT positive ON staged IS 'changed';
+CREATE VIEW shown AS SELECT relname, conname, convalidated, coninhcount, description FROM pg_constraint k
+JOIN pg_class c ON c.oid = conrelid JOIN pg_description ON objoid = k.oid AND classoid = 'pg_constraint'::regclass;
+CREATE TABLE branch PARTITION OF p (CONSTRAINT small CHECK (id < 50)) FOR VALUES FROM (10) TO (100) PARTITION BY RANGE (id);
+CREATE TABLE leaf PARTITION OF branch (CONSTRAINT own CHECK (id <> 11)) DEFAULT;
+CREATE TABLE negative PARTITION OF p FOR VALUES FROM (-10) TO (1);
+COMMENT ON CONSTRAINT positive ON leaf IS 'from the table';
+COMMENT ON CONSTRAINT small ON leaf IS 'from the branch';
+COMMENT ON CONSTRAINT own ON leaf IS 'its own';
+COMMENT ON CONSTRAINT positive ON negative IS 'of another';
+COMMENT ON CONSTRAINT absent ON leaf IS 'none';
+COMMENT ON CONSTRAINT positive ON branch IS NULL;
+TABLE shown;
+INSERT INTO negative VALUES (-1);
+INSERT INTO p VALUES (60);
+ALTER TABLE leaf DROP CONSTRAINT positive;
+ALTER TABLE leaf DROP CONSTRAINT small;
+ALTER TABLE p RENAME CONSTRAINT positive TO own;
+ALTER TABLE p RENAME CONSTRAINT positive TO above_zero;
+ALTER TABLE branch DROP CONSTRAINT small;
+INSERT INTO p VALUES (60);
+CREATE TABLE alike (LIKE leaf INCLUDING ALL);
+TABLE shown;
+ALTER TABLE branch DETACH PARTITION leaf;
+TABLE shown;
+SELECT conname FROM pg_constraint WHERE conrelid = 'leaf'::regclass;
+ALTER TABLE p DROP CONSTRAINT above_zero;
+INSERT INTO negative VALUES (-1);
+ALTER TABLE p ADD CONSTRAINT late CHECK (id <> 5) NOT VALID;
+COMMENT ON CONSTRAINT late ON staged IS 'not valid';
+TABLE shown;
+ALTER TABLE p VALIDATE CONSTRAINT late;
+TABLE shown;
+COMMENT ON CONSTRAINT late ON staged IS NULL;
+INSERT INTO staged VALUES (5);
+TABLE shown;
+-- A check with a comment is still evaluated once.
+CREATE SEQUENCE calls;
+CREATE TABLE counted (id int CONSTRAINT drawn CHECK (nextval('calls') > 0)) PARTITION BY RANGE (id);
+CREATE TABLE part PARTITION OF counted DEFAULT;
+COMMENT ON CONSTRAINT drawn ON part IS 'once';
+INSERT INTO counted VALUES (1);
+SELECT nextval('calls');

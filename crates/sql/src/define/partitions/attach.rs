@@ -13,6 +13,7 @@ use model::catalog::{
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
+use super::checks::CheckComments;
 use super::create::check_same_lifetime;
 use super::own_columns::{columns_with, kept_in_partition, require_own_columns};
 use super::{Edit, Parent, wrong_object};
@@ -30,6 +31,7 @@ struct Incoming {
     must_be_copied: bool,
     /// They put back the comments on its columns, once those have their new numbers.
     comments: Vec<CatalogChange>,
+    comments_on_checks: CheckComments,
 }
 
 impl Incoming {
@@ -39,16 +41,19 @@ impl Incoming {
         self.table.columns.iter().map(renumbered).collect()
     }
 
-    /// Its checks, but for those that it will inherit under the same name.
+    /// Its checks, but for those that it will inherit under the same name, and that bear no comment.
     fn own_checks(&self, inherited: &[CheckConstraint]) -> Vec<CheckConstraint> {
         let renumbered = |check: &CheckConstraint| CheckConstraint {
             condition: check.condition.renumbered(|number| self.numbers[&number]),
             ..check.clone()
         };
-        let is_own = |check: &CheckConstraint| {
-            inherited.iter().all(|other| other.name != check.name || other.condition != check.condition)
+        let kept = |check: CheckConstraint| {
+            let Some(original) = inherited.iter().find(|it| it.merges_with(&check)) else { return Some(check) };
+            let has_comment = self.comments_on_checks.iter().any(|(name, _)| *name == check.name);
+            let is_unvalidated = check.is_unvalidated && original.is_unvalidated;
+            (has_comment && version::allows(FormatVersion::V3)).then_some(CheckConstraint { is_unvalidated, ..check })
         };
-        self.table.checks.iter().map(renumbered).filter(is_own).collect()
+        self.table.checks.iter().map(renumbered).filter_map(kept).collect()
     }
 }
 
@@ -122,13 +127,15 @@ impl Binder<'_> {
         let id = detached.id;
         let within = self.catalog.descendants(id);
         let table = Arc::new(self.standing_alone(id, id, &detached.name)?);
+        let comments = self.comments_on_checks(id);
         self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(table.clone()))?;
+        self.comment_on_checks(id, comments)?;
         self.hand_partitions(&within, &parent.root, &table, |number| number)?;
         edit.change.removed.push(id);
         Ok(())
     }
 
-    /// The two keep their names, ids, grants and columns, and trade their rows and checks.
+    /// The two keep their names, ids, grants and columns, and trade their rows, their checks and the comments on those.
     pub(super) fn exchange_partition(
         &mut self,
         parent: &Parent,
@@ -153,10 +160,12 @@ impl Binder<'_> {
             outgoing.columns = own.applied_to(&outgoing.columns);
         }
         self.replace(Relation::Table(table.clone()), Relation::Table(Arc::new(outgoing)))?;
+        self.comment_on_checks(table.id, self.comments_on_checks(id))?;
         let old = self.named_partition(id)?;
         let checks = incoming.own_checks(&self.checks_of(parent.id()));
         let new = NamedPartition { checks, ..NamedPartition::clone(&old) };
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))?;
+        self.comment_on_checks(id, incoming.comments_on_checks.clone())?;
         let storage =
             if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
         edit.change.removed.push(id);
@@ -184,12 +193,6 @@ impl Binder<'_> {
             }
         }
         Ok(())
-    }
-
-    /// Those of a table or a partition, and of all that it is in.
-    pub(in crate::define) fn checks_of(&self, id: ObjectId) -> Vec<CheckConstraint> {
-        let holders = self.catalog.ancestors(id).into_iter().rev().chain([id]).filter_map(|id| self.catalog.get(id));
-        holders.flat_map(Relation::checks).cloned().collect()
     }
 
     /// It must be NOT NULL wherever `model` is, which is its parent or the partition whose place it takes.
@@ -248,7 +251,9 @@ impl Binder<'_> {
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
         let lies_alike = table.segments == root.segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
-        Ok(Incoming { must_be_copied: !reads_alike || !lies_alike || has_hidden_partitions, table, numbers, comments })
+        let must_be_copied = !reads_alike || !lies_alike || has_hidden_partitions;
+        let comments_on_checks = self.comments_on_checks(table.id);
+        Ok(Incoming { table, numbers, must_be_copied, comments, comments_on_checks })
     }
 
     /// Has the views that read these relations follow their columns to new numbers.

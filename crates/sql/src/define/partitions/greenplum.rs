@@ -269,6 +269,7 @@ impl Binder<'_> {
         let bare = self.named_partition(new)?;
         let twin = NamedPartition { checks, own, ..NamedPartition::clone(&bare) };
         self.replace(Relation::Partition(bare), Relation::Partition(Arc::new(twin)))?;
+        self.comment_on_checks(new, self.comments_on_checks(id))?;
         edit.change.removed.push(id);
         for (id, bounds) in [(new, first), (id, rest)] {
             edit.change.partitions.push(parent.leaf(id, bounds, self.fresh_storage()));

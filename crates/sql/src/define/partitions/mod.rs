@@ -9,6 +9,7 @@
 
 mod attach;
 mod bounds;
+mod checks;
 mod create;
 mod greenplum;
 mod own_columns;
@@ -277,11 +278,16 @@ impl Binder<'_> {
                 Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {
                     self.alter_relation(new.id, &mut new.name, action)?;
                 }
-                Alteration::DropConstraint { name, .. } if new.checks.iter().any(|check| check.name == *name) => {
+                // A dump adds a NOT VALID copy of an inherited check by itself, and with `--clean` drops it so.
+                Alteration::DropConstraint { name, .. }
+                    if let Some(check) = new.checks.iter().find(|check| check.name == *name)
+                        && (check.is_unvalidated || self.catalog.original_check(old.id, check).is_none()) =>
+                {
                     new.checks.retain(|check| check.name != *name);
                 }
                 Alteration::DropConstraint { name, if_exists, .. } => {
-                    if self.partition_as_table(old.id)?.checks.iter().any(|check| check.name == *name) {
+                    let inherited = self.catalog.ancestors(old.id).first().map(|parent| self.checks_of(*parent));
+                    if inherited.into_iter().flatten().any(|check| check.name == *name) {
                         return in_table("drop an inherited constraint");
                     }
                     let message = format!("constraint \"{name}\" of relation \"{}\" does not exist", old.name.name);
@@ -305,6 +311,9 @@ impl Binder<'_> {
                 _ => return Err(SqlError::unsupported("altering a partition by itself").hint("Alter its table.")),
             }
         }
+        let originals = old.checks.iter().filter(|check| self.catalog.original_check(old.id, check).is_none());
+        let originals: Vec<_> = originals.cloned().collect();
+        self.follow_with_copies(old.id, &originals, &new.checks)?;
         Ok(Relation::Partition(Arc::new(new)))
     }
 

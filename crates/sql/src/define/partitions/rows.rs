@@ -76,7 +76,7 @@ impl Binder<'_> {
             .map(|it| (it.number, &it.name))
             .eq(root.columns.iter().map(|it| (it.number, &it.name)));
         for holder in self.catalog.ancestors(id).into_iter().filter_map(|id| self.catalog.get(id)) {
-            for check in holder.checks() {
+            for check in holder.checks().iter().filter(|it| self.catalog.original_check(holder.id(), it).is_none()) {
                 if is_numbered_alike
                     && source.checks.iter().any(|own| own.condition == check.condition && !own.is_unvalidated)
                 {
