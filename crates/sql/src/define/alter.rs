@@ -127,6 +127,7 @@ impl Binder<'_> {
                 self.alter_in_passes(&mut table, actions, &mut rows)?;
                 self.check_external(&table)?;
                 self.follow_with_partitions(old, &table, actions, only)?;
+                self.unvalidate_copies(old.id, &Vec::from_iter(rows.computed.keys().copied()))?;
                 self.follow_with_copies(old.id, &old.checks, &table.checks)?;
                 let drops_key_users =
                     actions.iter().any(|action| matches!(action, Alteration::DropConstraint { cascade: true, .. }));

@@ -41,19 +41,23 @@ impl Incoming {
         self.table.columns.iter().map(renumbered).collect()
     }
 
-    /// Its checks, but for those that it will inherit under the same name, and that bear no comment.
-    fn own_checks(&self, inherited: &[CheckConstraint]) -> Vec<CheckConstraint> {
+    fn checks(&self) -> Vec<CheckConstraint> {
         let renumbered = |check: &CheckConstraint| CheckConstraint {
             condition: check.condition.renumbered(|number| self.numbers[&number]),
             ..check.clone()
         };
+        self.table.checks.iter().map(renumbered).collect()
+    }
+
+    /// Its checks, but for those that it will inherit under the same name, and that bear no comment.
+    fn own_checks(&self, inherited: &[CheckConstraint]) -> Vec<CheckConstraint> {
         let kept = |check: CheckConstraint| {
             let Some(original) = inherited.iter().find(|it| it.merges_with(&check)) else { return Some(check) };
             let has_comment = self.comments_on_checks.iter().any(|(name, _)| *name == check.name);
             let is_unvalidated = check.is_unvalidated && original.is_unvalidated;
             (has_comment && version::allows(FormatVersion::V3)).then_some(CheckConstraint { is_unvalidated, ..check })
         };
-        self.table.checks.iter().map(renumbered).filter_map(kept).collect()
+        self.checks().into_iter().filter_map(kept).collect()
     }
 }
 
@@ -177,7 +181,7 @@ impl Binder<'_> {
     fn take_in(&mut self, incoming: &Incoming, id: ObjectId, edit: &mut Edit) -> Result<()> {
         self.apply_edit(edit)?;
         incoming.comments.iter().try_for_each(|comment| self.change(comment.clone()))?;
-        self.rows_astray(&incoming.table, id, edit)?;
+        self.rows_astray(&incoming.table, &incoming.checks(), id, edit)?;
         if incoming.must_be_copied {
             let name = &incoming.table.name.name;
             let message =

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use model::catalog::{CatalogChange, CheckConstraint, NamedPartition, Part, Relation, Subject};
 use model::version::{self, FormatVersion};
-use model::{LockMode, ObjectId, Result, SqlError, SqlState};
+use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState};
 
 use crate::binder::Binder;
 
@@ -81,6 +81,20 @@ impl Binder<'_> {
                 let (name, relation) = (&check.name, &partition.name.name);
                 let message = format!("constraint \"{name}\" for relation \"{relation}\" already exists");
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
+            }
+            self.set_checks(partition, checks)?;
+        }
+        Ok(())
+    }
+
+    /// New values of these columns need not pass a NOT VALID check, so no copy of it can stay valid.
+    pub(in crate::define) fn unvalidate_copies(&mut self, table: ObjectId, computed: &[ColumnNumber]) -> Result<()> {
+        for id in self.catalog.descendants(table) {
+            let partition = self.named_partition(id)?;
+            let mut checks = partition.checks.clone();
+            for check in checks.iter_mut().filter(|check| computed.iter().any(|it| check.condition.checks_column(*it)))
+            {
+                check.is_unvalidated |= self.catalog.original_check(id, check).is_some_and(|it| it.is_unvalidated);
             }
             self.set_checks(partition, checks)?;
         }

@@ -5,7 +5,7 @@
 use std::sync::Arc;
 
 use expr::{Column, Expr};
-use model::catalog::{Bounds, Table, changed_meanwhile};
+use model::catalog::{Bounds, CheckConstraint, Table, changed_meanwhile};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use plan::partitions::{is_in_partition, is_within, negated};
@@ -62,27 +62,29 @@ impl Binder<'_> {
     }
 
     /// Has the edit look for rows of `source` that the partition `id` may not hold,
-    /// by its bounds or by a check that `source` lacked.
-    pub(super) fn rows_astray(&self, source: &Arc<Table>, id: ObjectId, edit: &mut Edit) -> Result<()> {
+    /// by its bounds or by a check that `source` lacked. `own_checks` are those that it had, with the numbers of its new table's columns.
+    pub(super) fn rows_astray(
+        &self,
+        source: &Arc<Table>,
+        own_checks: &[CheckConstraint],
+        id: ObjectId,
+        edit: &mut Edit,
+    ) -> Result<()> {
         let root = self.partitioned_root(id).ok_or_else(changed_meanwhile)?;
         let name = &source.name.name;
         let message = format!("partition constraint of relation \"{name}\" is violated by some row");
         edit.violations.push(self.violation(source, &root, message, |values| {
             is_in_partition(&root.partitioning, id, &by_number(&root, values)).map(negated)
         })?);
-        let is_numbered_alike = source
-            .columns
-            .iter()
-            .map(|it| (it.number, &it.name))
-            .eq(root.columns.iter().map(|it| (it.number, &it.name)));
-        for holder in self.catalog.ancestors(id).into_iter().filter_map(|id| self.catalog.get(id)) {
+        let holders = self.catalog.ancestors(id);
+        let inherited = holders.first().map(|parent| self.checks_of(*parent)).unwrap_or_default();
+        for holder in holders.into_iter().filter_map(|id| self.catalog.get(id)) {
             for check in holder.checks().iter().filter(|it| self.catalog.original_check(holder.id(), it).is_none()) {
-                if is_numbered_alike
-                    && source.checks.iter().any(|own| own.condition == check.condition && !own.is_unvalidated)
-                {
-                    continue;
+                let may_have_exceptions = inherited.iter().any(|it| it.merges_with(check) && it.is_unvalidated);
+                let is_as_strict = |own: &CheckConstraint| may_have_exceptions || !own.is_unvalidated;
+                if !own_checks.iter().any(|own| own.condition == check.condition && is_as_strict(own)) {
+                    edit.validations.push(self.validation(source, &root, holder.id(), check));
                 }
-                edit.validations.push(self.validation(source, &root, holder.id(), check));
             }
         }
         Ok(())
