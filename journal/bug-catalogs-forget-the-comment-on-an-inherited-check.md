@@ -9,6 +9,7 @@
 - **What lost:** A comment that names the table's check would need no copy. But release 0.2 would refuse a commit that this build accepts, so it needs a new format version.
 - **Tests:** `promise/catalogs-forget-the-comment-on-an-inherited-check.sql` and `promise/dump-keeps-the-comments-on-the-checks-of-partitions.py`.
 - **Cost:** The first comment on an inherited check, and its removal, lock the partition as an ALTER does. The first also waits for updates of the table.
-  A coordinator of release 0.2 takes a copy for the partition's own check, so it leaves that behind when it drops the original.
+  A coordinator of release 0.2 takes a copy for the partition's own check, so it leaves that behind when it drops or renames the original.
+  An independent review kept the fix even so: it takes a cluster of mixed builds, no row is lost, and the check that is left is listed and can be dropped.
 - **Left:** For the sake of dumps, a copy is listed as local, and one that is NOT VALID can be dropped by itself. Listed as inherited, such a one had its comment restored before the check.
-  A partition can have no comment on an inherited key.
+  A partition can have [no comment on an inherited key](bug-catalogs-forget-the-comment-on-an-inherited-key.md). ALTER COLUMN TYPE keeps the comment on a copy, which PostgreSQL loses.
