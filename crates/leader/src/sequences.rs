@@ -173,9 +173,7 @@ impl Counters {
     fn tidy(&self, catalog: &Catalog) -> Vec<CatalogChange> {
         let mut counts = self.counts.lock();
         counts.retain(|id, count| Arc::strong_count(count) > 1 || catalog.counters_of(*id).next().is_some());
-        let is_orphan = |id| catalog.sequence(id).is_none() && !counts.contains_key(&id);
-        let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
-        orphans.take(MOST_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+        remove_orphans(catalog, |id| counts.contains_key(&id))
     }
 
     /// The changes that remove the counters whose definitions were rolled back in this term.
@@ -204,8 +202,34 @@ impl Counters {
     }
 }
 
+/// The changes that remove some of the counters which have no sequence, and which this term has not used.
+fn remove_orphans(catalog: &Catalog, is_used: impl Fn(ObjectId) -> bool) -> Vec<CatalogChange> {
+    let is_orphan = |id| catalog.sequence(id).is_none() && !is_used(id);
+    let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
+    orphans.take(MOST_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+}
+
 /// How many values to reserve beyond those that are wanted now.
 fn reserve(options: &SequenceOptions, given: u64) -> u64 {
     let most = (options.length() / RESERVES_IN_A_SEQUENCE).min(MOST_RESERVE.into()) as u64;
     given.min(most).max(LEAST_RESERVE)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn many_counters_without_a_sequence_are_removed_by_several_commits() {
+        let position = Position { last_value: 1, is_called: true };
+        let counter = |id| Counter { sequence: ObjectId(id), generation: 0 };
+        let made: Vec<_> = (0..2501).map(|id| CatalogChange::SetCounter(counter(id), Some(position))).collect();
+        let mut catalog = Catalog::default().with(&made).unwrap();
+        for expected in [1000, 1000, 500, 0] {
+            let changes = remove_orphans(&catalog, |id| id == ObjectId(7));
+            assert_eq!(changes.len(), expected);
+            catalog = catalog.with(&changes).unwrap();
+        }
+        assert_eq!(catalog.counters().collect::<Vec<_>>(), [counter(7)]);
+    }
 }

@@ -1,10 +1,13 @@
 //! Whatever the coordinators accept, they can replicate and load again.
 
+use std::collections::BTreeMap;
 use std::fs;
 
+use redb::{Database, ReadableDatabase, ReadableTable, TableDefinition};
 use testbed::{Cluster, Role, Session, sqlstate};
 
 use crate::LEDGERLINE;
+use crate::damage::raft_file;
 
 /// Runs a statement for 0, 1, 2 and so on, and returns how many were accepted before one got 54000.
 async fn fill(session: &Session, most: usize, statement: impl Fn(usize) -> String) -> usize {
@@ -60,4 +63,37 @@ async fn a_full_catalog_still_takes_a_password_and_a_first_value_of_a_sequence()
     session.run("ALTER ROLE ann PASSWORD 'secret'").await;
     assert_eq!(session.value("SELECT nextval('s')").await, "1");
     session.run("DROP TABLE a CASCADE").await;
+}
+
+/// The size of each entry that some coordinator of a stopped cluster has in its log.
+fn entry_sizes(cluster: &Cluster) -> BTreeMap<u64, usize> {
+    let mut sizes = BTreeMap::new();
+    for id in 0..3 {
+        let database = Database::open(raft_file(cluster, id)).unwrap();
+        let transaction = database.begin_read().unwrap();
+        let entries = transaction.open_table(TableDefinition::<u64, &[u8]>::new("entries")).unwrap();
+        let entries = entries.iter().unwrap().map(Result::unwrap);
+        sizes.extend(entries.map(|(index, bytes)| (index.value(), bytes.value().len())));
+    }
+    sizes
+}
+
+#[tokio::test]
+async fn the_counters_of_sequences_that_were_rolled_back_are_not_left_for_the_next_term() {
+    const SEQUENCES: usize = 200;
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE SEQUENCE kept").await;
+    for _ in 0..SEQUENCES {
+        session.run("BEGIN; CREATE SEQUENCE undone; SELECT nextval('undone'); ROLLBACK").await;
+    }
+    cluster.down().await;
+    let before = *entry_sizes(&cluster).last_key_value().unwrap().0;
+
+    // No view shows the counters. But a term's first draw removes those that are left, at over ten bytes each.
+    cluster.up().await;
+    cluster.connect().await.run("SELECT nextval('kept')").await;
+    cluster.down().await;
+    let largest = *entry_sizes(&cluster).split_off(&(before + 1)).values().max().unwrap();
+    assert!(largest < 5 * SEQUENCES, "an entry of {largest} bytes");
 }

@@ -39,7 +39,7 @@ fn put_back(files: &BTreeMap<PathBuf, Vec<u8>>) {
     files.iter().for_each(|(path, bytes)| fs::write(path, bytes).unwrap());
 }
 
-fn raft_file(cluster: &Cluster, id: usize) -> PathBuf {
+pub fn raft_file(cluster: &Cluster, id: usize) -> PathBuf {
     cluster.dir().join(format!("h{id}/coordinator-{id}/raft.redb"))
 }
 
