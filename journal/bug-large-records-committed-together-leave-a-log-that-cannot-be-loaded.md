@@ -12,4 +12,4 @@ repeated by hand: with 13 to 24 sessions and kills after 2 to 8 s, the cluster w
 
 **Cost.** A large commit may wait for others, and for a snapshot. Each record is measured once more.
 
-openraft drops a request for a snapshot while it builds one. If an installed snapshot had overtaken that one, the purge waited for a thousand more entries, and large commits with it. The request is now repeated. This was found by reading, and has no test.
+openraft drops a request for a snapshot while it builds one. If an installed snapshot had overtaken that one, the purge waited for a thousand more entries, and large commits with it. The request is now repeated. This was found by reading, and `a_snapshot_is_asked_for_again_if_an_overtaken_one_was_still_being_built` stages it.

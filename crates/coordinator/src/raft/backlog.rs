@@ -72,9 +72,21 @@ impl Backlog {
 
 #[cfg(test)]
 mod tests {
+    use bytes::Bytes;
     use futures::FutureExt;
+    use model::{ClusterId, CoordinatorId};
+    use openraft::alias::{CommittedLeaderIdOf, SnapshotOf};
+    use openraft::errors::{RPCError, ReplicationClosed, StreamingError};
+    use openraft::network::RPCOption;
+    use openraft::raft::{AppendEntriesRequest, AppendResult, SnapshotResponse, VoteRequest, VoteResponse};
+    use openraft::{EmptyNode, EntryPayload, RaftNetworkFactory, RaftNetworkV2, Snapshot};
+    use protocol::ClusterState;
+    use tokio::time::timeout;
 
     use super::*;
+    use crate::History;
+    use crate::raft::disk::encode;
+    use crate::raft::{Entry, LogId, Machine, SnapshotMeta, Store, Types, Vote, settings};
 
     #[test]
     fn a_large_record_waits_until_those_before_it_are_applied_and_purged() {
@@ -88,5 +100,93 @@ mod tests {
         assert!((&mut second).now_or_never().is_none());
         backlog.purged_at.send_replace(log_bytes);
         assert!(second.now_or_never().is_some());
+    }
+
+    /// A standby that stands for no election calls nobody.
+    struct NoNetwork;
+
+    impl RaftNetworkFactory<Types> for NoNetwork {
+        type Network = NoNetwork;
+
+        async fn new_client(&mut self, _: CoordinatorId, _: &EmptyNode) -> NoNetwork {
+            NoNetwork
+        }
+    }
+
+    impl RaftNetworkV2<Types> for NoNetwork {
+        type SnapshotData = Bytes;
+
+        async fn append_entries(
+            &mut self,
+            _: AppendEntriesRequest<Types>,
+            _: RPCOption,
+        ) -> Result<AppendResult<Types>, RPCError<Types>> {
+            unreachable!()
+        }
+
+        async fn vote(&mut self, _: VoteRequest<Types>, _: RPCOption) -> Result<VoteResponse<Types>, RPCError<Types>> {
+            unreachable!()
+        }
+
+        async fn full_snapshot(
+            &mut self,
+            _: Vote,
+            _: SnapshotOf<Types, Bytes>,
+            _: impl Future<Output = ReplicationClosed> + Send + 'static,
+            _: RPCOption,
+        ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+            unreachable!()
+        }
+    }
+
+    fn id(index: u64) -> LogId {
+        LogId::new(CommittedLeaderIdOf::<Types>::new(1), index)
+    }
+
+    fn leaders_vote() -> Vote {
+        Vote::new_committed(1, CoordinatorId(1))
+    }
+
+    /// Plays the leader, and returns when the standby has applied the entry.
+    async fn commit(raft: &Raft, index: u64) {
+        let entries = vec![Entry { log_id: id(index), payload: EntryPayload::Blank }];
+        let prev_log_id = index.checked_sub(1).map(id);
+        let request =
+            AppendEntriesRequest { vote: leaders_vote(), prev_log_id, entries, leader_commit: Some(id(index)) };
+        raft.append_entries(request).await.unwrap().unwrap();
+        raft.wait(None).applied_index(Some(index), "the entry").await.unwrap();
+    }
+
+    #[test]
+    fn a_snapshot_is_asked_for_again_if_an_overtaken_one_was_still_being_built() {
+        // A snapshot is encoded on a blocking thread. While the test keeps the only one, none is finished.
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().max_blocking_threads(1).build();
+        runtime.unwrap().block_on(async {
+            let dir = tempfile::tempdir().unwrap();
+            let store = Store::open(dir.path(), ClusterId(1)).unwrap();
+            let (machine, applied) = Machine::new(store.clone()).unwrap();
+            let raft = Raft::new(CoordinatorId(0), Arc::new(settings()), NoNetwork, store, machine).await.unwrap();
+            let (release, released) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || released.recv());
+
+            commit(&raft, 0).await;
+            raft.trigger().snapshot().await.unwrap();
+            commit(&raft, 1).await;
+            let meta = SnapshotMeta { last_log_id: Some(id(5)), ..SnapshotMeta::default() };
+            let snapshot = encode(&(ClusterState::default(), History::default())).unwrap().into();
+            raft.install_full_snapshot(leaders_vote(), Snapshot { meta, snapshot }).await.unwrap();
+            commit(&raft, 6).await;
+
+            let log_bytes = MOST_UNPURGED_BYTES + 1;
+            let bulky = watch::Sender::new(Arc::new(Applied { log_bytes, ..Applied::clone(&applied.borrow()) }));
+            let backlog = Backlog::new();
+            tokio::spawn(backlog.clone().purge_when_bulky(raft.clone(), bulky.subscribe()));
+            // Raft takes its requests in order, so it has dropped the first for a snapshot by the end of these.
+            commit(&raft, 7).await;
+            commit(&raft, 8).await;
+            drop(release);
+            let turn = timeout(20 * ASK_AGAIN_AFTER, backlog.admit(SMALL_RECORD_BYTES + 1, || log_bytes)).await;
+            assert!(turn.is_ok(), "a large record still waits for the purge");
+        });
     }
 }
