@@ -282,9 +282,15 @@ impl RaftNetworkV2<Types> for Link {
 
 #[cfg(test)]
 mod tests {
+    use std::cell::Cell;
+    use std::time::SystemTime;
+
     use openraft::alias::CommittedLeaderIdOf;
+    use protocol::ClusterState;
 
     use super::*;
+    use crate::history::{Change, Event, History};
+    use crate::raft::disk::{decode, encode};
 
     #[test]
     fn entries_that_no_leader_could_have_are_refused() {
@@ -301,5 +307,28 @@ mod tests {
         assert!(!is_taken(None, &[(2, 6)]), "there is a gap at the start");
         assert!(!is_taken(Some((3, 6)), &[(2, 7)]), "the terms fall");
         assert!(!is_taken(Some((5, 6)), &[]), "the term is not yet won");
+    }
+
+    #[test]
+    fn a_snapshot_for_which_there_is_never_room_is_let_through_in_the_end_and_a_damaged_one_is_not() {
+        thread_local!(static HAS_ROOM: Cell<bool> = const { Cell::new(true) });
+        model::codec::set_room_check(|_| HAS_ROOM.get());
+        let event = Event { at: SystemTime::UNIX_EPOCH, term: Term(1), change: Change::Elected(CoordinatorId(0)) };
+        // A small snapshot is decoded without asking for room.
+        let history = History { events: std::iter::repeat_n(event, 100_000).collect(), ..History::default() };
+        let state = Bytes::from(encode(&(ClusterState::default(), history)).unwrap());
+        let long_ago = Some(Instant::now() - ROOM_PATIENCE - Duration::from_millis(1));
+
+        HAS_ROOM.set(false);
+        let refused_since = Mutex::new(None);
+        assert_eq!(try_snapshot(&state, &refused_since).unwrap_err().state, SqlState::OUT_OF_MEMORY);
+        assert!(refused_since.lock().is_some());
+        assert_eq!(try_snapshot(&state, &Mutex::new(long_ago)), Ok(()));
+        assert!(decode::<(ClusterState, History)>(&state).is_err(), "to install it must stop the process");
+
+        HAS_ROOM.set(true);
+        assert_eq!(try_snapshot(&state, &refused_since), Ok(()));
+        assert!(refused_since.lock().is_none());
+        assert!(try_snapshot(&state.slice(..100), &Mutex::new(long_ago)).is_err());
     }
 }
