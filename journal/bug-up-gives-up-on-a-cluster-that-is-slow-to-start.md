@@ -7,4 +7,4 @@ said that the coordinators were waiting for them, and suggested `declare-lost`. 
 
 **Fix.** The seconds count from the first sight of the error. It costs nothing.
 
-**Test.** Only that one, under load. No test stages a leader that is starved for just so long.
+**Test.** `an_error_in_a_status_that_was_slow_to_come_still_gets_its_patience`, in `cli/src/up.rs`.

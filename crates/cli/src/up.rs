@@ -197,10 +197,7 @@ fn agree<T: PartialEq + std::fmt::Display>(dir: &Path, flag: &str, given: Option
 
 async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTreeMap<HostId, Child>) -> Result<Status> {
     let network = cluster.network()?;
-    let began = Instant::now();
-    let mut writable_since = None;
-    let mut blocked_since = None;
-    loop {
+    let look = async || {
         // Looked at every time round, since a host that was killed a moment ago may have still seemed alive.
         for (host, folder) in &cluster.hosts {
             let name = &cluster.config.host(*host).name;
@@ -211,7 +208,17 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
             }
         }
         sleep(POLL_INTERVAL).await;
-        let status = Status::of(cluster, &network).await;
+        Ok(Status::of(cluster, &network).await)
+    };
+    wait_until_writable(dir, look).await
+}
+
+async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<Status>) -> Result<Status> {
+    let began = Instant::now();
+    let mut writable_since = None;
+    let mut blocked_since = None;
+    loop {
+        let status = look().await?;
         let has_stragglers =
             status.processes.iter().any(|process| matches!(process.state, State::Silent | State::Down));
         if status.takes_writes
@@ -250,4 +257,25 @@ pub fn check_alive(name: &str, host: &mut Child) -> Result<()> {
     let mut complaint = String::new();
     host.stderr.take().map(|mut stderr| stderr.read_to_string(&mut complaint)).transpose()?;
     bail!("host {name} stopped ({status}): {}", complaint.trim().trim_start_matches("error: "))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn an_error_in_a_status_that_was_slow_to_come_still_gets_its_patience() {
+        let mut is_first = true;
+        let look = async || {
+            let mut status = Status::default();
+            if std::mem::take(&mut is_first) {
+                sleep(ERROR_PATIENCE + POLL_INTERVAL).await;
+                status.error = Some("the coordinators wait for a host".to_owned());
+            } else {
+                status.takes_writes = true;
+            }
+            Ok(status)
+        };
+        wait_until_writable(Path::new("cluster"), look).await.unwrap();
+    }
 }

@@ -35,6 +35,7 @@ const LIVE_HOST_PATIENCE: Duration = Duration::from_secs(5);
 const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]
+#[cfg_attr(test, derive(Default))]
 pub struct Status {
     pub dsn: String,
     /// These two spread their clients over the coordinators.
