@@ -10,4 +10,4 @@
 
 **Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before. A table that was attached earlier has lost its order already.
 
-Below cluster version 3, a table whose columns are in another order is refused (55000). The version is asked again after that refusal, since a raise between two questions would have let the table in without its order. No test can stage that moment.
+Below cluster version 3, a table whose columns are in another order is refused (55000). The version is asked again after that refusal, since a raise between two questions would have let the table in without its order. `a_table_is_refused_or_keeps_its_order_of_columns_whenever_the_version_rises` stages each such moment.
