@@ -473,7 +473,24 @@ impl Drop for Stall<'_> {
 
 #[cfg(test)]
 mod tests {
+    use interconnect::{Credentials, Network};
+    use model::config::ClusterConfig;
+    use model::directory::Directory;
+    use model::{ClusterId, HostId, Slot};
+    use protocol::{Incarnation, Place};
+
     use super::*;
+
+    /// Stands for a write set.
+    struct Request(u32);
+
+    model::declare_format!(call Request(0 => number: u32));
+
+    impl Call for Request {
+        type Reply = Mirrored;
+        const NAME: &'static str = "request";
+        const LANE: Lane = Lane::Log;
+    }
 
     #[test]
     fn a_cancelled_prepare_does_not_take_the_stall_of_its_repeat_with_it() {
@@ -482,5 +499,32 @@ mod tests {
         let _repeat = stalls.begin(Epoch(1));
         drop(cancelled);
         assert_eq!(stalls.since.lock().len(), 1);
+    }
+
+    #[tokio::test]
+    async fn a_mirror_that_keeps_lacking_memory_fails_the_transaction_and_is_not_taken_for_stalled() {
+        let cluster = ClusterId(1);
+        let [network, of_mirror] = [(); 2].map(|()| Network::new(Credentials::new(cluster, b"key", None)));
+        let port = of_mirror.listen("127.0.0.1:0").await.unwrap().port();
+        let mut config = ClusterConfig::loopback(cluster, 2, 1, 1024).unwrap();
+        let [here, there] = [0, 1].map(|host| Place { host: HostId(host), slot: Slot(0) });
+        let address = config.slot_address(there.host, there.slot);
+        config.hosts[1].port += port - address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+        let dir = tempfile::tempdir().unwrap();
+        let server = Server::open(&Directory::new(Arc::new(config)), SegmentId(0), here, dir.path(), &network).unwrap();
+
+        // Each request notes since when the primary has been counting a stall.
+        let stalled_since = Arc::new(Mutex::new(Vec::new()));
+        let (primary, seen) = (server.clone(), stalled_since.clone());
+        of_mirror.handle(move |Request(_)| {
+            seen.lock().extend(primary.stalls.since.lock().values().copied());
+            std::future::ready(Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")))
+        });
+        let mirror = Member { place: there, incarnation: Incarnation(1) };
+        let outcome = timeout(Duration::from_secs(60), send_to_mirror(&server, mirror, Epoch(1), &Request(0))).await;
+        let error = outcome.expect("it is still being sent").err().unwrap();
+        assert_eq!(error.state, SqlState::OUT_OF_MEMORY);
+        let stalled_since = stalled_since.lock();
+        assert!(stalled_since.len() > 1 && stalled_since.is_sorted_by(|before: &Instant, after| before < after));
     }
 }
