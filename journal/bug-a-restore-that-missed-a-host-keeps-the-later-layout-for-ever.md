@@ -6,6 +6,6 @@
 
 **Fix.** It is unconfirmed until a leader has that version or a later one, and a host goes back to its last confirmed layout when it starts. Going back while running was rejected: the hosts that had not yet done so would teach it to the others again.
 
-**Test.** The reproduction.
+**Test.** The reproduction. At first each confirmation failed on a read-only disk, which `a_layout_that_is_confirmed_already_needs_no_write` shows.
 
 **Cost.** A host that restarts before it has met a leader asks the other hosts again. Format: the file `layout.confirmed`, which an older build ignores.

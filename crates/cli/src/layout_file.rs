@@ -89,3 +89,32 @@ pub fn follow(dir: PathBuf, directory: Directory) -> io::Result<()> {
     };
     std::thread::Builder::new().name("layout".to_owned()).spawn(keep_reading).map(drop)
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Read;
+    use std::process::{Command, Stdio};
+
+    use super::*;
+
+    #[test]
+    fn a_layout_that_is_confirmed_already_needs_no_write() {
+        let folder = tempfile::tempdir().unwrap();
+        // The disk is mounted for as long as this child's input is open, and only in its namespace.
+        let mut mounter = Command::new("unshare");
+        mounter.args(["--mount", "sh", "-c", "mount -t tmpfs -o ro none \"$0\" && echo && exec cat"]);
+        let mut mounter = mounter.arg(folder.path()).stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().unwrap();
+        if mounter.stdout.take().unwrap().read_exact(&mut [0]).is_ok() {
+            let read_only = PathBuf::from(format!("/proc/{}/root{}", mounter.id(), folder.path().display()));
+            assert_eq!(
+                File::create(read_only.join(LAYOUT_FILE)).unwrap_err().kind(),
+                io::ErrorKind::ReadOnlyFilesystem
+            );
+            confirm(&read_only).unwrap();
+            forget_unconfirmed(&read_only).unwrap();
+        } else {
+            assert!(std::env::var_os("CI").is_none(), "mounting a disk needs root");
+        }
+        mounter.wait().unwrap();
+    }
+}
