@@ -47,3 +47,24 @@ fn hang_up(descriptor: RawFd) {
     // The runtime's own sockets have no such address.
     let _ = socket.local_addr().and_then(|_| socket.shutdown(Shutdown::Both));
 }
+
+#[cfg(test)]
+mod tests {
+    use std::io::Write;
+    use std::net::TcpListener;
+    use std::os::unix::net::UnixStream;
+
+    use super::*;
+
+    #[test]
+    fn a_connection_is_ended_and_a_socket_of_the_runtime_is_not() {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        let mut connection = TcpStream::connect(listener.local_addr().unwrap()).unwrap();
+        // Tokio passes signals through such a pair, and panics if it ends.
+        let (mut of_runtime, _other_end) = UnixStream::pair().unwrap();
+        hang_up(connection.as_raw_fd());
+        hang_up(of_runtime.as_raw_fd());
+        assert!(connection.write_all(b"x").is_err());
+        assert!(of_runtime.write_all(b"x").is_ok());
+    }
+}
