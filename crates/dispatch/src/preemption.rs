@@ -72,3 +72,22 @@ impl<T> Future for Task<T> {
         self.handle.poll_unpin(context)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::time::Instant;
+
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 1)]
+    async fn a_long_statement_never_stops_offering_its_threads_place() {
+        let threads = SessionThreads::default();
+        let is_offered = |_| {
+            let began = Instant::now();
+            threads.leave(&mut || ());
+            began.elapsed() >= HANDOVER
+        };
+        let offers: Vec<_> = (0..1024).map(is_offered).collect();
+        assert!(offers.chunks(MOST_TURNS_PER_HANDOVER as usize).all(|turns| turns.contains(&true)));
+    }
+}

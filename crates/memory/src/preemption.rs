@@ -309,4 +309,14 @@ mod tests {
         });
         assert_eq!((outcome, pool.has_left.get()), (Ok(()), false));
     }
+
+    #[test]
+    fn a_query_may_wait_for_a_turn_though_the_whole_pool_is_lent() {
+        let broker = Broker::unguarded(64 << 20, std::env::temp_dir());
+        let query = broker.account(0, false);
+        let _held: Vec<_> = (0..=26).rev().filter_map(|power| query.require(1 << power).ok()).collect();
+        assert!(query.require(1).is_err());
+        let reserve = |stretch: &Stretch| stretch.reserve_for_waiting(0, false).map(drop);
+        assert_eq!(query.preemptible(&Pool::default(), || with_stretch(reserve)), Ok(()));
+    }
 }
