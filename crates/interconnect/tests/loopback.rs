@@ -234,6 +234,26 @@ async fn a_sender_that_is_starved_for_a_while_is_not_taken_for_one_that_has_gone
     assert_eq!(rows.unwrap().unwrap().rows(), 10);
 }
 
+#[tokio::test]
+async fn a_starved_peer_whose_kernel_still_acknowledges_has_no_stalled_link() {
+    let (here, _) = peer(1).await;
+    let starved = tokio::runtime::Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (there, address) = starved.spawn(peer(1)).await.unwrap();
+    there.handle(|Echo(bytes)| async move { Ok(bytes) });
+    here.call(&address, &Echo(Bytes::new())).await.unwrap();
+    // It keeps its only thread until a routine check of the connection has gone unanswered for a round.
+    let (began, has_begun) = tokio::sync::oneshot::channel();
+    starved.spawn(async move {
+        began.send(()).unwrap();
+        std::thread::sleep(std::time::Duration::from_secs(18));
+    });
+    has_begun.await.unwrap();
+    let answer = here.call(&address, &Echo(Bytes::new())).await;
+    starved.shutdown_background();
+    answer.unwrap();
+    assert!(here.take_stalled_peers().is_empty());
+}
+
 /// Holds this process's connections to `address` to 20 kB a second, as BBR does after a spell of loss.
 fn make_connections_crawl(address: &str) {
     use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};
