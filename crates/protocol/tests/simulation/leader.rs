@@ -147,6 +147,15 @@ impl Leader {
         self.detector.has_two_whole_copies(now - self.elected_at, &self.state, segment)
     }
 
+    pub fn awaits_switchover(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
+        self.detector.awaits_switchover(now - self.elected_at, &self.state, segment, place)
+    }
+
+    /// As a transaction does whose snapshot is older than a sort, and which never ends.
+    pub fn hold_off_switchovers(&mut self, segment: SegmentId) {
+        self.gate.note_sort(segment, self.state.last_commit(segment));
+    }
+
     pub fn last_report(&self, segment: SegmentId, place: Place) -> Option<&Report> {
         self.detector.last_report(segment, place)
     }

@@ -519,6 +519,31 @@ fn a_tail_and_an_old_copy_make_a_whole_one() {
 }
 
 #[test]
+fn late_answers_do_not_restart_the_wait_after_which_a_home_without_a_role_counts_as_up() {
+    for seed in SEEDS {
+        let (mut world, homes) = busy_cluster(seed, 6, 2);
+        for home in homes {
+            world.cut_power(home.host);
+            wait(&mut world, 60);
+        }
+        world.leader_mut().hold_off_switchovers(SEGMENT);
+        world.dead_hosts.clear();
+        let [mirror, spare] = homes;
+        let mirror_is_home =
+            |world: &World| world.state.membership(SEGMENT).mirror.is_some_and(|it| it.place == mirror);
+        within(&mut world, 60, |world| mirror_is_home(world) && world.has_two_whole_members(SEGMENT));
+        for _ in 0..4 {
+            wait(&mut world, 5);
+            world.folders.get_mut(&(SEGMENT, mirror)).unwrap().is_paused = true;
+            wait(&mut world, 2);
+            world.folders.get_mut(&(SEGMENT, mirror)).unwrap().is_paused = false;
+        }
+        assert!(mirror_is_home(&world), "seed {seed}");
+        within(&mut world, 5, |world| world.leader().awaits_switchover(world.now, SEGMENT, spare));
+    }
+}
+
+#[test]
 fn a_commit_across_four_thousand_segments_is_a_small_record() {
     let txn = TxnId { term: Term(9), sequence: 1 << 30 };
     let (segments, storages) = ((0..4000).collect(), vec![StorageId(1 << 50)]);
