@@ -686,6 +686,18 @@ async fn statistics_do_not_tell_what_was_deleted_before_a_grant() {
 }
 
 #[tokio::test]
+async fn statistics_show_their_values_again_once_the_deleted_rows_are_vacuumed() {
+    let (_cluster, admin, ann) = admin_and_ann().await;
+    admin.run("CREATE TABLE t AS SELECT n, 7 AS account FROM generate_series(1, 30000) n").await;
+    admin.run("DELETE FROM t WHERE n % 50 = 0; GRANT SELECT ON t TO ann").await;
+    let shown = "SELECT concat(most_common_vals, histogram_bounds) FROM pg_stats WHERE attname = 'account'";
+    ann.value(shown).await;
+    // This changes no row, so statistics that were kept from the first look would seem current.
+    admin.run("VACUUM t").await;
+    assert!(ann.value(shown).await.contains('7'));
+}
+
+#[tokio::test]
 async fn a_caller_cannot_choose_what_the_names_in_a_function_mean() {
     let (_cluster, admin, ann) = admin_and_ann().await;
     for sql in [
