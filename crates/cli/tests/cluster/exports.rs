@@ -65,3 +65,12 @@ async fn a_product_with_a_long_literal_keeps_its_places_in_parquet() {
         "7.09589999999999929041 8.4474999999999999996621"
     );
 }
+
+/// The unit is only read, since the tests have no systemd to run it.
+#[test]
+fn the_documented_unit_says_how_to_make_the_load_folder_writable() {
+    let unit =
+        include_str!("../../../../docs/deploy.md").split("```").find(|block| block.contains("[Service]")).unwrap();
+    let has = |key: &str| unit.lines().any(|line| line.trim_start_matches('#').starts_with(key));
+    assert!(!has("DynamicUser=yes") || has("ReadWritePaths=") && has("SupplementaryGroups="));
+}
