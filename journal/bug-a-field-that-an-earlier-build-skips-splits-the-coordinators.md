@@ -4,4 +4,4 @@
 
 **Cause.** A `Replace` applies only while the relation is as its sender saw it, and the earlier build skipped the fields that it did not know.
 
-**Fix, tests and cost.** Those fields [belong to version 3](bug-catalogs-diverge-in-a-rolling-upgrade.md), so no build that would skip one ever meets it.
+**Fix, tests and cost.** Those fields [belong to version 3](bug-catalogs-diverge-in-a-rolling-upgrade.md), so no build that would skip one ever meets it. The tests are named there.
