@@ -1,15 +1,15 @@
 # What reviews found and did not mend
 
-An independent review judged each finding that had neither a fix nor a test. Those that cheap SQL can show have a reproduction and a `bug-NAME.md`. These are the others.
+An independent review judged each finding that had neither a fix nor a test. Those that are bugs now have a reproduction and a `bug-NAME.md`.
 
-## Bugs without a test
+## Bugs that a test shows only in part
 
 They are in the README's known issues.
 
-| Bug | Why it has no test |
+| Bug | What its expected failure leaves out |
 | --- | --- |
-| Fixes that wait for `raise-version` | Each has a test at the newest version. They need forms that 220bd883 cannot read, and `docs/deploy.md` lists them. |
-| asyncpg and JDBC's large writes wait for a machine without power | [No fix is possible](suspicions-neighbours.md) in a server or a DSN. |
+| [Fixes that wait for `raise-version`](bug-an-upgraded-cluster-keeps-some-bugs-until-its-version-is-raised.md) | It shows three of those that `docs/deploy.md` lists. Each of the others has a test at the newest version. |
+| [Drivers that wait for a machine without power](bug-asyncpg-waits-for-a-machine-that-has-lost-power.md) | It shows asyncpg, and not JDBC's large write. |
 
 ## Not bugs
 
