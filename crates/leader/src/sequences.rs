@@ -178,13 +178,13 @@ impl Counters {
 
     /// The changes that remove the counters whose definitions were rolled back in this term.
     fn abandoned_counters(&self) -> Vec<CatalogChange> {
-        let has_ended = |_: &Counter, txn: &mut TxnId| self.leader.status(*txn) != Some(TxnStatus::InProgress);
-        let ended: Vec<_> = self.provisional.lock().extract_if(.., has_ended).take(MOST_REMOVED_AT_ONCE).collect();
+        let has_ended = |txn| self.leader.status(txn) != Some(TxnStatus::InProgress);
+        let ended = take_ended(&mut self.provisional.lock(), has_ended);
         // It is read after their ends, and so has whatever they committed.
         let catalog = self.log.read(|state| state.catalog().clone());
         let is_unused =
             |counter: &Counter| catalog.sequence(counter.sequence).is_none_or(|it| it.counter() != *counter);
-        let unused = ended.into_iter().map(|(counter, _)| counter).filter(is_unused);
+        let unused = ended.into_iter().filter(is_unused);
         unused.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
     }
 
@@ -209,6 +209,12 @@ fn remove_orphans(catalog: &Catalog, is_used: impl Fn(ObjectId) -> bool) -> Vec<
     orphans.take(MOST_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
 }
 
+/// Takes some of the counters whose transactions have ended, and leaves the others for a later call.
+fn take_ended(provisional: &mut BTreeMap<Counter, TxnId>, has_ended: impl Fn(TxnId) -> bool) -> Vec<Counter> {
+    let ended = provisional.extract_if(.., |_, txn| has_ended(*txn));
+    ended.take(MOST_REMOVED_AT_ONCE).map(|(counter, _)| counter).collect()
+}
+
 /// How many values to reserve beyond those that are wanted now.
 fn reserve(options: &SequenceOptions, given: u64) -> u64 {
     let most = (options.length() / RESERVES_IN_A_SEQUENCE).min(MOST_RESERVE.into()) as u64;
@@ -217,12 +223,27 @@ fn reserve(options: &SequenceOptions, given: u64) -> u64 {
 
 #[cfg(test)]
 mod tests {
+    use model::Term;
+
     use super::*;
+
+    fn counter(id: u32) -> Counter {
+        Counter { sequence: ObjectId(id), generation: 0 }
+    }
+
+    #[test]
+    fn many_counters_that_are_abandoned_together_are_removed_by_several_commits() {
+        let txn = |id: u32| TxnId { term: Term(1), sequence: id.into() };
+        let mut provisional: BTreeMap<_, _> = (0..2501).map(|id| (counter(id), txn(id))).collect();
+        for expected in [1000, 1000, 500, 0] {
+            assert_eq!(take_ended(&mut provisional, |it| it != txn(7)).len(), expected);
+        }
+        assert_eq!(Vec::from_iter(provisional), [(counter(7), txn(7))]);
+    }
 
     #[test]
     fn many_counters_without_a_sequence_are_removed_by_several_commits() {
         let position = Position { last_value: 1, is_called: true };
-        let counter = |id| Counter { sequence: ObjectId(id), generation: 0 };
         let made: Vec<_> = (0..2501).map(|id| CatalogChange::SetCounter(counter(id), Some(position))).collect();
         let mut catalog = Catalog::default().with(&made).unwrap();
         for expected in [1000, 1000, 500, 0] {
