@@ -8,6 +8,7 @@
 and a checkpoint that only shortens the log is put off. A draft that fails is removed.
 
 **Test.** The reproduction. With twice its rows, run by hand, the disks also kept their 32 MiB, and a smaller DELETE then went through.
+The draft has `a_checkpoint_that_does_not_fit_leaves_the_old_log_and_no_draft`.
 
 **Cost.** A nearly full disk refuses some writes that would just have fitted. [A mirror asks too](bug-a-mirror-takes-the-room-kept-for-the-coordinators.md).
 Many copies on one disk that all prepare at the same moment can still take the last room.

@@ -324,3 +324,40 @@ fn next_batch(jobs: &mpsc::Receiver<Job>) -> Option<Vec<Job>> {
     batch.extend(jobs.try_iter());
     Some(batch)
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::disk::Disk;
+    use crate::settings::Medium;
+
+    /// It finds that it has no room only when a file is flushed.
+    struct FullDisk;
+
+    impl Medium for FullDisk {
+        fn flush_file(&self, _: &File) -> io::Result<()> {
+            Err(ErrorKind::StorageFull.into())
+        }
+
+        fn flush_folder(&self, _: &Path) -> io::Result<()> {
+            Ok(())
+        }
+    }
+
+    #[test]
+    fn a_checkpoint_that_does_not_fit_leaves_the_old_log_and_no_draft() {
+        let dir = tempfile::tempdir().unwrap();
+        let files_on = |medium| Files::open(dir.path(), Disk::new(medium), Box::new(|_, _, _| unreachable!())).unwrap();
+        let checkpoint = |horizon| vec![Record::Dropped { horizon: CommitNumber(horizon), storages: Vec::new() }];
+        let Settings { medium, part_bytes, .. } = Settings::default();
+        let path = dir.path().join("log");
+        let mut log = OpenLog::create(&path, &checkpoint(1), part_bytes, &files_on(medium), &|_| {}).unwrap();
+        let before = fs::read(&path).unwrap();
+
+        let rewrite = Job { work: Work::Rewrite(checkpoint(2)), applied: CommitNumber(2) };
+        let error = log.write(&[rewrite], &files_on(Arc::new(FullDisk)), &|_| {}).unwrap_err();
+        assert_eq!(error.kind(), ErrorKind::StorageFull);
+        assert_eq!(fs::read(&path).unwrap(), before);
+        assert!(!path.with_extension("new").exists());
+    }
+}
