@@ -6,6 +6,6 @@
 
 **Fix.** Each peer has its own question. A round waits only for those that it asked, and for at most 12 s.
 
-**Test.** `a_peer_that_is_paused_does_not_put_off_finding_that_another_has_gone`.
+**Test.** `a_peer_that_is_paused_does_not_put_off_finding_that_another_has_gone`. At first a round waited for nothing, and a starved cluster was asked too often: `nobody_is_asked_again_while_a_round_waits_for_a_starved_peer`.
 
 **Cost.** None.

@@ -180,3 +180,43 @@ impl Watch {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use memory::Account;
+    use model::{ClusterId, MotionId, QueryId, SegmentId, Term};
+    use tokio::time::Instant;
+
+    use super::*;
+    use crate::{Credentials, Leg};
+
+    #[tokio::test]
+    async fn nobody_is_asked_again_while_a_round_waits_for_a_starved_peer() {
+        let began = Instant::now();
+        let [here, quick, starved] = [(); 3].map(|()| Network::new(Credentials::new(ClusterId(1), b"key", None)));
+        let mut routes = Vec::new();
+        for (segment, network) in (0..).zip([&here, &quick, &starved]) {
+            routes.push((Site::Segment(SegmentId(segment)), network.listen("127.0.0.1:0").await.unwrap().to_string()));
+        }
+        let (asked, mut questions) = tokio::sync::mpsc::unbounded_channel();
+        quick.handle(move |AtWork(keys)| {
+            let _ = asked.send(());
+            std::future::ready(Ok(vec![Status::AtWork; keys.len()]))
+        });
+        starved.handle(|AtWork(_)| std::future::pending());
+
+        let sites: Vec<_> = routes.iter().map(|(site, _)| *site).collect();
+        let query = QueryId { term: Term(1), sequence: 1, attempt: 0 };
+        let streams = here.streams(query, sites[0], routes, 1 << 20, 2, Account::standalone(1 << 30));
+        let receiver = streams.receiver((MotionId(1), Leg::First), &sites[1..]);
+        for _ in 0..2 {
+            tokio::select! {
+                biased;
+                _ = receiver.next() => panic!("the wait has ended"),
+                _ = questions.recv() => {}
+            }
+        }
+        // A busy machine can only make this longer.
+        assert!(began.elapsed() >= LONGEST_ROUND);
+    }
+}

@@ -72,3 +72,33 @@ impl BlockedLinks {
         host
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use std::task::Poll;
+
+    use futures::FutureExt;
+    use interconnect::Credentials;
+    use model::ClusterId;
+    use model::config::ClusterConfig;
+    use tokio::time::Instant;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_copy_without_a_stalled_link_seldom_wakes_to_look_for_one() {
+        let network = Network::new(Credentials::new(ClusterId(1), b"key", None));
+        let directory = Directory::new(Arc::new(ClusterConfig::loopback(ClusterId(1), 2, 1, 1024).unwrap()));
+        let began = Instant::now();
+        let mut looking = Box::pin(async move { BlockedLinks::default().run(&network, &directory).await });
+        // It starts, looks for the first time, and looks again.
+        let mut wakes = 0;
+        let third_wake = std::future::poll_fn(move |context| {
+            wakes += 1;
+            if wakes == 3 { Poll::Ready(()) } else { looking.poll_unpin(context).map(drop) }
+        });
+        tokio::spawn(third_wake).await.unwrap();
+        // A busy machine can only make this longer.
+        assert!(began.elapsed() >= Duration::from_secs(2));
+    }
+}

@@ -191,3 +191,43 @@ impl Probed {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use interconnect::{Credentials, Network};
+    use model::config::ClusterConfig;
+    use model::directory::Directory;
+    use model::{ClusterId, SegmentId, Slot};
+    use protocol::{Incarnation, Member, Place, Replica};
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_distant_host_gets_a_large_probe_only_after_eight_intervals() {
+        let cluster = ClusterId(1);
+        let [network, of_peer] = [(); 2].map(|()| Network::new(Credentials::new(cluster, b"key", None)));
+        let port = of_peer.listen("127.0.0.1:0").await.unwrap().port();
+        let mut config = ClusterConfig::loopback(cluster, 2, 1, 1024).unwrap();
+        let [here, there] = [0, 1].map(|host| Place { host: HostId(host), slot: Slot(0) });
+        let address = config.slot_address(there.host, there.slot);
+        config.hosts[1].port += port - address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap();
+        let replica = watch::Sender::new(Replica::new(Member { place: here, incarnation: Incarnation(1) }));
+        let peers = Peers::new(Directory::new(Arc::new(config)), SegmentId(0), network, replica.subscribe());
+        let (arrived, mut large_probes) = tokio::sync::mpsc::unbounded_channel();
+        of_peer.handle(|Probe| std::future::ready(Ok(())));
+        of_peer.handle(move |_: BandwidthProbe| {
+            let _ = arrived.send(());
+            std::future::ready(Ok(()))
+        });
+
+        let began = Instant::now();
+        let target = ProbeTarget { place: there, interval: Duration::from_secs(1), bandwidth_probe_interval: None };
+        let probed = Probed { target, answered: began.into(), bandwidth_probes: Mutex::default() };
+        tokio::select! {
+            () = probed.keep_probing(&peers) => unreachable!(),
+            () = sleep(Duration::from_secs(120)) => panic!("no large probe has come"),
+            // A busy machine can only make this longer.
+            _ = large_probes.recv() => assert!(began.elapsed() >= 8 * target.interval),
+        }
+    }
+}
