@@ -1,13 +1,14 @@
 //! An environment with no cluster behind it, for tests of the binder and of whatever consumes its plans.
 
 use std::cell::Cell;
+use std::sync::Arc;
 
-use model::catalog::{Catalog, DEFAULT_SCHEMA, Numbering};
+use model::catalog::{Catalog, DEFAULT_SCHEMA, Numbering, Routine};
 use model::scram::Salt;
 use model::{Result, RoleId, SqlError, Type, Value};
 use plan::logical::Query;
 
-use crate::{Bound, Environment, Parameters, Statement, bind, parse};
+use crate::{Bound, Environment, Parameters, Statement, Survey, bind, parse};
 
 #[derive(Default)]
 pub struct InMemory {
@@ -15,6 +16,8 @@ pub struct InMemory {
     pub context: expr::Context,
     /// How many segments new tables lie on. By default it is all, however many the planner is told there are.
     pub new_table_segments: Option<u16>,
+    /// If this is set, a binding may ask for calls, and every routine's body is taken to do nothing but call this function.
+    pub called_by_routines: Option<String>,
     ids_used: Cell<u64>,
     numbering: Numbering,
 }
@@ -88,6 +91,15 @@ impl Environment for InMemory {
 
     fn new_table_segments(&self) -> u16 {
         self.new_table_segments.unwrap_or(self.segments())
+    }
+
+    fn runs_calls(&self) -> bool {
+        self.called_by_routines.is_some()
+    }
+
+    fn survey(&self, _: &Arc<Routine>) -> Result<Survey> {
+        let called = self.called_by_routines.iter().cloned().collect();
+        Ok(Survey { has_effect: !self.runs_calls(), called, ..Survey::default() })
     }
 
     fn fresh_object(&self) -> model::ObjectId {

@@ -95,6 +95,19 @@ fn a_with_query_is_kept_only_if_it_is_read_twice_or_is_volatile() {
     assert_eq!(kept("WITH t AS (SELECT random()) SELECT * FROM t"), 1);
 }
 
+/// Each default that is drawn in turn costs another binding of the whole statement.
+#[test]
+fn the_defaults_of_several_rows_are_drawn_in_turn_only_for_a_function_that_may_use_a_sequence() {
+    let mut environment = InMemory::new();
+    environment.define("CREATE TABLE t (id serial, n int)").unwrap();
+    environment.define("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'").unwrap();
+    for (called, is_in_turn) in [("currval", true), ("nextval", true), ("random", false), ("current_setting", false)] {
+        environment.called_by_routines = Some(called.to_owned());
+        let bound = environment.bind("INSERT INTO t VALUES (DEFAULT, f()), (DEFAULT, f())", Parameters::Values(&[]));
+        assert_eq!(bound.unwrap().call.unwrap().earlier_effect.is_some(), is_in_turn, "{called}");
+    }
+}
+
 /// PostgreSQL 15 refuses the first, and 16 does not.
 #[test]
 fn what_changes_no_answer_is_accepted() {
