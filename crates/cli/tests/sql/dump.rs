@@ -157,3 +157,17 @@ async fn views_whose_rows_an_earlier_build_read_otherwise_still_work_and_can_be_
     assert_eq!(session.value("SELECT concat(b, id, is_listed) FROM kept").await, "North1t");
     assert_round_trips(&cluster, &[]).await;
 }
+
+/// PostgreSQL tells the two subqueries apart by their aliases, so it takes the view only if they are printed alike.
+#[tokio::test]
+async fn postgresql_takes_the_definition_of_a_view_whose_key_was_spelled_in_two_ways() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
+    let ours = cluster.connect().await;
+    let theirs = Session::open(&postgres.dsn()).await.unwrap();
+    for session in [&ours, &theirs] {
+        session.run("CREATE TABLE t (k int); CREATE TABLE u (n int)").await;
+    }
+    let key = |alias| format!("(SELECT max({alias}.n) FROM u {alias} WHERE {alias}.n = k)");
+    ours.run(&format!("CREATE VIEW v AS SELECT {} + 1 AS m, count(*) FROM t GROUP BY {}", key("a"), key("b"))).await;
+    theirs.run(&ours.value("SELECT pg_get_viewdef('v')").await).await;
+}
