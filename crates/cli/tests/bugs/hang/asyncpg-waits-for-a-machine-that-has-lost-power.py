@@ -8,14 +8,17 @@ import subprocess
 import threading
 
 import asyncpg
+import psycopg
 import rig
 
 rig.need_own_network()
 PROMISED_SECONDS = 60
 
 
-def drop_packets(port):
-    rules = f"table inet dead {{ chain input {{ type filter hook input priority 0; tcp dport {port} drop; tcp sport {port} drop; }}; }}\n"
+def drop_packets(dsn):
+    """Those of every coordinator's clients, since the drivers need not have chosen the same one."""
+    ports = "{" + psycopg.conninfo.conninfo_to_dict(dsn)["port"] + "}"
+    rules = f"table inet dead {{ chain input {{ type filter hook input priority 0; tcp dport {ports} drop; tcp sport {ports} drop; }}; }}\n"
     subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
 
 
@@ -24,7 +27,7 @@ async def main(cluster):
     libpq = cluster.connect()
     waiting = {"awaits a result": asyncio.create_task(busy.execute("SELECT pg_sleep(600)"))}
     await asyncio.sleep(1)
-    drop_packets(libpq.info.port)
+    drop_packets(cluster.dsn)
     waiting["has sent a statement since"] = asyncio.create_task(idle.execute("SELECT 1"))
     control = threading.Thread(target=rig.attempt, args=(libpq, "SELECT 1"), daemon=True)
     control.start()
