@@ -9,6 +9,7 @@
 
 mod expression;
 mod first_release;
+mod output_names;
 mod print;
 mod query;
 mod record;

@@ -77,7 +77,8 @@ pub fn expression(snapshot: &Snapshot, of: &Relation, definition: &Definition, i
 pub fn view_definition(snapshot: &Snapshot, relation: &Relation, is_pretty: bool) -> Option<String> {
     // The system's views have no query.
     let query = relation.query().filter(|query| !query.terms.is_empty())?;
-    Some(format!(" {};", expression(snapshot, relation, query, is_pretty)?))
+    let printer = sql::Printer { catalog: &snapshot.catalog, reader: snapshot, is_pretty };
+    Some(format!(" {};", printer.print_query(relation, query).ok()?))
 }
 
 /// `adbin` and `conbin` are SQL already. Only the pretty form needs the definition that they were printed from.
