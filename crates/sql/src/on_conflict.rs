@@ -102,7 +102,8 @@ impl Binder<'_> {
             self.require_on_rows(table.id, Privileges::SELECT);
         }
         // As in PostgreSQL, even a row that will not be inserted must pass the table's other constraints.
-        let checks = self.row_checks(table, &rows.values, &[])?;
+        let mut checks = self.row_checks(table, &rows.values, &[])?;
+        checks.extend(self.partition_checks(table, &rows.values)?);
         let failures = checks.into_iter().map(|check| Ok((check.violated, fail(&check.error)?)));
         let branches = failures.collect::<Result<Vec<_>>>()?;
         if !branches.is_empty() {

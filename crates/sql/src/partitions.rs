@@ -85,6 +85,27 @@ impl Binder<'_> {
             let error = violation(&table.name.name, "partition constraint".to_owned());
             checks.push(Check { violated: negated(is_in(table.id)?), error });
         }
+        checks.extend(self.partition_null_checks(table, values)?);
+        let within = table.partitioning.members().filter_map(|member| member.id).filter(|id| *id != table.id);
+        let related = self.catalog.ancestors(table.id).into_iter().chain([table.id]).chain(within);
+        let constrained = related.filter_map(|id| self.catalog.partition(id)).filter(|it| !it.checks.is_empty());
+        for partition in constrained.cloned().collect::<Vec<_>>() {
+            for check in &partition.checks {
+                let fails = not(self.check_condition(table, &check.condition, row_of(table, values))?);
+                let violated =
+                    Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };
+                let error = violation(&partition.name.name, format!("check constraint \"{}\"", check.name));
+                checks.push(Check { violated, error });
+            }
+        }
+        Ok(checks)
+    }
+
+    /// The NOT NULLs that single partitions have.
+    pub fn partition_null_checks(&self, table: &Table, values: &[Column]) -> Result<Vec<Check>> {
+        let Some(root) = self.catalog.root_table(table.id) else { return Ok(Vec::new()) };
+        let is_in = |id| is_in_partition(&root.partitioning, id, &by_number(table, values));
+        let mut checks = Vec::new();
         for leaf in &table.partitioning.partitions {
             let Some(partition) = leaf.id.and_then(|id| self.catalog.partition(id)) else { continue };
             let Some(own) = partition.own.as_ref().filter(|own| !own.not_null.is_empty()) else { continue };
@@ -100,18 +121,6 @@ impl Binder<'_> {
                     let violated = Expr::And(vec![is_null((*value).into()), is_in(partition.id)?]);
                     checks.push(Check { violated, error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message) });
                 }
-            }
-        }
-        let within = table.partitioning.members().filter_map(|member| member.id).filter(|id| *id != table.id);
-        let related = self.catalog.ancestors(table.id).into_iter().chain([table.id]).chain(within);
-        let constrained = related.filter_map(|id| self.catalog.partition(id)).filter(|it| !it.checks.is_empty());
-        for partition in constrained.cloned().collect::<Vec<_>>() {
-            for check in &partition.checks {
-                let fails = not(self.check_condition(table, &check.condition, row_of(table, values))?);
-                let violated =
-                    Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };
-                let error = violation(&partition.name.name, format!("check constraint \"{}\"", check.name));
-                checks.push(Check { violated, error });
             }
         }
         Ok(checks)

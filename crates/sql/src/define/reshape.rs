@@ -133,7 +133,13 @@ impl Binder<'_> {
             });
             given.push(value?);
         }
-        let plan = self.store_moved(Logical::Scan(scan), &Arc::new(new.clone()), given)?;
+        let mut plan = self.store_moved(Logical::Scan(scan), &Arc::new(new.clone()), given)?;
+        // Only USING can turn a value into NULL.
+        if let Logical::Insert { values, checks, .. } = &mut plan
+            && rows.computed.values().any(Option::is_some)
+        {
+            checks.extend(self.partition_null_checks(new, values)?);
+        }
         let count = self.count_rows(plan);
         self.finish(count)
     }
