@@ -228,7 +228,8 @@ impl Binder<'_> {
         Ok(())
     }
 
-    /// Both halves get new storages, and the rows are copied to them. The one that is left over keeps the id.
+    /// Both halves get new storages, and the rows are copied to them. The one that keeps the name keeps the id, and so
+    /// the views and grants. If neither does, the one that is left over keeps it.
     pub(super) fn split_partition(
         &mut self,
         parent: &Parent,
@@ -240,19 +241,24 @@ impl Binder<'_> {
         let old = self.partition_as_table(id)?;
         refuse(old.partitioning.is_declared(), "splitting a partition that has subpartitions")?;
         let whole = parent.root.partitioning.member(id).ok_or_else(changed_meanwhile)?.bounds;
-        let (first, rest) = self.halves(parent, whole, at)?;
+        let (mut first, mut rest) = self.halves(parent, whole, at)?;
         let own_label = self.named_partition(id)?.label.clone();
         let label = |selector: &Selector| match selector {
             Selector::Label(label) => Ok(Some(label.clone())),
             Selector::Default if rest == Bounds::Default => Ok(own_label.clone()),
             _ => Err(syntax_error("INTO must name the new partitions")),
         };
-        let (first_label, rest_label) = match into {
+        let (mut first_label, mut rest_label) = match into {
             [] => (None, None),
             [a, b] if rest == Bounds::Default && label(a)? == own_label => (label(b)?, None),
             [a, b] => (label(a)?, label(b)?),
             _ => return Err(syntax_error("INTO must name two partitions")),
         };
+        let is_own = |label: &String| own_label.as_ref() == Some(label) || generated_name(parent, label) == old.name;
+        if first_label.as_ref().is_some_and(is_own) && rest != Bounds::Default {
+            std::mem::swap(&mut first, &mut rest);
+            std::mem::swap(&mut first_label, &mut rest_label);
+        }
         self.lock(parent.id(), LockMode::Modify);
         self.lock(id, LockMode::Exclusive);
         if let Some(label) = rest_label {
