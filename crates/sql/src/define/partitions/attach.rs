@@ -18,6 +18,7 @@ use super::own_columns::{columns_with, kept_in_partition, require_own_columns};
 use super::{Edit, Parent, wrong_object};
 use crate::Assertion;
 use crate::binder::Binder;
+use crate::define::derived_name;
 use crate::partition_command::WrittenBounds;
 use crate::refusal::refuse;
 use crate::type_name::rounded_digits;
@@ -302,6 +303,7 @@ impl Binder<'_> {
         }
         table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
+        give_checks_distinct_names(&mut table);
         table.foreign_keys.iter_mut().for_each(|foreign| foreign.id = self.fresh_object());
         table.sequences.clear();
         let indexes = std::mem::take(&mut table.indexes);
@@ -337,6 +339,19 @@ impl Binder<'_> {
             self.changes.push(change);
         }
         Ok(())
+    }
+}
+
+/// A partition's own check may have the name of one that it inherits. In a table, the later of the two is given another.
+fn give_checks_distinct_names(table: &mut Table) {
+    for position in 0..table.checks.len() {
+        let name = &table.checks[position].name;
+        let is_repeated = table.checks[..position].iter().any(|earlier| earlier.name == *name)
+            || table.foreign_keys.iter().any(|foreign| foreign.name == *name);
+        if is_repeated {
+            let is_taken = |name: &str| table.constraints().any(|constraint| constraint.name() == name);
+            table.checks[position].name = derived_name(&table.name.name, &[], "check", is_taken);
+        }
     }
 }
 
