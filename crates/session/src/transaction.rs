@@ -36,6 +36,8 @@ pub(crate) struct Transaction {
     pub leader: LeaderHandle,
     /// Begun by BEGIN. Otherwise it ends with its query string, or at the next Sync.
     pub is_explicit: bool,
+    /// Whether a query string has taken a lock or opened a cursor, for which it must not commit before its end.
+    pub must_last: bool,
     pub has_failed: bool,
     pub isolation: Isolation,
     pub read_only: bool,
@@ -66,6 +68,7 @@ impl Transaction {
         Self {
             leader,
             is_explicit: false,
+            must_last: false,
             has_failed: false,
             isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
             read_only: settings.is_on("default_transaction_read_only"),

@@ -189,7 +189,7 @@ impl Session {
                 done("VACUUM")
             }
             Statement::Cluster { tables, changes } => self.cluster(&tables, changes, view).await,
-            Statement::Lock => self.require_block("LOCK TABLE").and(done("LOCK TABLE")),
+            Statement::Lock => self.require_block_or_script("LOCK TABLE").and(done("LOCK TABLE")),
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
             other => self.run_on_session(other).await,
         }
@@ -198,7 +198,8 @@ impl Session {
     /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
     /// it comes after this one's commit, and in a transaction that does more it is left to the background.
     async fn cluster(&mut self, tables: &[Arc<Table>], changes: Vec<CatalogChange>, view: ReadView) -> Result<Outcome> {
-        let is_alone = !self.is_in_block() && !self.open_transaction().has_written();
+        let is_in_block = self.is_in_block() || self.open_transaction().must_last;
+        let is_alone = !is_in_block && !self.open_transaction().has_written();
         if !changes.is_empty() {
             self.change_catalog(&view, changes)?;
         }
@@ -340,7 +341,7 @@ impl Session {
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
             self.keep_rows(query, view).await?
         } else {
-            self.require_block("DECLARE CURSOR")?;
+            self.require_block_or_script("DECLARE CURSOR")?;
             let sessions_own = std::mem::replace(&mut self.assignments, assignments.clone());
             let rows = self.start_query(query, view).await;
             self.assignments = sessions_own;
@@ -584,6 +585,15 @@ impl Session {
     fn require_block(&self, verb: &str) -> Result<()> {
         let message = format!("{verb} can only be used in transaction blocks");
         if self.is_in_block() { Ok(()) } else { Err(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message)) }
+    }
+
+    /// For what lasts until the transaction ends. A query string of several statements is a transaction too.
+    fn require_block_or_script(&mut self, verb: &str) -> Result<()> {
+        if !self.script_has_several {
+            return self.require_block(verb);
+        }
+        self.open_transaction().must_last = true;
+        Ok(())
     }
 
     /// For a statement that runs transactions of its own. They would wait for ever for a lock that this one holds,
