@@ -19,6 +19,10 @@ impl Session {
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
             self.commit().await?;
         }
+        if self.transaction.is_none() {
+            // Some portals, such as one of an empty query, have begun no transaction with which they could end.
+            self.portals.clear();
+        }
         self.has_published &= self.transaction.is_some();
         Ok(())
     }

@@ -404,7 +404,7 @@ impl Session {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.settings.reset_all();
                 self.settings.set_identity(self.settings.login().clone(), false);
-                self.prepared.clear();
+                self.deallocate_all();
                 self.close_all_cursors();
                 self.advisory.unlock_all();
                 self.drawn = Arc::default();
@@ -431,11 +431,16 @@ impl Session {
                 done("DEALLOCATE")
             }
             Statement::Deallocate(None) => {
-                self.prepared.clear();
+                self.deallocate_all();
                 done("DEALLOCATE ALL")
             }
             _ => Err(SqlError::unsupported("this statement, in this place,")),
         }
+    }
+
+    /// The protocol's unnamed statement is not among them.
+    fn deallocate_all(&mut self) {
+        self.prepared.retain(|name, _| name.is_empty());
     }
 
     async fn import_snapshot(&mut self, name: &str) -> Result<()> {
