@@ -368,7 +368,7 @@ impl<'a> Binder<'a> {
                 self.create_sequence(name, *temporary, *if_not_exists, clauses)?
             }
             Command::AlterSequence { name, if_exists, clauses } => self.alter_sequence(name, *if_exists, clauses)?,
-            Command::DropIndex { names, if_exists } => self.drop_indexes(names, *if_exists)?,
+            Command::DropIndex { names, if_exists, cascade } => self.drop_indexes(names, *if_exists, *cascade)?,
             Command::CreateView(create) => self.create_view(create)?,
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,

@@ -87,6 +87,7 @@ pub(crate) enum Command {
     DropIndex {
         names: Vec<Name>,
         if_exists: bool,
+        cascade: bool,
     },
     CreateIndex {
         name: Option<String>,

@@ -299,7 +299,10 @@ impl Binder<'_> {
                 }
                 rows.reorganizes = *reorganize;
             }
-            Alteration::DropConstraint { name, if_exists, .. } => {
+            Alteration::DropConstraint { name, if_exists, cascade } => {
+                if *cascade && table.keys().any(|key| key.name == *name && key.as_constraint().is_some()) {
+                    self.drop_foreign_keys_relying_on(table, name)?;
+                }
                 drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;
             }
         }

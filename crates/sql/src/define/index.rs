@@ -108,7 +108,7 @@ impl Binder<'_> {
     }
 
     /// The files keep their filters until they are next rewritten.
-    pub fn drop_indexes(&mut self, names: &[Name], if_exists: bool) -> Result<Statement> {
+    pub fn drop_indexes(&mut self, names: &[Name], if_exists: bool, cascade: bool) -> Result<Statement> {
         for name in names {
             let found: Option<QualifiedName> = self.candidates(name)?.find(|name| self.catalog.is_name_taken(name));
             if found.is_none()
@@ -136,9 +136,12 @@ impl Binder<'_> {
                     .hint("Drop the constraint instead."));
             }
             let mut new = Table::clone(&old);
-            new.indexes.retain(|index| index.name != found.name);
             let old = Relation::Table(old);
             self.require_may_drop(&old)?;
+            if cascade {
+                self.drop_foreign_keys_relying_on(&mut new, &found.name)?;
+            }
+            new.indexes.retain(|index| index.name != found.name);
             self.replace(old, Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("DROP INDEX"))

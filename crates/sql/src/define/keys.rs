@@ -3,7 +3,7 @@
 use itertools::Itertools;
 use model::catalog::{
     CheckConstraint, Constraint, Definition, Distribution, ForeignKey, ForeignKeyOptions, Index, Key, KeyKind,
-    Privileges, Table,
+    Privileges, Table, Timing,
 };
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState};
@@ -257,6 +257,20 @@ impl Binder<'_> {
             set_on_delete: Vec::new(),
             is_unvalidated: false,
         })
+    }
+
+    /// The CASCADE of a key that is about to be dropped. As in PostgreSQL, a foreign key relies on the first key over
+    /// the columns that it refers to.
+    pub(super) fn drop_foreign_keys_relying_on(&mut self, table: &mut Table, key: &str) -> Result<()> {
+        let mut ids = self.catalog.descendants(table.id);
+        ids.push(table.id);
+        let keys = table.keys().cloned().sorted_by_key(|key| key.timing() != Timing::Immediate).collect_vec();
+        let relies_on_it = |foreign: &ForeignKey| {
+            let is_referenced = |key: &&Index| key.columns.iter().sorted().eq(foreign.referenced.iter().sorted());
+            ids.contains(&foreign.table) && keys.iter().find(is_referenced).is_some_and(|first| first.name == key)
+        };
+        table.foreign_keys.retain(|foreign| !relies_on_it(foreign));
+        self.drop_foreign_keys(relies_on_it, Some(table.id), true)
     }
 
     /// Tells of each key that has become a hint, and refuses one that would seem to be enforced but could not be.

@@ -36,7 +36,8 @@ impl Lowering<'_> {
     pub(super) fn drop_objects(&self, drop: &raw::DropStmt) -> Result<Command> {
         let names = || drop.objects.iter().map(|name| strings(items(name))).collect::<Result<_>>();
         if drop.remove_type() == ObjectType::ObjectIndex {
-            return Ok(Command::DropIndex { names: names()?, if_exists: drop.missing_ok });
+            let cascade = drop.behavior() == raw::DropBehavior::DropCascade;
+            return Ok(Command::DropIndex { names: names()?, if_exists: drop.missing_ok, cascade });
         }
         if is_routine(drop.remove_type()) {
             return Ok(Command::DropRoutines {
