@@ -11,6 +11,7 @@ _dump.compare(
     CREATE TABLE second PARTITION OF scan (CONSTRAINT positive CHECK (weight > 0)) FOR VALUES IN (2);
     INSERT INTO scan VALUES (1, 1, 1), (2, 2, 2);
     ALTER TABLE scan ADD CONSTRAINT positive CHECK (id > 0);
+    ALTER TABLE scan ADD UNIQUE (id, day), ADD CONSTRAINT first_idx1 CHECK (day > 0);
     ALTER TABLE scan DETACH PARTITION first;
     CREATE TABLE staging (LIKE scan);
     ALTER TABLE scan EXCHANGE PARTITION FOR (2) WITH TABLE staging""",

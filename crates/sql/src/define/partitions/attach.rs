@@ -310,7 +310,9 @@ impl Binder<'_> {
         for index in indexes {
             let stem = &name.name[..name.name.floor_char_boundary(50)];
             let is_free = |own: &String| {
-                !self.catalog.is_name_taken(&name.sibling(own)) && table.indexes.iter().all(|it| it.name != *own)
+                !self.catalog.is_name_taken(&name.sibling(own))
+                    && table.indexes.iter().all(|it| it.name != *own)
+                    && table.constraints().all(|it| it.name() != own)
             };
             let own = (1..).map(|number| format!("{stem}_idx{number}")).find(is_free).expect("numbers do not run out");
             table.indexes.push(Index { id: self.fresh_object(), name: own, ..index });
