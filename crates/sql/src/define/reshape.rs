@@ -16,7 +16,7 @@ use crate::binder::Binder;
 use crate::scalar::is_null;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast;
-use crate::write::assign;
+use crate::write::{assign, row_of};
 use crate::{Assertion, Reshape, Statement, Validation};
 
 /// What a statement said about a table's rows that the new definition does not show.
@@ -69,6 +69,7 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let_new_key_choose(&old, &mut new);
         self.note_hints(Some(&old), &new)?;
+        self.check_unvalidated_checks_suit(&old, &new)?;
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
         crate::refusal::refuse(is_rewritten && old.external.is_some(), "rewriting an external table")?;
@@ -107,6 +108,26 @@ impl Binder<'_> {
             validations,
             keys,
         }))
+    }
+
+    /// No row is held to a check that is NOT VALID, but it must still have a meaning for its columns' new types.
+    fn check_unvalidated_checks_suit(&self, old: &Table, new: &Table) -> Result<()> {
+        let is_retyped =
+            |column: &&TableColumn| old.columns.iter().any(|it| it.number == column.number && it.ty != column.ty);
+        let retyped: Vec<_> = new.columns.iter().filter(is_retyped).map(|column| column.number).collect();
+        if retyped.is_empty() {
+            return Ok(());
+        }
+        let partitions = self.catalog.descendants(new.id).into_iter().filter_map(|id| self.catalog.get(id));
+        for check in new.checks.iter().chain(partitions.flat_map(Relation::checks)) {
+            if check.is_unvalidated && retyped.iter().any(|number| check.condition.checks_column(*number)) {
+                let mut binder = self.describing();
+                binder.calls.are_only_defined = true;
+                let values: Vec<_> = new.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
+                binder.check_condition(new, &check.condition, row_of(new, &values))?;
+            }
+        }
+        Ok(())
     }
 
     fn rewritten_rows(&mut self, old: &Arc<Table>, new: &Table, rows: &RowChanges) -> Result<Query> {
