@@ -79,6 +79,17 @@ fn check_partition_key_keeps_its_values(table: &Table, old: &TableColumn, ty: Ty
     Ok(())
 }
 
+/// A CASCADE belongs to one action, and not to its whole statement.
+fn dropped_with_cascade(table: &Table, actions: &[Alteration]) -> Vec<ColumnNumber> {
+    let number = |action: &Alteration| match action {
+        Alteration::DropColumn { name, cascade: true, .. } => {
+            table.columns.iter().find(|it| it.name == *name).map(|it| it.number)
+        }
+        _ => None,
+    };
+    actions.iter().filter_map(number).collect()
+}
+
 fn position_unless_identity(table: &Table, name: &str) -> Result<usize> {
     let position = column_position(table, name)?;
     match table.identity(table.columns[position].number) {
@@ -127,12 +138,8 @@ impl Binder<'_> {
                 self.alter_in_passes(&mut table, actions, &mut rows)?;
                 self.check_external(&table)?;
                 self.follow_with_partitions(old, &table, actions, only)?;
-                let drops_key_users =
-                    actions.iter().any(|action| matches!(action, Alteration::DropConstraint { cascade: true, .. }));
-                let cascade =
-                    actions.iter().any(|action| matches!(action, Alteration::DropColumn { cascade: true, .. }));
-                self.drop_views_grouping_by_key(old, &table, cascade || drops_key_users)?;
-                return self.reshape(tag, old.clone(), table, &rows, cascade);
+                self.drop_views_grouping_by_key(old, &table, actions)?;
+                return self.reshape(tag, old.clone(), table, &rows, &dropped_with_cascade(old, actions));
             }
             Relation::Sequence(old) => {
                 let mut sequence = Sequence::clone(old);
@@ -213,11 +220,14 @@ impl Binder<'_> {
     }
 
     /// A view that groups by a primary key may show the table's other columns, for as long as the table has that key.
-    fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, cascade: bool) -> Result<()> {
+    fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, actions: &[Alteration]) -> Result<()> {
         let Some(key) = old.determining_key() else { return Ok(()) };
         if new.determining_key().is_some_and(|kept| kept.id == key.id) {
             return Ok(());
         }
+        let cascades_from_key = |action: &Alteration| matches!(action, Alteration::DropConstraint { name, cascade: true, .. } if *name == key.name);
+        let cascade = actions.iter().any(cascades_from_key)
+            || dropped_with_cascade(old, actions).iter().any(|column| key.columns.contains(column));
         let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == old.id);
         let reads_it =
             |view: &&Relation| view.query().is_some_and(|query| query.relations().any(|id| is_of_table(&id)));

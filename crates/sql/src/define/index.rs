@@ -53,7 +53,7 @@ impl Binder<'_> {
         }
         let mut new = Table::clone(&old);
         self.add_index(&mut new, name, numbers, key)?;
-        self.reshape("CREATE INDEX", old, new, &RowChanges::default(), false)
+        self.reshape("CREATE INDEX", old, new, &RowChanges::default(), &[])
     }
 
     fn change_skipped_indexes(

@@ -65,7 +65,7 @@ impl Binder<'_> {
         old: Arc<Table>,
         mut new: Table,
         rows: &RowChanges,
-        cascade: bool,
+        cascading: &[ColumnNumber],
     ) -> Result<Statement> {
         let_new_key_choose(&old, &mut new);
         self.note_hints(Some(&old), &new)?;
@@ -90,7 +90,7 @@ impl Binder<'_> {
         let keys: Vec<_> = new.enforced_keys().filter(|key| !is_known(key)).map(|key| key.id).collect();
         self.replace(Relation::Table(old.clone()), Relation::Table(new.clone()))?;
         self.rename_partitions_after(new.id, &old.name.name, &new.name.name)?;
-        self.follow_with_sequences(&old, &new, cascade)?;
+        self.follow_with_sequences(&old, &new, cascading)?;
         let validations = self.validations(&old, &new, rows);
         if copy.is_none() && assertions.is_empty() && validations.is_empty() && keys.is_empty() {
             return Ok(self.defined(tag));

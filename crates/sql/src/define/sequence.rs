@@ -7,7 +7,7 @@ use model::catalog::{
     Term,
 };
 use model::version::{self, FormatVersion};
-use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{ColumnNumber, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
 use super::derived_name;
 use crate::Statement;
@@ -225,8 +225,9 @@ impl Binder<'_> {
         self.change_sequence(sequence, &given.clauses, false)
     }
 
-    /// Brings a table's sequences into line with a change that has been made to it.
-    pub(super) fn follow_with_sequences(&mut self, old: &Table, new: &Table, cascade: bool) -> Result<()> {
+    /// Brings a table's sequences into line with a change that has been made to it. The `cascading` columns were
+    /// dropped with CASCADE.
+    pub(super) fn follow_with_sequences(&mut self, old: &Table, new: &Table, cascading: &[ColumnNumber]) -> Result<()> {
         for OwnedSequence { sequence, .. } in &new.sequences {
             let Some(old) = self.catalog.sequence(*sequence).cloned() else { continue };
             if old.name.schema != new.name.schema {
@@ -235,8 +236,14 @@ impl Binder<'_> {
             }
         }
         let is_kept = |id: &ObjectId| new.sequences.iter().any(|owned| owned.sequence == *id);
-        let orphans: Vec<_> = old.sequences.iter().map(|owned| owned.sequence).filter(|id| !is_kept(id)).collect();
-        if orphans.is_empty() { Ok(()) } else { self.drop_relations(orphans, cascade) }
+        for cascade in [true, false] {
+            let owned = old.sequences.iter().filter(|owned| cascading.contains(&owned.column) == cascade);
+            let orphans: Vec<_> = owned.map(|owned| owned.sequence).filter(|id| !is_kept(id)).collect();
+            if !orphans.is_empty() {
+                self.drop_relations(orphans, cascade)?;
+            }
+        }
+        Ok(())
     }
 }
 
