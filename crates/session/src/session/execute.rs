@@ -199,7 +199,10 @@ impl Session {
                 if self.routines.scope.callers_view.is_some() {
                     return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE in a function that is not volatile"));
                 }
-                self.open_transaction().check_may_lock_rows()?;
+                // No other session can see or change a temporary table.
+                if !bound.locks.iter().all(|(table, _)| self.is_own_temporary(*table, &view)) {
+                    self.open_transaction().check_may_lock_rows()?;
+                }
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
             if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
@@ -345,7 +348,7 @@ impl Session {
 
     /// Whether the statement writes, having checked that it may.
     fn check_writable(&mut self, statement: &Statement, view: &ReadView) -> Result<bool> {
-        let is_own = |table: ObjectId| view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema);
+        let is_own = |table: ObjectId| self.is_own_temporary(table, view);
         let verb = match statement {
             // A read-only transaction may change the rows of its session's temporary tables.
             Statement::Write(write)
@@ -370,6 +373,10 @@ impl Session {
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
         Ok(true)
+    }
+
+    fn is_own_temporary(&self, table: ObjectId, view: &ReadView) -> bool {
+        view.catalog.get(table).is_some_and(|it| it.name().schema == self.temp_schema)
     }
 
     pub(super) async fn take_locks(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
