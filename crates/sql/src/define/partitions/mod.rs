@@ -25,6 +25,7 @@ use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, Storag
 use plan::logical::Query;
 
 use crate::binder::Binder;
+use crate::column_names::column_position;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
 use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule};
@@ -300,8 +301,16 @@ impl Binder<'_> {
                     new.checks = table.checks;
                 }
                 Alteration::AddColumn { .. } => return Err(wrong_object("cannot add column to a partition")),
-                Alteration::DropColumn { .. } => return in_table("drop a column"),
-                Alteration::RenameColumn { .. } => return in_table("rename a column"),
+                Alteration::DropColumn { name, if_exists, .. } => {
+                    match column_position(&*self.partition_as_table(old.id)?, name) {
+                        Ok(_) => return in_table("drop a column"),
+                        Err(missing) => self.skip_or_fail(*if_exists, missing)?,
+                    }
+                }
+                Alteration::RenameColumn { old: name, .. } => {
+                    column_position(&*self.partition_as_table(old.id)?, name)?;
+                    return in_table("rename a column");
+                }
                 _ => return Err(SqlError::unsupported("altering a partition by itself").hint("Alter its table.")),
             }
         }
