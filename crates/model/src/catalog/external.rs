@@ -41,6 +41,17 @@ impl External {
         self.options.iter().find(|(known, _)| known == name)?.1.first().map(String::as_str)
     }
 
+    /// Keeps the options that list columns in step with a column that is renamed or, without a `new` name, dropped.
+    pub fn follow_column(&mut self, old: &str, new: Option<&str>) {
+        self.options.retain_mut(|(option, columns)| {
+            let lists_columns = matches!(option.as_str(), "force_not_null" | "force_null" | "force_quote");
+            let Some(position) = columns.iter().position(|it| lists_columns && it == old) else { return true };
+            columns.splice(position..=position, new.map(str::to_owned));
+            // An empty list would stand for every column.
+            !columns.is_empty()
+        });
+    }
+
     pub fn log(&self) -> Option<ObjectId> {
         self.rejects.as_ref()?.log
     }

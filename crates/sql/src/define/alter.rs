@@ -266,6 +266,9 @@ impl Binder<'_> {
                 let position = column_position(table, old)?;
                 check_column_name(new)?;
                 table.columns[position].name.clone_from(new);
+                if let Some(external) = &mut table.external {
+                    external.follow_column(old, Some(new));
+                }
             }
             Alteration::SetDefault { column, default } => {
                 let position = position_unless_identity(table, column)?;
@@ -406,6 +409,9 @@ impl Binder<'_> {
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;
+        }
+        if let Some(external) = &mut table.external {
+            external.follow_column(name, None);
         }
         table.columns.remove(position);
         Ok(())
