@@ -55,6 +55,10 @@ impl Session {
             Status::Idle => self.warn_no_transaction(),
             Status::InTransaction => {}
         }
+        if self.transaction.is_none() {
+            // The portals end all the same, and so does this statement's own.
+            self.end_transaction(true, None);
+        }
         self.commit().await.map(|()| Outcome::Done("COMMIT".to_owned()))
     }
 
