@@ -260,14 +260,17 @@ impl Binder<'_> {
     }
 
     /// The CASCADE of a key that is about to be dropped. As in PostgreSQL, a foreign key relies on the first key over
-    /// the columns that it refers to.
+    /// the columns that it refers to, or on the primary key if it named none. That is not stored, so in doubt it stays.
     pub(super) fn drop_foreign_keys_relying_on(&mut self, table: &mut Table, key: &str) -> Result<()> {
         let mut ids = self.catalog.descendants(table.id);
         ids.push(table.id);
         let keys = table.keys().cloned().sorted_by_key(|key| key.timing() != Timing::Immediate).collect_vec();
+        let other_primary = table.primary_key().filter(|primary| primary.name != key).cloned();
         let relies_on_it = |foreign: &ForeignKey| {
             let is_referenced = |key: &&Index| key.columns.iter().sorted().eq(foreign.referenced.iter().sorted());
-            ids.contains(&foreign.table) && keys.iter().find(is_referenced).is_some_and(|first| first.name == key)
+            let is_first = keys.iter().find(is_referenced).is_some_and(|first| first.name == key);
+            let is_in_doubt = other_primary.iter().any(|primary| is_referenced(&primary) && primary.id < foreign.id);
+            ids.contains(&foreign.table) && is_first && !is_in_doubt
         };
         table.foreign_keys.retain(|foreign| !relies_on_it(foreign));
         self.drop_foreign_keys(relies_on_it, Some(table.id), true)

@@ -32,3 +32,13 @@ CREATE TABLE scan_1 PARTITION OF scan FOR VALUES IN (1);
 CREATE TABLE note (id int, day int, FOREIGN KEY (day, id) REFERENCES scan (day, id), FOREIGN KEY (id, day) REFERENCES scan_1);
 ALTER TABLE scan DROP CONSTRAINT scan_pkey CASCADE;
 TABLE foreign_keys;
+
+-- The older foreign key relies on the unique key, and the newer one on the primary key.
+CREATE TABLE dock (id int UNIQUE);
+CREATE TABLE berth (dock int REFERENCES dock (id));
+ALTER TABLE dock ADD PRIMARY KEY (id);
+CREATE TABLE crane (dock int REFERENCES dock);
+ALTER TABLE dock DROP CONSTRAINT dock_id_key CASCADE;
+TABLE foreign_keys;
+ALTER TABLE dock DROP CONSTRAINT dock_pkey CASCADE;
+TABLE foreign_keys;
