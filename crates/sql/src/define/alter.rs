@@ -316,7 +316,12 @@ impl Binder<'_> {
                 if *cascade && table.keys().any(|key| key.name == *name && key.as_constraint().is_some()) {
                     self.drop_foreign_keys_relying_on(table, name)?;
                 }
+                let before = cascade.then(|| table.clone());
                 drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;
+                // They go at once, so that they are not in the way of a later action.
+                if let Some(before) = before {
+                    self.drop_views_grouping_by_key(&before, table, std::slice::from_ref(action))?;
+                }
             }
         }
         Ok(())
