@@ -605,7 +605,8 @@ impl Session {
     /// as it can without BEGIN if a write came earlier in the query string.
     fn refuse_in_block(&mut self, verb: &str) -> Result<()> {
         let message = format!("{verb} cannot run inside a transaction block");
-        if !self.is_in_block() && !self.open_transaction().has_locked_or_written() {
+        let is_in_block = self.is_in_block() || self.open_transaction().must_last;
+        if !is_in_block && !self.open_transaction().has_locked_or_written() {
             Ok(())
         } else {
             Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message))

@@ -16,6 +16,7 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         ("FETCH c", ["34000"]),
         ("LOCK t; DELETE FROM t; SELECT 1 / count(*) FROM t", ["22012"]),
         ("LOCK t; VACUUM t", ["25001"]),
+        ("DECLARE c CURSOR FOR TABLE t; DISCARD ALL; FETCH c", ["25001"]),
         ("LOCK t; SAVEPOINT s", ["25P01"]),
         ("LOCK t", ["25P01"]),
         ("DECLARE c CURSOR FOR TABLE t", ["25P01"]),
