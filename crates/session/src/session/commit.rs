@@ -19,6 +19,10 @@ impl Session {
         if self.transaction.as_ref().is_some_and(|transaction| !transaction.is_explicit) {
             self.commit().await?;
         }
+        if self.transaction.is_none() {
+            // Some portals, such as one of an empty query, have begun no transaction with which they could end.
+            self.portals.clear();
+        }
         self.has_published &= self.transaction.is_some();
         Ok(())
     }
@@ -50,6 +54,10 @@ impl Session {
             }
             Status::Idle => self.warn_no_transaction(),
             Status::InTransaction => {}
+        }
+        if self.transaction.is_none() {
+            // The portals end all the same, and so does this statement's own.
+            self.end_transaction(true, None);
         }
         self.commit().await.map(|()| Outcome::Done("COMMIT".to_owned()))
     }

@@ -79,6 +79,17 @@ fn check_partition_key_keeps_its_values(table: &Table, old: &TableColumn, ty: Ty
     Ok(())
 }
 
+/// A CASCADE belongs to one action, and not to its whole statement.
+fn dropped_with_cascade(table: &Table, actions: &[Alteration]) -> Vec<ColumnNumber> {
+    let number = |action: &Alteration| match action {
+        Alteration::DropColumn { name, cascade: true, .. } => {
+            table.columns.iter().find(|it| it.name == *name).map(|it| it.number)
+        }
+        _ => None,
+    };
+    actions.iter().filter_map(number).collect()
+}
+
 fn position_unless_identity(table: &Table, name: &str) -> Result<usize> {
     let position = column_position(table, name)?;
     match table.identity(table.columns[position].number) {
@@ -129,12 +140,8 @@ impl Binder<'_> {
                 self.follow_with_partitions(old, &table, actions, only)?;
                 self.unvalidate_copies(old.id, &Vec::from_iter(rows.computed.keys().copied()))?;
                 self.follow_with_copies(old.id, &old.checks, &table.checks)?;
-                let drops_key_users =
-                    actions.iter().any(|action| matches!(action, Alteration::DropConstraint { cascade: true, .. }));
-                let cascade =
-                    actions.iter().any(|action| matches!(action, Alteration::DropColumn { cascade: true, .. }));
-                self.drop_views_grouping_by_key(old, &table, cascade || drops_key_users)?;
-                return self.reshape(tag, old.clone(), table, &rows, cascade);
+                self.drop_views_grouping_by_key(old, &table, actions)?;
+                return self.reshape(tag, old.clone(), table, &rows, &dropped_with_cascade(old, actions));
             }
             Relation::Sequence(old) => {
                 let mut sequence = Sequence::clone(old);
@@ -215,11 +222,14 @@ impl Binder<'_> {
     }
 
     /// A view that groups by a primary key may show the table's other columns, for as long as the table has that key.
-    fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, cascade: bool) -> Result<()> {
+    fn drop_views_grouping_by_key(&mut self, old: &Table, new: &Table, actions: &[Alteration]) -> Result<()> {
         let Some(key) = old.determining_key() else { return Ok(()) };
         if new.determining_key().is_some_and(|kept| kept.id == key.id) {
             return Ok(());
         }
+        let cascades_from_key = |action: &Alteration| matches!(action, Alteration::DropConstraint { name, cascade: true, .. } if *name == key.name);
+        let cascade = actions.iter().any(cascades_from_key)
+            || dropped_with_cascade(old, actions).iter().any(|column| key.columns.contains(column));
         let is_of_table = |id: &ObjectId| self.catalog.root_table(*id).is_some_and(|root| root.id == old.id);
         let reads_it =
             |view: &&Relation| view.query().is_some_and(|query| query.relations().any(|id| is_of_table(&id)));
@@ -258,6 +268,9 @@ impl Binder<'_> {
                 let position = column_position(table, old)?;
                 check_column_name(new)?;
                 table.columns[position].name.clone_from(new);
+                if let Some(external) = &mut table.external {
+                    external.follow_column(old, Some(new));
+                }
             }
             Alteration::SetDefault { column, default } => {
                 let position = position_unless_identity(table, column)?;
@@ -301,8 +314,16 @@ impl Binder<'_> {
                 }
                 rows.reorganizes = *reorganize;
             }
-            Alteration::DropConstraint { name, if_exists, .. } => {
+            Alteration::DropConstraint { name, if_exists, cascade } => {
+                if *cascade && table.keys().any(|key| key.name == *name && key.as_constraint().is_some()) {
+                    self.drop_foreign_keys_relying_on(table, name)?;
+                }
+                let before = cascade.then(|| table.clone());
                 drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;
+                // They go at once, so that they are not in the way of a later action.
+                if let Some(before) = before {
+                    self.drop_views_grouping_by_key(&before, table, std::slice::from_ref(action))?;
+                }
             }
         }
         Ok(())
@@ -395,6 +416,9 @@ impl Binder<'_> {
         // The rows stay where they are, and nothing says any longer where that is.
         if matches!(&table.distribution, Distribution::Hashed(keys) if keys.contains(&number)) {
             table.distribution = Distribution::Random;
+        }
+        if let Some(external) = &mut table.external {
+            external.follow_column(name, None);
         }
         table.columns.remove(position);
         Ok(())
