@@ -47,7 +47,7 @@ impl RowOrders {
             Logical::With { cte, definition, body } => {
                 self.note_ctes(definition);
                 self.ctes.insert(*cte, self.of(definition));
-                if self.has_at_most_one_row(definition) {
+                if definition.has_at_most_one_row_given(&self.single_row_ctes) {
                     self.single_row_ctes.push(*cte);
                 }
                 return self.note_ctes(body);
@@ -58,9 +58,15 @@ impl RowOrders {
         node.inputs().into_iter().for_each(|input| self.note_ctes(input));
     }
 
-    /// Unlike the node itself, this knows the CTEs that it reads.
-    pub fn has_at_most_one_row(&self, node: &Logical) -> bool {
-        node.has_at_most_one_row_given(&self.single_row_ctes)
+    /// Whether these are the elements of arrays, beside a single row that may come from a CTE.
+    ///
+    /// Other series are left out, since one that a CTE bounds may be too long to sort.
+    pub fn is_array_beside_one_row(&self, set: &Logical, row: &Logical) -> bool {
+        self.is_unordered_row(row) && is_array(set) && self.of(set) == RowOrder::Positional
+    }
+
+    fn is_unordered_row(&self, node: &Logical) -> bool {
+        node.has_at_most_one_row_given(&self.single_row_ctes) && self.of(node) == RowOrder::Unspecified
     }
 
     /// A CTE that is defined outside the plan is taken to be sorted.
@@ -72,7 +78,10 @@ impl RowOrders {
             Logical::Sort { input, keys } if keys.is_empty() && self.of(input) == Unspecified => Unspecified,
             Logical::Sort { .. } => Written,
             Logical::Values { rows, .. } if rows.len() > 1 => Positional,
-            Logical::Series { input, .. } if self.has_at_most_one_row(input) => Positional,
+            Logical::Series { input, .. } if input.has_at_most_one_row() => Positional,
+            Logical::Series { input, series } if !series.elements.is_empty() && self.is_unordered_row(input) => {
+                Positional
+            }
             Logical::Window { window, .. } if window.partition_by.iter().any(Expr::is_volatile) => Unspecified,
             Logical::Window { window, .. } if window.has_volatile_keys() => Windowed,
             Logical::Window { input, window } if !window.order_by.is_empty() && !input.has_at_most_one_row() => {
@@ -105,8 +114,11 @@ impl RowOrders {
                 match kind {
                     JoinKind::Full if node.may_be_endless() => Unspecified,
                     JoinKind::Full => only_sorted(of_left.max(of_right)),
-                    _ if self.has_at_most_one_row(left) => of_right,
-                    _ if self.has_at_most_one_row(right) => of_left,
+                    _ if left.has_at_most_one_row() => of_right,
+                    _ if right.has_at_most_one_row() => of_left,
+                    _ if self.is_array_beside_one_row(right, left) || self.is_array_beside_one_row(left, right) => {
+                        Positional
+                    }
                     _ if of_right >= Windowed && is_lateral(left, right) => of_left.max(of_right),
                     // The elements of the arrays within an array.
                     _ if [of_left, of_right] == [Positional; 2]
@@ -130,6 +142,14 @@ impl RowOrders {
             | Logical::Recursive { .. }
             | Logical::Delete { .. } => Unspecified,
         }
+    }
+}
+
+fn is_array(node: &Logical) -> bool {
+    match node {
+        Logical::Series { input, series } => !series.elements.is_empty() && input.has_at_most_one_row(),
+        Logical::Project { input, .. } | Logical::Filter { input, .. } => is_array(input),
+        _ => false,
     }
 }
 

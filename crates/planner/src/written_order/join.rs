@@ -16,7 +16,7 @@ impl Pass<'_> {
         let arguments = correlated_columns(left, right);
         let pairs_rows = matches!(kind, JoinKind::Inner | JoinKind::Left | JoinKind::Full);
         let is_full = *kind == JoinKind::Full;
-        let is_single = self.orders.has_at_most_one_row(left);
+        let is_single = left.has_at_most_one_row() || self.orders.is_array_beside_one_row(right, left);
         let is_nested = !is_full && (is_single || !arguments.is_empty());
         if pairs_rows && is_nested && self.is_ordered(right) {
             let mut keys = if self.is_ordered(left) || is_single {

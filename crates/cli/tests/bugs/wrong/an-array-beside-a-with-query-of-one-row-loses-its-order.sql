@@ -10,7 +10,7 @@ SELECT array_agg((SELECT name FROM article WHERE id = line)) FROM latest, unnest
 WITH latest AS (SELECT * FROM invoice ORDER BY id DESC LIMIT 1)
 SELECT string_agg((SELECT name FROM article WHERE id = line), ','), (SELECT id FROM latest) FROM latest, unnest(lines) line;
 WITH total AS MATERIALIZED (SELECT count(*)::int AS n FROM invoice), doubled AS MATERIALIZED (SELECT n * 2 AS n FROM total)
-SELECT array_agg((SELECT name FROM article WHERE id = g)) FROM (SELECT generate_series(n, n - 9, -1) AS g FROM doubled) s;
+SELECT array_agg((SELECT name FROM article WHERE id = g)) FROM (SELECT unnest(array[n, 7, 3, 9, 1, 4]) AS g FROM doubled) s;
 WITH total AS MATERIALIZED (SELECT count(*)::int AS n FROM invoice)
 SELECT array_agg((SELECT name FROM article WHERE id = g + n)) FROM unnest(array[9, 6, 3, 1, 8, 5, 2]) g, total;
 -- The fuzzer's statements, of seeds 92040043 and 92050068. Its tables were too small to be shuffled each time.
@@ -21,3 +21,9 @@ SELECT array_agg((SELECT name FROM article WHERE id = s.id)) FROM (
 SELECT array_agg((SELECT name FROM article WHERE id = s.id * 2 + g)) FROM (
   WITH w AS MATERIALIZED (SELECT * FROM (SELECT id, rank() OVER (ORDER BY id) AS v FROM invoice) s LIMIT 1)
   SELECT id, v + (SELECT count(*) FROM w) AS v FROM w) s, unnest(ARRAY[5, 1, 4, 3, v - v]) g;
+-- A first fix sorted this series, and lost the order beside a sorted row.
+CREATE SEQUENCE tickets;
+WITH total AS MATERIALIZED (SELECT max(id) AS n FROM invoice)
+SELECT g FROM (SELECT generate_series(n, 2000000000) AS g FROM total) s WHERE nextval('tickets') > 0 LIMIT 3;
+WITH total AS MATERIALIZED (SELECT max(id) AS n FROM invoice)
+SELECT array_agg(g * 100 + h) FROM (VALUES (7), (2), (9)) s(g), (SELECT n FROM total ORDER BY n) w, unnest(array[g, 2, 1]) h;
