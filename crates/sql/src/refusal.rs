@@ -4,13 +4,15 @@ use expr::{Column, Expr};
 use model::{Result, SqlError, Type, Value};
 use plan::logical::Logical;
 
+pub(crate) const FAIL: &str = "(fail)";
+
 pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
     if present { Err(SqlError::unsupported(what)) } else { Ok(()) }
 }
 
 /// A condition that raises an error for any row that evaluates it.
 pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
-    raising("(fail)", error)
+    raising(FAIL, error)
 }
 
 /// Raises an error if a condition holds for any row.

@@ -18,7 +18,7 @@ use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::mentions::Mention;
 use crate::query::Rows;
-use crate::refusal::refuse;
+use crate::refusal::{FAIL, refuse};
 use crate::scalar::{coerce_or, is_null, not};
 use crate::scope::Clause;
 use crate::syntax::{ast, parse};
@@ -81,6 +81,14 @@ fn stays_a_call(routine: &Routine, body: &Expr, has_stable_value: bool) -> bool 
         _ => {}
     });
     routine.volatility == Volatility::Immutable && is_stable || routine.is_strict && takes_nulls
+}
+
+/// Whether two runs may give other rows. A failure is volatile only so that the planner leaves it in its place.
+fn varies(plan: &Logical) -> bool {
+    let mut varies = false;
+    let mut note = |part: &Expr| varies |= part.volatile_function().is_some_and(|name| name != FAIL);
+    plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    varies
 }
 
 fn first_row(plan: Logical) -> Logical {
@@ -297,7 +305,7 @@ impl Binder<'_> {
             plan = arguments.project(stand_ins).filter(is_called).join(JoinKind::Inner, plan, Expr::TRUE);
         }
         // A subquery is computed once for all the rows that have equal arguments.
-        refuse(plan.is_volatile() && !call.is_made_once, "calling a function that is a volatile query for each row")?;
+        refuse(varies(&plan) && !call.is_made_once, "calling a function that is a volatile query for each row")?;
         // The arguments' own columns may be among the outputs, and each column is made in one place.
         let renamed: Vec<_> = columns.iter().map(|it| (self.columns.add_like(*it), Expr::Column(*it))).collect();
         if !is_merged {
