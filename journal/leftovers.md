@@ -17,6 +17,7 @@ They are in the README's known issues.
 | --- | --- |
 | `(SELECT k % 2) IN (0, 5)` under `ROLLUP ((SELECT k % 2))` is NULL in the total row | The key is NULL there. PostgreSQL 15 shows it so too, but computes the expression from one of the group's rows. Without the subquery it agrees with us. |
 | `calendar LEFT JOIN sorted` has its unmatched days last | Nobody wrote the calendar's order. |
+| `unnest` of an array in a column comes to the client in another order beside a join | The array is a value, and nobody wrote an order for its elements. That of [a sorted subquery in the call](bug-unnest-of-a-sorted-subquery-loses-its-order.md) is kept. |
 | A recursion's rows change their order through a join with one row, or a filter on `row_number() OVER ()` under a correlated limit | Nobody wrote that order either. |
 | Both sides of a join are sorted, or a product has several rows on each side | Which order survives depends on PostgreSQL's plan. |
 | The isolation specs `partition-key-update-2`, `-3` and `ddl-dependency-locking` | The first to commit wins. The outcome, with its 23505 or 2BP01, is PostgreSQL's for the order of the commits. |

@@ -7,10 +7,11 @@ use std::collections::BTreeSet;
 
 use expr::{Coercion, Column, CompareOp, Expr};
 use model::{Result, SqlError, SqlState, Type, Value};
-use plan::WindowFunction;
 use plan::logical::{Logical, Series};
+use plan::{RowOrder, WindowFunction};
 
 use crate::binder::Binder;
+use crate::deferred::Deferred;
 use crate::keywords::keyword_columns;
 use crate::refusal::refuse;
 use crate::scalar::{coerce_or, is_null, no_such_function};
@@ -230,6 +231,7 @@ impl Binder<'_> {
             let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), order);
             return Ok((plan, number.as_column()));
         }
+        let is_sorted = sets.iter().any(|set| matches!(set, Set::Elements(_, array) if self.is_sorted_array(array)));
         for expr in sets.iter_mut().flat_map(Set::exprs_mut) {
             *expr = self.evaluated_once(std::mem::replace(expr, Expr::TRUE));
         }
@@ -253,12 +255,30 @@ impl Binder<'_> {
         let stop = if lengths.len() > 1 { expr::call("greatest", lengths)? } else { lengths.remove(0) };
         let stop = expr::coerce(stop, Type::Int8, Coercion::Assignment)?;
         let places = Series { elements, ..Series::counting(place, stop) };
-        Ok((self.plan_series(input, places)?.extend(computed), is_numbered.then_some(place)))
+        let plan = self.plan_series(input, places)?.extend(computed);
+        Ok((if is_sorted { plan.keeping_order() } else { plan }, is_numbered.then_some(place)))
+    }
+
+    /// Whether it comes from a subquery that collects its rows in an order that was written.
+    fn is_sorted_array(&self, array: &Expr) -> bool {
+        self.columns_needed_by(array)
+            .iter()
+            .any(|id| matches!(self.deferred.get(id), Some(Deferred::Subquery { plan, .. }) if collects_in_order(plan)))
     }
 
     pub(super) fn plan_series(&mut self, input: Logical, series: Series) -> Result<Logical> {
         let input = Box::new(self.attach(input, series.exprs())?);
         Ok(Logical::Series { input, series })
+    }
+}
+
+fn collects_in_order(plan: &Logical) -> bool {
+    match plan {
+        Logical::Project { input, .. } => collects_in_order(input),
+        Logical::Aggregate { input, aggregates, .. } => aggregates.iter().any(|(_, call)| {
+            !call.order_by.is_empty() || call.is_swayed_by_order() && input.row_order() == RowOrder::Written
+        }),
+        _ => false,
     }
 }
 
