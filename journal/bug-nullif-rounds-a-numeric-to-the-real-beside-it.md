@@ -6,6 +6,11 @@
 
 **Fix.** Beside a `real` the arguments are converted as for `=`.
 
-**Cost.** The result is now a `double precision`, as in PostgreSQL. A view that was stored with such a column returns that too, though the catalog says `real` until it is made again. A materialized view keeps its `real` column.
+**Cost.** The result is now a `double precision`, as in PostgreSQL. A stored row that passed a check only by the rounding can now fail it, in an UPDATE or a restore.
+A function that RETURNs such a QUERY as a `real` fails with 42804, as in PostgreSQL. A view that is restored from a dump gets the new type, so another that passes its column to a function of `real` needs a cast.
 
-**Test.** `bugs/wrong/nullif-rounds-a-numeric-to-the-real-beside-it.sql`.
+**What failed.** An independent review found that stored views stopped working if they passed the result to a function of `real`, or used it in a recursion or an array.
+Others returned a type that the catalog did not give. Now a view, check or default that fits only with a `real` gets the result rounded to one (`RowReading`),
+also from a dump and in CREATE OR REPLACE VIEW. Drop and create a view to get the double.
+
+**Test.** `bugs/wrong/nullif-rounds-a-numeric-to-the-real-beside-it.sql`, and `bugs/promise/definitions-that-need-a-real-from-nullif-fail.py`.

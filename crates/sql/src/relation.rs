@@ -267,16 +267,26 @@ impl Binder<'_> {
         let query = self.stored_query(&view.query)?;
         self.views.push(view.clone());
         let bind = |binder: &mut Self| binder.query(&query).and_then(|rows| binder.materialize(rows));
-        let outer_reading = std::mem::take(&mut self.row_reading);
-        let mut rows = self.apart(|binder| binder.unrecorded(bind));
         let has_its_types = |(_, fields): &(Logical, Vec<Field>)| have_types_of(fields, view);
-        if self.row_reading == RowReading::Current && !rows.as_ref().is_ok_and(has_its_types) {
-            self.row_reading = RowReading::Earlier;
-            rows = self.apart(|binder| binder.unrecorded(bind)).ok().filter(has_its_types).map_or(rows, Ok);
-        }
-        self.row_reading = outer_reading;
+        let rows = self.in_either_reading(|binder| binder.apart(|binder| binder.unrecorded(bind)), has_its_types);
         self.views.pop();
         rows
+    }
+
+    /// Binds stored text, and does so again as earlier builds read it if only that gives something that `fits`.
+    pub fn in_either_reading<T>(
+        &mut self,
+        bind: impl Fn(&mut Self) -> Result<T>,
+        fits: impl Fn(&T) -> bool,
+    ) -> Result<T> {
+        let outer_reading = std::mem::take(&mut self.row_reading);
+        let mut bound = bind(self);
+        if self.row_reading == RowReading::Current && !bound.as_ref().is_ok_and(&fits) {
+            self.row_reading = RowReading::Earlier;
+            bound = bind(self).ok().filter(fits).map_or(bound, Ok);
+        }
+        self.row_reading = outer_reading;
+        bound
     }
 
     pub fn field(&mut self, name: String, ty: Type) -> Field {

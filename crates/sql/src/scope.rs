@@ -194,8 +194,9 @@ pub(crate) enum NotYet {
     ReturnsNothing,
 }
 
-/// Earlier builds named the fields of a function's row by its aliases everywhere, and took a row apart before
-/// `ANY (ARRAY(SELECT ...))`. A view that they stored is still read that way, if it has no other meaning.
+/// Earlier builds named the fields of a function's row by its aliases everywhere, took a row apart before
+/// `ANY (ARRAY(SELECT ...))`, and made a `real` of `NULLIF(numeric, real)`. A definition that they stored is still read
+/// that way, if it has no other meaning.
 #[derive(Clone, Copy, Default, PartialEq, Eq)]
 pub(crate) enum RowReading {
     /// Nothing has been bound yet on which they differ.

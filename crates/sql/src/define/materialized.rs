@@ -27,7 +27,7 @@ impl Binder<'_> {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(TAG));
         }
-        let (query, binder, mut fields) = self.define_query(query, column_names)?;
+        let (query, binder, mut fields) = self.define_query(query, column_names, None)?;
         if column_names.len() > fields.len() {
             return Err(syntax_error("too many column names were specified"));
         }

@@ -17,7 +17,12 @@ use crate::syntax::{CreateView, syntax_error};
 impl Binder<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
         let CreateView { name, temporary, replace, column_names, query } = create;
-        let (query, binder, mut fields) = self.define_query(query, column_names)?;
+        let mut candidates = self.candidates(name).ok().filter(|_| *replace).into_iter().flatten();
+        let replaced = match candidates.find_map(|name| self.catalog.find(&name)) {
+            Some(Relation::View(old)) => Some(&**old),
+            _ => None,
+        };
+        let (query, binder, mut fields) = self.define_query(query, column_names, replaced)?;
         if column_names.len() > fields.len() {
             return Err(syntax_error("CREATE VIEW specifies more column names than columns"));
         }

@@ -222,6 +222,11 @@ impl Binder<'_> {
                 return expr::coerce(args.remove(0), ty, Coercion::Explicit);
             }
             ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
+            ("nullif", [a, b])
+                if (a.ty(), b.ty()) == (Type::Numeric, Type::Float4) && self.row_reading.is_earlier() =>
+            {
+                return expr::coerce(self.any_function(name, args)?, Type::Float4, Coercion::Explicit);
+            }
             _ => {}
         }
         if !expr::has_function(name)

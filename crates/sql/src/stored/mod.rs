@@ -71,17 +71,35 @@ impl<'a> Binder<'a> {
         binder
     }
 
-    /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
-    pub fn define_query(&self, query: &ast::Query, names: &[String]) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
+    /// Defines something in a binder of its own. A dump may hold what an earlier build stored, and so may a view that is
+    /// being replaced, so that build's reading is taken if only it gives something that `fits`.
+    fn define<T>(
+        &self,
+        define: impl Fn(&mut Binder<'a>) -> Result<T>,
+        fits: impl Fn(&T) -> bool,
+    ) -> Result<(T, Binder<'a>)> {
         let mut binder = self.recording();
-        let mut defined = binder.definition_of(query, names);
-        // A dump may hold a view that an earlier build stored.
-        if defined.is_err() && binder.row_reading == RowReading::Current && !self.environment.checks_function_bodies() {
-            binder = self.recording();
-            binder.row_reading = RowReading::Earlier;
-            defined = binder.definition_of(query, names).or(defined);
+        let defined = define(&mut binder);
+        let may_be_earlier = defined.as_ref().map_or(!self.environment.checks_function_bodies(), |it| !fits(it));
+        if may_be_earlier && binder.row_reading == RowReading::Current {
+            let mut earlier = self.recording();
+            earlier.row_reading = RowReading::Earlier;
+            if let Some(defined) = define(&mut earlier).ok().filter(fits) {
+                return Ok((defined, earlier));
+            }
         }
-        let (mut definition, fields) = defined?;
+        Ok((defined?, binder))
+    }
+
+    /// Binds a view's query in a binder of its own, which is returned since the fields belong to it.
+    pub fn define_query(
+        &self,
+        query: &ast::Query,
+        names: &[String],
+        replaced: Option<&View>,
+    ) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
+        let fits = |(_, fields): &(Definition, Vec<Field>)| replaced.is_none_or(|old| have_types_of(fields, old));
+        let ((mut definition, fields), binder) = self.define(|binder| binder.definition_of(query, names), fits)?;
         if !version::allows(FormatVersion::V3) {
             definition.keyed_tables.clear();
         }
@@ -121,17 +139,19 @@ impl<'a> Binder<'a> {
         let Some(default) = default.filter(|default| keeps_null || !is_null(default)) else {
             return Ok(None);
         };
-        let mut binder = self.recording();
-        binder.record_literals(|binder| binder.default_value(default, column))?;
+        let bind = |binder: &mut Self| binder.record_literals(|binder| binder.default_value(default, column));
+        let (_, mut binder) = self.define(bind, |_| true)?;
         let mut writer = Writer::new(&mut binder);
         writer.default_value(default, column.ty)?;
         Ok(Some(writer.finish()))
     }
 
     pub fn define_check(&self, table: &Table, condition: &ast::Expr) -> Result<Definition> {
-        let mut binder = self.recording();
-        let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.row_condition(condition, row_of(table, &values))?;
+        let bind = |binder: &mut Self| {
+            let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
+            binder.row_condition(condition, row_of(table, &values)).map(|_| values)
+        };
+        let (values, mut binder) = self.define(bind, |_| true)?;
         let mut writer = Writer::new(&mut binder);
         writer.check(condition, values.iter().zip(&table.columns).map(|(value, column)| (value.id, column.number)))?;
         Ok(writer.finish())
@@ -144,7 +164,7 @@ impl<'a> Binder<'a> {
     pub fn default_of(&mut self, column: &TableColumn) -> Result<Expr> {
         let Some(definition) = &column.default else { return Ok(Expr::null(column.ty)) };
         let default = parse_expr(&exact_sql(&self.catalog, definition, &[])?)?;
-        let value = self.default_value(&default, column)?;
+        let value = self.in_either_reading(|binder| binder.default_value(&default, column), |_| true)?;
         // As in PostgreSQL, a literal that does not fit the column fails the statement even if it has no rows.
         if !self.is_describing() && matches!(&value, Expr::Cast { input, .. } if matches!(**input, Expr::Literal(..))) {
             self.constant(&value)?;
@@ -154,7 +174,7 @@ impl<'a> Binder<'a> {
 
     pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {
         let condition = parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?;
-        self.row_condition(&condition, row)
+        self.in_either_reading(|binder| binder.row_condition(&condition, row.clone()), |_| true)
     }
 
     fn default_value(&mut self, default: &ast::Expr, column: &TableColumn) -> Result<Expr> {
