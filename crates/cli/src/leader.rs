@@ -1,7 +1,8 @@
 //! Puts a question to the leader without knowing who it is: all three coordinators are asked, and only it answers.
 
+use std::cell::Cell;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use coordinator::IsCoordinatorStarved;
@@ -14,7 +15,11 @@ use model::config::ClusterConfig;
 
 const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 const STARVATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
-const LONGEST_STARVATION: Duration = Duration::from_secs(20);
+/// A starved leader is held up anew at each step of its answer, so that can take far longer than the silence for which it
+/// would be replaced. This is the minute within which service must resume.
+const LONGEST_STARVATION: Duration = Duration::from_secs(60);
+/// After this, only a coordinator that has mostly been found starved is waited for. On a busy machine an idle one sometimes is.
+const LONGEST_FITFUL_STARVATION: Duration = Duration::from_secs(20);
 
 /// `None` if no leader has answered within `patience`.
 pub async fn ask<C: Call>(
@@ -33,19 +38,33 @@ pub async fn ask_even_if_starved<C: Call>(
     question: &C,
     patience: Duration,
 ) -> Option<C::Reply> {
-    let await_starvation = async |coordinator| {
+    let began = Instant::now();
+    let await_starvation = async |coordinator, tally: &Tally| {
         let address = config.host_process_address(config.coordinator_host(coordinator));
         loop {
             tokio::time::sleep(STARVATION_CHECK_INTERVAL).await;
-            if matches!(network.call(&address, &IsCoordinatorStarved { coordinator }).await, Ok(true)) {
+            let is_starved = matches!(network.call(&address, &IsCoordinatorStarved { coordinator }).await, Ok(true));
+            if tally.renews_patience(is_starved, began.elapsed()) {
                 return;
             }
         }
     };
-    let any_starves = || select_all(config.coordinator_ids().map(|id| await_starvation(id).boxed_local()));
+    let tallies: Vec<_> = config.coordinator_ids().map(|id| (id, Tally::default())).collect();
+    let any_starves = || select_all(tallies.iter().map(|(id, tally)| await_starvation(*id, tally).boxed_local()));
     tokio::select! {
         answer = ask(network, config, question, patience + LONGEST_STARVATION) => answer,
         () = async { while tokio::time::timeout(patience, any_starves()).await.is_ok() {} } => None,
+    }
+}
+
+/// How many more times a coordinator has been found starved than not.
+#[derive(Default)]
+struct Tally(Cell<i32>);
+
+impl Tally {
+    fn renews_patience(&self, is_starved: bool, waited: Duration) -> bool {
+        self.0.update(|surplus| surplus + if is_starved { 1 } else { -1 });
+        is_starved && (waited < LONGEST_FITFUL_STARVATION || self.0.get() > 0)
     }
 }
 
@@ -83,4 +102,16 @@ async fn ask_until<C: Call, T>(
     };
     let calls = config.coordinator_ids().map(|id| keep_asking(config.coordinator_address(id)).boxed_local());
     tokio::time::timeout(patience, select_all(calls)).await.ok().map(|(answer, _, _)| answer)
+}
+
+#[test]
+fn only_a_coordinator_that_is_mostly_starved_is_awaited_for_long() {
+    let last_renewal = |looks: [bool; 3]| {
+        let tally = Tally::default();
+        let renews = |second: &u64| tally.renews_patience(looks[*second as usize % 3], Duration::from_secs(*second));
+        (0..60).filter(renews).max()
+    };
+    assert_eq!(last_renewal([false, true, true]), Some(59));
+    assert_eq!(last_renewal([false, true, false]), Some(19));
+    assert_eq!(last_renewal([false, false, false]), None);
 }
