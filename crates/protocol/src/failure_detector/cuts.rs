@@ -5,7 +5,8 @@
 //!
 //! Invariant: a cut is believed only while both ends report it, and neither has been silent to the leader. So a process
 //! that is dead, paused or starved is never taken for one. A link that is *blocked*, and drops only large packets, counts as a cut
-//! too. One end's word is enough for that, since it has seen the other answer small ones.
+//! too. One end's word is enough for that, since it has seen the other answer small ones. It is also enough when it has
+//! stood for long, while every copy at the other end answered the leader: a firewall can stop one host's dials and pass the other's.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -17,6 +18,8 @@ use crate::{ClusterState, PROBE_SILENCE};
 
 /// A cut is remembered this long after its last report, so that a link that comes and goes does not move roles each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
+/// A cut that only one end reports is believed after this long.
+const LONE_COMPLAINT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
 pub(super) struct Cuts {
@@ -26,6 +29,8 @@ pub(super) struct Cuts {
     reported_since: BTreeMap<[HostId; 2], Duration>,
     /// When each cut that is only a blocked link was last reported as one.
     last_blocked: BTreeMap<[HostId; 2], Duration>,
+    /// Since when each host has been unable to reach another, all of whose copies have been answering the leader.
+    unexplained_since: BTreeMap<(HostId, HostId), Duration>,
     benched: BTreeSet<HostId>,
     pub leaders_host: Option<HostId>,
 }
@@ -33,10 +38,11 @@ pub(super) struct Cuts {
 impl Cuts {
     pub fn review(&mut self, now: Duration, state: &ClusterState, sightings: &Sightings) {
         let complaints: BTreeSet<_> = sightings.complaints(now).collect();
+        let lasting = self.lasting_complaints(now, &complaints, sightings);
         let mutual = complaints.iter().filter(|(from, to)| from < to && complaints.contains(&(*to, *from)));
         let since = |cut| (cut, self.reported_since.get(&cut).copied().unwrap_or(now));
         let blocked = sightings.blocked_links(now);
-        let cuts = mutual.map(|(from, to)| [*from, *to]).chain(blocked.iter().copied());
+        let cuts = mutual.map(|(from, to)| [*from, *to]).chain(blocked.iter().copied()).chain(lasting);
         self.reported_since = cuts.map(since).collect();
         // The copies do not know how late the cluster is running, so the leader waits out the rest of the stretched limit.
         let wait = sightings.patience().stretch(PROBE_SILENCE) - PROBE_SILENCE;
@@ -46,6 +52,21 @@ impl Cuts {
         self.last_blocked.extend(blocked.into_iter().map(|cut| (cut, now)));
         self.last_blocked.retain(|cut, reported| now < *reported + REMEMBERED && self.last_reported.contains_key(cut));
         self.benched = self.one_end_of_each(state);
+    }
+
+    fn lasting_complaints(
+        &mut self,
+        now: Duration,
+        complaints: &BTreeSet<(HostId, HostId)>,
+        sightings: &Sightings,
+    ) -> Vec<[HostId; 2]> {
+        let answering = if complaints.is_empty() { BTreeSet::new() } else { sightings.wholly_answering_hosts(now) };
+        let unexplained = complaints.iter().filter(|(from, to)| from != to && answering.contains(to));
+        let since = |complaint| (complaint, self.unexplained_since.get(&complaint).copied().unwrap_or(now));
+        self.unexplained_since = unexplained.copied().map(since).collect();
+        let limit = sightings.patience().stretch(LONE_COMPLAINT);
+        let lasting = self.unexplained_since.iter().filter(|(_, since)| now >= **since + limit);
+        lasting.map(|((from, to), _)| [*from.min(to), *from.max(to)]).collect()
     }
 
     pub fn separate(&self, a: HostId, b: HostId) -> bool {

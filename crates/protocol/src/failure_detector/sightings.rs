@@ -183,6 +183,15 @@ impl Sightings {
         working.map(|(copy, _)| copy.place.host).chain(empty.map(|(host, _)| *host)).collect()
     }
 
+    /// The hosts that have copies, all of which are answering.
+    pub fn wholly_answering_hosts(&self, now: Duration) -> BTreeSet<HostId> {
+        let mut hosts = BTreeMap::new();
+        for (segment, place) in self.copies.keys() {
+            *hosts.entry(place.host).or_insert(true) &= self.answer_at(now, *segment, *place).is_some();
+        }
+        hosts.into_iter().filter(|(_, all_answer)| *all_answer).map(|(host, _)| host).collect()
+    }
+
     /// The hosts on which some copy's last flush was slow, or some copy keeps dying.
     pub fn doubtful_hosts(&self, now: Duration) -> BTreeSet<HostId> {
         let is_slow = |sighting: &Sighting| sighting.report.as_ref().is_some_and(|it| !it.slow_streak.is_zero());
