@@ -45,7 +45,7 @@ impl UnreachedHosts {
                     let mut hosts = self.0.lock();
                     if hosts.len() < MOST_HOSTS && !hosts.contains_key(&host) {
                         hosts.insert(host, Instant::now());
-                        probes.push(probe_until_reached(network, directory, host, address));
+                        probes.push(probe_until_reached(network, host, address));
                     }
                 },
             }
@@ -53,10 +53,9 @@ impl UnreachedHosts {
     }
 }
 
-/// A refusal shows that the link works, as well as an answer does. An address that the host has left shows nothing.
-async fn probe_until_reached(network: &Arc<Network>, directory: &Directory, host: HostId, address: Address) -> HostId {
-    let is_current = || directory.current().host_with_slot_at(&address) == Some(host);
-    while is_current() && network.call(&address, &Probe).await.is_err() && !network.was_refused(&address, Probe::LANE) {
+/// A refusal shows that the link works, as well as an answer does.
+async fn probe_until_reached(network: &Arc<Network>, host: HostId, address: Address) -> HostId {
+    while network.call(&address, &Probe).await.is_err() && !network.was_refused(&address, Probe::LANE) {
         sleep(RETRY_AFTER).await;
     }
     host
