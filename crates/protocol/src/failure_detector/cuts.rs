@@ -31,6 +31,8 @@ pub(super) struct Cuts {
     last_blocked: BTreeMap<[HostId; 2], Duration>,
     /// Since when each host has been unable to reach another, all of whose copies have been answering the leader.
     unexplained_since: BTreeMap<(HostId, HostId), Duration>,
+    /// When each such complaint was last found to have lasted. A moment's silence of either end must not begin its wait anew.
+    last_lasting: BTreeMap<(HostId, HostId), Duration>,
     benched: BTreeSet<HostId>,
     pub leaders_host: Option<HostId>,
 }
@@ -65,8 +67,15 @@ impl Cuts {
         let since = |complaint| (complaint, self.unexplained_since.get(&complaint).copied().unwrap_or(now));
         self.unexplained_since = unexplained.copied().map(since).collect();
         let limit = sightings.patience().stretch(LONE_COMPLAINT);
-        let lasting = self.unexplained_since.iter().filter(|(_, since)| now >= **since + limit);
-        lasting.map(|((from, to), _)| [*from.min(to), *from.max(to)]).collect()
+        self.last_lasting.retain(|_, found| now < *found + sightings.patience().stretch(REMEMBERED));
+        let mut lasting = Vec::new();
+        for (&(from, to), &since) in &self.unexplained_since {
+            if now >= since + limit || self.last_lasting.contains_key(&(from, to)) {
+                self.last_lasting.insert((from, to), now);
+                lasting.push([from.min(to), from.max(to)]);
+            }
+        }
+        lasting
     }
 
     pub fn separate(&self, a: HostId, b: HostId) -> bool {

@@ -274,7 +274,7 @@ impl Process {
             slowest_flush: Some(Duration::from_millis(if self.slow_since.is_some() { 1000 } else { 50 })),
             mirror_lag: longest_wait,
             mirror_stall: longest_wait.saturating_sub(context.mirroring_delay()),
-            unreachable: out_of_reach.map(|(host, _)| *host).collect(),
+            unreachable: out_of_reach.map(|(host, _)| *host).chain(context.complaints_of(here)).collect(),
             links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),

@@ -73,6 +73,8 @@ pub struct Network {
     pub unreliability: f64,
     /// One-way: from, to.
     pub cuts: BTreeSet<(HostId, HostId)>,
+    /// The first host reports that the second does not answer it, whatever becomes of their messages.
+    pub complaints: BTreeSet<(HostId, HostId)>,
     /// All that goes between one of these hosts and another host is late.
     pub slow_hosts: BTreeSet<HostId>,
     /// What every write to a mirror takes besides, as when all links are full. Heartbeats are not held up.

@@ -289,6 +289,64 @@ fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
     }
 }
 
+fn has_primaries(world: &World, host: HostId) -> bool {
+    let mut primaries = world.state.layout().segment_ids().filter_map(|it| world.state.membership(it).primary);
+    primaries.any(|primary| primary.place.host == host)
+}
+
+#[test]
+fn a_cut_that_one_end_reports_is_believed_late_and_outlasts_a_pause_of_either() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 6, 2);
+        let ends = [HostId(3), HostId(4 + seed as u16 % 2)];
+        let is_avoided = |world: &World| !ends.iter().all(|host| has_primaries(world, *host));
+        let epoch = world.state.epoch();
+        world.network.complaints.insert(ends.into());
+        wait(&mut world, 14);
+        assert_eq!(world.state.epoch(), epoch);
+        within(&mut world, 5, is_avoided);
+        let before = world.state.commit();
+        within(&mut world, 5, |world| world.state.commit() > before);
+        for host in ends {
+            wait(&mut world, 20);
+            world.paused_hosts.insert(host);
+            wait(&mut world, 2);
+            world.paused_hosts.clear();
+            let relapse = world.run_until(seconds(40), |world| !is_avoided(world)).unwrap();
+            assert_eq!(relapse, None, "seed {seed}");
+        }
+        world.network.complaints.clear();
+        within(&mut world, 60, World::is_balanced);
+    }
+}
+
+#[test]
+fn a_host_that_accuses_all_others_loses_only_its_own_roles() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);
+        let accuser = HostId(1 + seed as u16 / 3 % 3);
+        let others: Vec<_> = world.state.layout().host_ids().filter(|host| *host != accuser).collect();
+        world.network.complaints.extend(others.iter().map(|other| (accuser, *other)));
+        within(&mut world, 25, |world| has_members(world, |_, place| place.host != accuser));
+        commits_again(&mut world, 5);
+        wait(&mut world, 60);
+        assert!(others.iter().all(|host| has_primaries(&world, *host)));
+        assert!(has_members(&world, |_, place| place.host != accuser));
+    }
+}
+
+#[test]
+fn a_complaint_about_a_host_with_a_paused_copy_costs_only_that_copy_its_role() {
+    for seed in SEEDS {
+        let (mut world, [_, mirror]) = busy_cluster(seed, 6, 2);
+        let accuser = HostId((mirror.host.0 + 2) % 6);
+        world.folders.get_mut(&(SEGMENT, mirror)).unwrap().is_paused = true;
+        world.network.complaints.insert((accuser, mirror.host));
+        let is_benched = |world: &World| !has_primaries(world, accuser) || !has_primaries(world, mirror.host);
+        assert_eq!(world.run_until(seconds(60), is_benched).unwrap(), None);
+    }
+}
+
 #[test]
 fn a_host_whose_reads_are_stuck_gives_up_its_roles_and_the_leadership_until_they_work() {
     for seed in SEEDS {

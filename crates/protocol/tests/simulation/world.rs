@@ -59,6 +59,10 @@ impl Context<'_> {
         !self.network.cuts.contains(&(a, b)) && !self.network.cuts.contains(&(b, a))
     }
 
+    pub fn complaints_of(&self, host: HostId) -> impl Iterator<Item = HostId> {
+        self.network.complaints.iter().filter(move |(from, _)| *from == host).map(|(_, to)| *to)
+    }
+
     pub fn speed(&self, a: HostId, b: HostId) -> LinkSpeed {
         if self.network.is_slow(a, b) || !self.mirroring_delay().is_zero() { LinkSpeed::Slow } else { LinkSpeed::Quick }
     }
