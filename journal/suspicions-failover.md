@@ -7,10 +7,7 @@
   Some limit is needed: a leader that has no processor on its own host alone looks the same, and has failed. A longer one only moves the boundary, at the cost of that case.
   **Giving the control threads a niceness of -10 failed.** At a load of up to 800 they were held up for 4 s at most and nothing moved. But they took the host's share from the sessions, and 185 statements were run again. It was undone.
   Raft's own messages could have a thread to themselves, so that they do not queue behind 384 heartbeats. That has not been tried: a leader that can do nothing else would then look well.
-- **A starved cluster once took a sound host for degraded.** In one of five later runs of that command, at a load of up to 500 and while other work kept the machine's one disk busy, a standby's host lost all eight roles and had them back 21 s later.
-  There was no election, no statement was run again, and no answer was wrong. Its mirrors stayed until stand-ins were ready, and `status` called none of its copies `failing`, so it was degraded and not cut.
-  The log does not say whether for its disk or its links. The 2.5 s of slow flushes and the 1.5 s of slow links in `degraded.rs` are not stretched by patience, which was 8.
-  Stretching them has not been tried: a leader whose own link is slow hears every host late, and would then be found out later too.
+- **A starved cluster once took a sound host for degraded.** [Those limits are now stretched too](bug-a-starved-cluster-takes-a-sound-host-for-degraded.md).
 - **A leader that both standbys have not heard for 18 s is replaced.** That is the documented limit, and no false failover: it has confirmed no snapshot and no commit for so long. With its control threads made to spin for 14 s
   it kept its term, and an INSERT waited. With 30 s, its successor was elected after 18.3 s.
 - **`faults --features` once reported a hang through a link that dropped large packets.** The client allows 40 s for a whole operation of several statements, and its export alone had taken 30 s through the fault.

@@ -5,7 +5,7 @@
 //! disk, so the roles come back only when it is better.
 //!
 //! Invariant: a host becomes degraded only by contrast with others that are known to be quick. So nothing moves when
-//! the whole cluster is saturated, or slow.
+//! the whole cluster is saturated, or slow. On a starved one the contrast must last longer, since hosts are held up by turns.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -36,11 +36,14 @@ impl DegradedHosts {
         let reports = reports_by_host(now, sightings);
         let links = Links::of(&reports);
         let earlier = std::mem::take(&mut self.contrast_since);
+        let lasting_contrast = sightings.hosts.leaders_patience().stretch(FRESH);
         for (&host, its) in &reports {
             let is_known = self.has(host);
+            let long_streak =
+                if is_known { SHARED_SLOW_STREAK } else { sightings.patience().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
             let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
-            let has_slow_disk = its.iter().filter(|report| report.slow_streak > SHARED_SLOW_STREAK).count() >= 2;
+            let has_slow_disk = its.iter().filter(|report| report.slow_streak > long_streak).count() >= 2;
             // One copy's trouble costs only that copy its role.
             let mut troubles: Vec<_> =
                 its.iter().filter(|it| has_failing_disk(it)).flat_map(|it| it.disk_trouble).collect();
@@ -51,7 +54,7 @@ impl DegradedHosts {
                 self.contrast_since.insert(host, *earlier.get(&host).unwrap_or(&now));
             }
             // When all links slow down together, some are found out before the rest.
-            let stands_out = self.contrast_since.get(&host).is_some_and(|since| now >= *since + FRESH);
+            let stands_out = self.contrast_since.get(&host).is_some_and(|since| now >= *since + lasting_contrast);
             if (has_slow_network && (is_known || stands_out))
                 || (has_slow_disk && (is_known || most_disks_are_quick_without(host, &reports)))
                 || has_failed_disk

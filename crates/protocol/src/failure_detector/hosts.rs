@@ -86,6 +86,11 @@ impl Hosts {
         self.patience
     }
 
+    /// What the leader's own timers call for. Unlike the hosts' lateness, a slow link to the leader adds nothing to it.
+    pub fn leaders_patience(&self) -> Patience {
+        Patience::given(self.leaders_lateness)
+    }
+
     pub fn silences(&self, now: Duration) -> impl Iterator<Item = (HostId, Duration)> {
         self.hosts.iter().map(move |(id, host)| (*id, now.saturating_sub(host.heard_at)))
     }

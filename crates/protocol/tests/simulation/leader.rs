@@ -160,6 +160,10 @@ impl Leader {
         self.transactions.values().map(|transaction| now - transaction.began).max().unwrap_or_default()
     }
 
+    pub fn note_own_lateness(&mut self, lateness: Duration) {
+        self.detector.note_leaders_lateness(lateness);
+    }
+
     pub fn finds_degraded(&self, host: HostId) -> bool {
         self.detector.is_degraded(host)
     }

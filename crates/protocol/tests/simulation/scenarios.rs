@@ -543,6 +543,20 @@ fn a_starved_cluster_keeps_its_members_and_still_replaces_a_dead_host() {
 }
 
 #[test]
+fn a_starved_cluster_bears_a_slow_disk_or_network_for_longer_but_not_for_good() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 8, 2);
+        let epoch = world.state.epoch();
+        world.leader_mut().note_own_lateness(seconds(3));
+        let host = HostId(1 + seed as u16 % 7);
+        if seed % 2 == 0 { &mut world.network.slow_hosts } else { &mut world.slow_disks }.insert(host);
+        wait(&mut world, 10);
+        assert_eq!(world.state.epoch(), epoch, "seed {seed}");
+        within(&mut world, 20, |world| has_members(world, |_, place| place.host != host));
+    }
+}
+
+#[test]
 fn a_stale_copy_is_not_promoted_even_when_it_is_the_only_one() {
     let (mut world, [primary, mirror]) = busy_cluster(0, 4, 1);
     let old = world.folders[&(SEGMENT, mirror)].disk.clone();
