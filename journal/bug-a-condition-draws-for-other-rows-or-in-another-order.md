@@ -1,9 +1,8 @@
 # A condition draws for other rows, or in another order (open)
 
-- **Seen:** Over five rows, `nextval('s') BETWEEN SYMMETRIC 4 AND 2` passes other rows than in PostgreSQL, and `nextval('s') + 1 = nextval('s')` passes none.
-  And in `FROM t, u WHERE nextval('s') > t.id`, the call is made for each pair of rows. PostgreSQL makes it for each row of `t`.
-- **Cause:** An expression is evaluated for a batch at a time, so its first call draws for all rows before its second does. And a volatile condition stays where it was written.
-- **Tried:** `Evaluator::select` tested a condition with two draws one row at a time. That agreed with PostgreSQL on rows at one site, but not on a distributed table,
-  where other segments draw between a row's two calls: 10 to 14 of 600 rows passed, and not all. It also took 0.4 ms for each draw, 8 s for 10,000 rows. It was undone. The rows would have to be gathered as well.
-  Moving a condition to one side was tried for [a LATERAL query](bug-a-lateral-condition-draws-for-each-pair-of-rows.md), and undone. It has not been tried for a plain join, or for a condition that reads a subquery.
+- **Mended:** Most [conditions on one side of a join](bug-a-condition-on-one-side-of-a-join-draws-for-each-pair.md), and most [that draw twice](bug-a-condition-that-draws-twice-lets-other-rows-draw-between.md).
+- **Seen:** A condition on one side still draws for each pair in a correlated query, a recursion's step, or over a function's rows. So does one that can fail, beside a condition on that side that reads a subquery, and a `nextval` under a LIMIT.
+  And two draws are still made a batch at a time in the ON of an outer join, or if one is the operand of a CASE or the argument of a SQL function.
+- **Cause:** Those conditions stay where they were written. In a correlated query, a moved one would be drawn once for all outer rows. An operand is computed by a node of its own, and a join tests its pairs in batches.
+- **Tried:** Moving them regardless. Under a LIMIT they then drew for all rows of their side, and without the subquery's condition they divided by zero. Both were undone.
 - **Test:** `wrong/a-condition-draws-for-other-rows-or-in-another-order.sql`, an expected failure.

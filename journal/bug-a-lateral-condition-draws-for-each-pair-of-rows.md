@@ -1,10 +1,9 @@
 # A LATERAL condition draws for each pair of rows (open)
 
-- **Seen:** In `t, LATERAL (SELECT FROM u WHERE nextval('s') > t.id) d`, five rows on each side draw 25 values. PostgreSQL tests such a condition on `t` alone, and draws five. 220bd883 has this fault.
-- **Newer than 220bd883:** The operand of a CASE or the argument of a SQL function in such a condition now draws for each pair too, since [another fix](bug-a-lateral-query-draws-once-left-of-a-volatile-subquery.md).
-  And a LATERAL list inside another LATERAL query draws again for each outer row, though it uses none of that row's columns. That fix stays, since one value for all rows was worse.
-- **Cause:** A volatile condition stays where it was written, which is above the join once the query is flattened. And `draw_once` stores single nodes that use no outer value, but not a join with a LATERAL item.
-- **Tried, and undone:** 3db77dba moved such a condition onto the outer rows, and stored that join. The test passed, but an independent review found worse answers. With `random() < c.p`, where `p` is a constant of a WITH query or a view,
-  one draw decided all rows: PostgreSQL puts the constant in first, so the condition stays inside. And it merges no query that has a WITH, FOR UPDATE or LIMIT ALL, which the bound plan does not show, so there values were repeated.
-  Another attempt must know both. `wrong/a-lateral-condition-that-stays-inside-draws-for-each-row.sql` holds it to those cases.
-- **Test:** `wrong/a-lateral-condition-draws-for-each-pair-of-rows.sql`, an expected failure. [A plain join](bug-a-condition-draws-for-other-rows-or-in-another-order.md) has the same fault.
+- **Mended:** Most [conditions that use only outer columns](bug-a-condition-on-one-side-of-a-join-draws-for-each-pair.md), and [an inner list that uses none](bug-a-lateral-query-draws-again-for-a-row-that-its-inner-list-ignores.md).
+- **Seen:** Such a condition still draws for each pair if it can fail and stands beside one with a subquery, or is in a LEFT JOIN LATERAL that a WHERE makes an inner join. The inner list still draws again if the query around it has a condition on the outer row.
+- **Cause:** A guard that reads a subquery is not taken along, and outer joins are simplified later. For the list, PostgreSQL's count depends on the order of its joins.
+- **Tried, and undone:** 3db77dba moved every such condition onto the outer rows. An independent review found worse answers. With `random() < c.p`, where `p` is a constant of a WITH query or a view,
+  one draw decided all rows: PostgreSQL puts the constant in first, so the condition stays inside. And it merges no query that has a WITH, FOR UPDATE or LIMIT ALL, so there values were repeated.
+  `wrong/a-lateral-condition-that-stays-inside-draws-for-each-row.sql` holds the present fix to those cases. Moving a call away from its guard divided by zero.
+- **Test:** `wrong/a-lateral-condition-draws-for-each-pair-of-rows.sql`, an expected failure. [A plain join](bug-a-condition-draws-for-other-rows-or-in-another-order.md) has like faults.

@@ -30,6 +30,12 @@ pub struct Columns {
     pub of_correlated_lists: HashSet<ColumnId>,
     /// Likewise, those that are made for a condition that uses an outer value.
     pub of_correlated_conditions: HashSet<ColumnId>,
+    /// The operands and subqueries that are made beforehand for any condition.
+    pub made_for_conditions: HashSet<ColumnId>,
+    /// The columns that a volatile WHERE or ON reads. The binder's other filters are tested only where they stand.
+    pub read_by_volatile_conditions: HashSet<ColumnId>,
+    /// The columns that enter or leave a query which PostgreSQL plans by itself, though no node here shows that.
+    pub around_unmerged_queries: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
     ctes: u32,
@@ -48,22 +54,26 @@ impl Columns {
     pub fn add_like(&mut self, column: Column) -> Column {
         let new = self.add(self.name(column.id).to_owned(), column.ty);
         self.set_modifier(new, self.modifier(column));
-        if self.array_tests.contains(&column.id) {
-            self.array_tests.insert(new.id);
-        }
-        if self.always_computed.contains(&column.id) {
-            self.always_computed.insert(new.id);
-        }
-        if self.windows_beside_calls.contains(&column.id) {
-            self.windows_beside_calls.insert(new.id);
-        }
-        if self.of_correlated_lists.contains(&column.id) {
-            self.of_correlated_lists.insert(new.id);
-        }
-        if self.of_correlated_conditions.contains(&column.id) {
-            self.of_correlated_conditions.insert(new.id);
+        for set in [
+            &mut self.array_tests,
+            &mut self.always_computed,
+            &mut self.windows_beside_calls,
+            &mut self.of_correlated_lists,
+            &mut self.of_correlated_conditions,
+            &mut self.made_for_conditions,
+            &mut self.read_by_volatile_conditions,
+            &mut self.around_unmerged_queries,
+        ] {
+            if set.contains(&column.id) {
+                set.insert(new.id);
+            }
         }
         new
+    }
+
+    /// Keeps volatile conditions on these columns where they were written. See [`Columns::around_unmerged_queries`].
+    pub fn note_unmerged(&mut self, columns: Vec<Column>) {
+        self.around_unmerged_queries.extend(columns.iter().map(|column| column.id));
     }
 
     pub fn modifier(&self, column: Column) -> Option<Modifier> {

@@ -3,6 +3,7 @@
 //! A plan goes through these steps, in the order in which to read them:
 //!
 //! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
+//!    [`volatile_conditions`] takes a condition that draws to the one FROM item whose columns it reads,
 //!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
@@ -57,6 +58,7 @@ mod runtime_filter;
 mod scalar;
 mod subquery_joins;
 mod validate;
+mod volatile_conditions;
 mod written_order;
 
 use expr::{Column, Context};
@@ -110,6 +112,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
+    volatile_conditions::place(&mut root, &columns, context);
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
     if recursion_limits::end_recursions(&mut root, &mut columns) {

@@ -199,6 +199,10 @@ impl<'a> Planner<'a> {
             Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,
             Logical::SystemScan(scan) => self.system_scan(scan, &Expr::TRUE),
             Logical::Filter { input, predicate } => match *input {
+                // The conditions before the first call can still prune the scan.
+                Logical::Scan(scan) if let Some([early, late]) = split_before_calls(&predicate) => {
+                    self.plan_operator(Logical::Scan(scan).filter(early).filter(late), home)?
+                }
                 Logical::Scan(scan) if !predicate.is_volatile() && !predicate.needs_coordinator() => {
                     self.scan(scan, predicate)?
                 }
@@ -322,4 +326,12 @@ impl<'a> Planner<'a> {
         keys.truncate(if suffices { 1 } else { crate::locus::MAX_KEYS });
         keys
     }
+}
+
+/// The first conjuncts of a volatile predicate that a scan can test, if there are any, and the rest.
+fn split_before_calls(predicate: &Expr) -> Option<[Expr; 2]> {
+    let mut early = predicate.is_volatile().then(|| predicate.clone().into_conjuncts())?;
+    let first_call = early.iter().position(|it| it.is_volatile() || it.needs_coordinator()).filter(|it| *it > 0)?;
+    let late = early.split_off(first_call);
+    Some([early, late].map(Expr::all))
 }

@@ -1,7 +1,8 @@
 //! Sinks each predicate as far towards the scans as it may go, and drops what is then known to be empty.
 //!
 //! A predicate that the query wrote sinks wherever PostgreSQL would let it, even if it can fail; those that reach
-//! one filter keep the order in which the query applied them. A volatile one stays where it was written.
+//! one filter keep the order in which the query applied them. A volatile one stays where
+//! [`crate::volatile_conditions`] has left it.
 
 use std::collections::HashSet;
 

@@ -130,6 +130,9 @@ impl Binder<'_> {
         preserved: Preserved,
         condition: Expr,
     ) -> Result<Logical> {
+        if preserved != Preserved::Both {
+            self.note_volatile_condition(&condition);
+        }
         let (kind, mut left, mut right) = match preserved {
             Preserved::Neither => (JoinKind::Inner, left, right),
             Preserved::Left => (JoinKind::Left, left, right),

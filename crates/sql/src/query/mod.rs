@@ -41,9 +41,14 @@ impl Rows {
 
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
-        self.nested(|binder| {
+        let rows = self.nested(|binder| {
             binder.record_query(|binder| binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(query)))
-        })
+        })?;
+        let locks_rows = matches!(&query.body, ast::Body::Select(select) if select.locks_rows);
+        if (query.with.is_some() || locks_rows || !query.ordering.is_empty()) && rows.plan.is_volatile() {
+            self.columns.note_unmerged(rows.plan.free_columns());
+        }
+        Ok(rows)
     }
 
     fn ordered_body(&mut self, query: &ast::Query) -> Result<Rows> {

@@ -362,7 +362,12 @@ impl Binder<'_> {
         let sorted =
             |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
         match (known_offset, known_limit) {
-            (Some(None), Some(None)) => Ok((sorted(plan), Skipped::First(0))),
+            (Some(None), Some(None)) => {
+                if ordering.limit.is_some() || ordering.offset.is_some() {
+                    self.columns.note_unmerged(plan.outputs());
+                }
+                Ok((sorted(plan), Skipped::First(0)))
+            }
             (Some(offset), Some(limit)) if !ordering.with_ties || limit == Some(0) => {
                 let offset = offset.unwrap_or(0);
                 let kept = if keeps_skipped && limit != Some(0) { offset } else { 0 };

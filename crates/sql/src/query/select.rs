@@ -152,7 +152,16 @@ impl Binder<'_> {
     pub fn where_clause(&mut self, plan: Logical, condition: Option<&ast::Expr>) -> Result<Logical> {
         let Some(condition) = condition else { return Ok(plan) };
         let condition = self.condition(Clause::Where, condition)?;
+        self.note_volatile_condition(&condition);
         self.filter(plan, condition)
+    }
+
+    /// Lets the planner test a WHERE or an ON on one side of a join, though it is volatile.
+    pub fn note_volatile_condition(&mut self, condition: &Expr) {
+        if condition.is_volatile() || !self.drawn_beforehand(condition).is_empty() {
+            let read = self.columns_needed_by(condition);
+            self.columns.read_by_volatile_conditions.extend(read);
+        }
     }
 
     /// Conjuncts without subqueries go first, so that no subquery is asked about a row that they reject.
@@ -162,6 +171,8 @@ impl Binder<'_> {
         let mut plan = plan.filter(Expr::all(first));
         for conjunct in later {
             let drawn = self.drawn_beforehand(&conjunct);
+            let made = self.columns_needed_by(&conjunct).into_iter().filter(|id| self.deferred.contains_key(id));
+            self.columns.made_for_conditions.extend(made);
             plan = self.attach(plan, [&conjunct])?;
             if !drawn.is_empty() && !conjunct.columns().is_subset(&plan.outputs().iter().map(|made| made.id).collect())
             {

@@ -133,6 +133,7 @@ impl Binder<'_> {
                 let row_type = call.callee.routine.row_type();
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
+                self.columns.note_unmerged([plan.free_columns(), columns.clone()].concat());
                 (plan, columns, names)
             }
         };
