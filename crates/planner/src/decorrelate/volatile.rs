@@ -35,6 +35,8 @@ pub(super) fn add_row_number(plan: &mut Logical, order_by: Vec<SortKey>, columns
 enum Merged {
     Exists,
     Lateral,
+    /// A LATERAL item with no condition on the outer row, so that PostgreSQL joins all of its FROM first.
+    CrossedLateral,
     /// The right side of a left join. It is run for each outer row if an output that uses that row need not be NULL.
     NullableLateral,
 }
@@ -84,7 +86,13 @@ impl Decorrelator<'_> {
                 self.draw_once(source_of_exists(right), Merged::Exists)
             }
             _ if correlated_columns(left, right).is_empty() => Ok(()),
-            JoinKind::Inner => self.draw_once(right, Merged::Lateral),
+            JoinKind::Inner => {
+                let outer = Outer::between(left, right);
+                let selects = |node: &Logical| !matches!(node, Logical::Project { .. }) && outer.is_used_at(node);
+                let is_apart = outer.columns.iter().any(|it| self.columns.around_unmerged_queries.contains(&it.id));
+                let is_crossed = !is_apart && !contains(right, &selects);
+                self.draw_once(right, if is_crossed { Merged::CrossedLateral } else { Merged::Lateral })
+            }
             JoinKind::Left => self.draw_once(right, Merged::NullableLateral),
             _ => Ok(()),
         }
@@ -102,7 +110,9 @@ impl Decorrelator<'_> {
                     node.inputs_mut().into_iter().take(1).try_for_each(|input| self.draw_once(input, merged))?;
                 }
             }
-            _ if !is_correlated && draws(node) => *node = self.store(node)?.around(node.take()),
+            _ if !is_correlated && (draws(node) || merged == Merged::CrossedLateral && joins_lateral_calls(node)) => {
+                *node = self.store(node)?.around(node.take());
+            }
             Logical::With { body: input, .. } => self.draw_once(input, merged)?,
             Logical::Join { kind, left, .. } if is_subquery(kind) => self.draw_once(left, merged)?,
             Logical::Recursive { .. } => {}
@@ -184,6 +194,16 @@ fn beneath_subqueries(plan: &Logical) -> Option<&Logical> {
 /// Whether one of the node's own expressions is volatile.
 fn draws(node: &Logical) -> bool {
     node.exprs().into_iter().any(Expr::is_volatile)
+}
+
+/// Whether a FROM clause has a volatile LATERAL item, and no call above that.
+fn joins_lateral_calls(node: &Logical) -> bool {
+    match node {
+        _ if draws(node) => false,
+        Logical::Project { input, .. } | Logical::Filter { input, .. } => joins_lateral_calls(input),
+        Logical::Join { kind, right, .. } => !is_subquery(kind) && joins_subquery(node) && right.is_volatile(),
+        _ => false,
+    }
 }
 
 /// Whether a node makes one of these operands or marks, which the binder took out of an expression above it.
