@@ -105,6 +105,19 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
 
+    /// Whether two of its calls may move one sequence, so that it shows if another row draws between them.
+    pub fn moves_a_sequence_twice(&self) -> bool {
+        let mut sequences = Vec::new();
+        self.visit(&mut |node| match node {
+            Expr::Call { name, args, .. } if ["(nextval)", "(setval)"].contains(&&**name) => {
+                sequences.push(args[0].clone());
+            }
+            _ => {}
+        });
+        let differ = |a: &Expr, b: &Expr| matches!((a, b), (Expr::Literal(a, _), Expr::Literal(b, _)) if a != b);
+        sequences.iter().enumerate().any(|(position, a)| sequences[..position].iter().any(|b| !differ(a, b)))
+    }
+
     /// Whether it calls `setval`. To repeat that would give out again the values that others have drawn meanwhile.
     pub fn sets_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if &**name == "(setval)"))

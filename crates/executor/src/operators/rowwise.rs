@@ -15,6 +15,9 @@ use crate::rowset::columns::{ids, position, positions};
 use crate::rowset::oversize::{self, BatchSizeCheck};
 use crate::stream::{self, Rows};
 
+/// How many rows draw one by one before their worker yields. Each draw is a round trip to the coordinator.
+const ROWS_PER_TURN: usize = 64;
+
 /// Keeps the columns at these positions.
 pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
     let select = |rows| {
@@ -92,9 +95,38 @@ pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Con
 
 pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
+    let draws_twice = predicate.moves_a_sequence_twice();
     let predicate = Evaluator::new(predicate, &available, context)?;
     let outputs = positions(&node.columns, &available)?;
+    if draws_twice {
+        return Ok(filter_row_by_row(predicate, &outputs, input));
+    }
     Ok(evaluate_all(input, move |batch| keep(batch.project(&outputs), predicate.select(batch)?)))
+}
+
+/// As in PostgreSQL, one row makes all its calls before the next makes any. So the workers take turns.
+fn filter_row_by_row(predicate: Evaluator, outputs: &[usize], workers: Vec<Rows>) -> Vec<Rows> {
+    let predicate = Arc::new(tokio::sync::Mutex::new(predicate));
+    let worker = |mut rows: Rows| {
+        let predicate = predicate.clone();
+        let outputs = outputs.to_vec();
+        stream::generate(|output| async move {
+            while let Some(batch) = rows.try_next().await? {
+                for start in (0..batch.rows()).step_by(ROWS_PER_TURN) {
+                    let piece = batch.slice(start, ROWS_PER_TURN.min(batch.rows() - start));
+                    let passed = {
+                        let predicate = predicate.lock().await;
+                        let test = |row| Ok(predicate.select(&piece.slice(row, 1))?.value(0));
+                        (0..piece.rows()).map(test).collect::<Result<BooleanBuffer>>()?
+                    };
+                    output.emit(keep(piece.project(&outputs), passed)?).await;
+                }
+                output.still_working().await;
+            }
+            Ok(())
+        })
+    };
+    workers.into_iter().map(worker).collect()
 }
 
 /// How a projection makes one of its columns.

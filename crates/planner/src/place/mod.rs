@@ -273,7 +273,12 @@ impl<'a> Planner<'a> {
     }
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
-        let path = self.fit_to_evaluate(path, [predicate]);
+        let mut path = self.fit_to_evaluate(path, [predicate]);
+        // Another segment would draw between the calls of a row.
+        if path.locus.sites == Sites::Spread && predicate.moves_a_sequence_twice() {
+            let width = Profile::unknown(&path.columns, path.rows).width();
+            path = self.gather(path, self.cluster.worker, width);
+        }
         let cost = self.rows_per_site(&path) * self.expression_cost(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
