@@ -4,6 +4,7 @@
 //!
 //! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
 //!    [`volatile_conditions`] takes a condition that draws to the one FROM item whose columns it reads,
+//!    [`joins_before_laterals`] spares a volatile LATERAL item the rows that a later join drops,
 //!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
@@ -46,6 +47,7 @@ mod feedback;
 mod finish;
 mod format;
 mod join;
+mod joins_before_laterals;
 mod locus;
 mod observed;
 mod outline;
@@ -113,6 +115,9 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
     volatile_conditions::place(&mut root, &columns, context);
+    if options.exact_subqueries {
+        joins_before_laterals::anticipate(&mut root, &mut columns);
+    }
     let mut census = Census::of(&root);
     rewrite::carry_only_changes(&mut root, &context.rules);
     if recursion_limits::end_recursions(&mut root, &mut columns) {

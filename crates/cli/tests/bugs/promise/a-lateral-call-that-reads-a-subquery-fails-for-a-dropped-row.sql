@@ -1,14 +1,13 @@
--- A subquery in a volatile LATERAL select list is computed, and fails, for outer rows that a join or an IN drops,
--- if it is in one expression with the call, or the item is the right side of a left join.
+-- A subquery in one expression with a call of a LATERAL select list is computed, and fails, for outer rows that a later join drops,
+-- if that join's other side has a LIMIT, it is written as an outer join, or the subquery itself draws from a sequence.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id;
 CREATE TABLE one AS SELECT 1 AS id;
+CREATE SEQUENCE s;
 ANALYZE;
 SELECT count(x) FROM t, LATERAL (SELECT random() + (SELECT u.id FROM t u WHERE u.id <= t.id) AS x) d
+WHERE t.id IN (SELECT id FROM one LIMIT 1);
+SELECT count(x) FROM t CROSS JOIN LATERAL (SELECT random() + (SELECT u.id FROM t u WHERE u.id <= t.id) AS x) d
+LEFT JOIN one USING (id) WHERE one.id > 0;
+SELECT count(x) FROM t, LATERAL (SELECT (SELECT u.id + nextval('s') FROM t u WHERE u.id <= t.id) AS x) d
 WHERE t.id IN (SELECT id FROM one);
-SELECT count(x), count(y) FROM t LEFT JOIN LATERAL (SELECT random() AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d ON true
-WHERE t.id IN (SELECT id FROM one);
--- So it is under the item's ORDER BY and LIMIT.
-CREATE SEQUENCE s;
-SELECT * FROM t, LATERAL (SELECT nextval('s'), (SELECT 1 / (t.id - 3)) FROM one ORDER BY 1 LIMIT 1) d WHERE t.id IN (SELECT id FROM one);
-SELECT * FROM t CROSS JOIN LATERAL (SELECT CASE (random() * 0)::int WHEN 0 THEN 1 END AS r, (SELECT 1 / (t.id - 3)) AS a FROM one ORDER BY id LIMIT 1) d
-JOIN one USING (id);
+SELECT count(x) FROM t CROSS JOIN LATERAL (SELECT random() + (SELECT u.id FROM t u WHERE u.id <= t.id) AS x) d RIGHT JOIN (SELECT 1 AS id FROM t) o USING (id);
