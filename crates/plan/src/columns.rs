@@ -36,6 +36,8 @@ pub struct Columns {
     pub read_by_volatile_conditions: HashSet<ColumnId>,
     /// The columns that enter or leave a query which PostgreSQL plans by itself, though no node here shows that.
     pub around_unmerged_queries: HashSet<ColumnId>,
+    /// The outputs of the queries in FROM, other than a function's, that PostgreSQL forgets if nothing reads them.
+    pub dropped_if_unread: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
     ctes: u32,
@@ -63,6 +65,7 @@ impl Columns {
             &mut self.made_for_conditions,
             &mut self.read_by_volatile_conditions,
             &mut self.around_unmerged_queries,
+            &mut self.dropped_if_unread,
         ] {
             if set.contains(&column.id) {
                 set.insert(new.id);

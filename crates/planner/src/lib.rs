@@ -3,6 +3,7 @@
 //! A plan goes through these steps, in the order in which to read them:
 //!
 //! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
+//!    [`unread_correlations`] finds the volatile subqueries that only seem to use the outer row,
 //!    [`volatile_conditions`] takes a condition that draws to the one FROM item whose columns it reads,
 //!    [`joins_before_laterals`] spares a volatile LATERAL item the rows that a later join drops,
 //!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
@@ -59,6 +60,7 @@ mod rewrite;
 mod runtime_filter;
 mod scalar;
 mod subquery_joins;
+mod unread_correlations;
 mod validate;
 mod volatile_conditions;
 mod written_order;
@@ -114,6 +116,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
+    unread_correlations::drop(&mut root, &columns);
     volatile_conditions::place(&mut root, &columns, context);
     if options.exact_subqueries {
         joins_before_laterals::anticipate(&mut root, &mut columns);

@@ -72,6 +72,7 @@ impl Binder<'_> {
                 let rows =
                     if *lateral { self.query(query) } else { self.seeing(Vec::new(), |binder| binder.query(query)) }?;
                 let (plan, fields) = self.materialize(rows)?;
+                self.note_droppable_outputs(query, &fields);
                 (plan, Source::anonymous(fields))
             }
             ast::FromSource::Join(join) => {
@@ -85,6 +86,16 @@ impl Binder<'_> {
         };
         self.record_source(start, item, &mut plan, &source)?;
         Ok(FromItem { plan, sources: vec![source.aliased(alias)?] })
+    }
+
+    /// A function is called with its arguments whatever it reads of them, and a DISTINCT keeps all its columns.
+    fn note_droppable_outputs(&mut self, query: &ast::Query, fields: &[Field]) {
+        let is_plain = matches!(&query.body, ast::Body::Select(select) if select.distinct.is_none());
+        if is_plain && self.calls.inlining.is_empty() {
+            let outputs = fields.iter().map(|field| field.column.id);
+            let own = outputs.filter(|id| !self.columns.around_unmerged_queries.contains(id));
+            self.columns.dropped_if_unread.extend(own);
+        }
     }
 
     /// Reads a CTE or a relation.
