@@ -57,7 +57,7 @@ struct Moving {
     test: Expr,
     /// Lowest first.
     steps: Vec<Step>,
-    /// The plain conditions that it has met. They may be there to protect it.
+    /// The plain conditions that it has met. They may be there to protect it, or one another, so the lowest come first.
     guards: Vec<Expr>,
     /// Whether it is inside a query that it may not take apart, so that it can pass no further join.
     is_confined: bool,
@@ -68,8 +68,13 @@ impl Moving {
         Moving { test, steps, guards: Vec::new(), is_confined: false }
     }
 
+    /// Adds the conditions of a node that is beneath all that it has met.
     fn meet(&mut self, predicate: &Expr) {
-        self.guards.extend(predicate.clone().into_conjuncts().into_iter().filter(|it| !it.stays_in_its_list()));
+        self.guards.splice(..0, guards_in(predicate));
+    }
+
+    fn can_fail(&self) -> bool {
+        contains(&self.alone(), &|node| node.exprs().into_iter().any(Expr::can_fail))
     }
 
     fn made(&self) -> Vec<Column> {
@@ -160,6 +165,7 @@ struct Pass<'a> {
     columns: &'a Columns,
     context: &'a Context,
     /// The columns of each plain condition that also reads a subquery. Such a guard cannot be taken along.
+    /// One without columns may protect any item, and so may an equality, which PostgreSQL carries across joins.
     beside_subqueries: Vec<ColumnSet>,
     /// Whether a limit may stop reading the node's rows. [`crate::calls_on_demand`] cannot spare calls beneath a join.
     is_limited: bool,
@@ -170,11 +176,12 @@ impl Pass<'_> {
         if let Logical::Filter { input, predicate } = node
             && let (steps, _) = self.steps_of(input)
             && !steps.is_empty()
-            && !asks_for_mark(predicate, input)
             && let tested = Moving::new(predicate.clone(), steps)
             && !tested.alone().is_volatile()
+            && (!asks_for_mark(predicate, input) || tested.columns().is_empty())
         {
-            self.beside_subqueries.push(tested.columns());
+            let is_equality = matches!(predicate, Expr::Compare(CompareOp::Eq, ..));
+            self.beside_subqueries.push(if is_equality { ColumnSet::new() } else { tested.columns() });
         }
     }
 
@@ -263,7 +270,7 @@ impl Pass<'_> {
     fn may_move(&self, moving: &Moving) -> bool {
         (moving.test.is_volatile() || moving.steps.iter().any(Step::draws))
             && !moving.steps.iter().any(|step| matches!(step, Step::Subquery(_, subquery) if subquery.is_volatile()))
-            && !(self.is_limited && moving.alone().runs_even_if_unused())
+            && !(self.is_limited && (moving.alone().runs_even_if_unused() || moving.can_fail()))
             && moving.columns().iter().all(|id| self.columns.read_by_volatile_conditions.contains(id))
     }
 
@@ -339,15 +346,15 @@ impl Pass<'_> {
             return false;
         }
         let own = ids(&side.outputs());
-        let may_fail = contains(&moving.alone(), &|node| node.exprs().into_iter().any(Expr::can_fail));
-        let is_guard = |tested: &ColumnSet| !tested.is_empty() && tested.is_subset(&own);
-        if may_fail && self.beside_subqueries.iter().any(is_guard) {
+        if moving.can_fail() && self.beside_subqueries.iter().any(|tested| tested.is_subset(&own)) {
             return false;
         }
         let found = self.search(side, moving.clone());
         if found == Found::Item {
             let is_plain = |read: ColumnSet| {
-                is_guard(&read) && read.iter().all(|id| !self.columns.made_for_conditions.contains(id))
+                !read.is_empty()
+                    && read.is_subset(&own)
+                    && read.iter().all(|id| !self.columns.made_for_conditions.contains(id))
             };
             let guards = moving.guards.iter().cloned().chain(implied_equalities(&moving.guards));
             let guards = guards.filter(|guard| is_plain(guard.columns())).unique().collect();
@@ -458,7 +465,8 @@ impl Pass<'_> {
                 self.offer(node, |moving, rows| {
                     let Some(beneath) = conditions_in(rows) else { return false };
                     let mut moving = self.unguarded(moving, rows);
-                    beneath.into_iter().chain(above).for_each(|test| moving.meet(test));
+                    beneath.into_iter().rev().for_each(|test| moving.meet(test));
+                    moving.guards.extend(above.iter().rev().flat_map(guards_in));
                     self.put_on(outer, moving)
                 });
             }
@@ -480,6 +488,10 @@ impl Pass<'_> {
     fn is_for_condition(&self, kind: &JoinKind, subquery: &Logical) -> bool {
         results_of(kind, subquery).iter().any(|result| self.columns.made_for_conditions.contains(&result.id))
     }
+}
+
+fn guards_in(predicate: &Expr) -> Vec<Expr> {
+    predicate.clone().into_conjuncts().into_iter().filter(|it| !it.stays_in_its_list()).collect()
 }
 
 /// Whether a condition is just an IN or an EXISTS, or the opposite.

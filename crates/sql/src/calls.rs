@@ -33,6 +33,8 @@ pub(crate) struct Calls {
     pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
+    /// How many calls of VOLATILE functions have been inlined so far.
+    pub volatile_inlined: usize,
     /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with
     /// the depth of the query that makes the call.
     pub arguments: HashMap<expr::ColumnId, usize>,

@@ -143,6 +143,8 @@ pub(crate) struct Level {
     /// Equal subqueries are bound to different columns, as are equal volatile aggregates. So an output that has one is
     /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
+    /// The outputs that call a VOLATILE function, which shows no more once it is inlined.
+    pub outputs_declared_volatile: Vec<usize>,
     pub written_keys: Vec<WrittenKey>,
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.

@@ -78,6 +78,7 @@ impl Binder<'_> {
                 presences,
                 has_users_set,
                 offset_error,
+                outputs_declared_volatile,
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, ..Level::default() };
@@ -138,6 +139,7 @@ impl Binder<'_> {
                 }
             }
             let rows = binder.deliver(plan, targets, ordering)?;
+            binder.note_declared_volatile(&rows, &outputs_declared_volatile);
             // An output may be a column of FROM, of which nothing else can be seen from here on.
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
@@ -154,6 +156,15 @@ impl Binder<'_> {
         let condition = self.condition(Clause::Where, condition)?;
         self.note_volatile_condition(&condition);
         self.filter(plan, condition)
+    }
+
+    /// PostgreSQL inlines a VOLATILE function only after it has declined to merge the query, or to drop that output.
+    fn note_declared_volatile(&mut self, rows: &Rows, positions: &[usize]) {
+        let outputs = positions.iter().filter_map(|position| rows.outputs.get(*position)?.1.as_column());
+        self.columns.note_unmerged(outputs.collect());
+        if !positions.is_empty() && rows.plan.is_volatile() {
+            self.columns.note_unmerged(rows.plan.free_columns());
+        }
     }
 
     /// Lets the planner test a WHERE or an ON on one side of a join, though it is volatile.
@@ -232,8 +243,12 @@ impl Binder<'_> {
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let unshared_calls = self.unshared_calls;
         let effects = self.calls.effects;
+        let volatile_inlined = self.calls.volatile_inlined;
         let bound = self.scalar(item)?;
         self.infer_from(&bound);
+        if self.calls.volatile_inlined > volatile_inlined {
+            self.level().outputs_declared_volatile.push(position);
+        }
         if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }

@@ -13,7 +13,7 @@ mod volatility;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
-use model::catalog::Returns;
+use model::catalog::{Returns, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -75,7 +75,10 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         match self.inline_value(&call)? {
-            Some(value) => Ok(value),
+            Some(value) => {
+                self.calls.volatile_inlined += usize::from(call.callee.routine.volatility == Volatility::Volatile);
+                Ok(value)
+            }
             None => self.interpreted_value(call),
         }
     }

@@ -13,3 +13,6 @@ SELECT (SELECT count(*) FROM t, t u WHERE nextval('s') > 3 + 0 * t.id AND u.id >
 -- So it does under a limit.
 SELECT setval('s', 1);
 SELECT count(*) FROM (SELECT FROM t, t u WHERE nextval('s') > 3 + 0 * t.id LIMIT 100) q;
+-- And if it reads the result of a SQL function.
+SELECT setval('s', 1);
+SELECT count(*) FROM (SELECT twice(id) AS x FROM t) q, t u WHERE nextval('s') > 3 + 0 * x;
