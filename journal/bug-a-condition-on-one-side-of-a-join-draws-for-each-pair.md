@@ -9,3 +9,6 @@
 - **Test:** `wrong/a-condition-on-one-side-of-a-join-draws-for-each-pair.sql`.
 - **Cost:** As in PostgreSQL, the call is made, and can fail, for rows that the join drops. With `nextval`, 2,000,000 rows of which 1% have a partner took 0.33 s in a debug build, and 0.05 s before in a release build.
   PostgreSQL's own count depends on its plan: it may skip a scan if the other side is empty, or repeat it in a nested loop. Of 2,000 generated joins, about 560 came to agree with it. About ten now leave the sequence elsewhere, for those reasons, with the same rows.
+  For the same reasons, a call that fails for one row now fails some queries, mostly with an empty join, where the plan of PostgreSQL happens to skip that row: 8 of 900 that were generated to fail.
+  A PL/pgSQL function that draws is interpreted for each row of its table: over 8 s for 2,000,000 in a debug build, where a join that keeps ten took 0.01 s.
+- **What it broke:** [Guards and VOLATILE functions](bug-a-condition-on-one-side-leaves-what-protects-it.md), and [functions that only compute](bug-a-condition-calls-a-function-for-rows-that-a-join-drops.md).

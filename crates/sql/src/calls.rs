@@ -35,6 +35,8 @@ pub(crate) struct Calls {
     pub inlining: Vec<ObjectId>,
     /// How many calls of VOLATILE functions have been inlined so far.
     pub volatile_inlined: usize,
+    /// The calls in conditions that count as volatile, though their functions only compute or fail.
+    pub only_computing: HashSet<Expr>,
     /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with
     /// the depth of the query that makes the call.
     pub arguments: HashMap<expr::ColumnId, usize>,

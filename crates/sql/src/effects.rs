@@ -135,6 +135,16 @@ impl Binder<'_> {
         test(expr) || self.operands_of(expr).iter().flat_map(|id| self.deferred[id].exprs()).any(test)
     }
 
+    /// Whether a condition or one of its operands makes a volatile call that does more than compute.
+    pub fn draws(&self, condition: &Expr) -> bool {
+        let operands = self.drawn_beforehand(condition);
+        let mut draws = false;
+        for expr in operands.iter().flat_map(|id| self.deferred[id].exprs()).chain([condition]) {
+            expr.visit(&mut |it| draws |= it.volatile_function().is_some() && !self.calls.only_computing.contains(it));
+        }
+        draws
+    }
+
     /// Whether an expression, or anything that it waits for, calls `nextval` or `setval`.
     pub fn moves_sequence(&self, expr: &Expr) -> bool {
         expr.moves_sequence() || self.waits_for(expr, Expr::moves_sequence)

@@ -168,8 +168,9 @@ impl Binder<'_> {
     }
 
     /// Lets the planner test a WHERE or an ON on one side of a join, though it is volatile.
+    /// A function that only computes keeps the same rows above the join, where it is interpreted for no row that is dropped.
     pub fn note_volatile_condition(&mut self, condition: &Expr) {
-        if condition.is_volatile() || !self.drawn_beforehand(condition).is_empty() {
+        if self.draws(condition) {
             let read = self.columns_needed_by(condition);
             self.columns.read_by_volatile_conditions.extend(read);
         }

@@ -16,6 +16,7 @@ use super::lookup::{Call, callee_of};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::{CallResult, Invocation};
+use crate::scope::Clause;
 use crate::syntax::Command;
 
 fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
@@ -58,7 +59,13 @@ impl Binder<'_> {
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {
                 let is_volatile = self.may_draw(&call.callee.routine)?;
-                for_each_row(call, is_volatile)
+                let is_condition = matches!(self.level().clause, Clause::Where | Clause::On);
+                let only_computes = is_volatile && is_condition && self.only_computes(&call.callee.routine)?;
+                let value = for_each_row(call, is_volatile);
+                if only_computes {
+                    self.calls.only_computing.insert(value.clone());
+                }
+                value
             }
         })
     }

@@ -35,6 +35,11 @@ impl Binder<'_> {
         Ok(survey.has_effect || survey.raises && !self.chooses_replicated_rows())
     }
 
+    /// Whether it gives the same result, or error, whenever it is called for the same arguments.
+    pub(super) fn only_computes(&self, routine: &Arc<Routine>) -> Result<bool> {
+        Ok(!self.survey_with_callees(routine, |name| self.may_name_volatile(name))?.has_effect)
+    }
+
     /// Whether a call in the rows of a VALUES may move a sequence, or see that one has moved.
     pub fn may_use_sequences(&self, values: &ast::Query) -> Result<bool> {
         for name in names_called_once(values, &self.catalog) {
