@@ -199,6 +199,10 @@ impl<'a> Planner<'a> {
             Logical::Scan(scan) => self.scan(scan, Expr::TRUE)?,
             Logical::SystemScan(scan) => self.system_scan(scan, &Expr::TRUE),
             Logical::Filter { input, predicate } => match *input {
+                // The conditions before the first call can still prune the scan.
+                Logical::Scan(scan) if let Some([early, late]) = split_before_calls(&predicate) => {
+                    self.plan_operator(Logical::Scan(scan).filter(early).filter(late), home)?
+                }
                 Logical::Scan(scan) if !predicate.is_volatile() && !predicate.needs_coordinator() => {
                     self.scan(scan, predicate)?
                 }
@@ -269,7 +273,12 @@ impl<'a> Planner<'a> {
     }
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
-        let path = self.fit_to_evaluate(path, [predicate]);
+        let mut path = self.fit_to_evaluate(path, [predicate]);
+        // Another segment would draw between the calls of a row.
+        if path.locus.sites == Sites::Spread && predicate.moves_a_sequence_twice() {
+            let width = Profile::unknown(&path.columns, path.rows).width();
+            path = self.gather(path, self.cluster.worker, width);
+        }
         let cost = self.rows_per_site(&path) * self.expression_cost(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)
@@ -322,4 +331,12 @@ impl<'a> Planner<'a> {
         keys.truncate(if suffices { 1 } else { crate::locus::MAX_KEYS });
         keys
     }
+}
+
+/// The first conjuncts of a volatile predicate that a scan can test, if there are any, and the rest.
+fn split_before_calls(predicate: &Expr) -> Option<[Expr; 2]> {
+    let mut early = predicate.is_volatile().then(|| predicate.clone().into_conjuncts())?;
+    let first_call = early.iter().position(|it| it.is_volatile() || it.needs_coordinator()).filter(|it| *it > 0)?;
+    let late = early.split_off(first_call);
+    Some([early, late].map(Expr::all))
 }

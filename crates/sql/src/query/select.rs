@@ -82,6 +82,7 @@ impl Binder<'_> {
                 presences,
                 has_users_set,
                 offset_error,
+                outputs_declared_volatile,
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, mentions, ..Level::default() };
@@ -143,6 +144,7 @@ impl Binder<'_> {
                 }
             }
             let rows = binder.deliver(plan, targets, ordering)?;
+            binder.note_declared_volatile(&rows, &outputs_declared_volatile);
             // An output may be a column of FROM, of which nothing else can be seen from here on.
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
@@ -157,7 +159,26 @@ impl Binder<'_> {
     pub fn where_clause(&mut self, plan: Logical, condition: Option<&ast::Expr>) -> Result<Logical> {
         let Some(condition) = condition else { return Ok(plan) };
         let condition = self.condition(Clause::Where, condition)?;
+        self.note_volatile_condition(&condition);
         self.filter(plan, condition)
+    }
+
+    /// PostgreSQL inlines a VOLATILE function only after it has declined to merge the query, or to drop that output.
+    fn note_declared_volatile(&mut self, rows: &Rows, positions: &[usize]) {
+        let outputs = positions.iter().filter_map(|position| rows.outputs.get(*position)?.1.as_column());
+        self.columns.note_unmerged(outputs.collect());
+        if !positions.is_empty() && rows.plan.is_volatile() {
+            self.columns.note_unmerged(rows.plan.free_columns());
+        }
+    }
+
+    /// Lets the planner test a WHERE or an ON on one side of a join, though it is volatile.
+    /// A function that only computes keeps the same rows above the join, where it is interpreted for no row that is dropped.
+    pub fn note_volatile_condition(&mut self, condition: &Expr) {
+        if self.draws(condition) {
+            let read = self.columns_needed_by(condition);
+            self.columns.read_by_volatile_conditions.extend(read);
+        }
     }
 
     /// Conjuncts without subqueries go first, so that no subquery is asked about a row that they reject.
@@ -167,6 +188,8 @@ impl Binder<'_> {
         let mut plan = plan.filter(Expr::all(first));
         for conjunct in later {
             let drawn = self.drawn_beforehand(&conjunct);
+            let made = self.columns_needed_by(&conjunct).into_iter().filter(|id| self.deferred.contains_key(id));
+            self.columns.made_for_conditions.extend(made);
             plan = self.attach(plan, [&conjunct])?;
             if !drawn.is_empty() && !conjunct.columns().is_subset(&plan.outputs().iter().map(|made| made.id).collect())
             {
@@ -230,9 +253,13 @@ impl Binder<'_> {
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let unshared_calls = self.unshared_calls;
         let effects = self.calls.effects;
+        let volatile_inlined = self.calls.volatile_inlined;
         let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
         self.level().mentions.of_targets.insert(position, mentions);
         self.infer_from(&bound);
+        if self.calls.volatile_inlined > volatile_inlined {
+            self.level().outputs_declared_volatile.push(position);
+        }
         if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }

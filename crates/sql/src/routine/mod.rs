@@ -13,7 +13,7 @@ mod volatility;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
-use model::catalog::Returns;
+use model::catalog::{Returns, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -75,7 +75,10 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         match self.inline_value(&call)? {
-            Some(value) => Ok(value),
+            Some(value) => {
+                self.calls.volatile_inlined += usize::from(call.callee.routine.volatility == Volatility::Volatile);
+                Ok(value)
+            }
             None => self.interpreted_value(call),
         }
     }
@@ -133,6 +136,7 @@ impl Binder<'_> {
                 let row_type = call.callee.routine.row_type();
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
+                self.columns.note_unmerged([plan.free_columns(), columns.clone()].concat());
                 (plan, columns, names)
             }
         };
