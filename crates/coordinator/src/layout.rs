@@ -3,7 +3,8 @@
 //! [`protocol::LayoutChange`] checks what can be checked from the log alone. This module checks what depends on the
 //! configuration, and on who is up.
 //!
-//! Invariant: a coordinator moves only while the two that stay take part in Raft. So at most one has an empty disk.
+//! Invariant: a coordinator moves only while the two that stay take part in Raft, and have flushed the whole log. So at
+//! most one has an empty disk, and the loss of one more disk loses no commit.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -68,12 +69,18 @@ impl Leader {
         version::require(FormatVersion::V2, "changing the layout")?;
         match &change {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
-            LayoutChange::MoveCoordinator { coordinator, .. } => self.check_move(*coordinator).await?,
+            LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
         }
         tracing::info!("proposing {change:?}");
         let before = self.applied();
-        match self.log.propose(self.term(), vec![Command::ChangeLayout(change)]).await.as_deref() {
+        let outcomes = match change {
+            LayoutChange::MoveCoordinator { .. } => {
+                self.log.propose_move(self.term(), Command::ChangeLayout(change)).await
+            }
+            _ => self.log.propose(self.term(), vec![Command::ChangeLayout(change)]).await,
+        };
+        match outcomes.as_deref() {
             Some([Ok(_)]) if self.have_witnessed_all(&before.state).await => Ok(()),
             Some([Ok(_)]) => Err(SqlError::new(
                 SqlState::TRANSACTION_RESOLUTION_UNKNOWN,
@@ -88,7 +95,7 @@ impl Leader {
         }
     }
 
-    async fn check_move(&self, moving: CoordinatorId) -> Result<()> {
+    async fn prepare_move(&self, moving: CoordinatorId) -> Result<()> {
         let peers = &self.log.peers;
         if moving == peers.me {
             return Err(refusal("the coordinator that leads cannot move").hint("Drain its host first."));
@@ -105,6 +112,11 @@ impl Leader {
                 }
                 sleep(LOOK_EVERY).await;
             }
+        }
+        if !self.log.prepare_move(self.term(), moving).await {
+            self.confirm().await?;
+            return Err(refusal("the two coordinators that would stay have not both stored the whole log")
+                .hint("One of them has a slow or failing disk, or is catching up. See `ledgerline status`."));
         }
         Ok(())
     }

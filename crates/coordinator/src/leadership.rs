@@ -228,6 +228,7 @@ impl Coordinator {
         if log.applied.clone().wait_for(|applied| applied.term == term).await.is_err() {
             return;
         }
+        log.resume_move(term).await;
         // New clients are turned away while there is no majority, so that they try the next address in their DSN.
         let announce = |leader: &Arc<Leader>, has_majority: bool| {
             self.leadership.send_replace(if has_majority {

@@ -5,10 +5,12 @@
 //! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
 //! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
+//! Before that, `departure` puts the whole log on the two that stay.
 
 mod backlog;
 mod bounds;
 mod confirm;
+mod departure;
 mod disk;
 mod election;
 mod fence;
@@ -41,6 +43,7 @@ use tokio::sync::{Notify, SemaphorePermit, SetOnce, watch};
 use self::backlog::Backlog;
 pub use self::bounds::Room;
 pub use self::confirm::{Attestation, Verdict};
+use self::departure::Departure;
 use self::disk::Disk;
 pub use self::election::{IsCoordinatorStarved, Punctuality};
 pub use self::fence::{Fence, Fenced};
@@ -156,7 +159,8 @@ impl Joining {
         Disk::remove_old_damaged_files(&dir)?;
         let is_new_cluster = store.image().last_log_id().is_none();
         let (machine, applied) = Machine::new(store.clone())?;
-        let connector = transport::Connector(peers.clone(), store.clone());
+        let departure = Departure::default();
+        let connector = transport::Connector(peers.clone(), store.clone(), departure.clone());
         let raft = Raft::new(peers.me, Arc::new(settings()), connector, store.clone(), machine).await;
         let raft = raft.map_err(io::Error::other)?;
         // Were all three to found the cluster, they would split their first vote.
@@ -167,7 +171,7 @@ impl Joining {
         let backlog = Backlog::new();
         tokio::spawn(backlog.clone().purge_when_bulky(raft.clone(), applied.clone()));
         tokio::spawn(election::time_elections(peers.clone(), raft.clone(), store.clone()));
-        Ok(ReplicatedLog { peers, store, raft, backlog, applied, continuity })
+        Ok(ReplicatedLog { peers, store, raft, backlog, departure, applied, continuity })
     }
 }
 
@@ -193,6 +197,7 @@ pub struct ReplicatedLog {
     store: Store,
     raft: Raft,
     backlog: Arc<Backlog>,
+    departure: Departure,
     pub applied: watch::Receiver<Arc<Applied>>,
     pub continuity: Continuity,
 }

@@ -25,6 +25,7 @@ use parking_lot::Mutex;
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
 
+use super::departure::Departure;
 use super::election::stands_by_the_leader;
 use super::fence::Fenced;
 use super::format::{
@@ -204,23 +205,32 @@ fn stopped(error: impl std::fmt::Display) -> SqlError {
     SqlError::internal(format!("Raft has stopped: {error}"))
 }
 
-pub struct Connector(pub Arc<Peers>, pub Store);
+pub struct Connector(pub Arc<Peers>, pub Store, pub(super) Departure);
 
 impl RaftNetworkFactory<Types> for Connector {
     type Network = Link;
 
     async fn new_client(&mut self, peer: CoordinatorId, _: &EmptyNode) -> Link {
-        Link { peers: self.0.clone(), store: self.1.clone(), peer }
+        Link { peers: self.0.clone(), store: self.1.clone(), departure: self.2.clone(), peer }
     }
 }
 
 pub struct Link {
     peers: Arc<Peers>,
     store: Store,
+    departure: Departure,
     peer: CoordinatorId,
 }
 
 impl Link {
+    /// Fails if the peer must not come to count as holding the log through `last`.
+    fn check_departure(&self, vote: &Vote, last: Option<LogId>) -> Result<(), Unreachable<Types>> {
+        if self.departure.withholds(Term(vote.leader_id.term), self.peer, self.peers.generations(), last) {
+            return Err(Unreachable::new(&SqlError::interrupted("the coordinator is about to move")));
+        }
+        Ok(())
+    }
+
     async fn call<C: Fenced + Sync>(&self, call: C, timeout: Duration) -> Result<C::Reply, Unreachable<Types>> {
         let reply = self.peers.call_fenced(self.peer, call, timeout).await.map_err(|error| Unreachable::new(&error))?;
         self.store.note_alive(self.peer).await.map_err(|error| Unreachable::new(&error))?;
@@ -236,6 +246,8 @@ impl RaftNetworkV2<Types> for Link {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        // A call without entries counts too: a peer that restarts copies the leader's log for itself.
+        self.check_departure(&request.vote, request.entries.last().map(|entry| entry.log_id).or(request.prev_log_id))?;
         let reply = self.call(Append::from(request), CALL_TIMEOUT).await?;
         Ok(reply.map(|last| last.map(Into::into)).map_err(|refusal| StreamAppendError::from(refusal).into()))
     }
@@ -271,6 +283,7 @@ impl RaftNetworkV2<Types> for Link {
         cancel: impl Future<Output = ReplicationClosed> + Send + 'static,
         _: RPCOption,
     ) -> Result<SnapshotResponse<Types>, StreamingError<Types>> {
+        self.check_departure(&vote, snapshot.meta.last_log_id)?;
         let snapshot = StoredSnapshot { meta: snapshot.meta, state: snapshot.snapshot };
         let install = InstallSnapshot { vote: vote.into(), snapshot: snapshot.into(), fence: None };
         tokio::select! {

@@ -1,0 +1,153 @@
+//! Puts the whole log on the two coordinators that stay, before the third's copy of it is given up.
+//!
+//! A coordinator that moves begins with an empty disk. Whatever was committed by the leader and the old process alone would
+//! then be on one disk, until the new process had copied it. Waiting for the other standby to catch up is not enough,
+//! since commits go on meanwhile. So the leader stops its log short for the one that departs: it makes no call whose
+//! answer could count that one as holding a later entry. A later entry then commits only when both that stay have flushed
+//! it, and with it every entry before it. Heartbeats go on, so the one that departs has no cause to stand for election.
+//!
+//! - The leader does this before it proposes the move, and keeps it up until [`super::fence`] shuts the old process out.
+//! - It holds for one term. A new leader that finds a move in its log, and no fence yet, does the same before it serves.
+//!   Hosts learn of a move only from a leader that serves, and the old process is given up only once they have.
+//! - To withhold a message is always safe in Raft. But it stops all commits if the standby that stays fails just then, and
+//!   an entry cannot be taken back. So after [`PATIENCE`] the one that departs counts again.
+//!
+//! Invariant: unless one that stays fails in the middle of a move, each commit is on both of them when the third is shut out.
+
+use std::pin::pin;
+use std::sync::Arc;
+use std::time::Duration;
+
+use model::config::Generations;
+use model::{CoordinatorId, Term};
+use openraft::LogIdOptionExt;
+use parking_lot::Mutex;
+use protocol::Command;
+use tokio::time::timeout;
+
+use super::{LogId, Outcome, ReplicatedLog};
+
+/// How long commits may wait for the two that stay, before a move is proposed.
+const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+/// How long they may wait once the move is in the log. It is far longer than those two have just been seen to need.
+const PATIENCE: Duration = Duration::from_secs(25);
+
+#[derive(Clone, Copy)]
+struct Cutoff {
+    term: Term,
+    coordinator: CoordinatorId,
+    generation: u32,
+    /// The index of the first entry that is withheld.
+    index: u64,
+}
+
+/// Where the log ends for the coordinator that is departing, if one is.
+#[derive(Clone, Default)]
+pub(super) struct Departure(Arc<Mutex<Option<Cutoff>>>);
+
+impl Departure {
+    /// Whether the leader of `term` must not make a call whose success would show that `peer` has the log through `last`.
+    pub fn withholds(&self, term: Term, peer: CoordinatorId, known: Generations, last: Option<LogId>) -> bool {
+        self.0.lock().is_some_and(|cutoff| {
+            (cutoff.term, cutoff.coordinator, cutoff.generation) == (term, peer, known.of(peer))
+                && last.next_index() > cutoff.index
+        })
+    }
+
+    fn begin(&self, cutoff: Cutoff) {
+        // A task of a term that has ended may still be running.
+        let mut current = self.0.lock();
+        if current.is_none_or(|current| current.term <= cutoff.term) {
+            *current = Some(cutoff);
+        }
+    }
+
+    fn cancel(&self, term: Term) {
+        self.0.lock().take_if(|cutoff| cutoff.term == term);
+    }
+}
+
+impl ReplicatedLog {
+    /// Stops counting this generation of `departing`, and returns whether the other two have then flushed the whole log.
+    /// If they have not, it counts again.
+    async fn leave_behind(&self, term: Term, departing: CoordinatorId, generation: u32) -> bool {
+        let index = self.store.image().last_log_id().next_index();
+        self.departure.begin(Cutoff { term, coordinator: departing, generation, index });
+        let is_flushed = matches!(timeout(CATCH_UP_PATIENCE, self.propose(term, Vec::new())).await, Ok(Some(_)));
+        if !is_flushed {
+            self.departure.cancel(term);
+        }
+        is_flushed
+    }
+
+    /// The first half of a move. If it returns true, [`ReplicatedLog::propose_move`] must follow.
+    pub async fn prepare_move(&self, term: Term, departing: CoordinatorId) -> bool {
+        let generation = self.applied.borrow().state.layout().generations().of(departing);
+        self.leave_behind(term, departing, generation).await
+    }
+
+    /// Like [`ReplicatedLog::propose`].
+    pub async fn propose_move(&self, term: Term, command: Command) -> Option<Vec<Outcome>> {
+        let mut proposal = pin!(self.propose(term, vec![command]));
+        let Ok(outcomes) = timeout(PATIENCE, &mut proposal).await else {
+            tracing::warn!("a coordinator that stays has failed during a move, so the one that moves counts again");
+            self.departure.cancel(term);
+            return proposal.await;
+        };
+        if !matches!(outcomes.as_deref(), Some([Ok(_)])) {
+            self.departure.cancel(term);
+        }
+        outcomes
+    }
+
+    /// For a new leader that has applied every earlier term's entries, and does not serve yet.
+    pub async fn resume_move(&self, term: Term) {
+        let logged = self.applied.borrow().state.layout().generations();
+        let known = self.peers.generations();
+        if let Some(departing) = self.peers.others().find(|peer| logged.of(*peer) > known.of(*peer)) {
+            self.leave_behind(term, departing, known.of(departing)).await;
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use openraft::alias::CommittedLeaderIdOf;
+
+    use super::super::Types;
+    use super::*;
+
+    const DEPARTING: CoordinatorId = CoordinatorId(1);
+    const BEFORE: Generations = Generations([0, 2, 0]);
+
+    fn cutoff(term: u64) -> Cutoff {
+        Cutoff { term: Term(term), coordinator: DEPARTING, generation: 2, index: 10 }
+    }
+
+    fn through(index: u64) -> Option<LogId> {
+        Some(LogId::new(CommittedLeaderIdOf::<Types>::new(3), index))
+    }
+
+    #[test]
+    fn only_later_entries_are_withheld_and_only_from_the_process_that_departs() {
+        let departure = Departure::default();
+        departure.begin(cutoff(3));
+        assert!(departure.withholds(Term(3), DEPARTING, BEFORE, through(10)));
+        assert!(!departure.withholds(Term(3), DEPARTING, BEFORE, through(9)), "heartbeats go on");
+        assert!(!departure.withholds(Term(3), DEPARTING, BEFORE, None));
+        assert!(!departure.withholds(Term(3), CoordinatorId(2), Generations([0, 2, 2]), through(10)));
+        assert!(!departure.withholds(Term(3), DEPARTING, Generations([0, 3, 0]), through(10)), "its successor counts");
+        assert!(!departure.withholds(Term(4), DEPARTING, BEFORE, through(10)), "the move may have been dropped");
+    }
+
+    #[test]
+    fn a_task_of_an_earlier_term_leaves_a_later_departure_alone() {
+        let departure = Departure::default();
+        departure.begin(cutoff(4));
+        departure.begin(cutoff(3));
+        departure.cancel(Term(3));
+        assert!(departure.withholds(Term(4), DEPARTING, BEFORE, through(10)));
+        departure.cancel(Term(4));
+        assert!(!departure.withholds(Term(4), DEPARTING, BEFORE, through(10)));
+    }
+}
