@@ -14,8 +14,11 @@ and no fence yet, does the same before it serves.
 behind a disk that is already stuck, since an entry cannot be taken back. Withholding for ever would do the same if a disk stuck between the two. So that wait ends after 25 s,
 and the move then commits as it used to. To lose a commit then takes two failures: that standby's, and the leader's disk.
 
-**Tests.** The reproduction, and two unit tests of what is withheld. Staged by hand, and healthy afterwards: eight moves in a row; a move of a dead standby, and one through the standby that moves;
-a standby whose flushes take 18 s; and the death of the leader or of either standby during each of the two entries. Nothing shows the loss that a new leader's part prevents.
+**Tests.** The reproduction, two unit tests of what is withheld, and `lost/a-new-leader-commits-on-a-coordinator-that-is-about-to-move.py` for a new leader's part.
+Staged by hand, and healthy afterwards: eight moves in a row; a move of a dead standby, and one through the standby that moves;
+a standby whose flushes take 18 s; and the death of the leader or of either standby during each of the two entries.
+
+**Review.** An independent review found that a peer's request to move a coordinator that does not exist now panicked its task, where it had been refused. It is refused again. SQL cannot ask for that.
 
 **Cost.** A move takes one more entry, and commits go at the pace of the slower of the two that stay from then on. If that one cannot catch up in 10 s, commits have waited
 that long, and the move is refused with 55000. A leader that is elected in the middle of a move waits up to 10 s for the other. No format changes.

@@ -100,6 +100,9 @@ impl Leader {
         if moving == peers.me {
             return Err(refusal("the coordinator that leads cannot move").hint("Drain its host first."));
         }
+        if peers.others().all(|peer| peer != moving) {
+            return Err(refusal("there is no such coordinator"));
+        }
         let deadline = Instant::now() + STANDBY_PATIENCE;
         for staying in peers.others().filter(|peer| *peer != moving) {
             // Until the directory has caught up with the log, the answer could come from a replaced process.

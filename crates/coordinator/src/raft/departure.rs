@@ -75,6 +75,7 @@ impl ReplicatedLog {
         self.departure.begin(Cutoff { term, coordinator: departing, generation, index });
         let is_flushed = matches!(timeout(CATCH_UP_PATIENCE, self.propose(term, Vec::new())).await, Ok(Some(_)));
         if !is_flushed {
+            tracing::warn!("the coordinators that stay have not stored the log, so the one that moves counts again");
             self.departure.cancel(term);
         }
         is_flushed
