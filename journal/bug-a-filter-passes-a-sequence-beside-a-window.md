@@ -7,7 +7,4 @@
   A fence from the binder would have stopped those too.
 - **Test:** `calls_beside_windows.sql` and `wrong/a-filter-passes-a-sequence-beside-a-window.sql`.
 - **Cost:** Such a statement makes its calls for every row, as in PostgreSQL. Others keep their plans.
-- **Still open:** Unless a sort comes between, PostgreSQL also computes the list for the first row past a bound on the rank, in each partition, and throws it away. Here that row draws nothing.
-  And a condition that is derived from an IN subquery is made after the fences are placed.
-  In a correlated LATERAL query the dropped rows draw nothing either, and the outer rows take turns: two of them get 1, 3 and 2, 4, where PostgreSQL gives 1, 2 and 21, 22. It was so before this fix, and no mend was tried.
-  `wrong/a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.sql` is an expected failure.
+- **Later:** [The rows past a bound](bug-a-sequence-beside-a-window-skips-the-rows-past-a-bound.md) are mended too. [Conditions that come from a join](bug-a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.md) are open.

@@ -14,22 +14,25 @@
 
 use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
+use model::Rules;
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use crate::calls_beside_windows::{Turn, turn_of};
 use crate::condition::{Condition, results_of, store};
 use crate::decorrelate::{can_fail, is_repeatable};
-use crate::rewrite::{contains, writes};
+use crate::rewrite::{contains, prune_with_subqueries, writes};
 use crate::scalar::{ColumnSet, equal_means_same, ids, is_swayed_by_order, rejects_nulls, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
-pub fn sink(root: &mut Logical, columns: &mut Columns) {
+pub fn sink(root: &mut Logical, wanted: &ColumnSet, columns: &mut Columns, rules: &Rules) {
     let is_join = |node: &Logical| matches!(node, Logical::Join { .. });
     if !root.runs_even_if_unused() || columns.windows_beside_calls.is_empty() && !contains(root, &is_join) {
         return;
     }
-    let mut pass = Pass { columns, origins: 0, copied: Vec::new(), varying: ColumnSet::new(), must_store: false };
+    let read_windows = read_windows(root, wanted, columns, rules);
+    let mut pass =
+        Pass { columns, read_windows, origins: 0, copied: Vec::new(), varying: ColumnSet::new(), must_store: false };
     let mut sunk = root.clone();
     pass.visit(&mut sunk, Vec::new());
     // A stored subquery has no guard, so it is stored only if two versions of it would be read.
@@ -48,6 +51,21 @@ pub fn sink(root: &mut Logical, columns: &mut Columns) {
         pass.must_store = true;
         pass.visit(root, Vec::new());
     }
+}
+
+/// The results of windows beside calls that the statement uses. PostgreSQL does not compute the others.
+fn read_windows(root: &Logical, wanted: &ColumnSet, columns: &mut Columns, rules: &Rules) -> ColumnSet {
+    let mut read = ColumnSet::new();
+    if !columns.windows_beside_calls.is_empty() {
+        let mut pruned = root.clone();
+        prune_with_subqueries(&mut pruned, wanted.clone(), columns, rules);
+        pruned.visit(&mut |node| {
+            if let Logical::Window { window, .. } = node {
+                read.extend(window.calls.iter().map(|(result, _)| result.id));
+            }
+        });
+    }
+    read
 }
 
 /// Names a conjunct of a filter.
@@ -69,6 +87,7 @@ impl Sinking {
 
 struct Pass<'a> {
     columns: &'a mut Columns,
+    read_windows: ColumnSet,
     origins: Origin,
     /// The results of subqueries, once for each copy.
     copied: Vec<ColumnId>,
@@ -133,13 +152,15 @@ impl Pass<'_> {
     fn visit_calls(&mut self, node: &mut Logical, sinking: Vec<Sinking>) -> Vec<Origin> {
         let Logical::Project { input, exprs } = node else { unreachable!("the caller matched a projection") };
         let mut early = Vec::new();
+        let mut all_stops = Vec::new();
         let mut has_late = false;
         for it in beneath(exprs, sinking) {
-            match turn_of(&it.condition, input, self.columns) {
+            match turn_of(&it.condition, input, self.columns, &self.read_windows) {
                 Turn::Before => early.push(it),
-                Turn::After { bound } => {
+                Turn::After { before, stops } => {
                     has_late = true;
-                    early.extend(bound.map(|bound| Sinking { condition: *bound, origin: None }));
+                    early.extend(before.into_iter().map(|condition| Sinking { condition, origin: None }));
+                    all_stops.extend(stops);
                 }
             }
         }
@@ -149,6 +170,10 @@ impl Pass<'_> {
             early.drain(..with_subqueries.map_or(0, |last| last + 1));
             early.retain(|it| it.origin.is_none_or(|origin| !met.contains(&origin)));
             met.extend(self.apply(input, early));
+            for stop in all_stops {
+                self.copied.extend(ids(&stop.bound.subqueries.outputs()));
+                stop.apply(input, self.columns);
+            }
             *node = node.take().fenced();
         }
         met

@@ -115,7 +115,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     if recursion_limits::end_recursions(&mut root, &mut columns) {
         census = Census::of(&root);
     }
-    conditions_before_calls::sink(&mut root, &mut columns);
+    conditions_before_calls::sink(&mut root, &wanted, &mut columns, &context.rules);
     written_order::drop_unread_windows(&mut root, &wanted, &columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let limits_read_streams = calls_on_demand::limits_read_streams(&root);
