@@ -13,7 +13,7 @@
 - A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.
 - A subquery between the calls and the limit makes calls itself, or has a guard.
 
-It may also move less: a limit over a UNION or a grouping can have its rows from one segment, and end the query before the others have made their calls.
+It may also move less: a limit over a grouping that is joined to a recursion can end the query before all segments have made their calls. [Any other waits for them](bug-a-limit-over-a-grouping-ends-before-every-segment-has-drawn.md).
 
 **Cause.** Only the calls can tell how many rows are needed, and a window, a spool or a join that spills reads all its rows first.
 

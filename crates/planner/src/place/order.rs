@@ -16,6 +16,7 @@ use super::Planner;
 use crate::cost;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
+use crate::rewrite::contains;
 
 /// A limit is expected to read this many times the rows that it needs by the estimates, since filters may keep fewer.
 const CAUTION: f64 = 10.0;
@@ -76,6 +77,7 @@ impl Planner<'_> {
         }
         self.limited_series.extend(series_beneath(&input));
         let wanted = limit.map(|limit| limit.saturating_add(offset));
+        let waits_for_all = wanted.is_some() && makes_all_calls_first(&input);
         let paced = wanted.map(|rows| self.paced_for_limit(&input, rows)).transpose()?.flatten();
         let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
             _ if let Some(paced) = paced => paced,
@@ -104,6 +106,11 @@ impl Planner<'_> {
                     path =
                         path.then(Operator::Limit { offset: 0, limit: wanted }, rows, 0.0).made_by(Rule::PartialLimit);
                 }
+                if waits_for_all && !path.is_sorted_on_each_segment() {
+                    // A merge gives no row before each segment has one or has ended, and so has made its calls.
+                    let key = SortKey { expr: Expr::bigint(0), descending: false, nulls_first: false };
+                    (_, path) = self.sorted(Choices::only(profile.clone(), path), vec![key], wanted).into_best();
+                }
                 path = self.gather(path, home, profile.width());
             }
             debug_assert!(path.locus.sites.is_single(), "the final limit counts all rows on one site");
@@ -112,6 +119,16 @@ impl Planner<'_> {
         let limited = limited.collect();
         Ok(Choices::new(profile, limited))
     }
+}
+
+/// Whether a grouping or a window has calls made for all its rows before it gives any, and the rows are sure to end.
+fn makes_all_calls_first(node: &Logical) -> bool {
+    let reads_calls =
+        |it: &Logical| matches!(it, Logical::Aggregate { .. } | Logical::Window { .. }) && it.runs_even_if_unused();
+    node.runs_even_if_unused()
+        && contains(node, &reads_calls)
+        && !contains(node, &|it| matches!(it, Logical::Recursive { .. }))
+        && !node.may_be_endless()
 }
 
 /// The series whose rows reach this node through nothing but filters and projections.

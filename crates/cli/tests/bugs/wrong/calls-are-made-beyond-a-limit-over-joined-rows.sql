@@ -22,9 +22,6 @@ SELECT (SELECT n FROM (SELECT * FROM d UNION ALL SELECT * FROM d) u WHERE id > o
 SELECT nextval('s'), setval('s', 1, false);
 SELECT (SELECT n FROM (SELECT nextval('s') AS n FROM generate_series(o.id, 400)) q WHERE n > 3 LIMIT 1 OFFSET 300) FROM (VALUES (1), (2)) o (id);
 SELECT nextval('s'), setval('s', 1, false);
--- Now and then, one segment gives the limit its rows before the others have drawn.
-SELECT count(*) FROM (SELECT id, nextval('s') FROM t UNION SELECT id, nextval('s') FROM t LIMIT 3) q;
-SELECT nextval('s'), setval('s', 1, false);
 -- A subquery that can both fail and vary is not tested before the calls of a union.
 SELECT max(n) FROM (SELECT id, nextval('s') AS n FROM t UNION ALL SELECT id, nextval('s') FROM t) u WHERE id = (SELECT 3 / id FROM t ORDER BY id LIMIT 1);
 -- A correlated limit is over a condition on another column that can fail, which is guarded by a join.
