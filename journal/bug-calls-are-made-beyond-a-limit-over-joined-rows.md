@@ -9,7 +9,7 @@
   [A condition on the drawn value](bug-a-condition-that-can-fail-keeps-a-correlated-limit-from-pacing.md) needs no such join, and is mended.
   With every rule disabled, a condition on an outer column that is written above the calls is also tested too late.
 - A limit has made 4,096 round trips, counting all outer rows of a correlated one, and goes by forecasts. Those are wrong if WHERE calls `random()`, or another session draws meanwhile.
-- The limit is over a VALUES list, over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
+- The limit is over a VALUES list with a join, a set or a UNION ALL between ([a plain one](bug-calls-are-made-beyond-a-limit-over-values.md) is mended), over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
 - A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.
 - A subquery between the calls and the limit makes calls itself, or has a guard.
 

@@ -206,6 +206,15 @@ impl Counts {
     }
 }
 
+/// Drops the later rows of a VALUES list that makes calls, unless it would then be computed for fewer outer rows.
+fn keep_first_values(rows: &mut Vec<Vec<Expr>>, wanted: u64) {
+    let (kept, unread) = rows.split_at(wanted.min(rows.len() as u64) as usize);
+    let is_as_correlated = columns_of(unread.iter().flatten()).is_subset(&columns_of(kept.iter().flatten()));
+    if is_as_correlated && unread.iter().flatten().any(Expr::runs_even_if_unused) {
+        rows.truncate(kept.len());
+    }
+}
+
 fn is_less(left: Expr, right: Expr) -> Expr {
     Expr::Compare(CompareOp::Lt, Box::new(left), Box::new(right))
 }
@@ -313,6 +322,11 @@ impl Pass<'_> {
                     exprs.iter().any(|it| it.1.runs_even_if_unused()) && !input.runs_even_if_unused();
                 if let Some(demand) = demand.filter(|_| makes_first_calls) {
                     self.keep_demanded(input, demand);
+                }
+            }
+            Logical::Values { rows, .. } => {
+                if let Some(wanted) = demand.as_ref().and_then(Demand::unconditional_rows) {
+                    keep_first_values(rows, wanted);
                 }
             }
             Logical::Filter { input, predicate } => {

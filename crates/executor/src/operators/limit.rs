@@ -122,7 +122,8 @@ impl Pacer {
         Pacer { progress: progress.clone(), nodes, context: context.clone(), cuts: AtomicU64::new(0), groups: None }
     }
 
-    /// Returns the node to pace too: the lowest that makes calls for rows which a filter may keep from the limit.
+    /// Returns the node to pace too: a VALUES list that makes calls, or else the lowest node that makes calls for rows
+    /// which a filter may keep from the limit.
     pub fn of(limit: &Node, progress: &Progress, context: &Context) -> Option<(NodeId, Pacer)> {
         let mut passed = Vec::new();
         let mut is_filtered = false;
@@ -135,6 +136,9 @@ impl Pacer {
                 depth = passed.len();
             }
             node = &node.inputs[0];
+        }
+        if progress.end < u64::MAX && evaluates(node, Expr::runs_even_if_unused) {
+            return Some((node.id, Pacer::new(progress, Vec::new(), context)));
         }
         let nodes: Vec<_> = passed[..depth].iter().rev().map(|node| Node::clone(node)).collect();
         let paced = nodes.first()?.id;
@@ -240,6 +244,7 @@ fn evaluates(node: &Node, test: fn(&Expr) -> bool) -> bool {
     match &node.operator {
         Operator::Filter(predicate) => test(predicate),
         Operator::Project(exprs) => exprs.iter().any(|(_, expr)| test(expr)),
+        Operator::Values { rows, .. } => rows.iter().flatten().any(test),
         _ => false,
     }
 }

@@ -60,34 +60,42 @@ pub fn usual_batches(batch: Batch) -> impl Iterator<Item = Batch> {
 }
 
 pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {
+    let wanted = positions(&node.columns, &ids(columns))?;
+    // A value that fails does so only if the rows are read.
+    let mut batches = batch_of_values(columns, &wanted, rows, context).map(usual_batches);
+    Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
+}
+
+/// Computes each row only when it is asked for, so that a limit spares the calls of the others.
+pub fn values_on_demand(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {
+    let wanted = positions(&node.columns, &ids(columns))?;
+    let columns = columns.to_vec();
+    let context = context.clone();
+    let mut rows = Vec::from(rows).into_iter();
+    Ok(stream::pull(move || rows.next().map(|row| batch_of_values(&columns, &wanted, &[row], &context)).transpose()))
+}
+
+fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], context: &Context) -> Result<Batch> {
     let value = |expr: &Expr| match expr {
         Expr::Literal(value, _) => Ok(value.clone()),
         _ => expr::evaluate_constant(expr, context),
     };
-    let wanted = positions(&node.columns, &ids(columns))?;
-    let arrays = || {
-        // As in PostgreSQL, one row makes all its calls before the next makes any.
-        let mut drawn = HashMap::new();
-        for (number, row) in rows.iter().enumerate() {
-            for (position, expr) in
-                row.iter().enumerate().filter(|(it, expr)| expr.is_volatile() && wanted.contains(it))
-            {
-                drawn.insert((number, position), value(expr)?);
-            }
+    // As in PostgreSQL, one row makes all its calls before the next makes any.
+    let mut drawn = HashMap::new();
+    for (number, row) in rows.iter().enumerate() {
+        for (position, expr) in row.iter().enumerate().filter(|(it, expr)| expr.is_volatile() && wanted.contains(it)) {
+            drawn.insert((number, position), value(expr)?);
         }
-        let column = |&position: &usize| {
-            let cell = |(number, row): (usize, &Vec<Expr>)| match drawn.remove(&(number, position)) {
-                Some(drawn) => Ok(drawn),
-                None => value(&row[position]),
-            };
-            let values = rows.iter().enumerate().map(cell).collect::<Result<Vec<_>>>()?;
-            Ok(Value::to_array(columns[position].ty.layout(), &values))
+    }
+    let column = |&position: &usize| {
+        let cell = |(number, row): (usize, &Vec<Expr>)| match drawn.remove(&(number, position)) {
+            Some(drawn) => Ok(drawn),
+            None => value(&row[position]),
         };
-        wanted.iter().map(column).collect::<Result<_>>()
+        let values = rows.iter().enumerate().map(cell).collect::<Result<Vec<_>>>()?;
+        Ok(Value::to_array(columns[position].ty.layout(), &values))
     };
-    // A value that fails does so only if the rows are read.
-    let mut batches = arrays().map(|arrays| usual_batches(Batch::new(arrays, rows.len())));
-    Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
+    Ok(Batch::new(wanted.iter().map(column).collect::<Result<_>>()?, rows.len()))
 }
 
 pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {

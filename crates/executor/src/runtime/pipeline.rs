@@ -79,6 +79,9 @@ impl Run {
                 };
                 input(0)?.into_iter().map(worker).collect()
             }
+            Operator::Values { columns, rows } if self.paces.lock().remove(&node.id).is_some() => {
+                Ok(vec![rowwise::values_on_demand(node, columns, rows, context)?])
+            }
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
             Operator::ClientData => self.open_client_data(),

@@ -12,8 +12,8 @@ SELECT * FROM (SELECT lag(id) OVER (), n FROM d) q WHERE n > 3 LIMIT 2;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM d WHERE n NOT IN (SELECT id FROM t WHERE id < 4) ORDER BY id LIMIT 2;
 SELECT nextval('s'), setval('s', 1, false);
--- The rows are those of a VALUES list.
-VALUES (nextval('s')), (nextval('s')) LIMIT 1;
+-- The rows are those of a VALUES list, and pass a set, a join or a UNION ALL.
+SELECT n, generate_series(1, 2) FROM (VALUES (nextval('s')), (nextval('s'))) v (n) LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
 -- A correlated limit is over a subquery or a union, or takes more than 255 rows. Later outer rows get higher values.
 SELECT (SELECT n FROM d WHERE id > o.id AND n NOT IN (SELECT id FROM t WHERE id < 4) LIMIT 1) FROM (VALUES (1), (2)) o (id);

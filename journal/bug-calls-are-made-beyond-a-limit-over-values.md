@@ -1,0 +1,8 @@
+# Calls were made beyond a limit over VALUES
+
+- **Seen:** `VALUES (nextval('s')), (nextval('s')) LIMIT 1` drew twice. PostgreSQL draws once.
+- **Cause:** The executor computed a list whole, as soon as it was opened.
+- **Fix:** `calls_on_demand.rs` cuts such a list to the rows that can be asked of it. Where a filter hides how many those are, the executor's limit has it computed one row at a time.
+- **Test:** `wrong/calls-are-made-beyond-a-limit-over-values.sql`.
+- **Cost:** A list that makes calls beneath a limit gives batches of one row. Other lists, as of an INSERT, are as they were.
+- **Still open:** A list is not cut if only its later rows use an outer value, nor if a join or a set lies between. Each branch of a UNION ALL draws as if it came first. See [what is left](bug-calls-are-made-beyond-a-limit-over-joined-rows.md).
