@@ -105,6 +105,11 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
 
+    /// Whether it calls `currval` or `lastval`.
+    pub fn reads_sequence(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name)))
+    }
+
     /// Whether it calls `setval`. To repeat that would give out again the values that others have drawn meanwhile.
     pub fn sets_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if &**name == "(setval)"))

@@ -45,6 +45,11 @@ impl Logical {
             || self.inputs().into_iter().any(Logical::runs_even_if_unused)
     }
 
+    /// Whether it calls `currval` or `lastval`.
+    pub fn reads_sequence(&self) -> bool {
+        self.exprs().into_iter().any(Expr::reads_sequence) || self.inputs().into_iter().any(Logical::reads_sequence)
+    }
+
     /// The same rows, behind a node that no filter sinks through. It is SQL's `OFFSET 0`.
     #[must_use]
     pub fn fenced(self) -> Logical {

@@ -8,7 +8,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, Expr, SortKey};
-use model::Result;
+use itertools::Itertools;
+use model::{Result, Type};
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
@@ -39,6 +40,34 @@ fn branches_of<'e>(choice: &'e mut Expr) -> Vec<Branch<'e>> {
         }
         _ => Vec::new(),
     }
+}
+
+/// What a subquery selects for this column, if that reads a sequence, and needs nothing of the subquery's rows.
+fn selected_currval(subquery: &Logical, result: Expr) -> Option<Expr> {
+    match subquery {
+        Logical::Limit { input, .. } => selected_currval(input, result),
+        Logical::Project { input, exprs } => {
+            let (_, value) = exprs.iter().find(|(column, _)| result.as_column() == Some(*column))?;
+            if value.as_column().is_some() {
+                return selected_currval(input, value.clone());
+            }
+            let is_movable = value.reads_sequence() && value.columns().is_empty() && !value.runs_even_if_unused();
+            is_movable.then(|| value.clone())
+        }
+        _ => None,
+    }
+}
+
+/// Whether an expression uses a column just once, and may have moved a sequence by then.
+fn follows_move(expr: &Expr, column: Column) -> bool {
+    let uses = |part: &Expr| part.columns().contains(&column.id);
+    let parts = expr.children();
+    let Ok((position, part)) = parts.iter().enumerate().filter(|(_, part)| uses(part)).exactly_one() else {
+        return false;
+    };
+    let mut count = 0;
+    part.visit(&mut |it| count += usize::from(it.as_column() == Some(column)));
+    count == 1 && (parts[..position].iter().any(|it| it.moves_sequence()) || follows_move(part, column))
 }
 
 impl Binder<'_> {
@@ -175,16 +204,73 @@ impl Binder<'_> {
         }
     }
 
+    /// Whether an expression waits for a `currval` that the statement's own calls may change.
+    pub fn waits_for_currval(&self, expr: &Expr) -> bool {
+        let scans_reader = |id: &ColumnId| {
+            let Some(Deferred::Subquery { plan, .. }) = self.deferred.get(id) else { return false };
+            let mut is_found = false;
+            plan.visit(&mut |node| {
+                is_found |=
+                    matches!(node, Logical::CteScan { cte, .. } if self.sequence_uses.reading_ctes.contains(cte));
+            });
+            is_found
+        };
+        self.sequence_uses.overlap()
+            && !self.sequence_uses.has_branches
+            && (self.waits_for(expr, Expr::reads_sequence) || self.columns_needed_by(expr).iter().any(scans_reader))
+    }
+
     /// What an output waits for is computed before the whole list. So in a list for one row, where the order shows, the
-    /// outputs to its left that move a sequence are computed beforehand too.
+    /// outputs to its left that move a sequence are computed beforehand too, and so are those that would see it moved.
     pub fn keep_order_of_calls(&mut self, plan: &Logical, outputs: &mut [(&str, Expr)]) {
         if self.deferred.is_empty() || !plan.has_at_most_one_row() {
             return;
         }
-        let last = outputs.iter().rposition(|(_, output)| self.waits_for(output, Expr::is_volatile)).unwrap_or(0);
-        for (_, output) in outputs[..last].iter_mut().filter(|(_, output)| output.moves_sequence()) {
-            *output = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
+        let is_read = self.sequence_uses.overlap() && !self.sequence_uses.has_branches;
+        // A list that is computed for each outer row may not read `currval` itself.
+        let is_own = |id: &ColumnId| self.deferred.contains_key(id) || plan.outputs().iter().any(|own| own.id == *id);
+        if is_read
+            && plan.free_columns().is_empty()
+            && outputs.iter().all(|(_, output)| self.columns_needed_by(output).iter().all(is_own))
+        {
+            outputs.iter_mut().for_each(|(_, output)| self.read_sequence_in_place(output));
         }
+        let waits = |output: &Expr| self.waits_for(output, Expr::is_volatile) || self.waits_for_currval(output);
+        let last = outputs.iter().rposition(|(_, output)| waits(output)).unwrap_or(0);
+        let moves_early = |(position, (_, output)): (usize, &(&str, Expr))| {
+            position < last && output.moves_sequence() || self.waits_for(output, Expr::moves_sequence)
+        };
+        // PostgreSQL computes an output that is only a subquery before it sorts, and `currval` afterwards.
+        let is_sorted = matches!(plan, Logical::Limit { input, .. } if matches!(**input, Logical::Sort { .. }));
+        let last_move =
+            outputs.iter().enumerate().rposition(moves_early).filter(|_| is_read && !is_sorted).unwrap_or(0);
+        for (position, (_, output)) in outputs[..last].iter_mut().enumerate() {
+            if output.moves_sequence() || position < last_move && output.reads_sequence() {
+                *output = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
+            }
+        }
+    }
+
+    /// If an output's last subquery follows a call that moves a sequence, and only selects a `currval`, has the output
+    /// read that itself. The call is not made beforehand, since a branch, a NULL or a limit may spare it.
+    fn read_sequence_in_place(&mut self, output: &mut Expr) {
+        let awaited = self.deferred_in(output);
+        let [earlier @ .., Expr::Column(result)] = &awaited[..] else { return };
+        if earlier.iter().any(|operand| self.waits_for(operand, Expr::is_volatile)) {
+            return;
+        }
+        let result = *result;
+        let Some(Deferred::Subquery { kind: JoinKind::Single, plan }) = self.deferred.get(&result.id) else { return };
+        let Some(value) = selected_currval(plan, result.into()).filter(|_| follows_move(output, result)) else {
+            return;
+        };
+        let found = self.columns.add("found", Type::Bool);
+        if let Some(Deferred::Subquery { plan, .. }) = self.deferred.get_mut(&result.id) {
+            **plan = plan.take().extend(vec![(found, Expr::TRUE)]);
+        }
+        self.deferred.insert(found.id, Deferred::Alongside(result.into()));
+        let read = Expr::Case { branches: vec![(found.into(), value)], otherwise: Box::new(Expr::null(result.ty)) };
+        output.replace(&mut |part| (part.as_column() == Some(result)).then(|| read.clone()));
     }
 
     /// Keeps the branches of a CASE, COALESCE, AND or OR from computing their operands for rows that do not reach them.

@@ -2,7 +2,7 @@
 
 use expr::{Aggregate, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};
-use plan::logical::{Logical, Query};
+use plan::logical::{CteId, Logical, Query};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
 use crate::refusal::refuse_rows;
@@ -12,15 +12,24 @@ use crate::refusal::refuse_rows;
 pub(crate) struct SequenceUses {
     pub advanced: Vec<Option<Value>>,
     pub read: Vec<Option<Value>>,
+    /// The WITH queries that read any.
+    pub reading_ctes: Vec<CteId>,
+    /// Whether a set operation has begun. A limit may never read its later branches, so less is computed beforehand.
+    pub has_branches: bool,
 }
 
 impl SequenceUses {
-    /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
-    pub fn check_order(&self, query: &mut Query) -> Result<()> {
+    /// Whether it may read a sequence that it advances.
+    pub fn overlap(&self) -> bool {
         let may_be_advanced = |read: &Option<Value>| {
             self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
         };
-        if !self.read.iter().any(may_be_advanced) {
+        self.read.iter().any(may_be_advanced)
+    }
+
+    /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
+    pub fn check_order(&self, query: &mut Query) -> Result<()> {
+        if !self.overlap() {
             return Ok(());
         }
         let refusal =

@@ -144,8 +144,12 @@ impl Decorrelator<'_> {
         let keys: Vec<_> = outer.columns.iter().copied().chain(spellings.iter().map(|(column, _)| *column)).collect();
         let nullable = keys.iter().map(|column| !is_never_null(&(*column).into(), &left)).collect();
         let mut needed = [outer.columns.clone(), used_among([&outer.guard], &left.outputs())].concat();
-        if right.is_volatile() && left.runs_even_if_unused() {
-            // All of the left side is stored then, so the effects of earlier subqueries come first.
+        // PostgreSQL may compute the subquery before a sort, and `currval` afterwards. In a union it may compute neither.
+        let is_sort = |node: &Logical| matches!(node, Logical::Sort { .. });
+        let follows_currval =
+            !self.has_union && right.runs_even_if_unused() && left.reads_sequence() && !contains(&left, &is_sort);
+        if right.is_volatile() && left.runs_even_if_unused() || follows_currval {
+            // All of the left side is stored then, so the effects of earlier subqueries come first, and so does `currval`.
             needed = left.outputs();
         }
         let mut kept = Vec::new();

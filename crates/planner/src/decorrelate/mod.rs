@@ -81,6 +81,7 @@ pub fn decorrelate(
         null_as: HashMap::new(),
         copied_columns: 0,
         is_in_step: false,
+        has_union: contains(&root, &|node| matches!(node, Logical::UnionAll { inputs, .. } if inputs.len() > 1)),
     };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
@@ -179,6 +180,8 @@ struct Decorrelator<'a> {
     copied_columns: usize,
     /// Whether the node is in the step of a recursion.
     is_in_step: bool,
+    /// Whether the plan has branches that a limit might never read.
+    has_union: bool,
 }
 
 /// What a join's right side takes from its left side.

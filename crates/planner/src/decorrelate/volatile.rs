@@ -232,23 +232,26 @@ pub(super) fn joins_effect(node: &Logical) -> bool {
 
 /// Whether a subquery reads what a sequence last gave. PostgreSQL computes that of an IN before the value that it looks for.
 pub(super) fn joins_sequence_read(node: &Logical) -> bool {
-    let is_read =
-        |part: &Expr| matches!(part, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name));
-    let reads = |node: &Logical| {
-        let mut is_found = false;
-        node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| is_found |= is_read(part)));
-        is_found
-    };
     let Logical::Join { kind, right, .. } = node else { return false };
     let looks_for_value =
         matches!(kind, JoinKind::Mark { test, .. } if !test.columns().is_subset(&ids(&right.outputs())));
-    is_subquery(kind) && !looks_for_value && contains(right, &reads)
+    is_subquery(kind) && !looks_for_value && right.reads_sequence()
 }
 
 /// Moves a WITH query that has an effect into the one subquery that reads it, so that it runs only if that does.
+/// One that reads a sequence beside calls goes there too, so that it runs no sooner. That has the calls made beforehand, which
+/// an IN that reads a sequence forbids, and so does a union whose later branches may never be read.
 pub(super) fn move_into_reader(node: &mut Logical) {
     let Logical::With { cte, definition, body } = node else { return };
-    if !definition.runs_even_if_unused() || writes(definition) || !definition.free_columns().is_empty() {
+    let scans = |it: &Logical| matches!(it, Logical::CteScan { cte: scanned, .. } if scanned == cte);
+    let forbids = |it: &Logical| match it {
+        Logical::Join { kind: JoinKind::Mark { .. }, right, .. } => right.reads_sequence() || contains(right, &scans),
+        Logical::UnionAll { .. } => true,
+        _ => false,
+    };
+    let is_timed = definition.runs_even_if_unused()
+        || definition.reads_sequence() && body.runs_even_if_unused() && !contains(body, &forbids);
+    if !is_timed || writes(definition) || !definition.free_columns().is_empty() {
         return;
     }
     if let Some(subquery) = only_reader(body, *cte) {

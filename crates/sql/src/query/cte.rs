@@ -78,6 +78,7 @@ impl Binder<'_> {
             if *materialized == Some(false) && write.is_none() && !plan.is_volatile() {
                 self.columns.merged_ctes.insert(id);
             }
+            self.sequence_uses.reading_ctes.extend(plan.reads_sequence().then_some(id));
             definitions.push((id, plan, *materialized == Some(true), write.is_some()));
         }
         let mut rows = bind(self)?;

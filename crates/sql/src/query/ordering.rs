@@ -225,7 +225,12 @@ impl Binder<'_> {
             let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && is_interpreted(output);
             // PostgreSQL does not look for calls inside a subquery, but that too may be costly.
             let is_volatile = if ordering.limit.is_some() { Expr::is_volatile } else { makes_volatile_call };
-            let comes_last = output.has_effect() || is_spared || all_come_last && self.any_operand(output, is_volatile);
+            // Only a sort would have it computed before the calls to its left.
+            let follows_calls = targets.order_by.is_empty()
+                && self.waits_for_currval(output)
+                && postponed.iter().any(|(_, earlier)| self.moves_sequence(earlier));
+            let goes_along = all_come_last && (follows_calls || self.any_operand(output, is_volatile));
+            let comes_last = output.has_effect() || is_spared || goes_along;
             if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
             }
