@@ -9,7 +9,4 @@
   A NOT MATERIALIZED query computes only what one of its readers uses, and a view keeps those words. A branch that a test of constant numbers or truth values rules out is no reader.
 - **Test:** `unread_windows.sql` and `wrong/order-of-an-unread-window-survives-not-materialized.sql`.
 - **Cost:** One more walk of a plan that has a window.
-- **Still open:** If one reader of a NOT MATERIALIZED query uses the window, all get its order. A copy for each reader was rejected: two copies could number ties differently, and a join of them would then be wrong.
-  Tests of texts are not folded, since the binder turns a session's values into literals too, which PostgreSQL does not fold. For that reason `pg_backend_pid() > 0` does count as constant here.
-  That is new with the folding: a window behind such a test is dropped where PostgreSQL keeps it, so rows come in another order, and a LIMIT without ORDER BY takes others.
-  `wrong/order-of-a-window-reaches-a-reader-that-ignores-it.sql` is an expected failure.
+- **Later:** [A second reader, and tests of texts](bug-order-of-a-window-survives-a-second-reader-or-a-test-of-texts.md), are mostly mended. [Some forms](bug-order-of-a-window-reaches-a-reader-that-ignores-it.md) are open.

@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, HashSet};
 
-use expr::{Column, ColumnId};
+use expr::{Column, ColumnId, Expr};
 use model::{ColumnNumber, ObjectId, Type};
 
 use crate::logical::CteId;
@@ -32,6 +32,8 @@ pub struct Columns {
     pub of_correlated_conditions: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
+    /// The literals and tests that the binder has made of what PostgreSQL's planner takes for no constant, such as `current_user`.
+    pub stable_values: HashSet<Expr>,
     ctes: u32,
 }
 

@@ -116,7 +116,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
         census = Census::of(&root);
     }
     conditions_before_calls::sink(&mut root, &wanted, &mut columns, &context.rules);
-    written_order::drop_unread_windows(&mut root, &wanted, &columns);
+    written_order::drop_unread_windows(&mut root, &wanted, &mut columns);
     calls_on_demand::limit_to_demand(&mut root, &mut columns);
     let limits_read_streams = calls_on_demand::limits_read_streams(&root);
     let turns = decorrelate::Turns::assign(&mut root, &mut columns);

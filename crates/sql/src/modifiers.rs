@@ -100,7 +100,11 @@ fn flattened<'e>(node: &ast::Expr, operands: &'e [ast::Expr]) -> Vec<&'e ast::Ex
 impl Binder<'_> {
     /// Call once a node and its operands have been bound, with the count of stable values from before that.
     pub fn note_modifier(&mut self, node: &ast::Expr, value: &Expr, earlier_stable_values: usize) {
-        match self.modifiers.stable_values > earlier_stable_values {
+        let is_stable = self.modifiers.stable_values > earlier_stable_values;
+        if is_stable && (matches!(value, Expr::Literal(..)) || value.ty() == Type::Bool && value.columns().is_empty()) {
+            self.columns.stable_values.insert(value.clone());
+        }
+        match is_stable {
             true => self.modifiers.stable_nodes.insert(node),
             false => self.modifiers.stable_nodes.remove(&from_ref(node)),
         };

@@ -3,17 +3,19 @@
 //! PostgreSQL drops them too, so the rows keep whatever order they had beneath. It computes every column of a WITH
 //! query that it stores, of a function that it calls and of some set operations, and so keeps the windows of those.
 //!
-//! Invariant: [`crate::rewrite::prune`] would drop each of these windows later, so only the order of rows changes.
+//! Invariant: [`crate::rewrite::prune`] would drop each of these windows later, or other readers keep it in a copy of
+//! their own, so only the order of rows changes.
 
 use expr::{Column, Context, Expr};
 use model::{Type, Value};
 use plan::Columns;
-use plan::logical::{JoinKind, Logical};
+use plan::logical::{CteId, JoinKind, Logical};
 
+use crate::decorrelate::is_repeatable;
 use crate::rewrite::{contains, writes};
 use crate::scalar::{ColumnSet, ids};
 
-pub fn drop_unread_windows(root: &mut Logical, wanted: &ColumnSet, columns: &Columns) {
+pub fn drop_unread_windows(root: &mut Logical, wanted: &ColumnSet, columns: &mut Columns) {
     if contains(root, &is_sorting_window) {
         visit(root, wanted.clone(), columns, &mut ColumnSet::new());
     }
@@ -28,12 +30,13 @@ fn must_run(expr: &Expr) -> bool {
 }
 
 /// The columns outside the branches that constants rule out.
-fn read_by<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
-    let of_one = |expr: &Expr| if must_run(expr) { expr.columns() } else { live_columns(expr) };
+fn read_by<'a>(exprs: impl IntoIterator<Item = &'a Expr>, columns: &Columns) -> ColumnSet {
+    let of_one = |expr: &Expr| if must_run(expr) { expr.columns() } else { live_columns(expr, columns) };
     exprs.into_iter().flat_map(of_one).collect()
 }
 
-fn live_columns(expr: &Expr) -> ColumnSet {
+fn live_columns(expr: &Expr, columns: &Columns) -> ColumnSet {
+    let constant = |expr: &Expr| constant(expr, columns);
     let is = |expr: &Expr, truth| constant(expr) == Some(Value::Bool(truth));
     let live: Vec<&Expr> = match expr {
         Expr::Column(_) => return expr.columns(),
@@ -54,18 +57,55 @@ fn live_columns(expr: &Expr) -> ColumnSet {
         }
         _ => expr.children().into_iter().collect(),
     };
-    live.into_iter().flat_map(live_columns).collect()
+    live.into_iter().flat_map(|part| live_columns(part, columns)).collect()
 }
 
-/// The value of a test of numbers and truth values, which depends on no setting. PostgreSQL computes it while it plans.
-fn constant(expr: &Expr) -> Option<Value> {
-    fn is_plain(expr: &Expr) -> bool {
-        use Expr::*;
-        matches!(expr, Literal(..) | Cast { .. } | Compare(..) | InList(..) | IsNull(_) | Not(_) | And(_) | Or(_))
-            && (expr.ty() == Type::Bool || expr.ty().is_exact_number())
-            && expr.children().into_iter().all(is_plain)
+/// The value of a test of numbers, texts and truth values, which depends on no setting. PostgreSQL computes it while it plans.
+fn constant(expr: &Expr, columns: &Columns) -> Option<Value> {
+    let has = |operands: &[Expr], truth| operands.iter().any(|it| constant(it, columns) == Some(Value::Bool(truth)));
+    match expr {
+        _ if is_plain(expr, columns) => expr::evaluate_constant(expr, &Context::default()).ok(),
+        Expr::And(operands) => has(operands, false).then_some(Value::Bool(false)),
+        Expr::Or(operands) => has(operands, true).then_some(Value::Bool(true)),
+        Expr::Not(operand) if let Some(Value::Bool(holds)) = constant(operand, columns) => Some(Value::Bool(!holds)),
+        _ => None,
     }
-    is_plain(expr).then(|| expr::evaluate_constant(expr, &Context::default()).ok())?
+}
+
+fn is_plain(expr: &Expr, columns: &Columns) -> bool {
+    use Expr::*;
+    let has_plain_type = match expr.ty() {
+        Type::Bool => matches!(expr, Literal(..)) || !columns.stable_values.contains(expr),
+        // A text of the session's looks like any other, and may have been cast or passed to a function since.
+        ty => ty.is_exact_number() || ty.is_string() && columns.stable_values.is_empty(),
+    };
+    matches!(expr, Literal(..) | Cast { .. } | Compare(..) | InList(..) | IsNull(_) | Not(_) | And(_) | Or(_))
+        && has_plain_type
+        && expr.children().into_iter().all(|part| is_plain(part, columns))
+}
+
+/// Gives a copy of a NOT MATERIALIZED query to each scan that reads none of its windows. Those that read some must share
+/// it, since two copies could number ties differently.
+fn copy_for_plain_readers(
+    cte: CteId,
+    definition: &Logical,
+    body: &mut Logical,
+    columns: &mut Columns,
+    scanned: &mut ColumnSet,
+) {
+    body.visit_mut(&mut |scan| {
+        let Logical::CteScan { cte: read, columns: names } = scan else { return };
+        if *read != cte {
+            return;
+        }
+        let wanted = names.iter().filter(|(own, _)| scanned.contains(&own.id)).map(|(_, shared)| *shared).collect();
+        let mut copy = definition.clone();
+        visit(&mut copy, wanted, columns, scanned);
+        if is_repeatable(&copy) {
+            let (copy, renamed) = copy.duplicate(columns);
+            *scan = copy.project(names.iter().map(|(own, shared)| (*own, renamed[shared].into())).collect());
+        }
+    });
 }
 
 fn is_unused_subquery(kind: &JoinKind, subquery: &Logical, wanted: &ColumnSet) -> bool {
@@ -77,8 +117,9 @@ fn is_unused_subquery(kind: &JoinKind, subquery: &Logical, wanted: &ColumnSet) -
     is_unread && !(subquery.is_volatile() || subquery.runs_even_if_unused() || writes(subquery))
 }
 
-/// `wanted` may also hold columns that the node does not have. `scanned` gathers those that are read of WITH queries.
-fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns, scanned: &mut ColumnSet) {
+/// `wanted` may also hold columns that the node does not have. `scanned` gathers those that are read of WITH queries,
+/// under the names of both the scans and the definitions.
+fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &mut Columns, scanned: &mut ColumnSet) {
     let makes_calls = node.exprs().into_iter().any(must_run);
     let may_be_dropped = is_sorting_window(node) && !makes_calls;
     let is_read = |column: &Column| wanted.contains(&column.id) || columns.always_computed.contains(&column.id);
@@ -95,31 +136,39 @@ fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns, scanned: 
         }
         Logical::Project { input, exprs } => {
             let computed = exprs.iter().filter(|(column, expr)| is_read(column) || must_run(expr));
-            return visit(input, read_by(computed.map(|(_, expr)| expr)), columns, scanned);
+            let read = read_by(computed.map(|(_, expr)| expr), columns);
+            return visit(input, read, columns, scanned);
         }
         Logical::UnionAll { columns: united, inputs } => {
+            let are_read: Vec<_> = united.iter().map(is_read).collect();
             for (input, own) in inputs {
-                let read = united.iter().zip(own).filter(|(united, _)| is_read(united));
-                visit(input, read.map(|(_, own)| own.id).collect(), columns, scanned);
+                let read = own.iter().zip(&are_read).filter(|(_, is_read)| **is_read);
+                visit(input, read.map(|(own, _)| own.id).collect(), columns, scanned);
             }
             return;
         }
         Logical::Join { kind, left, right, .. } if is_unused_subquery(kind, right, &wanted) && !makes_calls => {
             right.visit(&mut |node| {
                 if let Logical::CteScan { columns: names, .. } = node {
-                    scanned.extend(names.iter().map(|(_, shared)| *shared));
+                    scanned.extend(names.iter().flat_map(|(own, shared)| [own.id, *shared]));
                 }
             });
             return visit(left, wanted, columns, scanned);
         }
         Logical::CteScan { columns: names, .. } => {
-            scanned.extend(names.iter().filter(|(own, _)| is_read(own)).map(|(_, shared)| *shared));
+            scanned.extend(names.iter().filter(|(own, _)| is_read(own)).flat_map(|(own, shared)| [own.id, *shared]));
         }
         Logical::With { cte, definition, body } => {
             visit(body, wanted, columns, scanned);
             let mut computed = ids(&definition.outputs());
             computed.retain(|id| !columns.merged_ctes.contains(cte) || scanned.contains(id));
-            return visit(definition, computed, columns, scanned);
+            visit(definition, computed, columns, scanned);
+            // Copies of copies would multiply at each level.
+            let is_flat = !contains(definition, &|it| matches!(it, Logical::With { .. } | Logical::CteScan { .. }));
+            if columns.merged_ctes.contains(cte) && is_flat && contains(definition, &is_sorting_window) {
+                copy_for_plain_readers(*cte, definition, body, columns, scanned);
+            }
+            return;
         }
         Logical::Aggregate { keys, .. } => wanted = ids(keys),
         Logical::Join { right, .. } => wanted.extend(ids(&right.free_columns())),
@@ -127,6 +176,6 @@ fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &Columns, scanned: 
         Logical::Filter { .. } | Logical::Limit { .. } | Logical::Series { .. } | Logical::Window { .. } => {}
         _ => node.inputs().into_iter().for_each(|input| wanted.extend(ids(&input.outputs()))),
     }
-    wanted.extend(read_by(node.exprs()));
+    wanted.extend(read_by(node.exprs(), columns));
     node.inputs_mut().into_iter().for_each(|input| visit(input, wanted.clone(), columns, scanned));
 }
