@@ -7,13 +7,4 @@
 - **Test:** `wrong/tiny-numerics-lose-digits-before-an-upgrade.py`, and `cluster/releases.rs`, which also has statements that must still be answered.
 - **Cost:** One more walk of each plan. Below version 3, an unrounded `(p * q) ^ 12` of two quotients fails if it is between 1e-38 and 1e-22, as the product of those factors does. It used to show the digits that fitted.
   So does a cast of it to `float8`. A volatile sum in which long values cancel, or an extreme of such a remainder that was stored and is then divided, now fails as its plainer forms did. Rounding them avoids that.
-
-## Still open
-
-An extreme that does come of a difference, such as `max((x - 1) * 1e-20 / 1e25)`, shows 1e-38 for 1e-43 (`wrong/tiny-extreme-of-a-difference-loses-digits-before-an-upgrade.py`, an expected failure).
-And a whole power that rounds to zero at 38 places stays zero, although PostgreSQL may have kept more places of its base. The same test shows that.
-
-- **To fail on every tiny extreme** would refuse reconciliations. Of 200 rows of rates, `max(abs(p * q * r - p * (q * r)))` is 1e-38 here and 0 in PostgreSQL. It has the very bits of the wrong answer above, so no check of the result tells them apart.
-- **A mark on values that have underflowed** would fit in the spare bytes of the form that is sent, and was not built, since it would refuse them too: `max(abs(p * q * r - p * (q * r)) / q)` and
-  the greatest squared error `max((p / kg * kg - p) * (p / kg * kg - p))` do underflow. The second is 1.5575e-34 here and 1.557504e-34 there. Those digits cannot be held, so such a query can only fail or lose them.
-- **To fail on a power that is zero** would likewise refuse the square of a deviation that is only a quotient's last digit.
+- **Still open:** [An extreme that does come of a difference, and a power that rounds to zero](bug-tiny-extreme-of-a-difference-loses-digits-before-an-upgrade.md).
