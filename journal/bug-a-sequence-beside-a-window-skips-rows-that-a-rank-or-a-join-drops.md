@@ -4,7 +4,7 @@
 
 - A condition is carried across a join, or out of an IN subquery, and sinks beneath the calls. PostgreSQL carries only an equality with a constant, and that waits for windows as a written one does.
 - Past a bound on a rank, PostgreSQL draws for whatever the window has read ahead. That is followed for peers and for whole partitions, but not for `lead`, a frame with an offset, or keys that are drawn themselves.
-  The count also differs if the list has a set, or the bound is a fraction or a subquery that can both fail and vary.
+  The count also differs if the list has a set, or the bound is a subquery that can both fail and vary.
 - In a correlated LATERAL query the dropped rows draw nothing, and the outer rows take turns: two of them get 1, 3 and 2, 4, where PostgreSQL gives 1, 2 and 21, 22. No mend was tried.
 
 **Cause.** `rewrite/pushdown.rs` derives its conditions after the fences have been placed.

@@ -13,7 +13,7 @@ use plan::logical::Logical;
 use plan::{Columns, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use crate::condition::{Condition, results_of};
-use crate::scalar::{ColumnSet, as_bound, ids, substitute, uncast};
+use crate::scalar::{ColumnSet, as_bound, ids, substitute};
 use crate::subquery_joins::is_subquery;
 
 pub enum Turn {
@@ -175,12 +175,13 @@ fn reads_only_keys(mut condition: Condition, window: &Window, row: &ColumnSet) -
 }
 
 /// The result that the test compares with a constant, and the operator with which it fails for good once it has failed.
+/// PostgreSQL does not look through a cast of the result.
 fn run_condition(way: &Way) -> Option<(Column, CompareOp)> {
     use CompareOp::{Eq, Gt, GtEq, Lt, LtEq};
     let Expr::Compare(op, left, right) = &way.lowered.test else { return None };
     [(left, right, false), (right, left, true)].into_iter().find_map(|(subject, constant, is_mirrored)| {
         let mirror = |op: CompareOp| if is_mirrored { op.mirrored() } else { op };
-        let subject = uncast(subject).as_column().filter(|_| constant.columns().is_disjoint(&way.row))?;
+        let subject = subject.as_column().filter(|_| constant.columns().is_disjoint(&way.row))?;
         let (never_falls, never_rises) = way.windows.iter().find_map(|window| {
             window.calls.iter().find(|(result, _)| *result == subject).map(|(_, call)| course_of(window, call))
         })?;

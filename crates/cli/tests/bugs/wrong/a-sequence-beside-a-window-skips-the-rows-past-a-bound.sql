@@ -33,3 +33,8 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n, count(*) OVER (PARTITION BY id /
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT id, k, nextval('s') AS n, count(*) OVER (ORDER BY id) AS r FROM t) q WHERE r > 58;
 SELECT nextval('s'), setval('s', 1, false);
+-- So do they if the rank is cast, even by its comparison with a fraction.
+SELECT * FROM parted WHERE r::int <= 2;
+SELECT nextval('s'), setval('s', 1, false);
+SELECT * FROM parted WHERE r < 2.5;
+SELECT nextval('s'), setval('s', 1, false);
