@@ -54,6 +54,7 @@ impl Binder<'_> {
                 continue;
             }
             let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
+            let earlier_calls = self.calls.declared_volatile;
             let rows = match write {
                 Some(write) if may_write => self.write_in_with(write),
                 Some(_) => Err(misplaced_write()),
@@ -75,7 +76,8 @@ impl Binder<'_> {
             });
             let returns_rows = write.is_none_or(|write| write.returning.is_some());
             self.declare_cte(&alias.name, returns_rows.then_some((id, fields)).ok_or(NotYet::ReturnsNothing));
-            if *materialized == Some(false) && write.is_none() && !plan.is_volatile() {
+            let is_volatile = plan.is_volatile() || self.calls.declared_volatile > earlier_calls;
+            if *materialized == Some(false) && write.is_none() && !is_volatile {
                 self.columns.merged_ctes.insert(id);
             }
             self.sequence_uses.reading_ctes.extend(plan.reads_sequence().then_some(id));

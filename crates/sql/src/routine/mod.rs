@@ -13,7 +13,7 @@ mod volatility;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};
-use model::catalog::Returns;
+use model::catalog::{Returns, Volatility};
 use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
@@ -69,7 +69,12 @@ impl Binder<'_> {
         self.resolve_replacement(name, args)?.map(|call| self.value_of_call(call)).transpose()
     }
 
+    fn note_volatility(&mut self, call: &lookup::Call) {
+        self.calls.declared_volatile += usize::from(call.callee.routine.volatility == Volatility::Volatile);
+    }
+
     fn value_of_call(&mut self, call: lookup::Call) -> Result<Expr> {
+        self.note_volatility(&call);
         refuse(call.callee.returns_row(), "calling a function that returns rows of several columns outside FROM")?;
         if call.callee.routine.returns_set {
             return self.interpreted_set(call);
@@ -124,6 +129,7 @@ impl Binder<'_> {
                 (plan, columns, vec![value_name.to_owned()])
             }
             lookup::Resolved::Routine(call) => {
+                self.note_volatility(&call);
                 if let Returns::Row(id) = call.callee.routine.returns {
                     relation = Some(id);
                 }

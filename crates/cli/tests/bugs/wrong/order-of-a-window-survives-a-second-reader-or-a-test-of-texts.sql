@@ -13,3 +13,6 @@ SELECT CASE current_user WHEN '' THEN r ELSE id END FROM ranked LIMIT 3;
 SELECT CASE WHEN 1 = 1 OR pg_backend_pid() > 0 THEN id ELSE r END FROM ranked LIMIT 3;
 -- Each reader has the order that it would have alone.
 WITH w AS NOT MATERIALIZED (TABLE ranked) SELECT (SELECT id FROM w LIMIT 1), (SELECT id FROM w WHERE r > 0 LIMIT 1), (SELECT sum(a.id * b.r) FROM w a JOIN w b USING (id));
+-- PostgreSQL stores a query that calls a function which is declared VOLATILE, whatever its body is. All readers get the window's order.
+CREATE FUNCTION twice(i int) RETURNS int LANGUAGE sql AS 'SELECT 2 * i';
+WITH w AS NOT MATERIALIZED (SELECT *, twice(id) FROM ranked) SELECT id, (SELECT max(r) FROM w) FROM w LIMIT 3;
