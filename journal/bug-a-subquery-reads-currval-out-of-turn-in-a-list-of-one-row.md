@@ -8,3 +8,5 @@
 - **Cost:** A subquery that draws has its left side stored if that reads a sequence. Only statements with both kinds of call have other plans.
 - **Failed:** Generated siblings broke the first version in four ways, so these are left as they were. PostgreSQL computes the subquery of an IN first, and a bare subquery before a sort. A correlated list that reads `currval` itself can be refused. And moving a WITH query, or storing a left side, made a union draw for a branch that its limit never read.
   A sum that was right only because two wrong orders cancelled can now be wrong, if a `nextval` stands to the left of its subqueries.
+- **Review:** An independent review found that an output which is computed beforehand was a plain column to an outer query. A WHERE on it skipped the draws to its right, and if nothing read it, a later subquery drew first. It now has a stand-in, as a subquery that draws does.
+  Of 3,000 generated lists, 153 are then mended and 4 have gone from right to wrong. Two of those have an IN whose subquery draws, which is in the expected failure. Two return no row and draw less, beneath an outer WHERE or a join to an empty table. Of 432 plain lists, 95 are mended and none broke.

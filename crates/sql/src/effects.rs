@@ -246,7 +246,9 @@ impl Binder<'_> {
             outputs.iter().enumerate().rposition(moves_early).filter(|_| is_read && !is_sorted).unwrap_or(0);
         for (position, (_, output)) in outputs[..last].iter_mut().enumerate() {
             if output.moves_sequence() || position < last_move && output.reads_sequence() {
-                *output = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
+                let value = self.evaluated_once(std::mem::replace(output, Expr::TRUE));
+                // As a plain column it could be dropped, or let a condition sink beneath the calls to its right.
+                *output = if is_read { value.with_stand_in() } else { value };
             }
         }
     }

@@ -7,3 +7,5 @@ SELECT nextval('s') + (SELECT currval('s') + id FROM one);
 SELECT currval('s') + (SELECT nextval('s') FROM one);
 -- The reverse: PostgreSQL computes the subquery of an IN first. Here it waits if another subquery reads the sequence too.
 SELECT nextval('s') IN (SELECT currval('s') FROM one), (SELECT currval('s'));
+-- So does the subquery of an IN that draws, if a subquery reads the value that it looks for.
+SELECT (SELECT lastval() FROM one) IN (SELECT nextval('s'));

@@ -22,3 +22,9 @@ SELECT currval('s'), (SELECT nextval('s') FROM one) FROM one ORDER BY id LIMIT 1
 -- A branch that is never read draws nothing.
 SELECT 1, 1 UNION ALL SELECT currval('s'), (SELECT nextval('s')) LIMIT 1;
 SELECT currval('s');
+-- An output that is computed beforehand keeps its turn if nothing reads it, and a condition on it spares no call to its right.
+SELECT d FROM (SELECT nextval('s') AS n, lastval() AS c, (SELECT nextval('s') FROM one) AS d FROM one WHERE id = 1 LIMIT 1) q;
+SELECT * FROM (SELECT currval('s') AS c, nextval('s') AS n, (SELECT currval('s') FROM one) AS d) q WHERE c < 0;
+SELECT currval('s');
+-- Such a list need have no subquery.
+WITH w AS (SELECT currval('s')) SELECT a FROM (SELECT nextval('s') AS a, CASE nextval('s') WHEN 1 THEN nextval('s') END FROM one ORDER BY id LIMIT 1) q;
