@@ -81,6 +81,7 @@ pub fn decorrelate(
         null_as: HashMap::new(),
         copied_columns: 0,
         is_in_step: false,
+        has_union: contains(&root, &|node| matches!(node, Logical::UnionAll { inputs, .. } if inputs.len() > 1)),
     };
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
@@ -109,6 +110,7 @@ pub fn decorrelate(
         guard::guard_subqueries(&mut root, outputs, !speculates);
         decorrelator.gate_effects_of_ctes(&mut root)?;
     } else if root.runs_even_if_unused() {
+        root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         rewrite::prune_with_subqueries(&mut root, outputs.clone(), decorrelator.columns, &context.rules);
     }
     decorrelator.rewrite(&mut root)?;
@@ -179,6 +181,8 @@ struct Decorrelator<'a> {
     copied_columns: usize,
     /// Whether the node is in the step of a recursion.
     is_in_step: bool,
+    /// Whether the plan has branches that a limit might never read.
+    has_union: bool,
 }
 
 /// What a join's right side takes from its left side.
