@@ -4,12 +4,13 @@
 
 **Cause.** A cut was believed only if both ends reported it, so that a dead or paused copy is not taken for one. The fault tests' cuts of one direction drop the replies too, so both ends did report those.
 
-**Fix.** One end's word is enough once it has stood for 15 s, during all of which every copy at the other end answered the leader. The limit is stretched like the others.
+**Fix.** One end's word is enough once it has stood for 15 s, during all of which every copy at the other end answered the leader. A starved cluster then waits as much longer as for any cut.
+The 15 s were stretched too at first. An independent review found that a leader which ran 1.3 s late then took 67 s.
 Once believed, it stays so for as long as any cut is remembered. An independent review found that a pause of either end began the 15 s anew, while the cut was forgotten after 10, so the primaries went back across it.
 A stand-in that had yet to answer did the same, and then a host that accused all others could cost one of those its primaries.
 A check for an address that its host had left was taken out again: no address changes while a process lives.
 
 **Test.** The reproduction. Its join is answered after 17 s, and after 17 to 23 s if the firewall rejects, resets, or stops only new connections.
-Three scenarios of the simulation cover the pause, a host that accuses all others, and a complaint about a paused copy.
+Four scenarios of the simulation cover the pause, a late leader, a host that accuses all others, and a complaint about a paused copy.
 
-**Cost.** A single blocked port takes all the primaries off one of the two hosts, as any cut does. On a badly starved cluster the wait grows to over two minutes.
+**Cost.** A single blocked port takes all the primaries off one of the two hosts, as any cut does. On a badly starved cluster the wait grows to about 30 s.

@@ -10,4 +10,4 @@ Neither the 2.5 s of slow flushes nor the 1.5 s of slow links in `degraded.rs` w
 
 **Test.** `a_starved_cluster_bears_a_slow_disk_or_network_for_longer_but_not_for_good`, in the simulation. The run itself met this once in five, so it cannot show that the longer limits are enough.
 
-**Cost.** On a starved cluster, a host that is really slow keeps its roles for up to 20 s, and not 2.5, or 12 s and not 1.5 if it is its network.
+**Cost.** On a starved cluster, a host that is really slow keeps its roles until it has been so for up to 20 s in a row, and not 2.5, or 12 s and not 1.5 if it is its network. An idle copy, which flushes seldom, can take a minute to show that.

@@ -18,7 +18,7 @@ use crate::{ClusterState, PROBE_SILENCE};
 
 /// A cut is remembered this long after its last report, so that a link that comes and goes does not move roles each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
-/// A cut that only one end reports is believed after this long.
+/// A cut that only one end reports is believed after this long, and the wait of any cut. Only that wait is stretched, or both would pass a minute.
 const LONE_COMPLAINT: Duration = Duration::from_secs(15);
 
 #[derive(Debug, Default)]
@@ -66,11 +66,10 @@ impl Cuts {
         let unexplained = complaints.iter().filter(|(from, to)| from != to && answering.contains(to));
         let since = |complaint| (complaint, self.unexplained_since.get(&complaint).copied().unwrap_or(now));
         self.unexplained_since = unexplained.copied().map(since).collect();
-        let limit = sightings.patience().stretch(LONE_COMPLAINT);
         self.last_lasting.retain(|_, found| now < *found + sightings.patience().stretch(REMEMBERED));
         let mut lasting = Vec::new();
         for (&(from, to), &since) in &self.unexplained_since {
-            if now >= since + limit || self.last_lasting.contains_key(&(from, to)) {
+            if now >= since + LONE_COMPLAINT || self.last_lasting.contains_key(&(from, to)) {
                 self.last_lasting.insert((from, to), now);
                 lasting.push([from.min(to), from.max(to)]);
             }

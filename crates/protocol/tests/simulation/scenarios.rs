@@ -321,6 +321,29 @@ fn a_cut_that_one_end_reports_is_believed_late_and_outlasts_a_pause_of_either() 
 }
 
 #[test]
+fn a_late_leader_believes_one_ends_cut_within_the_minute_and_through_a_pause() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 6, 2);
+        let ends = [HostId(3), HostId(4 + seed as u16 % 2)];
+        let is_avoided = |world: &World| !ends.iter().all(|host| has_primaries(world, *host));
+        let run_late = |world: &mut World, duration| {
+            let second = |_| {
+                world.leader_mut().note_own_lateness(seconds(3));
+                wait(world, 1);
+                is_avoided(world)
+            };
+            Vec::from_iter((0..duration).map(second))
+        };
+        world.network.complaints.insert(ends.into());
+        assert!(run_late(&mut world, 45).ends_with(&[true]), "seed {seed}");
+        world.paused_hosts.insert(ends[1]);
+        run_late(&mut world, 2);
+        world.paused_hosts.clear();
+        assert!(!run_late(&mut world, 40).contains(&false), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_host_that_accuses_all_others_loses_only_its_own_roles() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);
