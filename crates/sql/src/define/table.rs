@@ -248,7 +248,14 @@ impl Binder<'_> {
                 let text = self.catalog.comment(Subject::Object(model.id, original))?;
                 Some(CatalogChange::Comment(Subject::Object(table.id, copy), Some(text.into())))
             }));
-            let on_checks = self.comments_on_checks(model.id).into_iter().filter(|_| including.constraints);
+            // A partition's own check that has the name of an inherited one is not the one that keeps that name.
+            let checks = self.checks_of(model.id);
+            let keeps_name = |name: &str| {
+                let own = self.catalog.get(model.id).and_then(|it| it.checks().iter().find(|it| it.name == name));
+                checks.iter().find(|it| it.name == name).zip(own).is_some_and(|(first, own)| first.merges_with(own))
+            };
+            let on_checks = self.comments_on_checks(model.id).into_iter();
+            let on_checks = on_checks.filter(|(name, _)| including.constraints && keeps_name(name));
             comments.extend(on_checks.filter_map(|(name, text)| {
                 let copy = table.checks.iter().find(|it| it.name == name)?;
                 Some(CatalogChange::Comment(Subject::Object(table.id, Part::Constraint(copy.id)), Some(text)))
@@ -287,9 +294,14 @@ impl Binder<'_> {
         }
         // A partition's columns may be in an order of its own.
         table.next_column = table.columns.iter().map(|column| column.number.next()).fold(table.next_column, Ord::max);
-        for check in self.checks_of(model.id).iter().unique_by(|check| &check.name).filter(|_| including.constraints) {
+        let checks = if including.constraints { self.checks_of(model.id) } else { Vec::new() };
+        // A partition's own check may have the name of one that it inherits. It comes last, and is given another.
+        let named = checks.iter().unique_by(|check| &check.name).map(|check| (check, Some(check.name.as_str())));
+        let repeated =
+            checks.iter().enumerate().filter(|(at, check)| checks[..*at].iter().any(|it| it.name == check.name));
+        for (check, name) in named.chain(repeated.map(|(_, check)| (check, None))) {
             let condition = check.condition.renumbered(|number| numbers[&number]);
-            self.add_check(table, Some(&check.name), condition, false, check.is_uninherited)?;
+            self.add_check(table, name, condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
             self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), index.key)?;

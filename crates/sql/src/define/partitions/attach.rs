@@ -132,7 +132,7 @@ impl Binder<'_> {
         let id = detached.id;
         let within = self.catalog.descendants(id);
         let table = Arc::new(self.standing_alone(id, id, &detached.name)?);
-        let comments = self.comments_on_checks(id);
+        let comments = self.comments_on_leaving_checks(id, &table);
         self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(table.clone()))?;
         self.comment_on_checks(id, comments)?;
         self.hand_partitions(&within, &parent.root, &table, |number| number)?;
@@ -164,8 +164,9 @@ impl Binder<'_> {
             edit.violations.extend(self.rows_with_nulls(id, &own.not_null)?);
             outgoing.columns = own.applied_to(&outgoing.columns);
         }
+        let comments = self.comments_on_leaving_checks(id, &outgoing);
         self.replace(Relation::Table(table.clone()), Relation::Table(Arc::new(outgoing)))?;
-        self.comment_on_checks(table.id, self.comments_on_checks(id))?;
+        self.comment_on_checks(table.id, comments)?;
         let old = self.named_partition(id)?;
         let checks = incoming.own_checks(&self.checks_of(parent.id()));
         let new = NamedPartition { checks, ..NamedPartition::clone(&old) };
@@ -327,6 +328,17 @@ impl Binder<'_> {
             table.indexes.push(Index { id: self.fresh_object(), name: own, ..index });
         }
         Ok(table)
+    }
+
+    /// A partition's comments, under the names that its checks have in the table that `standing_alone` made of it.
+    fn comments_on_leaving_checks(&self, partition: ObjectId, table: &Table) -> CheckComments {
+        let all = self.checks_of(partition);
+        let renamed = |(name, text)| {
+            let own = self.catalog.get(partition)?.checks().iter().find(|check| check.name == name)?;
+            let position = all.iter().position(|check| check.merges_with(own))?;
+            Some((table.checks[position].name.clone(), text))
+        };
+        self.comments_on_checks(partition).into_iter().filter_map(renamed).collect()
     }
 
     fn hand_partitions(
