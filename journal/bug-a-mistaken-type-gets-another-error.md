@@ -4,4 +4,4 @@
 - **Cause:** Types are looked up without the catalog, so a missing schema was not noticed. And the parser's library reads a name before a parameter as a cast.
 - **Fix:** The binder names the missing schema. A name that is no type, before a parameter, is a syntax error. `date $1` works as it did, though PostgreSQL refuses it.
 - **Test:** `scripts/mistaken_types.sql`.
-- **Cost:** A quoted name with a dot, as in `1::"a.c"`, is taken for a schema's and a type's. It fails with 3F000, where it gave 42704 as PostgreSQL does.
+- **Cost:** None. The fix at first took `1::"a.c"` for a name with a schema, and gave 3F000. That gives 42704 again, with a hint.

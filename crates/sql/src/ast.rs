@@ -100,6 +100,8 @@ pub(crate) struct TypeName {
     pub name: String,
     pub modifiers: Vec<i32>,
     pub is_array: bool,
+    /// A dot in `name` stood within quotes, and so does not follow a schema.
+    pub has_quoted_dot: bool,
 }
 
 #[derive(Clone, PartialEq)]

@@ -50,8 +50,10 @@ pub(crate) fn missing_type(error: &SqlError) -> Option<&str> {
     name.filter(|_| error.state == SqlState::UNDEFINED_OBJECT)
 }
 
+pub(crate) const QUOTED_DOT_HINT: &str = "A dot within quotes is part of the name.";
+
 pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
-    let ast::TypeName { name, modifiers, is_array } = written;
+    let ast::TypeName { name, modifiers, is_array, has_quoted_dot } = written;
     refuse(name == "interval" && !modifiers.is_empty(), "an interval type with fields or a precision")?;
     let unsigned = |modifier: &i32| {
         // A type that takes no modifier at all says so first.
@@ -59,7 +61,8 @@ pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
             |_| by_name(name, &[1]).and(Err(SqlError::unsupported(format!("type {name} with a negative modifier"))));
         u64::try_from(*modifier).or_else(negative)
     };
-    let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?)?;
+    let explain = |error: SqlError| if *has_quoted_dot { error.hint(QUOTED_DOT_HINT) } else { error };
+    let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?).map_err(explain)?;
     if *is_array { named.into_array() } else { Ok(named) }
 }
 

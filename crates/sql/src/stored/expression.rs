@@ -56,10 +56,10 @@ pub(super) fn spell_type(ty: Type) -> Result<String> {
         Type::Varchar(Some(length)) | Type::Char(Some(length)) => vec![length as i32],
         _ => Vec::new(),
     };
-    Ok(spell_type_name(&ast::TypeName { name, modifiers, is_array: element != ty }))
+    Ok(spell_type_name(&ast::TypeName { name, modifiers, is_array: element != ty, has_quoted_dot: false }))
 }
 
-pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array }: &ast::TypeName) -> String {
+pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array, .. }: &ast::TypeName) -> String {
     let listed = |list: &[i32]| if list.is_empty() { String::new() } else { format!("({})", list.iter().format(",")) };
     let limits = listed(modifiers);
     let spelling = match (name.as_str(), modifiers.as_slice()) {

@@ -14,3 +14,8 @@ PREPARE dear (int) AS SELECT id FROM fares WHERE amount $1;
 PREPARE dear (int) AS SELECT id FROM fares WHERE fares.amount $1;
 PREPARE dear (int) AS SELECT id FROM fares WHERE amount > $1::cents;
 PREPARE dear (int) AS SELECT id FROM fares WHERE amount > CAST($1 AS cents);
+-- A dot within quotes follows no schema.
+SELECT 1::"nowhere.cents";
+SELECT 1::pg_catalog."nowhere.cents"[];
+CREATE TABLE prices (amount "nowhere.cents");
+DO $$ DECLARE amount "nowhere.cents"; BEGIN END $$;

@@ -328,5 +328,6 @@ pub(super) fn type_name(name: &raw::TypeName) -> Result<TypeName> {
         }
     };
     let modifiers = name.typmods.iter().map(modifier).collect::<Result<_>>()?;
-    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty() })
+    let has_quoted_dot = strings(&name.names)?.iter().any(|part| part.contains('.'));
+    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty(), has_quoted_dot })
 }
