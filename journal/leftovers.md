@@ -31,6 +31,7 @@ They are in the README's known issues.
 | Later fields of a row comparison are computed, and so are their draws | The order of evaluation is open. |
 | A detached table keeps its parent's checks | [As in PostgreSQL](suspicions-rights.md). |
 | A portal checks an inlined function's tables at Bind and `pg_authid` at Execute, the reverse of PostgreSQL | It shows only if the role changes between them, and [gives no right](suspicions-rights.md). |
+| A FOR UPDATE cursor returns a row that its own transaction updated after DECLARE, where PostgreSQL skips it | PostgreSQL documents that a cursor does not see such changes. |
 | A cancel waits a second for the parsing of 1 MB | It is late, and not lost. |
 | A named portal of DISCARD ALL keeps its name until Sync, and a FETCH of its own portal gives 34000 for 55000 | A portal lasts as long as its transaction, which PostgreSQL ends early there. The FETCH fails on both. |
 | A cursor's table can be truncated or altered in its transaction, where PostgreSQL gives 55006 | The cursor goes on reading its own snapshot. |

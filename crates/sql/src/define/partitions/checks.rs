@@ -72,16 +72,19 @@ impl Binder<'_> {
             let is_unvalidated = check.is_unvalidated && original.is_unvalidated;
             Some(CheckConstraint { name: original.name.clone(), is_unvalidated, ..check.clone() })
         };
+        let is_new_name = |name: &str| {
+            let mut named = new.iter().filter(|check| check.name == name);
+            named.any(|check| old.iter().any(|it| it.id == check.id && it.name != name))
+        };
         for id in self.catalog.descendants(holder) {
             let partition = self.named_partition(id)?;
-            let checks: Vec<_> = partition.checks.iter().filter_map(follow).collect();
-            let is_repeated =
-                |check: &&CheckConstraint| checks.iter().any(|it| it.name == check.name && it.id != check.id);
-            if let Some(check) = checks.iter().filter(|check| !partition.checks.contains(check)).find(is_repeated) {
+            // A partition's own check of the new name could be taken for a copy, and be dropped as one.
+            if let Some(check) = partition.checks.iter().find(|check| is_new_name(&check.name)) {
                 let (name, relation) = (&check.name, &partition.name.name);
                 let message = format!("constraint \"{name}\" for relation \"{relation}\" already exists");
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
             }
+            let checks = partition.checks.iter().filter_map(follow).collect();
             self.set_checks(partition, checks)?;
         }
         Ok(())
