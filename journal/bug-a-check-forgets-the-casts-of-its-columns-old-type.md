@@ -1,6 +1,8 @@
-# A check forgets the casts of its column's old type (open)
+# A check forgot the casts of its column's old type
 
-- **Seen:** By an independent review. Once a numeric `weight` is made an integer, `CHECK (weight / 2 <= 2)` divides integers and admits 5, which PostgreSQL refuses. A varchar's `code < '5'` comes to compare numbers, and `weight <= '9.5'` fails the ALTER with 22P02.
+- **Seen:** By an independent review. Once a numeric `weight` was made an integer, `CHECK (weight / 2 <= 2)` divided integers and admitted 5, which PostgreSQL refuses. A varchar's `code < '5'` came to compare numbers, and `weight <= '9.5'` failed the ALTER with 22P02.
 - **Cause:** PostgreSQL prints the check with every implied cast, and reads that for the new type. A stored check here has only the casts that were written.
-- **Not done:** No fix has been tried. The ALTER would have to write in just the casts that PostgreSQL implies, for operators, calls and CASE. The binder's own are no guide: it folds those of literals, and adds others, as between integers, which would pin a widened column to its old type.
-- **Test:** `wrong/a-check-forgets-the-casts-of-its-columns-old-type.sql`, an expected failure.
+- **Fix:** The ALTER writes those casts into the checks of the table and its partitions, wherever a changed column is an operand (`stored/implied_casts.rs`). They come from the operands' types and PostgreSQL's operators. The binder's own casts are no guide: it folds those of literals, and adds others, as between integers, which would pin a widened column to its old type. A check whose casts are the same for both types keeps its text.
+- **Test:** `wrong/a-check-forgets-the-casts-of-its-columns-old-type.sql`.
+- **Cost:** No format changes. A rewritten check shows its casts, with IN as `= ANY` and BETWEEN as two comparisons, and a table that is to be attached must spell it so. An ALTER now fails where it does in PostgreSQL, as for a text's `code < '5'` once `code` is an integer. A check whose column was changed by an earlier release stays as it is.
+- **Not the same:** PostgreSQL keeps the casts in `btrim(c)` and drops those in `TRIM(c)`. Both are stored alike here, and are read as the latter. So it is for `substring`, `position`, `overlay` and `timezone`.

@@ -4,4 +4,4 @@
 - **Cause:** A check was bound for the new type only in order to test the rows.
 - **Fix:** Such checks, a partition's too, are bound without calling anything, and the ALTER fails as in PostgreSQL.
 - **Test:** `promise/a-new-type-breaks-a-check-that-is-not-valid.sql`.
-- **Cost:** The ALTER also fails where only [PostgreSQL's implied casts](bug-a-check-forgets-the-casts-of-its-columns-old-type.md) give the check a meaning, as for a varchar's `code <> ''` once `code` is an integer. That used to leave a table that took no rows. Drop the check first.
+- **Cost:** None, now that a check [keeps the casts of the old type](bug-a-check-forgets-the-casts-of-its-columns-old-type.md).

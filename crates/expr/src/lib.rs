@@ -70,7 +70,7 @@ pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
     fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
-    spell_casts_to_text, unify,
+    operand_types, spell_casts_to_text, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

@@ -10,6 +10,8 @@ use crate::scope::{Field, Source};
 
 #[derive(Default)]
 pub(crate) struct Recorder {
+    /// The tree was read from a stored check, and so names functions as stored text does.
+    pub is_of_stored_text: bool,
     pub columns: HashMap<*const ast::Expr, Column>,
     /// The columns that each `*` stands for.
     pub stars: HashMap<*const ast::Expr, Vec<Field>>,

@@ -6,6 +6,7 @@
 mod array;
 mod coercion;
 mod comparison;
+mod operands;
 mod overload;
 mod scale;
 mod system_function;
@@ -14,6 +15,7 @@ pub use array::{array_type, compare_any, empty_array};
 pub use coercion::{Coercion, coerce, common_type, key_of, unify};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list, items_of_in};
+pub use operands::operand_types;
 pub use overload::{call, call_as, is_passable, keep_best_overloads, spell_casts_to_text};
 pub use scale::{fixed_scale, has_few_places, number_literal};
 pub use system_function::call_system_function;

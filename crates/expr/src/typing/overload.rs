@@ -192,7 +192,7 @@ pub fn keep_best_overloads<C>(candidates: &mut Vec<C>, types: &[Type], parameter
     }
 }
 
-fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
+pub(super) fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     if (name, types) == ("age", &[Type::Xid]) {
         return Err(model::SqlError::unsupported("the age of a transaction ID"));
     }

@@ -16,7 +16,7 @@ use crate::binder::Binder;
 use crate::scalar::is_null;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast;
-use crate::write::{assign, row_of};
+use crate::write::assign;
 use crate::{Assertion, Reshape, Statement, Validation};
 
 /// What a statement said about a table's rows that the new definition does not show.
@@ -69,7 +69,7 @@ impl Binder<'_> {
     ) -> Result<Statement> {
         let_new_key_choose(&old, &mut new);
         self.note_hints(Some(&old), &new)?;
-        self.check_unvalidated_checks_suit(&old, &new)?;
+        let retyped = self.retype_checks(&old, &mut new);
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
         crate::refusal::refuse(is_rewritten && old.external.is_some(), "rewriting an external table")?;
@@ -81,6 +81,8 @@ impl Binder<'_> {
             copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);
         }
+        // As in PostgreSQL, a column that cannot be cast is reported first.
+        retyped?;
         let new = Arc::new(new);
         let assertions = if is_rewritten { Vec::new() } else { self.assertions(&old, &new)? };
         let is_known = |key: &Index| {
@@ -110,23 +112,37 @@ impl Binder<'_> {
         }))
     }
 
-    /// No row is held to a check that is NOT VALID, but it must still have a meaning for its columns' new types.
-    fn check_unvalidated_checks_suit(&self, old: &Table, new: &Table) -> Result<()> {
-        let is_retyped =
-            |column: &&TableColumn| old.columns.iter().any(|it| it.number == column.number && it.ty != column.ty);
-        let retyped: Vec<_> = new.columns.iter().filter(is_retyped).map(|column| column.number).collect();
+    /// Carries the checks of a table and its partitions over to the new types. One that is NOT VALID must have a meaning too.
+    fn retype_checks(&mut self, old: &Table, new: &mut Table) -> Result<()> {
+        let mut before = new.clone();
+        let mut retyped = Vec::new();
+        for column in &mut before.columns {
+            if let Some(stored) = old.columns.iter().find(|it| it.number == column.number && it.ty != column.ty) {
+                column.ty = stored.ty;
+                retyped.push(column.number);
+            }
+        }
         if retyped.is_empty() {
             return Ok(());
         }
-        let partitions = self.catalog.descendants(new.id).into_iter().filter_map(|id| self.catalog.get(id));
-        for check in new.checks.iter().chain(partitions.flat_map(Relation::checks)) {
-            if check.is_unvalidated && retyped.iter().any(|number| check.condition.checks_column(*number)) {
-                let mut binder = self.describing();
-                binder.calls.are_only_defined = true;
-                let values: Vec<_> = new.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
-                binder.check_condition(new, &check.condition, row_of(new, &values))?;
+        // These were written for the new types, and a partition's check that has merged with one must stay like it.
+        let added: Vec<_> = new.checks.iter().filter(|check| old.checks.iter().all(|it| it.id != check.id)).collect();
+        let carry = |binder: &Self, checks: &[CheckConstraint]| {
+            let mut checks = checks.to_vec();
+            for check in &mut checks {
+                let is_affected = retyped.iter().any(|number| check.condition.checks_column(*number));
+                if is_affected && !added.iter().any(|it| it.merges_with(check)) {
+                    check.condition = binder.retyped_check(&before, new, &check.condition)?;
+                }
             }
+            Ok::<_, SqlError>(checks)
+        };
+        for id in self.catalog.descendants(new.id) {
+            let partition = self.named_partition(id)?;
+            let checks = carry(self, &partition.checks)?;
+            self.set_checks(partition, checks)?;
         }
+        new.checks = carry(self, &new.checks)?;
         Ok(())
     }
 

@@ -168,7 +168,7 @@ impl Binder<'_> {
     }
 
     /// Whether it uses no column of its own query. It may use those of outer ones, and a function's arguments.
-    fn is_fixed(&self, item: &Expr) -> bool {
+    pub fn is_fixed(&self, item: &Expr) -> bool {
         let is_outer = |id: &ColumnId| {
             let sources = self.levels.iter().rev().skip(1).flat_map(|level| &level.sources);
             sources.flat_map(|source| &source.fields).any(|field| field.column.id == *id)

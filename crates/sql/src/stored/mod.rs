@@ -9,6 +9,7 @@
 
 mod expression;
 mod first_release;
+mod implied_casts;
 mod output_names;
 mod print;
 mod query;
@@ -153,7 +154,12 @@ impl<'a> Binder<'a> {
             binder.row_condition(condition, row_of(table, &values)).map(|_| values)
         };
         let (values, mut binder) = self.define(bind, |_| true)?;
-        let mut writer = Writer::new(&mut binder);
+        binder.recorded_check(table, condition, &values)
+    }
+
+    /// Writes a check that has been bound with these values for the table's columns.
+    fn recorded_check(&mut self, table: &Table, condition: &ast::Expr, values: &[expr::Column]) -> Result<Definition> {
+        let mut writer = Writer::new(self);
         writer.check(condition, values.iter().zip(&table.columns).map(|(value, column)| (value.id, column.number)))?;
         Ok(writer.finish())
     }

@@ -101,7 +101,11 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn set_checks(&mut self, old: Arc<NamedPartition>, checks: Vec<CheckConstraint>) -> Result<()> {
+    pub(in crate::define) fn set_checks(
+        &mut self,
+        old: Arc<NamedPartition>,
+        checks: Vec<CheckConstraint>,
+    ) -> Result<()> {
         if checks == old.checks {
             return Ok(());
         }

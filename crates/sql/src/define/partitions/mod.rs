@@ -204,7 +204,7 @@ impl Binder<'_> {
         Ok(Parent { depth: all.path(id).count(), root, branch, name, key, strategy, own })
     }
 
-    fn named_partition(&self, id: ObjectId) -> Result<Arc<NamedPartition>> {
+    pub(super) fn named_partition(&self, id: ObjectId) -> Result<Arc<NamedPartition>> {
         self.catalog.partition(id).cloned().ok_or_else(changed_meanwhile)
     }
 
