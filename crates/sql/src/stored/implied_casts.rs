@@ -246,7 +246,12 @@ fn cast(node: &mut Expr, from: Type, to: Type) {
     }
     let is_needed = from.unconstrained() != to.unconstrained() && to != Type::Unknown && !to.has_records();
     if let Some(known) = TYPES.iter().find(|known| is_needed && known.oid == element.oid()) {
-        let target = TypeName { name: known.name.to_owned(), modifiers: Vec::new(), is_array: element != to };
+        let target = TypeName {
+            name: known.name.to_owned(),
+            modifiers: Vec::new(),
+            is_array: element != to,
+            has_quoted_dot: false,
+        };
         let operand = std::mem::replace(node, Expr::Default);
         *node = Expr::Cast(Box::new(operand), Box::new(target));
     }
