@@ -1,0 +1,7 @@
+-- ALTER COLUMN ... TYPE fails with 42883 if a check passes a varchar to `btrim` or `substring`, and the new type is no string.
+-- Cause: PostgreSQL keeps the cast to text in a plain call, but not in TRIM or SUBSTRING ... FROM. Both are stored alike here.
+CREATE TABLE dock (id int, code varchar(5) CHECK (btrim(code) <> ''));
+ALTER TABLE dock ALTER code TYPE int USING code::int;
+
+CREATE TABLE parcel (id int, label varchar(36) CHECK (substring(label, 1, 1) <> '0'));
+ALTER TABLE parcel ALTER label TYPE uuid USING label::uuid;
