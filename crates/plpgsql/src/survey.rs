@@ -23,6 +23,7 @@ impl Runtime {
             while let Some(steps) = lists.pop() {
                 for Step { statement, .. } in steps {
                     survey.has_effect |= has_effect(statement);
+                    survey.reports |= matches!(statement, Statement::Raise(raise) if raise.level != Level::Exception);
                     survey.raises |= raises(statement);
                     match statement {
                         Statement::Block(block) => blocks.push(block),
@@ -39,7 +40,7 @@ impl Runtime {
     }
 }
 
-/// Whether the statement itself does more than compute, read or fail. What it calls or encloses is not looked at.
+/// Whether the statement itself does more than compute, read, report or fail. What it calls or encloses is not looked at.
 fn has_effect(statement: &Statement) -> bool {
     let writes = |parsed: &Parsed| !parsed.is_query() || parsed.has_write_in_with();
     match statement {
@@ -50,7 +51,6 @@ fn has_effect(statement: &Statement) -> bool {
             Source::Dynamic { .. } => true,
         },
         Statement::Perform(parsed) | Statement::ReturnFirstRow(parsed) => writes(parsed),
-        Statement::Raise(raise) => raise.level != Level::Exception,
         Statement::Call { .. }
         | Statement::Open { .. }
         | Statement::Fetch { .. }
@@ -63,6 +63,7 @@ fn has_effect(statement: &Statement) -> bool {
         | Statement::Jump { .. }
         | Statement::Return(_)
         | Statement::ReturnNext(_)
+        | Statement::Raise(_)
         | Statement::RaiseAgain
         | Statement::Assert { .. }
         | Statement::Diagnostics { .. }

@@ -10,8 +10,10 @@ use model::{ObjectId, Result, RoleId, Type, Value};
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
 pub struct Survey {
-    /// Whether one of its statements does more than compute, read or fail.
+    /// Whether one of its statements does more than compute, read, report or fail.
     pub has_effect: bool,
+    /// Whether it has a RAISE of a level below EXCEPTION.
+    pub reports: bool,
     /// Whether it has a RAISE or an ASSERT.
     pub raises: bool,
     /// The names in it that stand before a parenthesis, and the others. A qualified name counts as its parts.

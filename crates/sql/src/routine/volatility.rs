@@ -32,12 +32,13 @@ impl Binder<'_> {
         }
         // One that may raise an error is called for just PostgreSQL's rows, unless that would have the statement refused.
         let survey = self.survey_with_callees(routine, |name| self.may_name_volatile(name))?;
-        Ok(survey.has_effect || survey.raises && !self.chooses_replicated_rows())
+        Ok(survey.has_effect || survey.reports || survey.raises && !self.chooses_replicated_rows())
     }
 
-    /// Whether it gives the same result, or error, whenever it is called for the same arguments.
+    /// Whether it gives the same result, or error, whenever it is called for the same arguments and settings.
     pub(super) fn only_computes(&self, routine: &Arc<Routine>) -> Result<bool> {
-        Ok(!self.survey_with_callees(routine, |name| self.may_name_volatile(name))?.has_effect)
+        let draws = |name: &str| name != "current_setting" && self.may_name_volatile(name);
+        Ok(!self.survey_with_callees(routine, draws)?.has_effect)
     }
 
     /// Whether a call in the rows of a VALUES may move a sequence, or see that one has moved.
@@ -47,7 +48,8 @@ impl Binder<'_> {
                 return Ok(true);
             }
             for routine in self.catalog.routines_named(name) {
-                if self.survey_with_callees(routine, uses_sequence)?.has_effect {
+                let survey = self.survey_with_callees(routine, uses_sequence)?;
+                if survey.has_effect || survey.reports {
                     return Ok(true);
                 }
             }
@@ -67,6 +69,7 @@ impl Binder<'_> {
                 Err(_) => Survey { has_effect: true, ..Survey::default() },
             };
             all.has_effect |= own.has_effect;
+            all.reports |= own.reports;
             all.raises |= own.raises;
             all.named.extend(own.named);
             for name in own.called.into_iter().filter(|name| all.called.insert(name.clone())) {

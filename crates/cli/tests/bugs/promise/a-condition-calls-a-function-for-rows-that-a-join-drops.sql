@@ -7,3 +7,8 @@ CREATE FUNCTION is_small(a int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN IF a > 
 ANALYZE;
 SELECT count(*) FROM many JOIN one USING (id) WHERE is_small(n);
 SELECT count(*) FROM one JOIN many ON many.id = one.id AND is_small(n);
+-- Nor does it draw if it reads a setting, or may send a notice.
+CREATE FUNCTION is_allowed(a int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN RETURN is_small(a) AND current_setting('timezone') <> ''; END$$;
+CREATE FUNCTION is_known(a int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN IF a IS NULL THEN RAISE WARNING 'none'; END IF; RETURN is_small(a); END$$;
+SELECT count(*) FROM many JOIN one USING (id) WHERE is_allowed(n);
+SELECT count(*) FROM many JOIN one USING (id) WHERE is_known(n);
