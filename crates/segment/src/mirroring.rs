@@ -488,7 +488,7 @@ mod tests {
 
     impl Call for Request {
         type Reply = Mirrored;
-        const NAME: &'static str = "request";
+        const NAME: &'static str = Mirror::NAME;
         const LANE: Lane = Lane::Log;
     }
 
