@@ -483,3 +483,13 @@ Memory did grow: by 5 MiB on the coordinator, and by 2 to 3% over all processes.
 
 Every answer was right. The 1.10 is no gain: the machine was busy at first, and 7830c48b always ran second. The quietest pair gives 1.03 and 1.01, and a cost of a few percent could hide in the spread.
 The coordinator's peak grew from 83 MiB to 90, and that of all processes together by about 5%.
+
+f85a985a, which is release 0.2.1, was measured with `--seed 211 --draw 911 --decks 20`, on a busy machine.
+
+| Queries an hour | 220bd883 | f85a985a | Ratio of medians |
+| --- | --- | --- | ---: |
+| kestrel | 604,821 / 639,144 / 535,661 | 529,495 / 520,634 / 562,525 | 0.88 |
+| scattered | 400,784 / 337,866 / 449,006 | 458,041 / 468,244 / 415,174 | 1.14 |
+
+Every answer was right. The ranges overlap, and the third pair reverses both signs. So this shows neither a cost nor a gain, and does not rule out a cost of 12% for the close.
+The coordinator's peak grew from 84 MiB to 92, and that of all processes together by about 3.5%.
