@@ -47,7 +47,7 @@ impl RowOrders {
             Logical::With { cte, definition, body } => {
                 self.note_ctes(definition);
                 self.ctes.insert(*cte, self.of(definition));
-                if definition.has_at_most_one_row_given(&self.single_row_ctes) {
+                if self.is_one_row(definition) {
                     self.single_row_ctes.push(*cte);
                 }
                 return self.note_ctes(body);
@@ -66,7 +66,14 @@ impl RowOrders {
     }
 
     fn is_unordered_row(&self, node: &Logical) -> bool {
-        node.has_at_most_one_row_given(&self.single_row_ctes) && self.of(node) == RowOrder::Unspecified
+        self.is_one_row(node) && self.of(node) == RowOrder::Unspecified
+    }
+
+    fn is_one_row(&self, node: &Logical) -> bool {
+        node.has_at_most_one_row_given(&|source| match source {
+            Logical::CteScan { cte, .. } => self.single_row_ctes.contains(cte),
+            _ => rows_of_computed_limit(source).is_some_and(|numbered| self.is_one_row(numbered)),
+        })
     }
 
     /// A CTE that is defined outside the plan is taken to be sorted.
@@ -97,10 +104,8 @@ impl RowOrders {
             // It may be endless, so it is not sorted for a limit or for the client. It gives them its rows as they come.
             Logical::Recursive { seed: (seed, _), .. } if self.of(seed) >= Windowed => Positional,
             Logical::CteScan { cte, .. } => self.ctes.get(cte).copied().unwrap_or(Written),
-            // A limit whose count is computed numbers its rows, and adds one of NULLs that it drops again.
-            Logical::UnionAll { inputs, .. }
-                if let [(numbered @ Logical::Window { .. }, _), (Logical::Values { rows, .. }, _)] = &inputs[..]
-                    && rows.len() == 1
+            Logical::UnionAll { .. }
+                if let Some(numbered) = rows_of_computed_limit(node)
                     && !numbered.may_be_endless() =>
             {
                 self.of(numbered)
@@ -142,6 +147,17 @@ impl RowOrders {
             | Logical::Recursive { .. }
             | Logical::Delete { .. } => Unspecified,
         }
+    }
+}
+
+/// A limit whose count is computed numbers its rows, and adds one of NULLs that it drops again.
+fn rows_of_computed_limit(node: &Logical) -> Option<&Logical> {
+    let Logical::UnionAll { inputs, .. } = node else { return None };
+    match &inputs[..] {
+        [(numbered @ Logical::Window { .. }, _), (Logical::Values { rows, .. }, _)] if rows.len() == 1 => {
+            Some(numbered)
+        }
+        _ => None,
     }
 }
 

@@ -63,16 +63,15 @@ impl Logical {
 
     /// Whether its shape alone shows that it outputs one row or none.
     pub fn has_at_most_one_row(&self) -> bool {
-        self.has_at_most_one_row_given(&[])
+        self.has_at_most_one_row_given(&|_| false)
     }
 
-    /// The same, where it is known of these CTEs.
-    pub(crate) fn has_at_most_one_row_given(&self, ctes: &[CteId]) -> bool {
+    /// The same, where `is_known` says so of a node whose shape does not.
+    pub(crate) fn has_at_most_one_row_given(&self, is_known: &impl Fn(&Logical) -> bool) -> bool {
         use Logical::*;
-        let is_single = |node: &Logical| node.has_at_most_one_row_given(ctes);
+        let is_single = |node: &Logical| node.has_at_most_one_row_given(is_known);
         match self {
             Values { rows, .. } => rows.len() <= 1,
-            CteScan { cte, .. } => ctes.contains(cte),
             Aggregate { keys, input, .. } => keys.is_empty() || is_single(input),
             Limit { limit, input, .. } => limit.is_some_and(|limit| limit <= 1) || is_single(input),
             Join { kind: JoinKind::Full, .. } => false,
@@ -83,7 +82,7 @@ impl Logical {
             | Project { input, .. }
             | Window { input, .. }
             | Sort { input, .. } => is_single(input),
-            _ => false,
+            _ => is_known(self),
         }
     }
 

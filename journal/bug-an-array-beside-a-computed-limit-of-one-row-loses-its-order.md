@@ -1,0 +1,7 @@
+# An array beside a computed limit of one row lost its order
+
+- **Seen:** By the fuzzer, with seed 93020058. An aggregate over `(... LIMIT 1) s LIMIT (SELECT ...)` and `unnest` took the array's elements in another order.
+- **Cause:** A limit whose count is computed adds a row and drops it again, so its result no longer counted as one row.
+- **Fix:** `RowOrders` sees through that added row, as it does through [a WITH query](bug-an-array-beside-a-with-query-of-one-row-loses-its-order.md).
+- **Test:** `wrong/an-array-beside-a-computed-limit-of-one-row-loses-its-order.sql`.
+- **Cost:** An aggregate that collects such rows sorts them.
