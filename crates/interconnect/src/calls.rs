@@ -152,10 +152,6 @@ impl Pending {
         }
     }
 
-    pub(crate) fn is_empty(&self) -> bool {
-        self.0.lock().replies.is_empty()
-    }
-
     pub(crate) fn abandon(&self) {
         let mut state = self.0.lock();
         state.abandoned = true;

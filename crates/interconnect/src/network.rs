@@ -33,14 +33,30 @@ const MOST_ARRIVING: usize = 4096;
 const MOST_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
-/// A copy that has answered one query has connections for rows to most others, so those go sooner.
-const ROWS_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Connections that are [opened in bursts](is_opened_in_bursts) go sooner.
+const BURST_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// A connection that this process dialled.
 #[derive(Clone)]
 pub(crate) struct Connection {
     pub link: Arc<Link>,
     pub pending: Arc<Pending>,
+}
+
+impl Connection {
+    /// Whether anybody has it besides its dial and its reader. Whoever awaits a reply does, and whoever is about to call.
+    fn is_lent(&self) -> bool {
+        Arc::strong_count(&self.pending) > 2
+    }
+}
+
+/// One query opens a connection to every segment, and from each to most others. One fetch of a manifest opens many to one peer.
+/// The other lanes carry heartbeats, commits and timed probes, which a dial would delay.
+fn is_opened_in_bursts(lane: Lane) -> bool {
+    match lane {
+        Lane::Manifest(_) | Lane::Queries | Lane::Rows => true,
+        Lane::Control | Lane::Log | Lane::Files => false,
+    }
 }
 
 /// Shared, so that callers who arrive during a dial wait for it instead of making their own.
@@ -283,17 +299,19 @@ impl Network {
     }
 
     /// Only the dialler closes a connection, under the lock that hands it out, so no call or row is ever lost to this.
-    pub(crate) fn close_idle_connections(&self) {
+    pub(crate) fn close_idle_connections(&self, now: Instant) {
         let links_in_use = self.mailboxes.links_in_use();
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
-        let now = Instant::now();
         for (lane, dials) in self.dials.lock().iter_mut() {
             dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
                 let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
-                let Connection { link, pending } = connection;
+                let link = &connection.link;
                 // A starved caller may not have run since its dial ended.
                 let is_awaited = dial.strong_count() > Some(1);
-                if is_awaited || !pending.is_empty() || link.has_backlog() || carrying_rows.contains(&Arc::as_ptr(link))
+                if is_awaited
+                    || connection.is_lent()
+                    || link.has_backlog()
+                    || carrying_rows.contains(&Arc::as_ptr(link))
                 {
                     *last_used = now;
                 }
@@ -301,8 +319,8 @@ impl Network {
                 let answer = last_call.take().filter(|(began, _)| began > last_used);
                 if idle_for >= IDLE_TIMEOUT || matches!(answer.and_then(|(_, it)| it.now_or_never()), Some(Ok(true))) {
                     link.close();
-                } else if *lane == Lane::Rows && idle_for >= ROWS_IDLE_TIMEOUT {
-                    // A peer that is starved or paused may not have read a query's last rows, and closing could lose them.
+                } else if is_opened_in_bursts(*lane) && idle_for >= BURST_IDLE_TIMEOUT {
+                    // A peer that is starved or paused may not have read the last rows or a cancel, and closing could lose them.
                     let (connection, to) = (connection.clone(), to.clone());
                     let call = async move { connection.call(&to, &AtWork(Vec::new())).await.is_ok() };
                     *last_call = Some((now, tokio::spawn(call)));
@@ -357,5 +375,97 @@ pub(crate) struct CloseOnDrop(pub Arc<Link>);
 impl Drop for CloseOnDrop {
     fn drop(&mut self) {
         self.0.close();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::ClusterId;
+
+    use super::*;
+
+    const QUESTION: AtWork = AtWork(Vec::new());
+
+    /// A network that has not listened has no watchdog, so the test runs its rounds and keeps its clock.
+    struct Dialler {
+        network: Arc<Network>,
+        peer: Address,
+        now: Instant,
+    }
+
+    impl Dialler {
+        async fn new() -> Dialler {
+            let [network, peer] = [(); 2].map(|()| Network::new(Credentials::new(ClusterId(1), b"key", None)));
+            let peer = peer.listen("127.0.0.1:0").await.unwrap().to_string();
+            Dialler { network, peer, now: Instant::now() }
+        }
+
+        async fn call(&self, lane: Lane) {
+            self.network.call_on(lane, &self.peer, &QUESTION).await.unwrap();
+        }
+
+        fn is_open(&self, lane: Lane) -> bool {
+            self.network.link_to(&self.peer, lane).is_some_and(|link| !link.is_closed())
+        }
+
+        /// Returns once the peer has answered the round's calls.
+        async fn round(&mut self) {
+            self.now = self.now.max(Instant::now()) + BURST_IDLE_TIMEOUT;
+            self.network.close_idle_connections(self.now);
+            let is_asking = |dialled: &Dialled| dialled.last_call.as_ref().is_some_and(|(_, call)| !call.is_finished());
+            while self.network.dials.lock().values().flat_map(HashMap::values).any(is_asking) {
+                tokio::task::yield_now().await;
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn connections_for_manifests_plans_and_rows_close_after_two_idle_rounds() {
+        for lane in [Lane::Manifest(0), Lane::Manifest(15), Lane::Queries, Lane::Rows] {
+            let mut dialler = Dialler::new().await;
+            dialler.call(lane).await;
+            dialler.round().await;
+            assert!(dialler.is_open(lane), "{lane:?} closed before the peer was known to have read everything");
+            dialler.round().await;
+            assert!(!dialler.is_open(lane), "{lane:?} is still open");
+            dialler.call(lane).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn connections_for_heartbeats_commits_and_files_close_only_after_the_long_timeout() {
+        for lane in [Lane::Control, Lane::Log, Lane::Files] {
+            let mut dialler = Dialler::new().await;
+            let began = Instant::now();
+            dialler.call(lane).await;
+            let ended = Instant::now();
+            while dialler.is_open(lane) {
+                assert!(dialler.now < ended + IDLE_TIMEOUT, "{lane:?} is still open");
+                dialler.round().await;
+            }
+            assert!(dialler.now >= began + IDLE_TIMEOUT, "{lane:?} closed early");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_stays_open_for_a_caller_that_is_starved_before_it_calls() {
+        for lane in [Lane::Control, Lane::Queries] {
+            let mut dialler = Dialler::new().await;
+            let connection = dialler.network.connect(&dialler.peer, lane).await.unwrap();
+            for _ in 0..2 * IDLE_TIMEOUT.as_secs() / BURST_IDLE_TIMEOUT.as_secs() {
+                dialler.round().await;
+            }
+            assert!(connection.call(&dialler.peer, &QUESTION).await.is_ok(), "{lane:?} was closed");
+        }
+    }
+
+    #[tokio::test]
+    async fn a_connection_that_is_taken_in_its_last_round_stays_open() {
+        let mut dialler = Dialler::new().await;
+        dialler.call(Lane::Queries).await;
+        dialler.round().await;
+        let connection = dialler.network.connect(&dialler.peer, Lane::Queries).await.unwrap();
+        dialler.round().await;
+        assert!(connection.call(&dialler.peer, &QUESTION).await.is_ok());
     }
 }

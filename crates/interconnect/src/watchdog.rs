@@ -94,7 +94,7 @@ pub(crate) fn start(network: &Arc<Network>) {
                 }
             };
             let _ = tokio::time::timeout(LONGEST_ROUND, answers).await;
-            network.close_idle_connections();
+            network.close_idle_connections(std::time::Instant::now());
             if round % ROUNDS_BETWEEN_SWEEPS == 0 {
                 network.mailboxes.sweep();
             }
