@@ -426,17 +426,23 @@ def a_former_leader_gives_back_its_connections(rig):
         return {it["pid"]: len(os.listdir(f"/proc/{it['pid']}/fd")) for it in quiet}
 
     def query_without(host):
+        """Returns the descriptors of the host's processes while they are paused, since they give some back within seconds."""
         others = [other for other in hosts_with(rig, "standby") if other != host]
         with paused(*rig.pids(host)):
             time.sleep(6)
             require(wait_for(lambda: not in_background(lambda: connect(rig, others[0]).execute(query)).exception(), PROMISED_RECOVERY), "no service")
+            return {pid: len(os.listdir(f"/proc/{pid}/fd")) for pid in rig.pids(host)}
+
+    def grown(counts):
+        return {pid: (before[pid], count) for pid, count in counts.items() if count > 1.25 * before.get(pid, count) + 16}
 
     before, [first] = descriptors(), hosts_with(rig, "coordinator")
     query_without(first)
-    query_without(hosts_with(rig, "coordinator")[0])
-    grown = lambda: {pid: (before[pid], count) for pid, count in descriptors().items() if count > 1.25 * before.get(pid, count) + 16}
-    require(grown(), "no process gained connections, so nothing was tested")
-    require(wait_for(lambda: not grown(), PROMISED_RECOVERY, every=1), f"descriptors were kept, as (before, after): {grown()}")
+    held = query_without(hosts_with(rig, "coordinator")[0])
+    peaks = {pid: max(count, held.get(pid, 0)) for pid, count in descriptors().items()}
+    require(grown(peaks), "no process gained connections, so nothing was tested")
+    kept = lambda: grown(descriptors())
+    require(wait_for(lambda: not kept(), PROMISED_RECOVERY, every=1), f"descriptors were kept, as (before, after): {kept()}")
 
 
 def a_former_leader_gives_back_its_memory(rig):
