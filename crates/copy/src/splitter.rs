@@ -189,7 +189,7 @@ impl Splitter {
             };
             let header = &self.pending[..length];
             // A file whose lines end in carriage returns alone would otherwise pass for a header without rows.
-            if count_of(b'\r', header) > count_of(b'\n', header) {
+            if count_of(b'\r', header) > count_of(b'\n', header) || has_early_return(header, &self.options) {
                 return Err(bad_format("lines of COPY data must end with a line feed"));
             }
             if self.options.may_mix_line_ends && has_row_inside(header, &self.options) {
@@ -309,6 +309,12 @@ fn has_row_inside(header: &[u8], options: &CopyOptions) -> bool {
     let least = delimiters(first).max(usize::from(header.contains(&options.delimiter)));
     lines.next_back();
     lines.any(|line| delimiters(line) >= least)
+}
+
+/// Whether a header would end at a carriage return, with more after it, if that were a line feed.
+fn has_early_return(header: &[u8], options: &CopyOptions) -> bool {
+    let fed: Vec<_> = header.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte }).collect();
+    matches!(text_row(&fed, options), Extent::Rows(end) if !matches!(header[end..], [] | [b'\n']))
 }
 
 /// In the text format, a carriage return after a backslash is data.
