@@ -84,6 +84,10 @@ impl OpenFile {
                 decoder.window_log_max(LARGEST_ZSTD_WINDOW_LOG)?;
                 Box::new(decoder)
             }
+            start if let Some(name) = unread_compression(start) => {
+                let refusal = SqlError::unsupported(format!("a file that is compressed by {name}"));
+                return Err(io::Error::other(refusal.hint("Decompress it, or compress it by gzip or zstd.")));
+            }
             _ => Box::new(stored),
         })
     }
@@ -94,6 +98,19 @@ impl OpenFile {
             let damaged = crate::bad_format(format!("could not decompress file: {error}"));
             self.check_unchanged().err().unwrap_or(damaged)
         })
+    }
+}
+
+/// Other compressions, by their first bytes. Taken for text, a whole file of rows would be a header or a few bad lines.
+fn unread_compression(start: &[u8]) -> Option<&'static str> {
+    match start {
+        [b'B', b'Z', b'h', b'1'..=b'9', block @ ..] if block.starts_with(b"1AY&SY") => Some("bzip2"),
+        _ if start.starts_with(b"\xfd7zXZ\0") => Some("xz"),
+        _ if start.starts_with(b"PK\x03\x04") => Some("zip"),
+        _ if start.starts_with(b"7z\xbc\xaf\x27\x1c") => Some("7z"),
+        _ if start.starts_with(b"\x04\x22\x4d\x18") => Some("LZ4"),
+        _ if start.starts_with(b"\xff\x06\0\0sNaPpY") => Some("Snappy"),
+        _ => None,
     }
 }
 
