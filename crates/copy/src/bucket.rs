@@ -4,7 +4,7 @@
 //!
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -194,7 +194,13 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
     };
     let may_be_one = globs.is_empty() && plain > 0 && !pattern.ends_with('/');
     let objects = match may_be_one.then(|| start.find()).transpose()?.flatten() {
-        Some(only) => vec![only],
+        Some(only) if only.size > 0 => vec![only],
+        Some(empty) => match start.beneath(MAX_FILES + 1, is_wanted) {
+            Ok(beneath) if !beneath.is_empty() => beneath,
+            // The right to read an object need not come with the right to list.
+            Err(error) if error.state != SqlState::INSUFFICIENT_PRIVILEGE => return Err(error),
+            _ => vec![empty],
+        },
         None => start.beneath(MAX_FILES + 1, is_wanted)?,
     };
     if objects.len() > MAX_FILES {
@@ -210,7 +216,15 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
             real_name: None,
         }
     };
-    Ok(objects.into_iter().map(listed).collect())
+    Ok(without_bare_markers(objects).map(listed).collect())
+}
+
+/// Some programs mark a folder by an empty object of its very name, with no slash.
+fn without_bare_markers(objects: Vec<ObjectMeta>) -> impl Iterator<Item = ObjectMeta> {
+    let keys = objects.iter().map(|object| object.location.as_ref());
+    let folders: HashSet<_> =
+        keys.flat_map(|key| key.match_indices('/').map(|(end, _)| key[..end].to_owned())).collect();
+    objects.into_iter().filter(move |object| object.size > 0 || !folders.contains(object.location.as_ref()))
 }
 
 /// Reads an object in windows, since each request costs as much as a megabyte or so.
