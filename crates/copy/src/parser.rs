@@ -219,8 +219,10 @@ impl Parser {
                     false => unescape(&piece[start..], delimiter, decoded),
                 };
                 position = start + length.map_err(|error| row_fault(start, error))?;
-                let is_null =
-                    if is_csv { column.is_null_if[1] && decoded == null } else { &piece[start..position] == null };
+                let is_null = match is_csv {
+                    true => column.is_null_if[1] && decoded == null,
+                    false => without_dangling_backslash(&piece[start..position]) == null,
+                };
                 column.reader.push((!is_null).then_some(decoded)).map_err(|error| fault(error, position, decoded))?;
             }
             position += match piece[position..] {
@@ -325,6 +327,12 @@ fn unquote(bytes: &[u8], options: &CopyOptions, decoded: &mut Vec<u8>) -> Result
         }
         position += 1;
     }
+}
+
+/// A backslash at the very end of the data escapes nothing, and is no part of its field.
+fn without_dangling_backslash(field: &[u8]) -> &[u8] {
+    let backslashes = field.iter().rev().take_while(|&&byte| byte == b'\\').count();
+    &field[..field.len() - backslashes % 2]
 }
 
 /// Decodes the text-format field at the start of the bytes, and returns how many it took.
