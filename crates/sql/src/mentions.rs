@@ -5,12 +5,13 @@
 //! therefore notes which parameters, variables and functions each expression *mentions*.
 //!
 //! As in PostgreSQL, that decides the key of a whole output, sort key, window key or argument of GROUPING. A part of a larger
-//! expression means the first key that equals it.
+//! expression means the first key that equals it. That must not confuse a call that PostgreSQL does not inline with its
+//! body, so such a call is [`sealed`].
 
 use std::collections::HashMap;
 
 use expr::{ColumnId, Expr};
-use model::{ObjectId, Result};
+use model::{ObjectId, Result, Type, Value};
 
 use crate::binder::Binder;
 use crate::deferred::Deferred;
@@ -45,6 +46,19 @@ pub(crate) struct WindowKey {
     pub mentions: Mentions,
     /// What the windows hold: the value, or a column for it if an earlier key has the same value.
     pub stand_in: Expr,
+}
+
+/// The same value, in a form that equals only another call of that function. The planner folds the seal away.
+pub(crate) fn sealed(function: ObjectId, value: Expr) -> Expr {
+    // A function that only passes on such a call is inlined to it.
+    let is_seal = |test: &Expr| matches!(test, Expr::IsNull(id) if matches!(**id, Expr::Literal(_, Type::Oid)));
+    if value.columns().is_empty()
+        || matches!(&value, Expr::Case { branches, .. } if branches.iter().any(|it| is_seal(&it.0)))
+    {
+        return value;
+    }
+    let never = Expr::IsNull(Box::new(Expr::Literal(Value::Int(function.0.into()), Type::Oid)));
+    Expr::Case { branches: vec![(never, Expr::null(value.ty()))], otherwise: Box::new(value) }
 }
 
 impl MentionLog {

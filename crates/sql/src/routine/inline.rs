@@ -16,7 +16,7 @@ use super::once;
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::Callee;
-use crate::mentions::Mention;
+use crate::mentions::{Mention, sealed};
 use crate::query::Rows;
 use crate::refusal::{FAIL, refuse};
 use crate::scalar::{coerce_or, is_null, not};
@@ -67,7 +67,11 @@ fn as_expression(rows: &Rows) -> Option<Expr> {
 }
 
 /// Whether PostgreSQL leaves this body out of its caller, since it is less immutable or less strict than it was declared.
-fn stays_a_call(routine: &Routine, body: &Expr, has_stable_value: bool) -> bool {
+fn stays_a_call(call: &Call, body: &Expr, has_stable_value: bool) -> bool {
+    let routine = &call.callee.routine;
+    // Constant arguments are in the body already, and have no say.
+    let mut body = body.clone();
+    body.replace(&mut |part| call.arguments.contains(part).then(|| Expr::null(part.ty())));
     let mut is_stable = has_stable_value || !body.is_immutable();
     let mut takes_nulls = false;
     body.visit(&mut |part| match part {
@@ -115,7 +119,11 @@ impl Binder<'_> {
             return Ok(None);
         }
         let stable_values = self.modifiers.stable_values;
-        let body = self.body(call, &query)?;
+        let has_grouping_sets = self.level().mentions.is_kept || self.calls.are_over_grouping_sets;
+        let outer = std::mem::replace(&mut self.calls.are_over_grouping_sets, has_grouping_sets && !has_from);
+        let body = self.body(call, &query);
+        self.calls.are_over_grouping_sets = outer;
+        let body = body?;
         let value = as_expression(&body.rows);
         // Each call that is made first has the statement bound again, so a body that folds by itself is inlined.
         if must_fold
@@ -126,15 +134,18 @@ impl Binder<'_> {
         }
         if let Some(mut value) = value {
             let routine = &call.callee.routine;
-            let is_closed = self.level().mentions.is_kept
-                && stays_a_call(routine, &value, self.modifiers.stable_values > stable_values);
+            let is_closed =
+                has_grouping_sets && stays_a_call(call, &value, self.modifiers.stable_values > stable_values);
             if body.is_called != Expr::TRUE {
                 let otherwise = Box::new(Expr::null(value.ty()));
                 value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
             }
-            let value = self.substitute(value, body.stand_ins)?;
+            let mut value = self.substitute(value, body.stand_ins)?;
             self.mention(|| Mention::Function(routine.id));
             if is_closed {
+                value = sealed(routine.id, value);
+            }
+            if is_closed && self.level().mentions.is_kept {
                 self.level().mentions.closed_calls.push((value.clone(), call.arguments.clone()));
             }
             return Ok(Some(value));
