@@ -1,7 +1,8 @@
-# A check loses the casts in a call of btrim (open)
+# A check lost the casts in a call of btrim
 
-- **Seen:** While [keeping the casts of a column's old type](bug-a-check-forgets-the-casts-of-its-columns-old-type.md). With a varchar's `CHECK (btrim(code) <> '')`, making `code` an integer fails with 42883. PostgreSQL accepts it. Release 0.2 fails too.
-- **Cause:** PostgreSQL keeps the cast to text in `btrim(code)`, and drops it in `TRIM(code)`, where it fails as well. Both are stored alike here, and are read as the latter. So it is for `ltrim`, `rtrim`, `substring`, `position`, `overlay` and `timezone`.
-  And PostgreSQL drops `date(c)` while `c` is a date. Here it stays, so once `c` is a timestamp the check passes rows that PostgreSQL refuses.
-- **Not done:** No fix has been tried. To follow PostgreSQL for both, a stored check would have to tell the two spellings apart.
-- **Test:** `promise/a-check-loses-the-casts-in-a-call-of-btrim.sql`, an expected failure.
+- **Seen:** While [keeping the casts of a column's old type](bug-a-check-forgets-the-casts-of-its-columns-old-type.md). With a varchar's `CHECK (btrim(code) <> '')`, making `code` an integer failed with 42883. And once a date was a timestamp, a check on `date(c)` passed rows that PostgreSQL refuses.
+- **Cause:** PostgreSQL keeps the cast to text in `btrim(code)`, and drops it in `TRIM(code)`, where it fails as well. Both are stored alike here, and were read as the latter. It also drops `date(c)` while `c` is a date, and here the call stayed.
+- **Fix:** The ALTER drops a call that casts a value to its own type. It reads `btrim`, `ltrim`, `rtrim` and `substring` as the plain calls that `pg_get_constraintdef` shows.
+- **Test:** `promise/a-check-loses-the-casts-in-a-call-of-btrim.sql`.
+- **Cost:** No format changes. A check that was written with TRIM or SUBSTRING ... FROM now keeps its casts too, so the ALTER succeeds where PostgreSQL gives 42883, and a column that becomes a `bytea` is still checked as text.
+- **What is left:** [A plain call of `timezone`](bug-a-check-loses-the-casts-in-a-call-of-timezone.md).

@@ -22,8 +22,9 @@ use crate::type_name;
 use crate::write::row_of;
 
 /// PostgreSQL prints SQL's own syntax for these without the casts of their arguments. A stored check does not tell that
-/// syntax from a plain call, which is rarer.
-const HAVE_SYNTAX: [&str; 7] = ["btrim", "ltrim", "rtrim", "substring", "position", "overlay", "timezone"];
+/// syntax from a plain call, which is rarer. TRIM and SUBSTRING are read as plain calls, which lets a check keep its
+/// meaning where PostgreSQL would find no function.
+const HAVE_SYNTAX: [&str; 3] = ["position", "overlay", "timezone"];
 
 impl Binder<'_> {
     /// What a check of `old` is for `new`, which has the same columns. It fails if the check has no meaning there.
@@ -115,6 +116,7 @@ impl Binder<'_> {
                 ("nullif", [left, right]) => self.cast_arguments("=", vec![left, right])?,
                 // Its first argument is a keyword.
                 ("extract", _) => {}
+                (name, [operand]) if self.is_idle_call(name, operand)? => *node = operand.clone(),
                 (name, args) if pinned_routine(name).is_none() => {
                     self.cast_arguments(name, args.iter_mut().collect())?
                 }
@@ -138,6 +140,12 @@ impl Binder<'_> {
             _ => self.type_of(operand)?,
         };
         Ok(ty == target.ty && target.second_digits.is_none())
+    }
+
+    /// Nor does it keep a cast that is written as a call, such as `date(day)`.
+    fn is_idle_call(&mut self, name: &str, operand: &Expr) -> Result<bool> {
+        let Ok(target) = type_name::by_name(name, &[]) else { return Ok(false) };
+        Ok(!matches!(operand, Expr::NamedArgument(..) | Expr::Variadic(_)) && self.type_of(operand)? == target.ty)
     }
 
     fn cast_arguments(&mut self, name: &str, mut args: Vec<&mut Expr>) -> Result<()> {
