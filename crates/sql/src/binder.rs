@@ -296,7 +296,7 @@ impl<'a> Binder<'a> {
                 let rows = self.query(query)?;
                 // The fields of a PL/pgSQL record are those of a plan, too.
                 if !self.calls.variables.list.is_empty() {
-                    self.fold_modifiers(&rows.outputs);
+                    self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
                 }
                 match self.targets.first() {
                     Some(target) => self.finish_write(WriteVerb::Select, target.table.clone(), rows, true)?,

@@ -6,6 +6,8 @@
 //!
 //! PostgreSQL fills a new table from a plan, in which constants have been folded. So there a CASE or COALESCE has the
 //! modifier of the branches that are left. That is the *folded* modifier, and a view or a UNION does not see it.
+//! The constants of a subquery in FROM count too, if PostgreSQL surely merges it. A modifier too many would round later
+//! rows, so in doubt they do not.
 
 use std::collections::{HashMap, HashSet};
 use std::ptr::from_ref;
@@ -16,6 +18,7 @@ use model::{Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
+use crate::scope::Field;
 use crate::syntax::ast;
 use crate::type_name;
 
@@ -26,6 +29,8 @@ pub(crate) struct Modifiers {
     folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
     /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
     folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
+    /// For each output of the SELECT or VALUES that was bound last, the constant that merging puts in its place.
+    pub constant_outputs: Vec<Option<Value>>,
     /// That of the first output of the subquery that was bound last.
     pub of_subquery: Option<Modifier>,
     folded_of_subquery: Option<Modifier>,
@@ -37,6 +42,8 @@ pub(crate) struct Modifiers {
     stable_nodes: HashSet<*const ast::Expr>,
     /// Set for a query whose folded modifiers become those of a table.
     pub make_a_table: bool,
+    /// Whether a cast that counts as immutable follows a setting all the same, as a float's text may.
+    pub follows_settings: bool,
     /// Set within a CASE or COALESCE, the only places where folding changes a modifier.
     pub is_in_choice: bool,
 }
@@ -45,6 +52,7 @@ impl Modifiers {
     /// A cast of a constant is made as it is bound.
     pub fn note_cast(&mut self, from: Type, to: Type) {
         self.stable_values += usize::from(!expr::is_immutable_cast(from, to));
+        self.follows_settings |= to.is_string() && matches!(from, Type::Float4 | Type::Float8);
     }
 
     /// Some functions cast their arguments to text.
@@ -122,9 +130,50 @@ impl Binder<'_> {
         self.modifiers.folded_of_nodes.get(&from_ref(node)).copied().or_else(|| self.modifier_of(node))
     }
 
+    /// It grows with each user's function and each stable value, which may be bound to a constant that PostgreSQL lacks.
+    pub fn doubtful_values(&self) -> usize {
+        self.relied_on.len() + self.modifiers.stable_values
+    }
+
+    /// The constants among outputs that were bound since there were so many doubtful values.
+    /// PostgreSQL does not merge a subquery that has a volatile output.
+    pub fn constants_among<'e>(
+        &self,
+        outputs: impl Iterator<Item = &'e Expr> + Clone,
+        doubtful_values: usize,
+    ) -> Vec<Option<Value>> {
+        if !self.modifiers.make_a_table
+            || self.doubtful_values() > doubtful_values
+            || outputs.clone().any(|output| output.is_volatile() || self.waits_for(output, Expr::is_volatile))
+        {
+            return Vec::new();
+        }
+        outputs.map(|output| output.is_immutable().then(|| self.simplified(output))?).collect()
+    }
+
+    /// Call when a subquery in FROM has been bound.
+    pub fn note_constants(&mut self, query: &ast::Query, fields: &[Field]) {
+        let constants = std::mem::take(&mut self.modifiers.constant_outputs);
+        let is_plain = matches!(query.body, ast::Body::Select(_) | ast::Body::Values(_));
+        if is_plain && query.with.is_none() && query.ordering.is_empty() {
+            let known = fields.iter().zip(constants).filter_map(|(field, value)| Some((field.column.id, value?)));
+            self.level().constants.extend(known);
+        }
+    }
+
+    fn simplified(&self, value: &Expr) -> Option<Value> {
+        let mut value = value.clone();
+        value.replace(&mut |part| {
+            let column = part.as_column()?;
+            Some(Expr::Literal(self.levels.last()?.constants.get(&column.id)?.clone(), column.ty))
+        });
+        let simple = expr::simplify(value, self.environment.context());
+        if let Expr::Literal(constant, _) = simple { Some(constant) } else { None }
+    }
+
     /// Gives a statement's outputs their folded modifiers.
-    pub fn fold_modifiers(&mut self, outputs: &[(String, Expr)]) {
-        for column in outputs.iter().filter_map(|(_, output)| output.as_column()) {
+    pub fn fold_modifiers(&mut self, outputs: impl IntoIterator<Item = Column>) {
+        for column in outputs {
             if let Some((folded, _)) = self.modifiers.folded_of_columns.get(&column.id) {
                 self.columns.set_modifier(column, Some(*folded));
             }
@@ -181,8 +230,7 @@ impl Binder<'_> {
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
     fn folded(&self, node: &ast::Expr, value: &Expr) -> Option<Value> {
         if value.is_immutable() && !self.has_stable_value(node) {
-            let simple = expr::simplify(value.clone(), self.environment.context());
-            return if let Expr::Literal(constant, _) = simple { Some(constant) } else { None };
+            return self.simplified(value);
         }
         // One operand can decide, whatever the others are.
         let decisive = Value::Bool(matches!(node, ast::Expr::Or(_)));

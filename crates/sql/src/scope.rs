@@ -151,6 +151,8 @@ pub(crate) struct Level {
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
     pub merged_columns: HashMap<ColumnId, Expr>,
+    /// The outputs of its subqueries in FROM that PostgreSQL replaces by constants. See [`crate::modifiers`].
+    pub constants: HashMap<ColumnId, model::Value>,
     pub aggregates: Vec<(Column, Aggregate)>,
     /// The arguments of ordered-set aggregates that precede WITHIN GROUP.
     pub direct_arguments: Vec<Expr>,

@@ -27,7 +27,16 @@ impl Binder<'_> {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
             return Ok(self.defined(TAG));
         }
-        let (query, binder, mut fields) = self.define_query(query, column_names, None)?;
+        self.modifiers.make_a_table = *with_data;
+        let (query, mut binder, mut fields) = self.define_query(query, column_names, None)?;
+        self.modifiers.make_a_table = false;
+        // REFRESH casts to the columns' types, so a branch may give its modifier only if no other can ever be taken.
+        let is_view = |id| matches!(self.catalog.get(id), Some(Relation::View(_)));
+        let may_change =
+            binder.modifiers.follows_settings || query.routines().next().is_some() || query.relations().any(is_view);
+        if *with_data && !may_change {
+            binder.fold_modifiers(fields.iter().map(|field| field.column));
+        }
         if column_names.len() > fields.len() {
             return Err(syntax_error("too many column names were specified"));
         }

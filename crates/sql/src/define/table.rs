@@ -137,7 +137,7 @@ impl Binder<'_> {
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
                 if *with_data {
-                    self.fold_modifiers(&rows.outputs);
+                    self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
                 }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),

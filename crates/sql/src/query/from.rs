@@ -73,6 +73,9 @@ impl Binder<'_> {
                     if *lateral { self.query(query) } else { self.seeing(Vec::new(), |binder| binder.query(query)) }?;
                 let (plan, fields) = self.materialize(rows)?;
                 self.note_droppable_outputs(query, &fields);
+                if !lateral {
+                    self.note_constants(query, &fields);
+                }
                 (plan, Source::anonymous(fields))
             }
             ast::FromSource::Join(join) => {

@@ -77,6 +77,9 @@ impl Binder<'_> {
         for (side, sources, other_side) in [(left, own, Preserved::Right), (right, others, Preserved::Left)] {
             if preserved == other_side || preserved == Preserved::Both {
                 sources.iter_mut().for_each(|source| source.outer_joins += 1);
+                for field in sources.iter().flat_map(|source| &source.fields) {
+                    self.level().constants.remove(&field.column.id);
+                }
                 for presence in &mut self.level().presences {
                     presence.outer_joins += usize::from(side.plan.outputs().contains(&presence.anchor));
                 }

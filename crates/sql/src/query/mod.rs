@@ -80,6 +80,7 @@ impl Binder<'_> {
     }
 
     fn values(&mut self, values: &[Vec<ast::Expr>]) -> Result<Rows> {
+        let doubtful_values = self.doubtful_values();
         let mut rows = self.value_rows(values, |binder, position, value| {
             binder.scalar(value).inspect(|_| binder.record_position(value, position))
         })?;
@@ -90,6 +91,12 @@ impl Binder<'_> {
             let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
             self.columns.set_modifier(fields[position].column, modifier);
         }
+        self.modifiers.constant_outputs = match rows.as_slice() {
+            [row] if row.iter().all(|value| value.columns().is_empty()) => {
+                self.constants_among(row.iter(), doubtful_values)
+            }
+            _ => Vec::new(),
+        };
         rows.iter_mut().try_for_each(|row| self.record_row(row))?;
         Ok(Rows::new(self.plan_values(columns_of(&fields), rows)?, fields))
     }

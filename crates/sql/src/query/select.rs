@@ -57,8 +57,14 @@ impl Binder<'_> {
             binder.note_written_keys(select);
             binder.level().mentions.is_kept =
                 select.group_by.iter().any(|it| !matches!(it, ast::GroupingItem::Keys(_)));
+            if binder.level().mentions.is_kept {
+                // A subtotal has NULL for a key, though that be a constant.
+                binder.level().constants.clear();
+            }
             binder.define_windows(&select.windows)?;
+            let doubtful_values = binder.doubtful_values();
             let (outputs, modifiers) = binder.select_list(&select.outputs)?;
+            let constants = binder.constants_among(outputs.iter().map(|(_, output)| output), doubtful_values);
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
@@ -152,6 +158,7 @@ impl Binder<'_> {
                     binder.modifiers.set_folded(column, folded.filter(|it| Some(*it) != modifier), is_simple);
                 }
             }
+            binder.modifiers.constant_outputs = if is_simple && !select.locks_rows { constants } else { Vec::new() };
             Ok(rows)
         })
     }

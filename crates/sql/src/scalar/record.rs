@@ -89,6 +89,10 @@ impl Binder<'_> {
         self.record_whole_row(node, &source)?;
         self.referenced_levels.push(depth);
         self.usage.columns.extend(source.fields.iter().map(|field| field.column.id));
+        // PostgreSQL folds no row, though its fields be constants.
+        let constants = &self.levels[depth].constants;
+        self.modifiers.stable_values +=
+            usize::from(source.fields.iter().any(|it| constants.contains_key(&it.column.id)));
         if source.row == WholeRow::Scalar {
             return Ok(source.fields[0].column.into());
         }

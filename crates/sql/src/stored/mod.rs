@@ -70,6 +70,7 @@ impl<'a> Binder<'a> {
         let mut binder = self.for_stored_text();
         binder.recorder = Some(Box::default());
         binder.calls.are_only_defined = true;
+        binder.modifiers.make_a_table = self.modifiers.make_a_table;
         binder
     }
 

@@ -1,5 +1,5 @@
--- A new column lacks the modifier of a CASE's only live branch, if a subquery's constant decides that, or in a materialized view.
--- Cause: crates/sql/src/modifiers.rs folds one expression at a time, and only for CREATE TABLE AS.
+-- A new column lacked the modifier of a CASE's only live branch, if a subquery's constant decided that, or in a materialized view.
+-- Cause: crates/sql/src/modifiers.rs folded one expression at a time, and only for CREATE TABLE AS.
 CREATE TABLE fare (n numeric(10, 2));
 CREATE TABLE made AS SELECT CASE WHEN y = 1 THEN n ELSE 0 END AS n FROM (SELECT 1 AS y, n FROM fare) q;
 CREATE MATERIALIZED VIEW kept AS SELECT CASE WHEN true THEN n ELSE 0 END AS n, coalesce(NULL, n) AS m FROM fare;
