@@ -265,11 +265,14 @@ impl Binder<'_> {
         let mut ids = self.catalog.descendants(table.id);
         ids.push(table.id);
         let keys = table.keys().cloned().sorted_by_key(|key| key.timing() != Timing::Immediate).collect_vec();
-        let other_primary = table.primary_key().filter(|primary| primary.name != key).cloned();
+        // No foreign key relies on a deferrable key.
+        let other_primary =
+            table.primary_key().filter(|it| it.name != key && it.timing() == Timing::Immediate).cloned();
         let relies_on_it = |foreign: &ForeignKey| {
             let is_referenced = |key: &&Index| key.columns.iter().sorted().eq(foreign.referenced.iter().sorted());
             let is_first = keys.iter().find(is_referenced).is_some_and(|first| first.name == key);
-            let is_in_doubt = other_primary.iter().any(|primary| is_referenced(&primary) && primary.id < foreign.id);
+            // One that named no columns has them in the order of the primary key, and is younger.
+            let is_in_doubt = other_primary.iter().any(|it| it.columns == foreign.referenced && it.id < foreign.id);
             ids.contains(&foreign.table) && is_first && !is_in_doubt
         };
         table.foreign_keys.retain(|foreign| !relies_on_it(foreign));

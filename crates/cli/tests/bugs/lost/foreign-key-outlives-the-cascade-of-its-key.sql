@@ -42,3 +42,14 @@ ALTER TABLE dock DROP CONSTRAINT dock_id_key CASCADE;
 TABLE foreign_keys;
 ALTER TABLE dock DROP CONSTRAINT dock_pkey CASCADE;
 TABLE foreign_keys;
+
+-- These cannot have meant the primary key: one has the columns in another order, and the other's is deferrable.
+CREATE TABLE quay (port int, number int, UNIQUE (port, number)) DISTRIBUTED BY (port);
+ALTER TABLE quay ADD PRIMARY KEY (port, number);
+CREATE TABLE mooring (port int, number int, FOREIGN KEY (number, port) REFERENCES quay (number, port));
+ALTER TABLE quay DROP CONSTRAINT quay_port_number_key CASCADE;
+CREATE TABLE pier (id int UNIQUE);
+ALTER TABLE pier ADD PRIMARY KEY (id) DEFERRABLE;
+CREATE TABLE bollard (pier int REFERENCES pier (id));
+ALTER TABLE pier DROP CONSTRAINT pier_id_key CASCADE;
+SELECT conname FROM pg_constraint WHERE conrelid IN ('mooring'::regclass, 'bollard'::regclass);
