@@ -1,6 +1,8 @@
-# A table that is never read needs a right (open)
+# A table that is never read needed a right
 
-- **Seen:** By an independent review. A table that is named only in an unused WITH query, or in `CREATE TABLE AS ... WITH NO DATA`, gives 42501 to a role that may not read it. An unpopulated materialized view gives 55000 there. PostgreSQL runs both.
-- **Cause:** The binder notes a denial when it looks a name up, whatever becomes of that part of the plan.
-- **Not done:** No fix has been tried. The denial is also what keeps the statement from taking that part's locks and making its calls, so to forget it could give a right away.
-- **Test:** `promise/a-table-that-is-never-read-needs-a-right.sql`, an expected failure.
+- **Seen:** By an independent review. A table that is named only in an unused WITH query, or in `CREATE TABLE AS ... WITH NO DATA`, gave 42501 to a role that may not read it. An unpopulated materialized view gave 55000 there. PostgreSQL runs both.
+- **Cause:** The binder noted a denial when it looked a name up, whatever became of that part of the plan.
+- **Fix:** The denial is noted as before, so nothing of that part is computed while it is bound. Then it is set aside with the WITH query, and each reader puts it back. WITH NO DATA forgets it with the plan.
+- **Still refused:** The denial stays if that part has asked for a lock, a write or a call that is made before the statement runs, as FOR UPDATE or a PL/pgSQL function of constants does. To forget it there could give a right away.
+- **Test:** `promise/a-table-that-is-never-read-needs-a-right.sql`.
+- **Cost:** None.

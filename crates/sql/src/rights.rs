@@ -4,7 +4,7 @@
 //! that a prepared statement runs. Whatever a view names is checked against the view's owner.
 //!
 //! As in PostgreSQL, a missing right to a table's rows is reported only once the whole statement is bound, and not at
-//! all while it is only described or stored. Any other missing right is reported at once.
+//! all while it is only described or stored, or for a part that is thrown away. Any other missing right is reported at once.
 //!
 //! Invariant: a statement that lacks a right yields no plan and takes no lock.
 
@@ -61,6 +61,24 @@ impl Binder<'_> {
             let message = format!("cannot change materialized view \"{}\"", view.name().name);
             self.denial = Some(SqlError::new(model::SqlState::WRONG_OBJECT_TYPE, message));
         }
+    }
+
+    /// Binds a query whose plan may be thrown away, and returns its denial, which whoever uses the plan must put back.
+    /// The denial stays the statement's if the query has left anything behind that would be locked, called or run.
+    pub fn setting_denial_aside<T>(
+        &mut self,
+        bind: impl FnOnce(&mut Self) -> Result<T>,
+    ) -> Result<(T, Option<SqlError>)> {
+        let traces = |binder: &Self| {
+            let calls = (binder.calls.pending.is_some(), binder.calls.effects);
+            (binder.locks.len(), binder.targets.len(), calls)
+        };
+        let was_denied = self.denial.is_some();
+        let before = traces(self);
+        let bound = bind(self)?;
+        let is_needed = self.ctes.iter().any(|cte| cte.denial.is_some() && cte.is_planned_apart());
+        let may_be_forgotten = !was_denied && !is_needed && traces(self) == before;
+        Ok((bound, self.denial.take_if(|_| may_be_forgotten)))
     }
 
     /// A write that looks at its target's values, in WHERE, SET or RETURNING, could learn them.

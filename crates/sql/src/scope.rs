@@ -186,6 +186,17 @@ pub(crate) struct Cte {
     pub reads: usize,
     /// Whether the definition of another CTE reads it.
     pub is_read_by_cte: bool,
+    /// Whether it is MATERIALIZED, volatile or under RECURSIVE.
+    pub is_never_merged: bool,
+    /// The first right that it lacks, which the statement needs only if this is read.
+    pub denial: Option<SqlError>,
+}
+
+impl Cte {
+    /// PostgreSQL checks the rights of such a query, even if all its readers are unused.
+    pub fn is_planned_apart(&self) -> bool {
+        self.reads > 1 || self.reads == 1 && self.is_never_merged
+    }
 }
 
 /// Why a name that is in scope may not be used.

@@ -131,7 +131,8 @@ impl Binder<'_> {
                 self.may_write_in_with = true;
                 self.is_only_checked = !with_data;
                 self.modifiers.make_a_table = *with_data;
-                let mut rows = self.query(query)?;
+                let (mut rows, denial) = self.setting_denial_aside(|binder| binder.query(query))?;
+                self.denial = self.denial.take().or(denial.filter(|_| *with_data));
                 if column_names.len() > rows.outputs.len() {
                     return Err(syntax_error("too many column names were specified"));
                 }

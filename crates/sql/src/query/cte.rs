@@ -55,14 +55,12 @@ impl Binder<'_> {
             }
             let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
             let earlier_calls = self.calls.declared_volatile;
-            let rows = match write {
-                Some(write) if may_write => self.write_in_with(write),
-                Some(_) => Err(misplaced_write()),
-                None if *recursive => {
-                    self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.recursive_definition(alias, query)))
-                }
-                None => self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.query(query))),
-            }?;
+            let read = |it: &mut Self| if *recursive { it.recursive_definition(alias, query) } else { it.query(query) };
+            let (rows, denial) = match write {
+                Some(write) if may_write => (self.write_in_with(write)?, None),
+                Some(_) => return Err(misplaced_write()),
+                None => self.setting_denial_aside(|binder| binder.beyond_row_locks(|it| it.perhaps_unneeded(read)))?,
+            };
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
             self.earlier_writes.define(id, &plan, &mut fields);
@@ -77,6 +75,9 @@ impl Binder<'_> {
             let returns_rows = write.is_none_or(|write| write.returning.is_some());
             self.declare_cte(&alias.name, returns_rows.then_some((id, fields)).ok_or(NotYet::ReturnsNothing));
             let is_volatile = plan.is_volatile() || self.calls.declared_volatile > earlier_calls;
+            let declared = self.ctes.last_mut().expect("it was just declared");
+            declared.denial = denial;
+            declared.is_never_merged = *materialized == Some(true) || is_volatile || *recursive;
             if *materialized == Some(false) && write.is_none() && !is_volatile {
                 self.columns.merged_ctes.insert(id);
             }
@@ -126,12 +127,21 @@ impl Binder<'_> {
     }
 
     fn declare_cte(&mut self, name: &str, rows: Result<(CteId, Vec<Field>), NotYet>) {
-        self.ctes.push(Cte { name: name.to_owned(), rows, level: self.levels.len(), reads: 0, is_read_by_cte: false });
+        self.ctes.push(Cte {
+            name: name.to_owned(),
+            rows,
+            level: self.levels.len(),
+            reads: 0,
+            is_read_by_cte: false,
+            is_never_merged: false,
+            denial: None,
+        });
     }
 
     pub(super) fn read_cte(&mut self, name: &str) -> Result<Option<(Logical, Source)>> {
         let Some(cte) = self.ctes.iter_mut().rfind(|cte| cte.name == name) else { return Ok(None) };
         cte.reads += 1;
+        self.denial = self.denial.take().or_else(|| cte.denial.clone());
         let (id, defined) = cte.rows.clone().map_err(|reason| match reason {
             NotYet::InItsOwnSeed => invalid_recursion(name, "within its non-recursive term"),
             NotYet::DefinedLater => SqlError::unsupported("naming a later query of WITH RECURSIVE"),
