@@ -102,6 +102,8 @@ pub(crate) struct TypeName {
     pub is_array: bool,
     /// A dot in `name` stood within quotes, and so does not follow a schema.
     pub has_quoted_dot: bool,
+    /// The schema that was written before such a name.
+    pub schema: Option<String>,
 }
 
 #[derive(Clone, PartialEq)]

@@ -50,10 +50,20 @@ pub(crate) fn missing_type(error: &SqlError) -> Option<&str> {
     name.filter(|_| error.state == SqlState::UNDEFINED_OBJECT)
 }
 
-pub(crate) const QUOTED_DOT_HINT: &str = "A dot within quotes is part of the name.";
+const QUOTED_DOT_HINT: &str = "A dot within quotes is part of the name.";
+const SOUGHT_IN: &str = "It was sought in the schema ";
+
+/// The schema that was written before the name of a missing type.
+pub(crate) fn schema_of_missing_type(error: &SqlError) -> Option<&str> {
+    let name = missing_type(error)?;
+    match error.hint.as_deref() {
+        Some(QUOTED_DOT_HINT) => error.detail.as_deref()?.strip_prefix(SOUGHT_IN)?.strip_suffix('.'),
+        _ => name.split_once('.').filter(|(_, own)| !own.contains('.')).map(|(schema, _)| schema),
+    }
+}
 
 pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
-    let ast::TypeName { name, modifiers, is_array, has_quoted_dot } = written;
+    let ast::TypeName { name, modifiers, is_array, has_quoted_dot, schema } = written;
     refuse(name == "interval" && !modifiers.is_empty(), "an interval type with fields or a precision")?;
     let unsigned = |modifier: &i32| {
         // A type that takes no modifier at all says so first.
@@ -61,7 +71,11 @@ pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
             |_| by_name(name, &[1]).and(Err(SqlError::unsupported(format!("type {name} with a negative modifier"))));
         u64::try_from(*modifier).or_else(negative)
     };
-    let explain = |error: SqlError| if *has_quoted_dot { error.hint(QUOTED_DOT_HINT) } else { error };
+    let explain = |error: SqlError| match schema {
+        Some(schema) => error.detail(format!("{SOUGHT_IN}{schema}.")).hint(QUOTED_DOT_HINT),
+        None if *has_quoted_dot => error.hint(QUOTED_DOT_HINT),
+        None => error,
+    };
     let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?).map_err(explain)?;
     if *is_array { named.into_array() } else { Ok(named) }
 }

@@ -12,7 +12,7 @@ use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::scope::{Presence, Shape, WholeRow};
 use crate::syntax::ast;
-use crate::type_name::{QUOTED_DOT_HINT, ROW_ARRAY_OFFSET, missing_type};
+use crate::type_name::{ROW_ARRAY_OFFSET, missing_type, schema_of_missing_type};
 
 /// Each level of records and arrays doubles the quotes in a value's text.
 const MAX_DEPTH: usize = 5;
@@ -198,8 +198,7 @@ impl Binder<'_> {
     /// Nor is it known there whether the type's schema exists.
     pub fn refuse_row_type(&self, error: SqlError) -> SqlError {
         let name = missing_type(&error).map(|name| name.split('.').map(str::to_owned).collect_vec());
-        if let Some([schema, _]) = name.as_deref()
-            && error.hint.as_deref() != Some(QUOTED_DOT_HINT)
+        if let Some(schema) = schema_of_missing_type(&error)
             && self.lacks_schema(schema)
         {
             return no_such_schema(schema);

@@ -56,7 +56,13 @@ pub(super) fn spell_type(ty: Type) -> Result<String> {
         Type::Varchar(Some(length)) | Type::Char(Some(length)) => vec![length as i32],
         _ => Vec::new(),
     };
-    Ok(spell_type_name(&ast::TypeName { name, modifiers, is_array: element != ty, has_quoted_dot: false }))
+    Ok(spell_type_name(&ast::TypeName {
+        name,
+        modifiers,
+        is_array: element != ty,
+        has_quoted_dot: false,
+        schema: None,
+    }))
 }
 
 pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array, .. }: &ast::TypeName) -> String {

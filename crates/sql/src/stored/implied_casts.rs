@@ -259,6 +259,7 @@ fn cast(node: &mut Expr, from: Type, to: Type) {
             modifiers: Vec::new(),
             is_array: element != to,
             has_quoted_dot: false,
+            schema: None,
         };
         let operand = std::mem::replace(node, Expr::Default);
         *node = Expr::Cast(Box::new(operand), Box::new(target));

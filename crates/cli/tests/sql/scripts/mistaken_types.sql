@@ -19,3 +19,8 @@ SELECT 1::"nowhere.cents";
 SELECT 1::pg_catalog."nowhere.cents"[];
 CREATE TABLE prices (amount "nowhere.cents");
 DO $$ DECLARE amount "nowhere.cents"; BEGIN END $$;
+-- But one outside them does.
+SELECT 1::nowhere."in.cents";
+SELECT 1::"no.where".cents;
+SELECT 1::public."in.cents";
+CREATE TABLE prices (amount nowhere."in.cents"[]);

@@ -328,6 +328,8 @@ pub(super) fn type_name(name: &raw::TypeName) -> Result<TypeName> {
         }
     };
     let modifiers = name.typmods.iter().map(modifier).collect::<Result<_>>()?;
-    let has_quoted_dot = strings(&name.names)?.iter().any(|part| part.contains('.'));
-    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty(), has_quoted_dot })
+    let parts = strings(&name.names)?;
+    let has_quoted_dot = parts.iter().any(|part| part.contains('.'));
+    let schema = parts.into_iter().nth_back(1).filter(|_| has_quoted_dot);
+    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty(), has_quoted_dot, schema })
 }
