@@ -260,6 +260,7 @@ impl Binder<'_> {
             }
             Alteration::AddColumn { column, .. } => self.add_column_to_existing(table, column, rows)?,
             Alteration::DropColumn { name, if_exists, .. } if !has(name) => {
+                super::table::refuse_dropping_system_column(name)?;
                 self.skip_or_fail(*if_exists, no_such_column(table, name))?
             }
             Alteration::DropColumn { name, cascade, .. } => self.drop_column(table, name, *cascade)?,

@@ -25,6 +25,7 @@ use crate::syntax::{
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
+const SYSTEM_COLUMNS: [&str; 7] = [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
 pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) -> ColumnDefinition {
     ColumnDefinition {
@@ -49,10 +50,14 @@ fn refuse_own_name(table: &QualifiedName, error: SqlError) -> SqlError {
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
-    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
-        Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message()))
-    } else {
-        Ok(())
+    if SYSTEM_COLUMNS.contains(&name) { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+}
+
+/// For a name that no ordinary column has. IF EXISTS does not pass over a system column, since that does exist.
+pub(super) fn refuse_dropping_system_column(name: &str) -> Result<()> {
+    match SYSTEM_COLUMNS.contains(&name) {
+        true => Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("cannot drop system column \"{name}\""))),
+        false => Ok(()),
     }
 }
 

@@ -310,7 +310,10 @@ impl Binder<'_> {
                 Alteration::DropColumn { name, if_exists, .. } => {
                     match column_position(&*self.partition_as_table(old.id)?, name) {
                         Ok(_) => return in_table("drop a column"),
-                        Err(missing) => self.skip_or_fail(*if_exists, missing)?,
+                        Err(missing) => {
+                            super::table::refuse_dropping_system_column(name)?;
+                            self.skip_or_fail(*if_exists, missing)?
+                        }
                     }
                 }
                 Alteration::RenameColumn { old: name, .. } => {
