@@ -7,6 +7,7 @@ use expr::Expr;
 use model::ObjectId;
 
 use crate::invocation::{CallResult, EarlierEffect, Invocation};
+use crate::mentions::ClosedCall;
 use crate::variables::Variables;
 
 #[derive(Default)]
@@ -35,8 +36,8 @@ pub(crate) struct Calls {
     pub first_effect: Option<EarlierEffect>,
     /// The functions that are being inlined, outermost first.
     pub inlining: Vec<ObjectId>,
-    /// Whether the body that is being inlined becomes part of an expression of a query with grouping sets.
-    pub are_over_grouping_sets: bool,
+    /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
+    pub closed_in_body: Option<Vec<ClosedCall>>,
     /// How many calls of VOLATILE functions have been inlined so far.
     pub volatile_inlined: usize,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.

@@ -37,8 +37,15 @@ pub(crate) struct MentionLog {
     /// Those of each argument, by the result of the call.
     pub of_groupings: HashMap<ColumnId, Vec<Mentions>>,
     pub window_keys: Vec<WindowKey>,
-    /// The inlined calls that PostgreSQL does not inline, with their arguments. No key can stand for a part of their bodies.
-    pub closed_calls: Vec<(Expr, Vec<Expr>)>,
+    pub closed_calls: Vec<ClosedCall>,
+}
+
+/// An inlined call that PostgreSQL does not inline. No key can stand for a part of its body.
+pub(crate) struct ClosedCall {
+    pub value: Expr,
+    pub arguments: Vec<Expr>,
+    /// Going by the function's declaration and its arguments, whatever its body does.
+    pub is_immutable: bool,
 }
 
 pub(crate) struct WindowKey {

@@ -16,7 +16,7 @@ use plan::logical::{Logical, ScanColumn};
 use super::ordering::Targets;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
-use crate::mentions::Mentions;
+use crate::mentions::{ClosedCall, Mentions};
 use crate::refusal::{fail, refuse};
 use crate::scalar::{comparable, is_null};
 use crate::scope::{Clause, WrittenKey, unqualified_fields};
@@ -66,7 +66,7 @@ pub(super) struct Grouped {
     /// What stands for each key of a window that equals several keys of the grouping.
     window_keys: Vec<(Expr, Expr)>,
     /// See [`crate::mentions::MentionLog`].
-    closed_calls: Vec<(Expr, Vec<Expr>)>,
+    closed_calls: Vec<ClosedCall>,
     lost: HashSet<ColumnId>,
 }
 
@@ -90,7 +90,7 @@ impl Grouped {
 
     /// Computes a closed call from its arguments alone, if those are known for a group.
     fn call_over_keys(&self, part: &Expr) -> Option<Expr> {
-        let (call, arguments) = self.closed_calls.iter().find(|(call, _)| call == part)?;
+        let ClosedCall { value: call, arguments, .. } = self.closed_calls.iter().find(|it| it.value == *part)?;
         let mut value = call.clone();
         value.replace(&mut |inner| {
             let mut operand =

@@ -16,7 +16,7 @@ use super::once;
 use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::Callee;
-use crate::mentions::{Mention, sealed};
+use crate::mentions::{ClosedCall, Mention, sealed};
 use crate::query::Rows;
 use crate::refusal::{FAIL, refuse};
 use crate::scalar::{coerce_or, is_null, not};
@@ -67,23 +67,30 @@ fn as_expression(rows: &Rows) -> Option<Expr> {
 }
 
 /// Whether PostgreSQL leaves this body out of its caller, since it is less immutable or less strict than it was declared.
-fn stays_a_call(call: &Call, body: &Expr, has_stable_value: bool) -> bool {
-    let routine = &call.callee.routine;
-    // Constant arguments are in the body already, and have no say.
+fn stays_a_call(call: &Call, body: &Expr, nested: &[ClosedCall], has_stable_value: bool) -> bool {
+    // Constant arguments are in the body already, and have no say. Nor has the body of a call that it does not inline.
     let mut body = body.clone();
-    body.replace(&mut |part| call.arguments.contains(part).then(|| Expr::null(part.ty())));
-    let mut is_stable = has_stable_value || !body.is_immutable();
     let mut takes_nulls = false;
-    body.visit(&mut |part| match part {
-        // Joining a text with another type is stable, whatever that type is.
-        Expr::Call { name, args, .. } if name == "||" => {
+    body.replace(&mut |part| {
+        if call.arguments.contains(part) {
+            return Some(Expr::null(part.ty()));
+        }
+        takes_nulls |=
+            matches!(part, Expr::Case { .. } | Expr::Coalesce(_) | Expr::And(_) | Expr::Or(_) | Expr::IsNull(_));
+        nested.iter().any(|it| it.is_immutable && it.value == *part).then(|| Expr::null(part.ty()))
+    });
+    let mut is_stable = has_stable_value || !body.is_immutable();
+    // Joining a text with another type is stable, whatever that type is.
+    body.visit(&mut |part| {
+        if let Expr::Call { name, args, .. } = part
+            && name == "||"
+        {
             is_stable |= args
                 .iter()
                 .any(|it| matches!(it, Expr::Cast { input, explicit: false, .. } if !input.ty().is_string()));
         }
-        Expr::Case { .. } | Expr::Coalesce(_) | Expr::And(_) | Expr::Or(_) | Expr::IsNull(_) => takes_nulls = true,
-        _ => {}
     });
+    let routine = &call.callee.routine;
     routine.volatility == Volatility::Immutable && is_stable || routine.is_strict && takes_nulls
 }
 
@@ -119,10 +126,10 @@ impl Binder<'_> {
             return Ok(None);
         }
         let stable_values = self.modifiers.stable_values;
-        let has_grouping_sets = self.level().mentions.is_kept || self.calls.are_over_grouping_sets;
-        let outer = std::mem::replace(&mut self.calls.are_over_grouping_sets, has_grouping_sets && !has_from);
+        let has_grouping_sets = self.level().mentions.is_kept || self.calls.closed_in_body.is_some();
+        let outer = std::mem::replace(&mut self.calls.closed_in_body, (has_grouping_sets && !has_from).then(Vec::new));
         let body = self.body(call, &query);
-        self.calls.are_over_grouping_sets = outer;
+        let mut closed = std::mem::replace(&mut self.calls.closed_in_body, outer).unwrap_or_default();
         let body = body?;
         let value = as_expression(&body.rows);
         // Each call that is made first has the statement bound again, so a body that folds by itself is inlined.
@@ -135,18 +142,27 @@ impl Binder<'_> {
         if let Some(mut value) = value {
             let routine = &call.callee.routine;
             let is_closed =
-                has_grouping_sets && stays_a_call(call, &value, self.modifiers.stable_values > stable_values);
+                has_grouping_sets && stays_a_call(call, &value, &closed, self.modifiers.stable_values > stable_values);
             if body.is_called != Expr::TRUE {
                 let otherwise = Box::new(Expr::null(value.ty()));
                 value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
+            }
+            for part in closed.iter_mut().flat_map(|it| it.arguments.iter_mut().chain([&mut it.value])) {
+                part.replace(&mut |it| {
+                    Some(body.stand_ins.iter().find(|own| it.as_column() == Some(own.0))?.1.clone())
+                });
             }
             let mut value = self.substitute(value, body.stand_ins)?;
             self.mention(|| Mention::Function(routine.id));
             if is_closed {
                 value = sealed(routine.id, value);
+                let is_immutable =
+                    routine.volatility == Volatility::Immutable && call.arguments.iter().all(Expr::is_immutable);
+                closed = vec![ClosedCall { value: value.clone(), arguments: call.arguments.clone(), is_immutable }];
             }
-            if is_closed && self.level().mentions.is_kept {
-                self.level().mentions.closed_calls.push((value.clone(), call.arguments.clone()));
+            match self.level().mentions.is_kept {
+                true => self.level().mentions.closed_calls.extend(closed),
+                false => self.calls.closed_in_body.iter_mut().for_each(|all| all.append(&mut closed)),
             }
             return Ok(Some(value));
         }

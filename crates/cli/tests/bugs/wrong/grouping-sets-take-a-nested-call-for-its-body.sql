@@ -15,3 +15,7 @@ SELECT upper(label(kilos)), upper(caption(kilos)), count(*) FROM charge GROUP BY
 CREATE FUNCTION shown(kilos int) RETURNS text LANGUAGE sql STABLE AS $$ SELECT coalesce(label(kilos), 'all') $$;
 CREATE FUNCTION same(kilos int) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT label(kilos) $$;
 SELECT shown(kilos), same(kilos), count(*) FROM charge GROUP BY GROUPING SETS (label(kilos), kilos);
+-- Nor is that call taken for its body.
+CREATE FUNCTION marked(kilos int) RETURNS text LANGUAGE sql IMMUTABLE AS $$ SELECT label(kilos) || '!' $$;
+SELECT shown(kilos), marked(kilos), count(*) FROM charge GROUP BY GROUPING SETS ('band ' || kilos / 2, kilos);
+SELECT shown(kilos + 1), marked(kilos + 1), count(*) FROM charge GROUP BY GROUPING SETS (label(kilos + 1), kilos + 1, kilos);
