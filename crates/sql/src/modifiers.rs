@@ -136,7 +136,7 @@ impl Binder<'_> {
     }
 
     /// The constants among outputs that were bound since there were so many doubtful values.
-    /// PostgreSQL does not merge a subquery that has a volatile output.
+    /// PostgreSQL does not merge a subquery that has a volatile output, and some functions are volatile only there.
     pub fn constants_among<'e>(
         &self,
         outputs: impl Iterator<Item = &'e Expr> + Clone,
@@ -144,11 +144,11 @@ impl Binder<'_> {
     ) -> Vec<Option<Value>> {
         if !self.modifiers.make_a_table
             || self.doubtful_values() > doubtful_values
-            || outputs.clone().any(|output| output.is_volatile() || self.waits_for(output, Expr::is_volatile))
+            || outputs.clone().any(|output| !output.is_immutable() || self.waits_for(output, |it| !it.is_immutable()))
         {
             return Vec::new();
         }
-        outputs.map(|output| output.is_immutable().then(|| self.simplified(output))?).collect()
+        outputs.map(|output| self.simplified(output)).collect()
     }
 
     /// Call when a subquery in FROM has been bound.
@@ -159,6 +159,12 @@ impl Binder<'_> {
             let known = fields.iter().zip(constants).filter_map(|(field, value)| Some((field.column.id, value?)));
             self.level().constants.extend(known);
         }
+    }
+
+    /// PostgreSQL folds a row of constants to one value, and then not its test for NULL.
+    pub fn note_tested_row(&mut self, fields: &[Expr]) {
+        let is_constant = self.modifiers.make_a_table && fields.iter().all(|field| self.simplified(field).is_some());
+        self.modifiers.stable_values += usize::from(is_constant);
     }
 
     fn simplified(&self, value: &Expr) -> Option<Value> {

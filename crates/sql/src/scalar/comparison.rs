@@ -112,6 +112,9 @@ impl Binder<'_> {
                 value => vec![value],
             },
         };
+        if matches!(operand, ast::Expr::Star(_) | ast::Expr::Row(_)) {
+            self.note_tested_row(&fields);
+        }
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
         Ok(Expr::all(fields.into_iter().map(test).try_collect()?))
     }
