@@ -151,6 +151,8 @@ pub(crate) struct Level {
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
     pub merged_columns: HashMap<ColumnId, Expr>,
+    /// The outputs of its subqueries in FROM that PostgreSQL replaces by constants. See [`crate::modifiers`].
+    pub constants: HashMap<ColumnId, model::Value>,
     pub aggregates: Vec<(Column, Aggregate)>,
     /// The arguments of ordered-set aggregates that precede WITHIN GROUP.
     pub direct_arguments: Vec<Expr>,
@@ -184,6 +186,17 @@ pub(crate) struct Cte {
     pub reads: usize,
     /// Whether the definition of another CTE reads it.
     pub is_read_by_cte: bool,
+    /// Whether it is MATERIALIZED, volatile or under RECURSIVE.
+    pub is_never_merged: bool,
+    /// The first right that it lacks, which the statement needs only if this is read.
+    pub denial: Option<SqlError>,
+}
+
+impl Cte {
+    /// PostgreSQL checks the rights of such a query, even if all its readers are unused.
+    pub fn is_planned_apart(&self) -> bool {
+        self.reads > 1 || self.reads == 1 && self.is_never_merged
+    }
 }
 
 /// Why a name that is in scope may not be used.

@@ -25,6 +25,7 @@ use crate::syntax::{
 use crate::{Statement, WriteVerb};
 
 const MAX_COLUMNS: u16 = 1600;
+const SYSTEM_COLUMNS: [&str; 7] = [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"];
 
 pub(super) fn plain_column(name: String, ty: Type, second_digits: Option<u8>) -> ColumnDefinition {
     ColumnDefinition {
@@ -49,10 +50,14 @@ fn refuse_own_name(table: &QualifiedName, error: SqlError) -> SqlError {
 
 pub(super) fn check_column_name(name: &str) -> Result<()> {
     let message = || format!("column name \"{name}\" conflicts with a system column name");
-    if [SEGMENT_ID, "tableoid", "ctid", "xmin", "xmax", "cmin", "cmax"].contains(&name) {
-        Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message()))
-    } else {
-        Ok(())
+    if SYSTEM_COLUMNS.contains(&name) { Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message())) } else { Ok(()) }
+}
+
+/// For a name that no ordinary column has. IF EXISTS does not pass over a system column, since that does exist.
+pub(super) fn refuse_dropping_system_column(name: &str) -> Result<()> {
+    match SYSTEM_COLUMNS.contains(&name) {
+        true => Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("cannot drop system column \"{name}\""))),
+        false => Ok(()),
     }
 }
 
@@ -131,13 +136,14 @@ impl Binder<'_> {
                 self.may_write_in_with = true;
                 self.is_only_checked = !with_data;
                 self.modifiers.make_a_table = *with_data;
-                let mut rows = self.query(query)?;
+                let (mut rows, denial) = self.setting_denial_aside(|binder| binder.query(query))?;
+                self.denial = self.denial.take().or(denial.filter(|_| *with_data));
                 if column_names.len() > rows.outputs.len() {
                     return Err(syntax_error("too many column names were specified"));
                 }
                 rows.outputs.iter_mut().zip(column_names).for_each(|((name, _), given)| name.clone_from(given));
                 if *with_data {
-                    self.fold_modifiers(&rows.outputs);
+                    self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
                 }
                 match self.create_table_as(name, is_unlogged, rows, distribution)? {
                     Statement::Write(write) if !with_data => Ok(Statement::Define { tag, changes: write.changes }),
