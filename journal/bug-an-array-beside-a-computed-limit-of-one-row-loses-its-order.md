@@ -5,3 +5,5 @@
 - **Fix:** `RowOrders` sees through that added row, as it does through [a WITH query](bug-an-array-beside-a-with-query-of-one-row-loses-its-order.md).
 - **Test:** `wrong/an-array-beside-a-computed-limit-of-one-row-loses-its-order.sql`.
 - **Cost:** An aggregate that collects such rows sorts them.
+- **Failed:** Knowing the added row by the union's shape alone. An independent review found a user's UNION ALL of a window's one row and a VALUES row, whose two arrays were then interleaved. The row must now be all NULLs.
+  A user's row of NULLs still passes for it, so an array that COALESCE supplies there can be interleaved with the other. No ORDER BY is written in that query.

@@ -72,7 +72,12 @@ impl RowOrders {
     fn is_one_row(&self, node: &Logical) -> bool {
         node.has_at_most_one_row_given(&|source| match source {
             Logical::CteScan { cte, .. } => self.single_row_ctes.contains(cte),
-            _ => rows_of_computed_limit(source).is_some_and(|numbered| self.is_one_row(numbered)),
+            // A query may write such a union too, and keep its second row.
+            Logical::UnionAll { inputs, .. } if let [_, (Logical::Values { rows, .. }, _)] = &inputs[..] => {
+                rows.iter().flatten().all(|value| *value == Expr::null(value.ty()))
+                    && rows_of_computed_limit(source).is_some_and(|numbered| self.is_one_row(numbered))
+            }
+            _ => false,
         })
     }
 

@@ -18,3 +18,6 @@ CREATE TABLE stored (n serial, id int) DISTRIBUTED BY (id);
 WITH added AS (
   INSERT INTO stored (id) SELECT line FROM (TABLE latest LIMIT (SELECT count(*) FROM invoice)) s, unnest(lines) line RETURNING *)
 SELECT array_agg(id), sum(n * id) FROM added;
+-- A first fix took this union for such a limit, and interleaved its two arrays.
+SELECT array_agg(line) FROM (
+  SELECT lines, row_number() OVER () id FROM (SELECT array[3, 1, 2] lines) z UNION ALL VALUES (array[40, 30, 20], 7::bigint)) s, unnest(lines) line;
