@@ -12,3 +12,9 @@
 - **Cost:** After a pause of 4 to 6 s, and not only after one of 30, the next query dials its segments for its plan. On a busy machine, with 8 segments and TLS, a small count then took 22 ms and not 15 to 19.
   That was measured on release 0.2.1, after pauses of 37 s and of 8. A slow poll of the monitoring views dials anew each time too.
 - **Left:** Connections for heartbeats, commits and files still stay for 30 s, since a dial would delay a commit or spoil a timed probe. That is up to 5 descriptors on a copy in that trial, and one for each copy on a former leader.
+- **An independent review of the fix** found no fault. Cursors, transactions, `COPY` and queries fell silent for 7 to 62 s, and queries came 3.5 to 6.5 s apart, with TLS, beside release 0.2.1 and amid short pauses of processes.
+  All 159 outcomes were right. A job is a call that awaits its reply, so its connection stays open, and a cancel is read before the last call is answered.
+- **Its verdict on the changed scenario:** It is as strict. Its workload, allowance, time limit and last check are the same, and only the check that something was staged accepts more.
+  It fails if no idle connection is ever closed (a former leader went from 36 descriptors to 101), and also if only the timeout of 30 s is taken out (37 to 65).
+  The old check was unsound, since it would fail a system for giving descriptors back early. The review did not see that happen: the old scenario passed three runs of three with the fix.
+  But by the time that it looks, a former leader had fallen from 95 to 69, where it needs more than 61.
