@@ -71,7 +71,9 @@ impl Binder<'_> {
     ) -> Result<(T, Option<SqlError>)> {
         let traces = |binder: &Self| {
             let calls = (binder.calls.pending.is_some(), binder.calls.effects);
-            (binder.locks.len(), binder.targets.len(), calls)
+            // An aggregate of an outer query's columns is computed by that query.
+            let aggregates: usize = binder.levels.iter().map(|level| level.aggregates.len()).sum();
+            (binder.locks.len(), binder.targets.len(), calls, aggregates)
         };
         let was_denied = self.denial.is_some();
         let before = traces(self);
