@@ -148,7 +148,8 @@ impl Binder<'_> {
         {
             return Vec::new();
         }
-        outputs.map(|output| self.simplified(output)).collect()
+        // PostgreSQL does not fold the test of a row for NULL.
+        outputs.map(|output| self.simplified(output).filter(|_| !matches!(output.ty(), Type::Record(_)))).collect()
     }
 
     /// Call when a subquery in FROM has been bound.

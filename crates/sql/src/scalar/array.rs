@@ -135,7 +135,7 @@ impl Binder<'_> {
         refuse(op.is_none() && !self.letter_cases.is_plain(&array), "ANY or ALL over an array with a collation")?;
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });
         let constant = if array.is_volatile() { None } else { self.constant(&array).ok().flatten() };
-        let items = match (&array, constant) {
+        let items: Vec<_> = match (&array, constant) {
             (_, Some(Value::Bytes(bytes))) => {
                 let elements = expr::array_elements(&bytes, array.ty());
                 let elements: Vec<_> = match op {
@@ -160,6 +160,9 @@ impl Binder<'_> {
                 };
             }
         };
+        // PostgreSQL does not fold the test of a column against no elements.
+        let is_unfolded = self.modifiers.make_a_table && items.is_empty() && !value.columns().is_empty();
+        self.modifiers.stable_values += usize::from(is_unfolded);
         // As a list, a test for equality is hashed, prunes files, and may become a join's key.
         if is_membership {
             return Ok(not_if(all, self.in_list(value, items)?));
