@@ -21,3 +21,9 @@ INSERT INTO berth VALUES (1, 11);
 INSERT INTO berth VALUES (2, 20);
 INSERT INTO berth VALUES (3, 12);
 INSERT INTO parcel VALUES (1, '00000000-0000-0000-0000-000000000001');
+
+-- SQL's own syntax keeps no cast, so this one goes on to count bytes.
+CREATE TABLE seal (id int, mark varchar(9) CHECK (length(SUBSTRING(mark FROM 2)) < 2)) DISTRIBUTED BY (id);
+ALTER TABLE seal ALTER mark TYPE bytea USING mark::bytea;
+INSERT INTO seal VALUES (1, 'ab');
+INSERT INTO seal VALUES (2, 'abc');
