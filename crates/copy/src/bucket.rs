@@ -4,7 +4,7 @@
 //!
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
-use std::collections::{BTreeMap, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -221,10 +221,10 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
 
 /// Some programs mark a folder by an empty object of its very name, with no slash.
 fn without_bare_markers(objects: Vec<ObjectMeta>) -> impl Iterator<Item = ObjectMeta> {
-    let keys = objects.iter().map(|object| object.location.as_ref());
-    let folders: HashSet<_> =
-        keys.flat_map(|key| key.match_indices('/').map(|(end, _)| key[..end].to_owned())).collect();
-    objects.into_iter().filter(move |object| object.size > 0 || !folders.contains(object.location.as_ref()))
+    let keys: BTreeSet<_> = objects.iter().map(|object| object.location.to_string()).collect();
+    let has_keys_beneath =
+        move |folder: String| keys.range(folder.clone()..).next().is_some_and(|key| key.starts_with(&folder));
+    objects.into_iter().filter(move |object| object.size > 0 || !has_keys_beneath(format!("{}/", object.location)))
 }
 
 /// Reads an object in windows, since each request costs as much as a megabyte or so.
