@@ -18,6 +18,7 @@ const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
 const LARGEST_ZSTD_WINDOW_LOG: u32 = 25;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+const LONGEST_SIGNATURE: u64 = 10;
 
 pub(crate) struct OpenFile {
     content: Content,
@@ -77,19 +78,23 @@ impl OpenFile {
     /// Compression is told by the first bytes, which no text has.
     pub fn uncompressed(self: &Arc<Self>) -> io::Result<Box<dyn Read + Send>> {
         let mut stored = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, self.onwards(0));
-        Ok(match stored.fill_buf()? {
+        let mut text: Box<dyn Read + Send> = match stored.fill_buf()? {
             start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
             start if start.starts_with(ZSTD) || is_skippable_frame(start) => {
                 let mut decoder = zstd::Decoder::with_buffer(stored)?;
                 decoder.window_log_max(LARGEST_ZSTD_WINDOW_LOG)?;
                 Box::new(decoder)
             }
-            start if let Some(name) = unread_compression(start) => {
-                let refusal = SqlError::unsupported(format!("a file that is compressed by {name}"));
-                return Err(io::Error::other(refusal.hint("Decompress it, or compress it by gzip or zstd.")));
-            }
+            start if is_cut_signature(start, &self.version.name) => return Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Box::new(stored),
-        })
+        };
+        let mut start = Vec::new();
+        text.by_ref().take(LONGEST_SIGNATURE).read_to_end(&mut start)?;
+        if let Some(name) = unread_compression(&start) {
+            let refusal = SqlError::unsupported(format!("a file that is compressed by {name}"));
+            return Err(io::Error::other(refusal.hint("Decompress it, or compress it once, by gzip or zstd.")));
+        }
+        Ok(Box::new(io::Cursor::new(start).chain(text)))
     }
 
     /// The cause of an error in reading what [`Self::uncompressed`] gave.
@@ -110,8 +115,19 @@ fn unread_compression(start: &[u8]) -> Option<&'static str> {
         _ if start.starts_with(b"7z\xbc\xaf\x27\x1c") => Some("7z"),
         _ if start.starts_with(b"\x04\x22\x4d\x18") => Some("LZ4"),
         _ if start.starts_with(b"\xff\x06\0\0sNaPpY") => Some("Snappy"),
+        _ if start.starts_with(b"\x1f\x9d") => Some("compress"),
+        _ if start.starts_with(b"\x89LZO\0") => Some("lzop"),
+        _ if start.starts_with(b"\x5d\0\0") => Some("LZMA"),
+        _ if start.starts_with(GZIP) => Some("gzip and then again"),
+        _ if start.starts_with(ZSTD) => Some("zstd and then again"),
         _ => None,
     }
+}
+
+/// Whether a whole file is the start of a signature. Its first byte alone is also a character, so then the name decides.
+fn is_cut_signature(bytes: &[u8], name: &str) -> bool {
+    let least = if name.ends_with(".gz") || name.ends_with(".zst") { 1 } else { 2 };
+    bytes.len() >= least && (GZIP.starts_with(bytes) || ZSTD.starts_with(bytes))
 }
 
 /// A zstd file may begin with a frame that holds no data, as those of `pzstd` do.
