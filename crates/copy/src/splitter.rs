@@ -114,6 +114,10 @@ impl Splitter {
             CopyFormat::Binary => binary_rows(&self.pending)?,
             _ => (self.text_rows(), 0),
         };
+        let marker_is_crlf = match extent {
+            Extent::Last(end) => Some(self.pending[end..].starts_with(b"\\.\r")),
+            _ => None,
+        };
         let end = match extent {
             Extent::Last(end) => {
                 self.after_end(self.pending.get(end + size_of_val(&ABSENT)..).unwrap_or_default())?;
@@ -127,7 +131,7 @@ impl Splitter {
             Extent::Incomplete => 0,
         };
         if end == 0 {
-            return Ok(None);
+            return self.check_marker_end(marker_is_crlf).map(|()| None);
         }
         let mut rest = Vec::with_capacity(self.cut_at.min(WIDE_PIECE_BYTES) + PIECE_BYTES / 2);
         rest.extend_from_slice(&self.pending[end..]);
@@ -138,9 +142,19 @@ impl Splitter {
             "every piece of text but the last must end at the end of a row"
         );
         self.check_line_ends(&piece)?;
+        self.check_marker_end(marker_is_crlf)?;
         let first_line = self.line;
         self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
         Ok(Some(Piece::pack(self.file.as_deref(), first_line, piece)))
+    }
+
+    /// So that a stray `\.` is less likely to drop the rows after it, the end marker must end as the first line did.
+    fn check_marker_end(&self, is_crlf: Option<bool>) -> Result<()> {
+        if !self.options.may_mix_line_ends && is_crlf.zip(self.uses_crlf).is_some_and(|(marker, first)| marker != first)
+        {
+            return Err(bad_format("end-of-copy marker does not match previous newline style"));
+        }
+        Ok(())
     }
 
     /// Every row must end as the first line did. The rows are walked only if counting leaves a doubt.
@@ -191,6 +205,9 @@ impl Splitter {
             // A file whose lines end in carriage returns alone would otherwise pass for a header without rows.
             if count_of(b'\r', header) > count_of(b'\n', header) || has_early_return(header, &self.options) {
                 return Err(bad_format("lines of COPY data must end with a line feed"));
+            }
+            if self.options.format == CopyFormat::Text && !self.options.may_mix_line_ends && has_marker_inside(header) {
+                return Err(bad_format("end-of-copy marker corrupt"));
             }
             if self.options.may_mix_line_ends && has_row_inside(header, &self.options) {
                 return Err(self.header_swallows_rows());
@@ -252,7 +269,8 @@ impl FileSplitter {
     pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions, memory: &Account) -> Result<Self> {
         let splitter = Splitter { file: Some(file.version.name.clone()), ..Splitter::new(options) };
         let file = OpenFile::open(folder, file, Access::InOrder, memory)?;
-        let text = file.uncompressed().map_err(|error| file.explain(error))?;
+        let text = file.uncompressed().map_err(|error| file.explain(error));
+        let text = text.map_err(|error| error.context(place(None, Some(&file.version.name))))?;
         Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new() })
     }
 
@@ -314,7 +332,17 @@ fn has_row_inside(header: &[u8], options: &CopyOptions) -> bool {
 /// Whether a header would end at a carriage return, with more after it, if that were a line feed.
 fn has_early_return(header: &[u8], options: &CopyOptions) -> bool {
     let fed: Vec<_> = header.iter().map(|&byte| if byte == b'\r' { b'\n' } else { byte }).collect();
-    matches!(text_row(&fed, options), Extent::Rows(end) if !matches!(header[end..], [] | [b'\n']))
+    match text_row(&fed, options) {
+        Extent::Rows(end) => !matches!(header[end..], [] | [b'\n']),
+        Extent::Last(_) => true,
+        Extent::Incomplete => false,
+    }
+}
+
+/// Whether a header in the text format has a `\.` whose backslash is not itself escaped.
+fn has_marker_inside(header: &[u8]) -> bool {
+    let backslashes = |last: usize| header[..=last].iter().rev().take_while(|&&byte| byte == b'\\').count();
+    memmem::find_iter(header, b"\\.").any(|at| backslashes(at) % 2 == 1)
 }
 
 /// In the text format, a carriage return after a backslash is data.
