@@ -99,12 +99,14 @@ impl ParquetReader {
             metadata = load_footer(options.with_parquet_schema(spark::with_int96_as_bytes(metadata.parquet_schema())))?;
         }
 
+        let path = &file.version.name;
+        let writer = metadata.metadata().file_metadata().created_by().unwrap_or_default();
         let source = |name: &str, ty: Type| match find_column(&metadata, name)? {
             Some(field) => {
                 convert::check(metadata.schema().field(field).data_type(), ty, is_int96[field])?;
                 Ok(Source::Stored(field))
             }
-            None => spark::value_in_path(&file.version.name, name, ty, context)?.map(Source::Path).ok_or_else(|| {
+            None => spark::value_in_path(path, writer, name, ty, context)?.map(Source::Path).ok_or_else(|| {
                 SqlError::new(SqlState::UNDEFINED_COLUMN, format!("Parquet file has no column \"{name}\""))
                     .hint("List the columns to load after the table's name. The others get their defaults.")
             }),

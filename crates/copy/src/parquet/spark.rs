@@ -5,7 +5,7 @@ use std::sync::Arc;
 use super::scaled::Scaled;
 use arrow::array::{ArrayRef, FixedSizeBinaryArray};
 use expr::{Context, Format, ValueReader};
-use model::{Result, Type};
+use model::{Result, SqlError, SqlState, Type, Value};
 use parquet::basic::Type as PhysicalType;
 use parquet::schema::types::{SchemaDescriptor, Type as StoredType, TypePtr};
 
@@ -48,24 +48,44 @@ pub fn int96_seconds(array: &FixedSizeBinaryArray) -> impl Iterator<Item = Optio
 }
 
 /// One value, if the file lies in a folder such as `day=2024-01-31` for this column.
-pub fn value_in_path(path: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
+pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
     let mut folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
-    let found = folders.find(|(name, _)| unescape(name).eq_ignore_ascii_case(column.as_bytes()));
+    let found = folders.find(|(name, _)| unescape(name.as_bytes(), b"%").eq_ignore_ascii_case(column.as_bytes()));
     let Some((_, value)) = found else { return Ok(None) };
     if value == NULL_IN_A_FOLDERS_NAME {
         let mut reader = ValueReader::new(ty, Format::Text, context)?;
         return reader.push(None).map(|()| Some(reader.finish()));
     }
-    super::spelt::read_exactly(ValueReader::check_encoding(&unescape(value))?, ty, context).map(Some)
+    let spelling = unescape(value.as_bytes(), b"%");
+    let as_sql = ValueReader::check_encoding(&spelling).and_then(|text| super::spelt::read_exactly(text, ty, context));
+    let Some(bytes) = (ty == Type::Bytea).then(|| bytes_meant_by(writer, &spelling)).flatten() else {
+        return as_sql.map(Some);
+    };
+    let meant = Value::Bytes(bytes);
+    // A folder that was named by hand may hold PostgreSQL's hexadecimal, whoever wrote its files.
+    if spelling.starts_with(b"\\x") && as_sql.is_ok_and(|array| Value::from_array(&array, 0) != meant) {
+        let message = format!("the bytea value \"{value}\" in a folder's name has two readings");
+        return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+            .hint("Load it into a text column, and then use decode or convert_to."));
+    }
+    Ok(Some(Value::to_array(ty.layout(), &[meant])))
 }
 
-fn unescape(text: &str) -> Vec<u8> {
+/// Programs spell bytes in a folder's name in different ways. `None` if this one's way is not known.
+fn bytes_meant_by(writer: &str, spelling: &[u8]) -> Option<Vec<u8>> {
+    if writer.starts_with("DuckDB") {
+        return Some(unescape(spelling, b"\\x"));
+    }
+    (writer.starts_with("parquet-cpp") || writer.starts_with("parquet-mr")).then(|| spelling.to_vec())
+}
+
+/// The escape and two hexadecimal digits stand for one byte.
+fn unescape(mut rest: &[u8], escape: &[u8]) -> Vec<u8> {
     let mut bytes = Vec::new();
-    let mut rest = text.as_bytes();
-    while let [first, after @ ..] = rest {
-        let digit = |position: usize| char::from(*after.get(position)?).to_digit(16);
-        let (byte, length) = match (first, digit(0), digit(1)) {
-            (b'%', Some(high), Some(low)) => ((high << 4 | low) as u8, 3),
+    while let [first, ..] = rest {
+        let digit = |position: usize| char::from(*rest.strip_prefix(escape)?.get(position)?).to_digit(16);
+        let (byte, length) = match (digit(0), digit(1)) {
+            (Some(high), Some(low)) => ((high << 4 | low) as u8, escape.len() + 2),
             _ => (*first, 1),
         };
         bytes.push(byte);
