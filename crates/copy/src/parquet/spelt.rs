@@ -9,13 +9,15 @@ use model::{Interval, Result, SqlError, SqlState, Type, Value};
 
 use super::convert::inexact;
 
-/// Fails if the type's reader would cut off blanks, or the digits of a second that come after the sixth.
+/// Fails if the type's reader would cut off characters, or the digits of a second that come after the sixth.
 pub fn check_nothing_is_cut(text: &[u8], ty: Type) -> Result<()> {
     match ty {
         Type::Varchar(Some(limit)) if is_longer(text, limit as usize) => {
             let message = format!("value too long for type {ty}({limit})");
             return Err(SqlError::new(SqlState::STRING_DATA_RIGHT_TRUNCATION, message));
         }
+        Type::Name if text.len() > expr::MAX_NAME_BYTES => return Err(inexact(String::from_utf8_lossy(text), ty)),
+        Type::InternalChar if text.len() > 1 => return Err(inexact(String::from_utf8_lossy(text), ty)),
         Type::Time | Type::Timestamp | Type::TimestampTz | Type::Interval => {
             let is_too_fine = |fraction: &[u8]| {
                 fraction.iter().take_while(|byte| byte.is_ascii_digit()).skip(6).any(|&digit| digit != b'0')
@@ -60,7 +62,6 @@ pub fn read_exactly(text: &str, ty: Type, context: &Context) -> Result<ArrayRef>
             }
             true
         }
-        Type::Name | Type::InternalChar => value == Value::Text(text.to_owned()),
         _ => true,
     };
     if is_exact { Ok(array) } else { Err(inexact(text, ty)) }
