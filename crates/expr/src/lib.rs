@@ -42,6 +42,7 @@ mod record;
 mod reg;
 mod simplify;
 mod sleep;
+mod spaces;
 pub mod system;
 mod template;
 mod time;

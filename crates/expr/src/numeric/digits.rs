@@ -6,10 +6,11 @@ use num_bigint::{BigInt, Sign};
 
 use super::{MAX_DIGITS, MOST_PLACES, MOST_WHOLE_DIGITS, fits, may_be_long, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
+use crate::spaces::trim_spaces;
 
 /// Reads `-12.5e3` and the like. Places beyond `max_scale` are rounded off; without one, all must fit.
 pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
-    let trimmed = text.trim_ascii();
+    let trimmed = trim_spaces(text);
     let unsigned = trimmed.strip_prefix(['-', '+']).unwrap_or(trimmed);
     if ["nan", "inf", "infinity"].iter().any(|word| unsigned.eq_ignore_ascii_case(word)) {
         return Err(SqlError::unsupported(format_args!("the numeric value \"{trimmed}\"")));

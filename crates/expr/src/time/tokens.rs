@@ -4,6 +4,7 @@
 use model::SqlError;
 
 use super::{HOUR, MINUTE, SECOND};
+use crate::spaces::is_space;
 
 const MAX_TOKENS: usize = 25;
 const MAX_BYTES: usize = 256;
@@ -45,7 +46,7 @@ pub fn tokens(text: &str) -> Result<Vec<Token<'_>>, Flaw> {
             b'a'..=b'z' => take_letters(&mut rest),
             b'.' => Token::Number(take(&mut rest, 1, |byte| byte.is_ascii_digit())),
             b'+' | b'-' => take_signed(&mut rest)?,
-            _ if first.is_ascii_punctuation() || first.is_ascii_whitespace() => {
+            _ if first.is_ascii_punctuation() || is_space(first) => {
                 rest = &rest[1..];
                 continue;
             }
@@ -104,7 +105,7 @@ fn take_letters<'a>(rest: &mut &'a str) -> Token<'a> {
 
 fn take_signed<'a>(rest: &mut &'a str) -> Result<Token<'a>, Flaw> {
     let is_negative = rest.starts_with('-');
-    *rest = rest[1..].trim_ascii_start();
+    take(rest, 1, is_space);
     match take(rest, 0, |byte| byte.is_ascii_digit() || b":.-".contains(&byte)) {
         digits if digits.starts_with(|c: char| c.is_ascii_digit()) => Ok(Token::Signed { is_negative, digits }),
         "" if is_negative && take(rest, 0, |byte| byte.is_ascii_lowercase()) == "infinity" => {

@@ -10,6 +10,7 @@ use crate::errors::invalid_syntax;
 use crate::numeric::digits;
 use crate::padding::missing_blanks;
 use crate::reg;
+use crate::spaces::trim_spaces;
 use crate::time::calendar::{Civil, historical_year};
 use crate::time::zone::{Zone, format_offset};
 use crate::time::{self, DAY, SECOND, parse_datetime, parse_interval};
@@ -54,7 +55,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
 
 /// Any prefix of a word will do, if it is not ambiguous.
 fn read_bool(text: &str) -> Option<bool> {
-    let word = text.trim_ascii().to_ascii_lowercase();
+    let word = trim_spaces(text).to_ascii_lowercase();
     let begins = |words: [&str; 4]| words.iter().any(|full| full.starts_with(&word));
     let is_true = begins(["true", "yes", "on", "1"]);
     let is_false = begins(["false", "no", "off", "0"]);
@@ -63,9 +64,9 @@ fn read_bool(text: &str) -> Option<bool> {
 
 fn read_integer(text: &str, ty: Type) -> Result<i64> {
     let parsed = match ty {
-        Type::Int2 => text.trim_ascii().parse::<i16>().map(i64::from),
-        Type::Int4 => text.trim_ascii().parse::<i32>().map(i64::from),
-        _ => text.trim_ascii().parse(),
+        Type::Int2 => trim_spaces(text).parse::<i16>().map(i64::from),
+        Type::Int4 => trim_spaces(text).parse::<i32>().map(i64::from),
+        _ => trim_spaces(text).parse(),
     };
     parsed.or_else(|error| match error.kind() {
         IntErrorKind::PosOverflow | IntErrorKind::NegOverflow => {
@@ -91,7 +92,7 @@ fn read_xid(text: &str, ty: Type) -> Result<i64> {
 }
 
 fn read_float(text: &str, ty: Type) -> Result<f64> {
-    let trimmed = text.trim_ascii();
+    let trimmed = trim_spaces(text);
     let parsed = if ty == Type::Float4 { trimmed.parse::<f32>().map(f64::from) } else { trimmed.parse() };
     let value = parsed.map_err(|_| match trimmed.trim_start_matches(['+', '-']).as_bytes() {
         [b'0', b'x' | b'X', digit, ..] if digit.is_ascii_hexdigit() => SqlError::unsupported("a hexadecimal float"),
