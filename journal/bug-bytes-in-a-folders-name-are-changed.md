@@ -10,4 +10,6 @@ Taking every name for raw bytes would have changed DuckDB's values.
 
 **Test.** The reproduction. The spellings of pyarrow and DuckDB were taken from their output, but Spark was not run.
 
-**Cost.** Around files of those writers, a folder that was named by hand in hexadecimal is now refused, and one with PostgreSQL's octal escapes is taken literally. Load the column as text, and cast it.
+**Cost.** Around files of those writers, a folder that was named by hand in hexadecimal is now refused, and around Arrow's or Spark's, one with PostgreSQL's octal escapes is taken literally. Load the column as text, and cast it.
+
+**What failed.** The first fix took octal escapes literally around DuckDB's files too, although DuckDB never writes a bare backslash. An independent review found that.

@@ -74,7 +74,10 @@ pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: 
 /// Programs spell bytes in a folder's name in different ways. `None` if this one's way is not known.
 fn bytes_meant_by(writer: &str, spelling: &[u8]) -> Option<Vec<u8>> {
     if writer.starts_with("DuckDB") {
-        return Some(unescape(spelling, b"\\x"));
+        // It escapes every backslash, so a name with a bare one is somebody else's.
+        let is_escape =
+            |rest: &[u8]| matches!(rest, [b'x', high, low, ..] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit());
+        return spelling.split(|byte| *byte == b'\\').skip(1).all(is_escape).then(|| unescape(spelling, b"\\x"));
     }
     (writer.starts_with("parquet-cpp") || writer.starts_with("parquet-mr")).then(|| spelling.to_vec())
 }

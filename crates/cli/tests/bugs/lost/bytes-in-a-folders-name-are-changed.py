@@ -23,6 +23,8 @@ CASES = [
     ("DuckDB", rb"\xAB", b"\xab"),
     ("DuckDB", rb"\xFF\x00a\x5C", b"\xff\0a\\"),
     ("DuckDB", rb"\xAB12", AMBIGUOUS),
+    ("DuckDB", rb"\101", b"A"),
+    ("DuckDB", rb"a\\b", rb"a\b"),
     ("another", rb"\x4142", b"AB"),
 ]
 
