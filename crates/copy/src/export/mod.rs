@@ -137,7 +137,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
     let Err(error) = published else { return Ok(()) };
     let is_undone = if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
-        drafts.iter().all(|draft| source.still_has(draft))
+        drafts.iter().all(|draft| source.has_withheld(draft))
     } else {
         // A copy that the store is still making fails once its draft is gone.
         let _ = source.remove_all();

@@ -135,11 +135,12 @@ impl Place {
         }
     }
 
-    /// Whether a draft is still here. In a bucket it always is, since publishing copies it.
-    pub fn still_has(&self, draft: &str) -> bool {
+    /// Whether a draft has surely not been published. In a bucket that is never sure: publishing copies it, and the store
+    /// may have made a copy whose answer was lost, or may yet make it.
+    pub fn has_withheld(&self, draft: &str) -> bool {
         match self {
             Place::Local(path) => path.join(draft).exists(),
-            Place::Remote(_) => true,
+            Place::Remote(_) => false,
         }
     }
 
