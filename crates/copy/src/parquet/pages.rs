@@ -3,7 +3,7 @@
 //! A row group may be far larger than a segment's memory, but the decoder holds only a page or two of each column, and
 //! its dictionary. How large pages are is the writer's choice, so each is accounted for just before it is read.
 
-use std::io::BufReader;
+use std::io::{self, BufReader, Read};
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -70,6 +70,12 @@ impl Pages {
         self.0.failure.lock().take().unwrap_or_else(malformed)
     }
 
+    /// Keeps an error for [`Self::explain`], and hands it on.
+    fn keep(&self, error: SqlError) -> SqlError {
+        *self.0.failure.lock() = Some(error.clone());
+        error
+    }
+
     pub fn read(&self, start: u64, length: usize) -> model::Result<Bytes> {
         if start.saturating_add(length as u64) > self.len() {
             return Err(self.explain("A page lies beyond the end of the file."));
@@ -94,16 +100,28 @@ impl Length for Pages {
 }
 
 impl ChunkReader for Pages {
-    type T = BufReader<Onwards>;
+    type T = BufReader<Stream>;
 
     fn get_read(&self, start: u64) -> Result<Self::T, ParquetError> {
-        Ok(BufReader::new(self.0.file.onwards(start)))
+        Ok(BufReader::new(Stream { pages: self.clone(), rest: self.0.file.onwards(start) }))
     }
 
     fn get_bytes(&self, start: u64, length: usize) -> Result<Bytes, ParquetError> {
-        self.read(start, length).map_err(|error| {
-            *self.0.failure.lock() = Some(error.clone());
-            ParquetError::External(Box::new(error))
+        self.read(start, length).map_err(|error| ParquetError::External(Box::new(self.keep(error))))
+    }
+}
+
+/// For what the decoder reads without knowing its length, such as a page's header.
+pub struct Stream {
+    pages: Pages,
+    rest: Onwards,
+}
+
+impl Read for Stream {
+    fn read(&mut self, buffer: &mut [u8]) -> io::Result<usize> {
+        self.rest.read(buffer).map_err(|error| match error.downcast::<SqlError>() {
+            Ok(cause) => io::Error::other(self.pages.keep(cause)),
+            Err(other) => other,
         })
     }
 }
