@@ -9,4 +9,4 @@
 
 **Test.** The reproduction.
 
-**Cost.** A copy that the store plainly refused gives 08007 too, since the client may have sent it before. Failures before that request keep their codes.
+**Cost.** A copy that fails gives 08007 even if it was never made, unless [the store refused it outright](bug-a-refused-export-of-one-object-is-said-to-be-in-doubt.md). Failures before that request keep their codes.

@@ -4,7 +4,9 @@
 //!
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
+use std::cell::Cell;
 use std::collections::{BTreeMap, VecDeque};
+use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
@@ -16,7 +18,9 @@ use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
 use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig};
+use object_store::{
+    GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
+};
 use parking_lot::Mutex;
 use plan::FileVersion;
 use tokio::runtime::Handle;
@@ -39,6 +43,19 @@ pub(crate) struct Key {
     store: Arc<dyn ObjectStore>,
     bucket: String,
     path: Path,
+}
+
+/// Why files were not all brought to their places.
+pub(crate) struct MoveFailure {
+    pub error: SqlError,
+    /// Whether a store may have made a copy whose answer was lost, or may yet make it.
+    pub is_in_doubt: bool,
+}
+
+impl From<SqlError> for MoveFailure {
+    fn from(error: SqlError) -> Self {
+        Self { error, is_in_doubt: false }
+    }
 }
 
 impl Key {
@@ -129,20 +146,23 @@ impl Key {
         })
     }
 
-    /// After a failure no more copies begin, and those under way are awaited, so that none appears after this returns.
-    pub fn copy_all(pairs: &[(Key, Key)]) -> Result<()> {
+    /// After a failure no more copies begin, and those under way are awaited.
+    pub fn copy_all(pairs: &[(Key, Key)]) -> Result<(), MoveFailure> {
         let Some((first, _)) = pairs.first() else { return Ok(()) };
         let failure = Mutex::new(None);
+        let is_in_doubt = Cell::new(false);
         let copy = async |(from, to): &(Key, Key)| {
             let has_failed = failure.lock().is_some();
             if !has_failed && let Err(error) = from.store.copy(&from.path, &to.path).await {
+                is_in_doubt.set(is_in_doubt.get() || !is_refusal(&error));
                 failure.lock().get_or_insert(error);
             }
         };
-        first.wait(async {
+        let copied = first.wait(async {
             futures::stream::iter(pairs).for_each_concurrent(REQUESTS_AT_ONCE, copy).await;
             failure.lock().take().map_or(Ok(()), Err)
-        })
+        });
+        copied.map_err(|error| MoveFailure { error, is_in_doubt: is_in_doubt.get() })
     }
 
     pub fn remove(&self) -> Result<()> {
@@ -177,6 +197,15 @@ fn failure(name: &str, error: object_store::Error) -> SqlError {
         _ => SqlState::IO_ERROR,
     };
     SqlError::new(state, format!("could not access \"{name}\"")).detail(error.to_string())
+}
+
+/// Whether a request was sent just once and turned down, so that it surely had no effect.
+fn is_refusal(error: &object_store::Error) -> bool {
+    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
+    let Some(request) = causes.find_map(|cause| cause.downcast_ref::<RetryError>()) else { return false };
+    // Only the message tells whether the client repeated the request.
+    let was_repeated = request.to_string().contains(" retries");
+    !was_repeated && request.status().is_some_and(|status| status.is_client_error())
 }
 
 /// The objects that a key names or a glob matches, and all those beneath the folders that it does.

@@ -130,14 +130,15 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
     let moved = destination.take_from(&source, &names);
+    let is_in_doubt = moved.as_ref().is_err_and(|failure| failure.is_in_doubt);
     // A lost claim is also the reason for a draft that has gone.
-    let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved);
+    let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));
     let has_begun_success = claim.is_some() && moved.is_ok();
     let published = if has_begun_success { destination.create(SUCCESS).and_then(Sink::finish) } else { moved };
     let Err(error) = published else { return Ok(()) };
     let is_undone = if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
-        drafts.iter().all(|draft| source.has_withheld(draft))
+        !is_in_doubt && drafts.iter().all(|draft| source.still_has(draft))
     } else {
         // A copy that the store is still making fails once its draft is gone.
         let _ = source.remove_all();

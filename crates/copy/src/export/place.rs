@@ -9,7 +9,7 @@ use model::{Result, SqlError, SqlState};
 use plan::bucket_and_key;
 
 use crate::LoadFolder;
-use crate::bucket::{Key, MARK_BYTES, ObjectWriter, PART_BYTES};
+use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
 use crate::folder::is_hidden;
 
 const BUFFER_BYTES: usize = 256 << 10;
@@ -106,19 +106,19 @@ impl Place {
     }
 
     /// Brings files here from another folder, each under a new name.
-    pub fn take_from(&self, other: &Place, names: &[(String, String)]) -> Result<()> {
+    pub fn take_from(&self, other: &Place, names: &[(String, String)]) -> Result<(), MoveFailure> {
         match (other, self) {
             (Place::Local(from), Place::Local(to)) => {
                 for (old, new) in names {
                     fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
                 }
-                File::open(to).and_then(|folder| folder.sync_all()).map_err(|error| unwritable(to, error))
+                File::open(to).and_then(|folder| folder.sync_all()).map_err(|error| unwritable(to, error).into())
             }
             (Place::Remote(from), Place::Remote(to)) => {
                 let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));
                 Key::copy_all(&names.iter().map(pair).collect::<Result<Vec<_>>>()?)
             }
-            _ => Err(SqlError::internal("drafts must lie beside their files")),
+            _ => Err(SqlError::internal("drafts must lie beside their files").into()),
         }
     }
 
@@ -135,12 +135,11 @@ impl Place {
         }
     }
 
-    /// Whether a draft has surely not been published. In a bucket that is never sure: publishing copies it, and the store
-    /// may have made a copy whose answer was lost, or may yet make it.
-    pub fn has_withheld(&self, draft: &str) -> bool {
+    /// Whether a draft is still here. In a bucket it always is, since publishing copies it.
+    pub fn still_has(&self, draft: &str) -> bool {
         match self {
             Place::Local(path) => path.join(draft).exists(),
-            Place::Remote(_) => false,
+            Place::Remote(_) => true,
         }
     }
 
