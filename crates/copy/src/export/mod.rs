@@ -141,10 +141,10 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         !is_in_doubt && drafts.iter().all(|draft| source.still_has(draft))
     } else {
         // A copy that the store is still making fails once its draft is gone.
-        let _ = source.remove_all();
+        let may_yet_appear = source.remove_all().is_err() && is_in_doubt;
         let success = has_begun_success.then_some(SUCCESS);
         let mut made = success.into_iter().chain(names.iter().map(|(_, name)| name.as_str()));
-        made.all(|name| destination.remove(name).is_ok())
+        made.all(|name| destination.remove(name).is_ok()) && !may_yet_appear
     };
     if is_undone {
         return Err(error);
