@@ -12,9 +12,7 @@ The leader was held up for 2 to 9 s at a time, over and over, so it kept its ter
 
 **Cost.** If there is no leader and a coordinator is starved, `status` says so after 63 s, and not 23.
 
-## What remains
+## What remained
 
 The next run, at a load of up to 480 and with the further looks, still exited with 1. Every look was answered, the slowest after 38 s. But in 8 the leader, which was held up for up to 7 s at a time, called 5 to 55 of the 384 copies `silent`.
-That is what the word means: it had no report from them that was under 12 s old, or its last call to them had failed. The logs do not say which. Nothing was moved.
-A longer roll call would help, and was not made: beside a copy that is really paused, it would outlast the 3 s that `status` gives a leader that is no longer starved.
-It has no test. The leader must be held up within its roll call, which is a matter of chance, and a copy that a test holds back is rightly called silent.
+That was [another bug](bug-a-leader-that-is-held-up-calls-live-copies-silent.md), and has since been mended.

@@ -16,8 +16,9 @@ use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
 use protocol::{ClusterLayout, ClusterState, Command, Member, Patience, Place, Watermark};
-use tokio::time::timeout;
+use tokio::time::{Instant, timeout};
 
+use crate::listening::{Listening, await_answer};
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
@@ -231,19 +232,28 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
 impl Leader {
     /// The copies as the latest heartbeats found them.
     pub fn roster(&self) -> Roster {
+        self.roster_at(Instant::now())
+    }
+
+    /// The time since `at` is not counted as silence.
+    fn roster_at(&self, at: Instant) -> Roster {
         let applied = self.applied();
         let heartbeats = &self.heartbeats;
         let mut roster = Roster::of(&applied.state);
         for copy in &mut roster.copies {
-            copy.is_up = match member_at(&applied.state, copy.segment, copy.place) {
-                Some(member) => heartbeats.is_answering(copy.segment, member),
-                None => heartbeats.answered_last_call((copy.segment, copy.place)),
-            };
+            copy.is_up = self.was_up(at, &applied.state, (copy.segment, copy.place));
             // A copy that answers and has not been promoted lacks commits, and must not pass for a working primary.
             copy.is_primary &= copy.is_member || !copy.is_up;
-            copy.is_in_sync = copy.is_member && heartbeats.has_two_whole_copies(&applied.state, copy.segment);
+            copy.is_in_sync = copy.is_member && heartbeats.had_two_whole_copies(at, &applied.state, copy.segment);
         }
         roster
+    }
+
+    fn was_up(&self, at: Instant, state: &ClusterState, copy @ (segment, place): (SegmentId, Place)) -> bool {
+        match member_at(state, segment, place) {
+            Some(member) => self.heartbeats.was_answering(at, segment, member),
+            None => self.heartbeats.answered_last_call(copy),
+        }
     }
 
     /// Starts a dropped copy again if its segment has no primary. Its host has kept the folder, which may be the last
@@ -258,12 +268,13 @@ impl Leader {
     /// Unlike the status, which gives a copy the benefit of the doubt while the cluster runs late, this takes no silence
     /// for an answer.
     async fn finds_two_whole_members(&self, segment: SegmentId) -> bool {
-        let asked = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE).await;
+        // Nothing is lost by a no, so it is not worth any overtime.
+        let asked = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE, |_, _| true).await.began;
         let state = &self.applied().state;
         let membership = state.membership(segment);
         let has_answered = |member: Member| self.heartbeats.has_answered_since((segment, member.place), asked);
         [membership.primary, membership.mirror].into_iter().all(|member| member.is_some_and(has_answered))
-            && self.heartbeats.has_two_whole_copies(state, segment)
+            && self.heartbeats.had_two_whole_copies(Instant::now(), state, segment)
     }
 
     async fn cluster_status(&self) -> Result<ClusterStatus> {
@@ -272,17 +283,22 @@ impl Leader {
         // The caller waits longer only for a leader that is itself starved.
         let limit = Patience::given(peers.punctuality.own_lateness()).stretch(STANDBY_PATIENCE);
         let if_answering = async |peer| {
-            let (term, _) =
-                tokio::join!(timeout(limit, self.log.term_of(peer)), timeout(limit, self.share_verdict(peer)));
-            term.ok()?.map(|_| peer)
+            let term = await_answer(limit, || self.log.term_of(peer));
+            let (term, _) = tokio::join!(term, timeout(limit, self.share_verdict(peer)));
+            term.map(|_| peer)
         };
         let standbys = join_all(peers.others().map(if_answering));
-        let (standbys, asked) = tokio::join!(standbys, self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE));
-        let mut roster = self.roster();
         // While the whole cluster is running late, missing the roll call says nothing about a copy.
-        if self.heartbeats.patience().is_ordinary() {
+        let is_running_late = || !self.heartbeats.patience().is_ordinary();
+        let is_excused = |copy, roll_call: Listening| {
+            is_running_late() && self.was_up(roll_call.until(), &self.applied().state, copy)
+        };
+        let roll_call = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE, is_excused);
+        let (standbys, roll_call) = tokio::join!(standbys, roll_call);
+        let mut roster = self.roster_at(roll_call.until());
+        if !is_running_late() {
             for copy in &mut roster.copies {
-                copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), asked);
+                copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), roll_call.began);
             }
         }
         let standbys = standbys.into_iter().flatten().collect();

@@ -21,6 +21,7 @@ use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::listening::Listening;
 use crate::{Leader, SupportedVersions};
 
 /// Longer than any silence that the failure detector tolerates, so that a slow answer is never thrown away.
@@ -54,6 +55,7 @@ struct Contact {
     /// When the latest call that has ended was made.
     asked_at: Option<Instant>,
     answered: bool,
+    refused: bool,
 }
 
 impl HeartbeatDriver {
@@ -86,8 +88,13 @@ impl HeartbeatDriver {
     }
 
     pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
+        self.was_answering(Instant::now(), segment, member)
+    }
+
+    /// The time since `at` is not counted as silence.
+    pub fn was_answering(&self, at: Instant, segment: SegmentId, member: Member) -> bool {
         self.answered_last_call((segment, member.place))
-            && self.detector.lock().is_answering(self.now(), segment, member)
+            && self.detector.lock().is_answering(self.time_of(at), segment, member)
     }
 
     pub fn readable_mirror(&self, state: &ClusterState, segment: SegmentId) -> Option<Member> {
@@ -103,8 +110,8 @@ impl HeartbeatDriver {
         self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered && contact.asked_at >= Some(since))
     }
 
-    pub fn has_two_whole_copies(&self, state: &ClusterState, segment: SegmentId) -> bool {
-        self.detector.lock().has_two_whole_copies(self.now(), state, segment)
+    pub fn had_two_whole_copies(&self, at: Instant, state: &ClusterState, segment: SegmentId) -> bool {
+        self.detector.lock().has_two_whole_copies(self.time_of(at), state, segment)
     }
 
     pub fn check_watermark(&self, state: &ClusterState, segment: SegmentId, host: HostId, watermark: Watermark) {
@@ -151,15 +158,28 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
-    /// Calls every copy now, and waits until each has answered or refused, or for `patience`. Returns when it began.
-    pub async fn call_the_roll(&self, patience: Duration) -> Instant {
-        let began = Instant::now();
+    /// Calls every copy now, and listens until each has answered or refused, or for `patience`.
+    ///
+    /// If the leader is held up meanwhile, that takes longer by the clock. It does so only for the copies that `is_excused`
+    /// does not vouch for.
+    pub async fn call_the_roll(&self, patience: Duration, is_excused: impl Fn(CopyId, Listening) -> bool) -> Listening {
+        let mut listening = Listening::begin();
         self.contacts.lock().values().for_each(|contact| contact.call_now.notify_one());
-        let is_complete = || self.contacts.lock().values().all(|contact| contact.asked_at >= Some(began));
-        while !is_complete() && began.elapsed() < patience {
-            sleep(Duration::from_millis(5)).await;
+        while !listening.has_lasted(patience) {
+            let is_overtime = listening.began.elapsed() >= patience;
+            if self.awaited_copies(listening).into_iter().all(|copy| is_overtime && is_excused(copy, listening)) {
+                break;
+            }
+            listening.listen().await;
         }
-        began
+        listening
+    }
+
+    fn awaited_copies(&self, listening: Listening) -> Vec<CopyId> {
+        // A call can time out through the fault of a leader that is held up. Another follows at once.
+        let is_conclusive = |contact: &Contact| contact.answered || contact.refused || !listening.was_held_up();
+        let is_awaited = |contact: &Contact| contact.asked_at < Some(listening.began) || !is_conclusive(contact);
+        self.contacts.lock().iter().filter(|(_, contact)| is_awaited(contact)).map(|(copy, _)| *copy).collect()
     }
 
     async fn call_times_out(&self, asked_at: Instant) {
@@ -179,7 +199,11 @@ impl HeartbeatDriver {
 
     /// The time as the failure detector and the gate count it.
     pub fn now(&self) -> Duration {
-        self.started_at.get().map_or(Duration::ZERO, Instant::elapsed)
+        self.time_of(Instant::now())
+    }
+
+    fn time_of(&self, instant: Instant) -> Duration {
+        self.started_at.get().map_or(Duration::ZERO, |started_at| instant.saturating_duration_since(*started_at))
     }
 }
 
@@ -250,6 +274,7 @@ impl Leader {
                 () = heartbeats.call_times_out(asked_at) => None,
             };
             let answered = matches!(report, Some(Ok(_)));
+            let refused = report.is_none() && network.was_refused(&address, Heartbeat::LANE);
             match report {
                 Some(Ok(report)) => heartbeats.detector.lock().heard(heartbeats.now(), segment, place, report),
                 Some(Err(declined)) => {
@@ -260,13 +285,11 @@ impl Leader {
                         continue;
                     }
                 }
-                None if network.was_refused(&address, Heartbeat::LANE) => {
-                    heartbeats.detector.lock().refused(segment, place)
-                }
+                None if refused => heartbeats.detector.lock().refused(segment, place),
                 None => {}
             }
             if let Some(contact) = heartbeats.contacts.lock().get_mut(&(segment, place)) {
-                (contact.asked_at, contact.answered) = (Some(asked_at), answered);
+                (contact.asked_at, contact.answered, contact.refused) = (Some(asked_at), answered, refused);
             }
             let _due = timeout(if answered { HEARTBEAT } else { REDIAL_INTERVAL }, call_now.notified()).await;
         }
@@ -340,5 +363,96 @@ impl Leader {
             }
             gate.lock().reopen();
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::Slot;
+    use model::codec::{Format, Sampler};
+    use protocol::Incarnation;
+
+    use super::*;
+
+    const PATIENCE: Duration = Duration::from_millis(1200);
+    const MEMBER: Member = Member { place: Place { host: HostId(0), slot: Slot(0) }, incarnation: Incarnation(1) };
+    const COPY: CopyId = (SegmentId(0), MEMBER.place);
+
+    fn driver() -> HeartbeatDriver {
+        let driver = HeartbeatDriver::new();
+        driver.start_clock(None);
+        driver.contacts.lock().insert(COPY, Contact::default());
+        driver
+    }
+
+    /// Keeps the test's only thread, and then gives the roll call a turn.
+    async fn hold_up_the_leader() {
+        std::thread::sleep(Duration::from_secs(2));
+        sleep(Duration::from_millis(1)).await;
+    }
+
+    fn end_call(driver: &HeartbeatDriver, answered: bool, refused: bool) {
+        if answered {
+            let report = Report { incarnation: MEMBER.incarnation, ..Report::sample(&mut Sampler::default()) };
+            driver.detector.lock().heard(driver.now(), COPY.0, COPY.1, report);
+        }
+        let contact = Contact { asked_at: Some(Instant::now()), answered, refused, ..Contact::default() };
+        driver.contacts.lock().insert(COPY, contact);
+    }
+
+    /// Whether the copy passes for up at the moment when the roll call ends.
+    async fn is_found_up(driver: &HeartbeatDriver, meanwhile: impl Future<Output = ()>) -> bool {
+        let look = async {
+            let roll_call = driver.call_the_roll(PATIENCE, |_, _| false).await;
+            driver.has_answered_since(COPY, roll_call.began) && driver.was_answering(roll_call.until(), COPY.0, MEMBER)
+        };
+        tokio::join!(biased; look, meanwhile).0
+    }
+
+    #[tokio::test]
+    async fn a_leader_that_is_held_up_before_it_reads_an_answer_waits_for_it() {
+        let driver = driver();
+        let meanwhile = async {
+            hold_up_the_leader().await;
+            end_call(&driver, true, false);
+        };
+        assert!(is_found_up(&driver, meanwhile).await);
+    }
+
+    #[tokio::test]
+    async fn an_answer_does_not_grow_stale_while_the_leader_is_held_up() {
+        let driver = driver();
+        let meanwhile = async {
+            end_call(&driver, true, false);
+            hold_up_the_leader().await;
+        };
+        assert!(is_found_up(&driver, meanwhile).await);
+    }
+
+    #[tokio::test]
+    async fn a_call_that_fails_while_the_leader_is_held_up_is_not_the_last_word() {
+        let driver = driver();
+        let meanwhile = async {
+            end_call(&driver, false, false);
+            hold_up_the_leader().await;
+            end_call(&driver, true, false);
+        };
+        assert!(is_found_up(&driver, meanwhile).await);
+    }
+
+    #[tokio::test]
+    async fn a_copy_whose_port_is_closed_is_not_waited_for() {
+        let driver = driver();
+        let meanwhile = async {
+            end_call(&driver, false, true);
+            hold_up_the_leader().await;
+            end_call(&driver, true, false);
+        };
+        assert!(!is_found_up(&driver, meanwhile).await);
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_never_answers_is_not_up() {
+        assert!(!is_found_up(&driver(), hold_up_the_leader()).await);
     }
 }

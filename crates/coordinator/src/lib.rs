@@ -39,6 +39,7 @@ mod history;
 mod layout;
 mod leader;
 mod leadership;
+mod listening;
 mod local_log;
 mod locks;
 mod raft;
