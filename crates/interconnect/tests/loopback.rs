@@ -254,6 +254,37 @@ async fn a_starved_peer_whose_kernel_still_acknowledges_has_no_stalled_link() {
     assert!(here.take_stalled_peers().is_empty());
 }
 
+#[tokio::test]
+async fn a_peer_that_is_too_starved_to_greet_a_dialler_has_no_stalled_link() {
+    let (here, _) = peer(1).await;
+    let starved = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+    let address = starved.local_addr().unwrap().to_string();
+    assert!(here.call(&address, &Halve(8)).await.is_err());
+    assert_eq!(here.take_unanswered_dials(), [address].into());
+    assert!(here.take_stalled_peers().is_empty());
+}
+
+#[tokio::test]
+async fn a_peer_whose_proof_arrives_and_whose_certificate_does_not_has_a_stalled_link() {
+    let dir = tempfile::tempdir().unwrap();
+    let folder = SecretsFolder::beside(&dir.path().join("cluster.toml"));
+    let loopback = ClusterConfig::loopback(ClusterId(1), 3, 1, 5432).unwrap();
+    let config = ClusterConfig { internal_tls: Some(true), ..loopback };
+    folder.make(&config, &[]).unwrap();
+    let credentials = Secrets::read(&folder.member_file()).unwrap().credentials(&config).unwrap();
+    let here = Network::new(credentials.clone());
+    let listener = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+    let address = listener.local_addr().unwrap().to_string();
+    let prove_and_say_no_more = async {
+        let (mut stream, _) = listener.accept().await.unwrap();
+        credentials.challenge(&mut stream, &address).await.unwrap();
+        stream
+    };
+    let (outcome, _still_open) = tokio::join!(here.call(&address, &Halve(8)), prove_and_say_no_more);
+    assert!(outcome.is_err());
+    assert_eq!(here.take_stalled_peers(), [address].into());
+}
+
 /// Holds this process's connections to `address` to 20 kB a second, as BBR does after a spell of loss.
 fn make_connections_crawl(address: &str) {
     use nix::libc::{SO_MAX_PACING_RATE, SOL_SOCKET, setsockopt};
