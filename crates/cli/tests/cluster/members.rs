@@ -8,11 +8,11 @@ use coordinator::CheckWatermark;
 use interconnect::{CallError, Credentials, Network};
 use model::call::{Address, Call, Lane};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Message, Sampler, Write};
-use model::config::ClusterConfig;
+use model::config::{ClusterConfig, Generations};
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, QueryId, SegmentId, Slot, SqlState, Term, TxnId};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
-use protocol::{Declined, Heartbeat, Membership, OpenTransactions, TermRecord, Watermark};
+use protocol::{Declined, Heartbeat, LayoutChange, Membership, OpenTransactions, TermRecord, Watermark};
 use testbed::{Cluster, Role, eventually};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -306,6 +306,69 @@ async fn a_raft_message_that_no_coordinator_could_have_sent_is_refused() {
         assert_eq!(member.call(&config.coordinator_address(standby), &heartbeat).await.is_ok(), is_possible);
     }
     cluster.await_status("that term has a leader", |status| status.healthy && status.term >= Some(term)).await;
+    cluster.assert_nothing_panicked();
+}
+
+/// The requests with which a standby opens a link and changes the layout, as they are on the wire.
+struct OpenLink {
+    attestation: Attestation,
+    sessions: Vec<()>,
+}
+
+struct Attestation {
+    term: Term,
+    fence: Fence,
+}
+
+struct Fence {
+    from: CoordinatorId,
+    generations: Generations,
+}
+
+struct Opened {
+    link: u64,
+}
+
+struct ChangeLayout {
+    link: u64,
+    change: LayoutChange,
+}
+
+model::declare_format!(call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<()> });
+model::declare_format!(struct Attestation { 0 => term: Term, 1 => fence: Fence });
+model::declare_format!(struct Fence { 0 => from: CoordinatorId, 1 => generations: Generations });
+model::declare_format!(struct Opened { 0 => link: u64 });
+model::declare_format!(call ChangeLayout { 0 => link: u64, 1 => change: LayoutChange });
+
+impl Call for OpenLink {
+    type Reply = Opened;
+    const NAME: &'static str = "leader.open_link";
+    const LANE: Lane = Lane::Control;
+}
+
+impl Call for ChangeLayout {
+    type Reply = model::Result<()>;
+    const NAME: &'static str = "leader.change_layout";
+    const LANE: Lane = Lane::Control;
+}
+
+#[tokio::test]
+async fn a_request_to_move_a_coordinator_that_does_not_exist_is_refused() {
+    let (cluster, config, credentials) = start(&[]).await;
+    let member = Network::new(credentials);
+    // The standby whose name this borrows may take its link back at any time.
+    let outcome = eventually("the leader has considered it", async || {
+        let status = cluster.await_health().await;
+        let id_of = |role| CoordinatorId(status.one(role).host[1..].parse().unwrap());
+        let leader = config.motion_address(id_of(Role::Coordinator));
+        let fence = Fence { from: id_of(Role::Standby), generations: config.generations() };
+        let attestation = Attestation { term: Term(status.term?), fence };
+        let Opened { link } = member.call(&leader, &OpenLink { attestation, sessions: Vec::new() }).await.ok()?;
+        let change = LayoutChange::MoveCoordinator { coordinator: CoordinatorId(3), from: HostId(0), to: HostId(1) };
+        member.call(&leader, &ChangeLayout { link, change }).await.ok()
+    })
+    .await;
+    assert_eq!(outcome.unwrap_err().message, "there is no such coordinator");
     cluster.assert_nothing_panicked();
 }
 
