@@ -209,6 +209,12 @@ SELECT a, name FROM tiny JOIN dim ON a < low WHERE low % 2 = 1;
 SET ledgerline.force_probes = on;
 -- does not fire: emptiness_probes
 SELECT a, name FROM tiny LEFT JOIN dim ON a < low AND low % 2 = 1;
+SET ledgerline.force_probes = on;
+-- fires: emptiness_probes
+WITH d AS MATERIALIZED (SELECT * FROM dim) SELECT a, name FROM tiny JOIN d ON a < low WHERE low % 2 = 1 UNION ALL SELECT id, name FROM d;
+SET ledgerline.force_probes = on;
+-- does not fire: emptiness_probes
+WITH d AS MATERIALIZED (SELECT * FROM dim LIMIT 100) SELECT a, name FROM tiny JOIN d ON a < low WHERE low % 2 = 1 UNION ALL SELECT id, name FROM d;
 SET ledgerline.force_mirrors = on;
 -- fires: mirror_reads
 SELECT count(*) FROM fact JOIN dim ON d = dim.id;
