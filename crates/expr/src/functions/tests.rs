@@ -143,6 +143,22 @@ fn no_value_makes_a_cast_panic() {
     }
 }
 
+/// Each multiplication passes a preemption point, and a watcher is asked at most once at each.
+#[test]
+fn a_factorial_that_is_too_large_is_refused_before_it_is_computed() {
+    let factorial = call("factorial", vec![Expr::bigint(32_178)]).unwrap();
+    let looks = std::cell::Cell::new(0);
+    let count_look = || {
+        looks.set(looks.get() + 1);
+        Ok(())
+    };
+    let evaluate = || evaluate_constant(&factorial, &Context::default());
+    let outcome = memory::watching(&count_look, || memory::Account::standalone(1 << 30).guarded(evaluate));
+    assert_eq!(outcome.unwrap_err().state, SqlState::NUMERIC_VALUE_OUT_OF_RANGE);
+    // The evaluator has points of its own: at its start, at both nodes, and at the row.
+    assert!(looks.get() <= 4, "it looked {} times", looks.get());
+}
+
 /// The planner's estimates go by meanings, so an overload without its name's meaning would be estimated blindly.
 #[test]
 fn every_overload_of_these_names_declares_a_meaning() {
