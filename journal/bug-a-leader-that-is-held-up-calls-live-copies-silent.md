@@ -10,7 +10,24 @@ It then judged each report's age by the clock too. The failure detector leaves s
 The standbys are asked in the same way. No limit is longer, so a leader that is no longer starved still answers within the 3 s that `status` gives it.
 
 **Tests.** Those in `coordinator/src/heartbeats.rs` and `listening.rs`, which hold up the leader's only thread within a roll call.
+By hand, the coordinators were paused for 1.8 s within a roll call that a mirror answered just afterwards. Five looks of five were unhealthy before, and none now. A paused mirror is still `silent` after 1.2 s, and a killed one `down` at once.
 
 **Cost.** A leader that is starved takes up to 20 s more to answer, while some process would otherwise be called silent. On a punctual cluster there is none.
 
-**Limits.** A copy that a punctual leader does not hear is `silent`, even if it is only starved. So is one that is not heard within those 20 s.
+**Limits.** A copy that a punctual leader does not hear is `silent`, even if it is only starved. So is one that is not heard within those 20 s, and every process if the leader [takes over a minute](bug-status-gives-up-on-a-starved-leader.md).
+
+## Every run
+
+These were on a shared machine, at a load of 100 to 1,100 and with one busy disk. All but the first run from before the fix also logged each roll call.
+
+| Build | Busy loops | Further looks, every 2 s | Runs | Exited with 1 | Why |
+| --- | ---: | --- | ---: | ---: | --- |
+| Before | 6 | no | 4 | 1 | 18 copies were `silent` |
+| After | 6 | no | 4 | 1 | None was silent, but one was `failing` |
+| Before | 6 | yes | 2 | 2 | 17 of 141 looks called up to 236 copies `silent`, and one a standby |
+| After | 6 | yes | 1 | 0 | All 67 looks were healthy |
+| After | 6, and later a second such cluster on the same two cores | yes | 1 | stopped | For over three minutes, most looks got no answer from the leader |
+| Before | 12 | yes | 1 | 1 | Up to 22 copies were `failing`, and one look got no answer |
+| After, beside that run | 12 | yes | 1 | 1 | Up to 18 were `failing` in the same seconds, and members were then changed six times |
+
+So the script can still fail. The `failing` copies had not restarted, which leaves a call on the disk that was blocked for 5 s. That was not logged, but two clusters on different cores met it together.
