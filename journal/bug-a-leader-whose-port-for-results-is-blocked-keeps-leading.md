@@ -1,14 +1,18 @@
-# A leader whose port for results is blocked keeps leading
+# A leader whose port for results was blocked kept leading
 
 **Showed.** A firewall dropped what other hosts sent to that one port. Statements were run again and again, nothing committed for the 92 s that it lasted, and `status` said healthy. An independent review found it.
 
-**Cause.** The segments probe, and report, only the ports of copies. Nothing tries a coordinator's port for results, except the queries themselves.
+**Cause.** The segments probe, and report, only the ports of copies. Nothing tried a coordinator's port for results, except the queries themselves.
 
-**Not mended.** Two ways were weighed, and neither was built.
+**Fix.** Each coordinator dials that port of the other two, and hangs up. It is blocked once four dials in a row have failed, each followed by a prompt one to the control port, and until one passes.
+The kernel completes a dial by itself, so a busy, starved or paused process fails none. The coordinator is then unfit, as one that keeps dying is: it hands over, ends its sessions and refuses new ones, and `status` calls it failing.
+A standby tells the leader in the check-up's `keeps_dying`. No format changes, and an earlier build that is told so does the same.
 
-- The segments could report that host as blocked, which needs no new field. But the leader takes that for a cut, and parts every pair of copies across it. In a cluster of two hosts, a standby's closed port would then stop writes that work today.
-- The coordinators could try each other's ports. A standby has no field in which to tell the leader what it found, and [only segments](../docs/deploy.md#ports) are promised a way there.
+**What lost.** The segments could report that host as blocked. But the leader takes that for a cut, and parts every pair of copies across it. In a cluster of two hosts, a standby's closed port would then stop writes that work today.
+A trial that needs an answer from that port would need the sessions' threads, and so could take a saturated coordinator for a blocked one.
 
-So a report should name the coordinator, which would then be unfit. That takes a new format version.
+**Test.** The reproduction; `faults --only block_result_port`, for the leader and for a standby; two unit tests in `result_port.rs`.
 
-**Test.** The reproduction, which is expected to fail.
+**Cost.** The coordinators make six connections in every 4 s. It needs cluster version 3.
+
+**Not mended.** [A port that is blocked only for hosts without a coordinator](bug-a-port-for-results-that-only-plain-hosts-cannot-reach-goes-unnoticed.md).

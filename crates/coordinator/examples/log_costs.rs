@@ -25,6 +25,9 @@ fn main() -> Result<(), Box<dyn Error>> {
         let (credentials, dir) = (Credentials::new(config.cluster_id, b"key", None), dir.path().join(id.to_string()));
         let directory = model::directory::Directory::new(config.clone());
         let coordinator = runtime.block_on(Coordinator::start(config.clone(), directory, credentials, id, &dir))?;
+        // The others would take a closed port for a blocked one.
+        let results = Network::new(Credentials::new(config.cluster_id, b"key", None));
+        runtime.block_on(results.listen(&config.motion_address(id)))?;
         coordinators.push((coordinator, runtime));
     }
     Builder::new_current_thread().enable_all().build()?.block_on(async {

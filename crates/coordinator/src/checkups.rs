@@ -1,8 +1,9 @@
 //! Each coordinator asks all three how their work is going, as heartbeats ask the copies. Only the leader acts on the answers.
 //! The standbys ask too, because a leader that dies may win the next election, and cannot count its own deaths.
 //!
-//! A coordinator is *unfit* while its disk is stuck or failing and the other hosts' are not, while it keeps dying, or while
-//! large packets cannot pass between it and some primary. It still votes, but it gives up the leadership and its clients.
+//! A coordinator is *unfit* while its disk is stuck or failing and the other hosts' are not, while it keeps dying, while
+//! large packets cannot pass between it and some primary, or while its [port for results](crate::result_port) is blocked.
+//! It still votes, but it gives up the leadership and its clients.
 //! One that restarts should be known for that before its first client comes, so it is asked as it rejoins, and again as it links to the leader.
 //! A thread that waits for a disk cannot even end its session, so one whose disk stays stuck exits.
 
@@ -17,9 +18,10 @@ use model::{CommitNumber, CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Restarts};
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::{Instant, sleep, timeout};
 
 use crate::raft::Peers;
+use crate::result_port::{PortTrial, ResultPort};
 use crate::{Coordinator, Leader, Leadership};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -36,7 +38,7 @@ pub(crate) struct CheckUp {
     pub(crate) config_digest: ConfigDigest,
     /// Whether the caller leads, and finds the coordinator that it asks unfit.
     pub(crate) is_unfit: bool,
-    /// Whether the caller has seen that one keep dying.
+    /// Whether the caller has seen that one keep dying, or has found its port for results blocked. The remedy is the same.
     pub(crate) keeps_dying: bool,
 }
 
@@ -82,6 +84,29 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
     for other in peers.config.coordinator_ids() {
         tokio::spawn(keep_checking_on(other, peers.clone(), coordinator.clone()));
     }
+    for other in peers.others() {
+        tokio::spawn(keep_trying_result_port(other, peers.clone(), coordinator.checkups.clone()));
+    }
+}
+
+async fn keep_trying_result_port(other: CoordinatorId, peers: Arc<Peers>, checkups: Arc<Checkups>) {
+    loop {
+        sleep(checkups.with_record(other, |record, _| record.result_port.next_trial_in())).await;
+        if !version::allows(FormatVersion::V3) {
+            continue;
+        }
+        let config = peers.directory.current();
+        let address = config.motion_address(other);
+        let trial = PortTrial::make(&address, &config.coordinator_address(other)).await;
+        let is_newly_blocked = checkups.with_record(other, |record, _| {
+            let was_blocked = record.result_port.is_blocked();
+            record.result_port.note(trial);
+            record.result_port.is_blocked() && !was_blocked
+        });
+        if is_newly_blocked {
+            tracing::warn!("coordinator {other} is up, but its port for query results, {address}, is blocked");
+        }
+    }
 }
 
 /// Until the cluster version allows the call it is refused, and nothing is known.
@@ -90,7 +115,7 @@ async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: 
     let config_digest = peers.config.digest();
     loop {
         let is_unfit = matches!(coordinator.leadership(), Leadership::Here(leader) if leader.is_unfit(other));
-        let keeps_dying = checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
+        let keeps_dying = checkups.with_record(other, |record, now| record.is_seen_to_fail(now));
         let call = CheckUp { config_digest, is_unfit, keeps_dying };
         let asked_at = Instant::now();
         let vitals = peers.call(other, &call, CALL_TIMEOUT).await.ok();
@@ -99,7 +124,7 @@ async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: 
         if vitals.is_some() {
             checkups.last_answered.send_modify(|checks| _ = checks.insert(other, asked_at));
         }
-        let has_news = !keeps_dying && checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
+        let has_news = !keeps_dying && checkups.with_record(other, |record, now| record.is_seen_to_fail(now));
         if !has_news {
             let wait = if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL };
             let _or_it_is_due = timeout(wait, peers.check_soon[usize::from(other.0)].notified()).await;
@@ -128,7 +153,8 @@ impl Checkups {
 #[derive(Default)]
 struct Record {
     restarts: Restarts,
-    is_said_to_keep_dying: bool,
+    result_port: ResultPort,
+    is_said_to_fail: bool,
     disk_trouble: Duration,
     /// A commit that this coordinator has had for `checks_behind` checks.
     due: CommitNumber,
@@ -136,8 +162,13 @@ struct Record {
 }
 
 impl Record {
-    fn keeps_dying(&self, now: Duration) -> bool {
-        self.is_said_to_keep_dying || self.restarts.keeps_dying(now)
+    /// Whether this coordinator has itself seen one of the faults that the other cannot see. Only that is passed on, so no rumour lasts.
+    fn is_seen_to_fail(&self, now: Duration) -> bool {
+        self.restarts.keeps_dying(now) || self.result_port.is_blocked()
+    }
+
+    fn is_known_to_fail(&self, now: Duration) -> bool {
+        self.is_said_to_fail || self.is_seen_to_fail(now)
     }
 
     fn note(&mut self, now: Duration, vitals: Option<Vitals>, applied_here: CommitNumber) {
@@ -149,7 +180,7 @@ impl Record {
         }
         if let Some(vitals) = vitals {
             self.restarts.heard(now, vitals.incarnation);
-            self.is_said_to_keep_dying = vitals.keeps_dying;
+            self.is_said_to_fail = vitals.keeps_dying;
             self.disk_trouble = vitals.disk_trouble;
         }
     }
@@ -168,20 +199,20 @@ impl Leader {
         let _or_it_is_out_of_reach = timeout(FRESH_CHECK_PATIENCE, answered).await;
     }
 
-    /// Whether it has won an election though it keeps dying, and so will end its sessions as soon as it has handed over.
+    /// Whether it has won an election though it is known to fail, and so will end its sessions as soon as it has handed over.
     pub async fn is_about_to_give_way(&self) -> bool {
         let me = self.log.peers.me;
         if !self.checkups.last_answered.borrow().contains_key(&me) {
             self.check_afresh(me).await;
         }
-        self.checkups.with_record(me, |record, now| record.keeps_dying(now)) && self.fit_standby().await.is_some()
+        self.checkups.with_record(me, |record, now| record.is_known_to_fail(now)) && self.fit_standby().await.is_some()
     }
 
     /// Whether a coordinator should neither lead nor take clients.
     pub fn is_unfit(&self, coordinator: CoordinatorId) -> bool {
-        let (keeps_dying, disk_trouble) =
-            self.checkups.with_record(coordinator, |record, now| (record.keeps_dying(now), record.disk_trouble));
-        keeps_dying || self.heartbeats.is_unfit_for_sessions(self.layout().coordinator_host(coordinator), disk_trouble)
+        let (fails, disk_trouble) =
+            self.checkups.with_record(coordinator, |record, now| (record.is_known_to_fail(now), record.disk_trouble));
+        fails || self.heartbeats.is_unfit_for_sessions(self.layout().coordinator_host(coordinator), disk_trouble)
     }
 
     /// Whether `status` should say that a coordinator is not doing its work, whether or not another could do better.
