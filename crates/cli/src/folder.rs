@@ -13,6 +13,7 @@
 //!        logs/segment-3.log
 //!        run/segment-3.lock
 //!        run/segment-3.error       why it last stopped, until it has been running again for a while
+//!        run/segment-3.hung        its pid, while its work on the load folder hangs
 //! ```
 //!
 //! Invariant: a process holds a POSIX lock on its file in `run/` for as long as it lives. The kernel names the holder,
@@ -39,6 +40,7 @@ use crate::layout_file;
 
 pub const CONFIG_FILE: &str = "cluster.toml";
 const TRASH: &str = "trash";
+const HUNG_SUFFIX: &str = ".hung";
 /// A log of this size is set aside, in place of the one before.
 const LOG_BYTES: u64 = 16 << 20;
 
@@ -73,6 +75,7 @@ impl fmt::Display for Process {
 /// What a process has left on disk for `status`.
 #[derive(Clone, Default)]
 pub struct Notes {
+    /// Why it last stopped. A host process has one only while work on its load folder hangs.
     pub error: Option<String>,
     pub last_scrub: Option<SystemTime>,
 }
@@ -259,6 +262,25 @@ impl HostFolder {
         let _ = fs::remove_file(self.error_path(process));
     }
 
+    /// Leaves word for `status` of whether the caller's work on the load folder hangs.
+    pub fn record_hung_load_folder(&self, process: Process, hangs: bool) -> io::Result<()> {
+        let path = self.0.join(format!("run/{process}{HUNG_SUFFIX}"));
+        if hangs {
+            return fs::write(path, std::process::id().to_string());
+        }
+        fs::remove_file(path).or_else(|error| if error.kind() == io::ErrorKind::NotFound { Ok(()) } else { Err(error) })
+    }
+
+    /// The word of a process that has since ended counts for nothing.
+    fn has_hung_load_folder(&self) -> bool {
+        let run = self.0.join("run");
+        let is_current = |name: &String| {
+            let process = Process::parse(name.strip_suffix(HUNG_SUFFIX)?).filter(|it| *it != Process::Host)?;
+            Some(fs::read_to_string(run.join(name)).ok()?.parse() == Ok(self.pid_of(process)?))
+        };
+        names_in(&run).iter().flatten().any(|name| is_current(name) == Some(true))
+    }
+
     /// What the folder says of its coordinators and copies, whether or not they are running.
     pub fn notes(&self) -> Vec<(Process, Notes)> {
         let notes_of = |process| Notes {
@@ -269,7 +291,9 @@ impl HostFolder {
             },
         };
         let names = names_in(&self.0).unwrap_or_default();
-        names.iter().filter_map(|name| Process::parse(name)).map(|process| (process, notes_of(process))).collect()
+        let children = names.iter().filter_map(|name| Process::parse(name)).map(|process| (process, notes_of(process)));
+        let hang = || (Process::Host, Notes { error: Some("its load folder hangs".to_owned()), last_scrub: None });
+        children.chain(self.has_hung_load_folder().then(hang)).collect()
     }
 
     fn error_path(&self, process: Process) -> PathBuf {

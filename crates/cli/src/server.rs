@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, Result, bail, ensure};
 use coordinator::{Coordinator, Leadership};
 use interconnect::Network;
-use memory::Broker;
+use memory::{Broker, FolderWatch};
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot};
@@ -84,8 +84,12 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let dir = folder.dir_of(process);
     // Where copies queue for cores, a second thread for sockets only adds wake-ups.
     let is_crowded = config.segments_on_machine_of(host) > std::thread::available_parallelism()?.get();
+    let has_load_folder = config.load_folder_of(host).is_some();
     let directory = directory_in(&folder, config)?;
     let runtime = runtime("io", if is_crowded { 1 } else { SEGMENT_IO_THREADS }).build()?;
+    if has_load_folder {
+        runtime.spawn(keep_watching_the_load_folder(folder.clone(), process));
+    }
     // On this thread, each of the copy's timers and heartbeats would wake a second thread.
     let serving = runtime.spawn(segment::run(segment::Settings { directory, credentials, segment, host, slot, dir }));
     let Err(error) = runtime.block_on(serving)?;
@@ -127,6 +131,9 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let disk_failure = spill_disk_failure(broker.clone());
         control.spawn(memory::keep_watching(tokio::time::sleep));
         control.spawn(keep_trying_the_disk(broker.clone()));
+        if config.load_folder.is_some() {
+            control.spawn(keep_watching_the_load_folder(folder.clone(), process));
+        }
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
@@ -163,6 +170,21 @@ async fn keep_trying_the_disk(broker: Arc<Broker>) {
         tokio::time::sleep(if memory::is_disk_in_doubt() { DISK_CHECK_INTERVAL } else { DISK_TRIAL_INTERVAL }).await;
         let broker = broker.clone();
         let _ = tokio::task::spawn_blocking(move || broker.try_spill_disk(true)).await;
+    }
+}
+
+async fn keep_watching_the_load_folder(folder: HostFolder, process: Process) {
+    let mut watch = FolderWatch::default();
+    // An earlier process may have had the same pid, so the first look is always recorded.
+    let mut recorded = None;
+    loop {
+        let hangs = watch.look();
+        if recorded != Some(hangs) {
+            let folder = folder.clone();
+            let record = tokio::task::spawn_blocking(move || folder.record_hung_load_folder(process, hangs));
+            recorded = matches!(record.await, Ok(Ok(()))).then_some(hangs);
+        }
+        tokio::time::sleep(FolderWatch::LOOK_EVERY).await;
     }
 }
 

@@ -33,7 +33,7 @@ static SERIALS: AtomicU64 = AtomicU64::new(0);
 static FINDINGS: Mutex<Findings> = Mutex::new(Findings::NONE);
 
 thread_local! {
-    static THREAD_ID: u32 = nix::unistd::gettid().as_raw() as u32;
+    pub(crate) static THREAD_ID: u32 = nix::unistd::gettid().as_raw() as u32;
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

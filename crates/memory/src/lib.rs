@@ -19,7 +19,7 @@
 //!
 //! Work that may be unwound for want of memory may also be stopped by a cancel, or made to wait: see `preemption`.
 //!
-//! `disk_watch` is here because spill files are the lowest layer that uses the disk.
+//! `disk_watch` is here because spill files are the lowest layer that uses the disk. `folder_watch` does the like for the load folder.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -34,6 +34,7 @@ compile_error!("the memory guard stops a query by unwinding it, so Ledgerline ca
 mod broker;
 mod caching;
 mod disk_watch;
+mod folder_watch;
 mod global;
 mod guard;
 mod heap;
@@ -55,6 +56,7 @@ mod weighing;
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_in_doubt, keep_watching, watched};
+pub use folder_watch::{FolderWatch, watched_on_folder};
 pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;

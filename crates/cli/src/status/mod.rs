@@ -44,7 +44,7 @@ pub struct Status {
     /// The leader's, or else that of any coordinator that is running.
     pub console: String,
     /// Every process is up, and every segment has two whole copies without known damage, and no third that is
-    /// still standing in.
+    /// still standing in. No load folder hangs.
     pub healthy: bool,
     pub takes_writes: bool,
     /// Why the leader refuses every statement, and what to do about it.
@@ -62,6 +62,9 @@ pub struct Status {
     /// Whom a restarted coordinator or a segment without a primary waits for, and what to do about it.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub waiting: Vec<String>,
+    /// The hosts on which some statement's work on the load folder hangs.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub hung_load_folders: Vec<String>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
@@ -93,6 +96,8 @@ pub struct ProcessStatus {
     backfill: Option<Backfill>,
     #[serde(skip)]
     health: Option<ProcessHealth>,
+    #[serde(skip)]
+    has_hung_load_folder: bool,
     #[serde(skip)]
     process: Process,
 }
@@ -187,13 +192,17 @@ impl Status {
         let error = cluster_status.as_ref().and_then(|cluster_status| cluster_status.error.as_ref());
         let error = error.map(|error| format!("{}. {}", error.message, error.hint.as_deref().unwrap_or_default()));
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
+        let hung = processes.iter().filter(|process| process.has_hung_load_folder);
+        let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();
         Status {
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
             jdbc_url: config.jdbc_url(),
             console: config
                 .console_url(leader.or_else(|| config.coordinator_ids().find(is_running)).unwrap_or_default()),
-            healthy: error.is_none() && processes.iter().all(|process| process.state == State::Up),
+            healthy: error.is_none()
+                && hung_load_folders.is_empty()
+                && processes.iter().all(|process| process.state == State::Up),
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
             version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
@@ -204,6 +213,7 @@ impl Status {
             term: cluster_status.map(|cluster_status| cluster_status.term.0),
             epoch: roster.epoch.0,
             waiting,
+            hung_load_folders,
             processes,
             leader,
             layout,
@@ -291,7 +301,8 @@ fn processes_of(
             dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
             memory_cap_bytes: cap.0,
             state,
-            error: error.filter(|_| matches!(state, State::Silent | State::Down)),
+            has_hung_load_folder: process == Process::Host && error.is_some(),
+            error: error.filter(|_| process != Process::Host && matches!(state, State::Silent | State::Down)),
             last_scrub,
             damaged_files: None,
             backfill: None,

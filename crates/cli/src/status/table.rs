@@ -39,6 +39,12 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {
         paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
     }
+    if !status.hung_load_folders.is_empty() {
+        let hosts = status.hung_load_folders.iter().take(MOST_TROUBLES).join(", ");
+        let more = if status.hung_load_folders.len() > MOST_TROUBLES { " and others" } else { "" };
+        paragraphs
+            .push(format!("The load folder hangs on {hosts}{more}. Loads and exports of files wait for its server."));
+    }
     paragraphs.extend((!status.waiting.is_empty()).then(|| status.waiting.join("\n")));
     paragraphs.extend(status.error.iter().map(|error| format!("Error: {error}")));
     let Status { dsn, balanced_dsn, jdbc_url, console, .. } = status;
