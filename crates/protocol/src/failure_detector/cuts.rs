@@ -50,7 +50,8 @@ impl Cuts {
         let wait = sightings.patience().stretch(PROBE_SILENCE) - PROBE_SILENCE;
         let believed = self.reported_since.iter().filter(|(_, since)| now >= **since + wait);
         self.last_reported.extend(believed.map(|(cut, _)| (*cut, now)));
-        self.last_reported.retain(|_, reported| now < *reported + REMEMBERED);
+        // A cut that is reported anew has that wait before it, and must not be forgotten meanwhile.
+        self.last_reported.retain(|_, reported| now < *reported + REMEMBERED + wait);
         self.last_blocked.extend(blocked.into_iter().map(|cut| (cut, now)));
         self.last_blocked.retain(|cut, reported| now < *reported + REMEMBERED && self.last_reported.contains_key(cut));
         self.benched = self.one_end_of_each(state);

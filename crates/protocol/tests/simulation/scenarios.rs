@@ -344,6 +344,31 @@ fn a_late_leader_believes_one_ends_cut_within_the_minute_and_through_a_pause() {
 }
 
 #[test]
+fn a_late_leader_remembers_a_cut_whose_reports_lapse_for_a_moment() {
+    for seed in SEEDS {
+        let (mut world, _) = busy_cluster(seed, 6, 2);
+        let ends = [HostId(3), HostId(4 + seed as u16 % 2)];
+        let run_late = |world: &mut World, duration| {
+            let second = |_| {
+                world.leader_mut().note_own_lateness(seconds(3));
+                wait(world, 1);
+                !ends.iter().all(|host| has_primaries(world, *host))
+            };
+            Vec::from_iter((0..duration).map(second))
+        };
+        world.blocked_links.insert(ends.into());
+        assert!(run_late(&mut world, 30).ends_with(&[true]), "seed {seed}");
+        world.blocked_links.clear();
+        let mut is_avoided = run_late(&mut world, 7);
+        world.blocked_links.insert(ends.into());
+        is_avoided.extend(run_late(&mut world, 40));
+        assert!(!is_avoided.contains(&false), "seed {seed}");
+        world.blocked_links.clear();
+        assert!(run_late(&mut world, 45).ends_with(&[false]), "seed {seed}");
+    }
+}
+
+#[test]
 fn a_host_that_accuses_all_others_loses_only_its_own_roles() {
     for seed in SEEDS {
         let (mut world, _) = busy_cluster(seed, 4 + seed as u16 % 3, 2);
