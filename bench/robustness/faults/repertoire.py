@@ -14,7 +14,7 @@ from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patient_clients
 from promises.clients import now
 
-from .rig import HOSTS, PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
+from .rig import HOSTS, PORT, RESULT_PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
 COMMIT_STEPS = {
@@ -40,6 +40,12 @@ IDLE_HOST_SECONDS = 30
 SERIAL_INSERT = b"INSERT INTO numbered (n) SELECT n FROM seeds, generate_series(1, 100000) g WHERE md5((n + g)::text) < '001'"
 SERIAL_INSERTS = 2
 FROZEN_UNNOTICED_SECONDS = 5
+# More than a segment has threads for its queries.
+STUCK_LOADS = 6
+LOAD_ROWS = 1000
+# A statement is run again for a minute after a failure.
+BETWEEN_FAILURES_SECONDS = 63
+CURSOR_ROWS = 500_000
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
 OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
@@ -75,11 +81,20 @@ def deck(has_relays=False):
         "kill_everything": [DISKS],
         "flurry": [],
         "freeze_in_serial_insert": [["coordinator", "standby"], ["alone", "with its supervisor"], WORKLOADS],
+        "block_result_port": [WHOSE[:2], WORKLOADS],
+        "lose_coordinator": [WHOSE[:2], ["cut off", "unplugged"], WORKLOADS],
+        "hang_load_folder": [["every call", "reads"], WORKLOADS],
+        "hang_logs": [WORKLOADS],
+        "fail_again_after_a_minute": [WORKLOADS],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
     # One that has no variants is dealt twice.
     return [[name, *choice] for name, options in variants.items() for choice in (itertools.product(*options) if options else [(), ()])]
+
+
+def needs_load_folder(plan):
+    return any(name == "hang_load_folder" for name, *_ in plan)
 
 
 def scribble_on(path, random):
@@ -252,8 +267,9 @@ class Fault:
                 raise Stuck("the cluster is called healthy, though a host does no work")
             time.sleep(0.5)
 
-    def do_no_work(self, workload, fault, is_mended=lambda: False):
-        """A host answers heartbeats and does no work. That lasts until every client has been served since it was found out."""
+    @contextmanager
+    def serving_everyone(self, workload):
+        """Holds each client's wait to the promised time."""
         has_writers = workload == "with writers"
         self.line |= {"serves_everyone": True, "is_without_writers": not has_writers}
         if not has_writers:
@@ -261,14 +277,21 @@ class Fault:
             wait_for(lambda: all(line["op"] not in ("write", "acquire", "settle") for line in list(self.recording.in_flight.values())), 30)
             self.line["at"] = now()
         try:
-            with fault:
-                time.sleep(IDLE_HOST_SECONDS)
-                since, clients = now(), patient_clients(self.recording.lines, has_writers)
-                served = lambda: {line["client"] for line in self.recording.lines[-5000:] if line["began"] > since and is_served(line)}
-                wait_for(lambda: clients <= served(), PROMISED_RECOVERY + 1, every=0.5)
-                self.require_unhealthy(is_mended)
+            yield
         finally:
             self.recording.writers_rest.clear()
+
+    def await_everyone(self):
+        since, clients = now(), patient_clients(self.recording.lines, not self.line["is_without_writers"])
+        served = lambda: {line["client"] for line in self.recording.lines[-5000:] if line["began"] > since and is_served(line)}
+        wait_for(lambda: clients <= served(), PROMISED_RECOVERY + 1, every=0.5)
+
+    def do_no_work(self, workload, fault, is_mended=lambda: False):
+        """A host answers heartbeats and does no work. That lasts until every client has been served since it was found out."""
+        with self.serving_everyone(workload), fault:
+            time.sleep(IDLE_HOST_SECONDS)
+            self.await_everyone()
+            self.require_unhealthy(is_mended)
 
     def useless_disk(self, whose, trouble, workload):
         host = self.hit_host(self.host(whose))
@@ -321,6 +344,73 @@ class Fault:
                 if self.rig.status()["healthy"]:
                     raise Stuck("the cluster is called healthy, though a coordinator is frozen")
                 yield
+
+    def block_result_port(self, whose, workload):
+        self.do_no_work(workload, self.rig.blocking_port(self.hit_host(self.host(whose)), RESULT_PORT))
+
+    def lose_coordinator(self, whose, how, workload):
+        host = self.hit_host(self.host(whose))
+        links = [pair for other in HOSTS if other != host for pair in ((host, other), (other, host))]
+        self.do_no_work(workload, self.rig.cut(links) if how == "cut off" else self.rig.unplugged(host))
+
+    def hang_load_folder(self, what, workload):
+        """Its server dies under some loads, which are cancelled. No other client may notice, and loads must work once it is back."""
+        file = self.rig.disk("shared") / "hung" / "rows.csv"
+        file.parent.mkdir(exist_ok=True)
+        file.write_text("".join(f"{n}\n" for n in range(LOAD_ROWS)))
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+            session.execute("CREATE TABLE IF NOT EXISTS staged (n int) DISTRIBUTED BY (n)")
+
+            def load(seconds):
+                session.execute(f"SET statement_timeout = '{seconds}s'")
+                with suppress(psycopg.errors.QueryCanceled):
+                    return session.execute("COPY staged FROM 'hung' (FORMAT csv)").rowcount
+
+            @contextmanager
+            def hung_under_loads():
+                calls = "read,pread64" if what == "reads" else "read,pread64,%file"
+                with traced(self.rig.pids(*HOSTS), calls, "delay_enter=300s", file, file.parent):
+                    if not wait_for(lambda: all(load(2) is None for _ in range(STUCK_LOADS)), 30):
+                        raise Stuck("no load met the hang, so nothing was tested")
+                    yield
+
+            self.do_no_work(workload, hung_under_loads())
+            if load(PROMISED_RECOVERY) != LOAD_ROWS:
+                raise Stuck("the load folder is back, and loads do not work")
+
+    def hang_logs(self, workload):
+        """No line of any log can be written, and a failover gives every process some. That keeps no host from its work."""
+        logs = [log for host in HOSTS for log in self.rig.disk(host).glob("logs/*.log")]
+        victim = self.hit(self.having("primary"))
+        pids = set(self.rig.pids(*HOSTS)) - {victim["pid"]}
+        with self.serving_everyone(workload), traced(pids, "write,writev", "delay_enter=300s", *logs) as entered:
+            time.sleep(2)
+            with paused(victim["pid"]):
+                time.sleep(IDLE_HOST_SECONDS)
+                self.await_everyone()
+                self.line["missed"] = not entered.is_set()
+
+    def fail_again_after_a_minute(self, workload):
+        """One statement meets both failures, and sends no row in between. The second must get it a new period of retries."""
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+            session.execute(f"CREATE TABLE IF NOT EXISTS browsed AS SELECT n FROM generate_series(1, {CURSOR_ROWS}) n DISTRIBUTED BY (n)")
+            session.execute(f"SET statement_timeout = '{PROMISED_RECOVERY}s'; SET ledgerline.disabled_rules = 'mirror_reads'")
+            with self.serving_everyone(workload):
+                session.execute("BEGIN; DECLARE c CURSOR FOR SELECT n, md5(n::text), md5((-n)::text) FROM browsed; MOVE 10 IN c")
+                time.sleep(2)
+                kill(self.hit(self.having("primary"))["pid"])
+                time.sleep(BETWEEN_FAILURES_SECONDS)
+                primaries = [it for it in self.rig.await_health()["processes"] if it["role"] == "primary" and it["segment"] != self.segment]
+                kill(self.hit(self.random.choice(primaries))["pid"])
+                time.sleep(1)
+                try:
+                    outcome = session.execute("MOVE ALL IN c").statusmessage
+                except psycopg.Error as error:
+                    outcome = f"{error.sqlstate} {error}"
+                if outcome != f"MOVE {CURSOR_ROWS - 10}":
+                    raise Stuck(f"after two failures a minute apart, reading on gave {outcome}")
+                self.await_everyone()
+            session.execute("COMMIT")
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""

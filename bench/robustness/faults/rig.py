@@ -25,6 +25,7 @@ from promises.rights import WATCHWORD
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
 PORT = 5432
+RESULT_PORT = PORT + 2
 DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
 HEALTH_PATIENCE = 120
@@ -256,6 +257,21 @@ class Rig:
         sh(f"ip netns exec {host} nft 'table inet mtu {{ chain arriving {{ type filter hook input priority 0; {rule}; }}; }}'")
         yield
         sh(f"ip netns exec {host} nft delete table inet mtu")
+
+    @contextmanager
+    def blocking_port(self, host, port):
+        """For all that arrives at the host from the others."""
+        rule = f"ip saddr != {address(host)} tcp dport {port} drop"
+        sh(f"ip netns exec {host} nft 'table inet wall {{ chain arriving {{ type filter hook input priority 0; {rule}; }}; }}'")
+        yield
+        sh(f"ip netns exec {host} nft delete table inet wall")
+
+    @contextmanager
+    def unplugged(self, host):
+        """Unlike a cut, this keeps the clients from it too. They are told nothing."""
+        sh(f"ip link set port{host} nomaster")
+        yield
+        sh(f"ip link set port{host} master switch")
 
     @contextmanager
     def crashing(self, host, period):

@@ -24,6 +24,7 @@ import psycopg
 from promises.check import judge
 from promises.clients import Recording
 
+from .repertoire import needs_load_folder
 from .rig import HOSTS, Rig, Stuck
 from .trial import inflict_all
 
@@ -177,7 +178,7 @@ def summary(figures):
 
 
 def run(args, folder, seed, plan):
-    rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT), Random(seed)
+    rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT, has_load_folder=needs_load_folder(plan)), Random(seed)
     office, rounds, outages = Office(rig), [], []
     for host in HOSTS:
         rig.back_up(host)

@@ -9,7 +9,7 @@ import psycopg
 from promises.check import judge
 from promises.clients import Recording
 
-from .repertoire import Fault
+from .repertoire import Fault, needs_load_folder
 from .rig import HOSTS, Rig, Stuck, wait_for
 
 # History, so that a backfill takes long enough to be interrupted.
@@ -52,7 +52,8 @@ def is_paging(process):
 
 
 def run(args, folder, seed, plan):
-    rig, faults, problems = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host), [], []
+    rig = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host, has_load_folder=needs_load_folder(plan))
+    faults, problems = [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)
     with Recording(rig.dsn, rig.folder / "record.jsonl", seed, args.paged) as recording:
