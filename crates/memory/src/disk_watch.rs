@@ -138,18 +138,18 @@ fn is_blocked(thread: u32) -> bool {
     stat.rsplit_once(") ").is_none_or(|(_, fields)| !fields.starts_with('R'))
 }
 
-/// The calls that were under way at the last look.
+/// The calls that were under way at the last look, and whether each was found blocked.
 #[derive(Default)]
-struct Ages(Vec<(Call, Duration)>);
+struct Ages(Vec<(Call, Duration, bool)>);
 
 impl Ages {
     fn look(&mut self, calls: impl Iterator<Item = Call>, is_blocked: impl Fn(u32) -> bool) {
-        let age_of = |call: Call| match self.0.iter().find(|(known, _)| *known == call) {
-            Some((_, age)) if is_blocked(call.thread()) => *age + LOOK_EVERY,
-            Some((_, age)) => *age,
-            None => Duration::ZERO,
+        let look_at = |call: Call| match self.0.iter().find(|(known, ..)| *known == call) {
+            Some((_, age, _)) if is_blocked(call.thread()) => (call, *age + LOOK_EVERY, true),
+            Some((_, age, _)) => (call, *age, false),
+            None => (call, Duration::ZERO, false),
         };
-        self.0 = calls.map(|call| (call, age_of(call))).collect();
+        self.0 = calls.map(look_at).collect();
     }
 }
 
@@ -168,9 +168,10 @@ impl Findings {
         Findings { oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
 
     fn note_ages(&mut self, ages: &Ages) {
-        self.oldest = ages.0.iter().map(|(_, age)| *age).max().unwrap_or_default();
+        self.oldest = ages.0.iter().map(|(_, age, _)| *age).max().unwrap_or_default();
         self.aftermath = if self.oldest >= LONG_STALL { AFTERMATH } else { self.aftermath.saturating_sub(LOOK_EVERY) };
-        self.slow_run = if ages.0.iter().any(|(call, age)| !call.is_flush() && *age >= SLOW_CALL) {
+        let mut blocked = ages.0.iter().filter(|(.., is_blocked)| *is_blocked);
+        self.slow_run = if blocked.any(|(call, age, _)| !call.is_flush() && *age >= SLOW_CALL) {
             Some((self.slow_run.unwrap_or_default().0 + LOOK_EVERY, Duration::ZERO))
         } else {
             self.slow_run.map(|(sum, ago)| (sum, ago + LOOK_EVERY)).filter(|(_, ago)| *ago < SLOW_RUN_GAP)
@@ -216,6 +217,17 @@ mod tests {
     }
 
     #[test]
+    fn a_slow_call_adds_no_trouble_while_its_thread_waits_for_a_processor() {
+        let mut ages = Ages::default();
+        let mut findings = Findings::NONE;
+        for look in 0..=120 {
+            ages.look([Call::new(7, 0, DiskWork::Read)].into_iter(), |_| look <= 2);
+            findings.note_ages(&ages);
+        }
+        assert_eq!(findings.trouble(Instant::now()), SLOW_CALL);
+    }
+
+    #[test]
     fn slow_reads_add_up_and_neither_quick_reads_nor_slow_flushes_do() {
         assert_eq!(trouble_after(DiskWork::Read, 6, true), 40);
         assert_eq!(trouble_after(DiskWork::Read, 2, true), 0);
@@ -225,7 +237,7 @@ mod tests {
     #[test]
     fn some_trouble_lingers_after_a_long_stall() {
         let mut findings = Findings::NONE;
-        findings.note_ages(&Ages(vec![(Call::new(7, 0, DiskWork::Flush), Duration::from_secs(40))]));
+        findings.note_ages(&Ages(vec![(Call::new(7, 0, DiskWork::Flush), Duration::from_secs(40), true)]));
         let after_looks = |looks| {
             (0..looks).for_each(|_| findings.note_ages(&Ages::default()));
             findings.trouble(Instant::now()).as_secs()
