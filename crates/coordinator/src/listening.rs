@@ -53,8 +53,8 @@ impl Listening {
 }
 
 /// Listens for an answer for `patience`. The question may have a time limit of its own, so it is put again if it fails
-/// while this process is held up.
-pub async fn await_answer<T, F: Future<Output = Option<T>>>(patience: Duration, ask: impl Fn() -> F) -> Option<T> {
+/// while this process is held up, but only to make up for the time that was lost.
+pub async fn await_answer<T, F: Future<Output = Option<T>>>(mut patience: Duration, ask: impl Fn() -> F) -> Option<T> {
     let mut listening = Listening::begin();
     while !listening.has_lasted(patience) {
         let held_up_before = listening.held_up_for;
@@ -70,6 +70,7 @@ pub async fn await_answer<T, F: Future<Output = Option<T>>>(patience: Duration, 
         if answer.is_some() || listening.held_up_for == held_up_before {
             return answer;
         }
+        patience = patience.min(listening.began.elapsed());
     }
     None
 }
@@ -110,5 +111,19 @@ mod tests {
         };
         assert_eq!(await_answer(Duration::from_secs(1), ask).await, Some(()));
         assert_eq!(await_answer(Duration::from_millis(10), std::future::pending::<Option<()>>).await, None);
+    }
+
+    #[tokio::test]
+    async fn a_short_hold_up_does_not_double_the_wait_for_a_silent_peer() {
+        let (began, questions) = (Instant::now(), std::cell::Cell::new(0));
+        let ask = || async {
+            if questions.replace(questions.get() + 1) == 0 {
+                std::thread::sleep(2 * LONGEST_LOOK);
+                return None;
+            }
+            await_answer(began.elapsed() + Duration::from_secs(1), std::future::pending::<Option<()>>).await;
+            Some(())
+        };
+        assert_eq!(await_answer(LONGEST_WAIT, ask).await, None);
     }
 }
