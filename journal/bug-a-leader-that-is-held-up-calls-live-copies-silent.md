@@ -16,6 +16,13 @@ By hand, the coordinators were paused for 1.8 s within a roll call that a mirror
 
 **Limits.** A copy that a punctual leader does not hear is `silent`, even if it is only starved. So is one that is not heard within those 20 s, and every process if the leader [takes over a minute](bug-status-gives-up-on-a-starved-leader.md).
 
+## What was wrong at first
+
+An independent review found these by reading. Each has a test beside the others.
+
+- **A long gap was left out twice**, by the roll call and by the failure detector. So while the cluster ran late, a hold-up made a paused copy's silence shrink, and `healthy` could be true beside it.
+- **One hold-up of 0.1 s doubled the wait for a silent standby**, which could outlast the 3 s that `status` gives a leader that is not starved. The question is now put again only for the time that was lost.
+
 ## Every run
 
 These were on a shared machine, at a load of 100 to 1,100 and with one busy disk. All but the first run from before the fix also logged each roll call.
@@ -31,3 +38,11 @@ These were on a shared machine, at a load of 100 to 1,100 and with one busy disk
 | After, beside that run | 12 | yes | 1 | 1 | Up to 18 were `failing` in the same seconds, and members were then changed six times |
 
 So the script can still fail. The `failing` copies had not restarted, which leaves a call on the disk that was blocked for 5 s. That was not logged, but two clusters on different cores met it together.
+Starvation [could add to that time](bug-a-starved-thread-adds-to-a-disks-trouble.md), which has since been mended.
+
+Before that, and before the two mends above, the review ran both builds at once on the same two cores, with 12 busy loops and a look every 4 s. Both exited with 1, and both had `failing` copies.
+
+| Build | Looks | Healthy | No leader | Some `silent` | Seconds, median and 90th percentile | Also |
+| --- | ---: | ---: | ---: | ---: | --- | --- |
+| Before | 114 | 58 | 10 | 40 | 16 and 64 | 5 elections were seen |
+| After | 114 | 63 | 0 | 0 | 17 and 30 | 5 changes of members were proposed, and two were still not applied 2.5 minutes later. The logs do not say why. |

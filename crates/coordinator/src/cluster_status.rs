@@ -289,17 +289,17 @@ impl Leader {
         };
         let standbys = join_all(peers.others().map(if_answering));
         // While the whole cluster is running late, missing the roll call says nothing about a copy.
-        let is_running_late = || !self.heartbeats.patience().is_ordinary();
+        let excused_before = self.heartbeats.excused();
         let is_excused = |copy, roll_call: Listening| {
-            is_running_late() && self.was_up(roll_call.until(), &self.applied().state, copy)
+            let at = self.heartbeats.net_of_excuses(roll_call.until(), excused_before);
+            !self.heartbeats.patience().is_ordinary() && self.was_up(at, &self.applied().state, copy)
         };
         let roll_call = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE, is_excused);
         let (standbys, roll_call) = tokio::join!(standbys, roll_call);
         let mut roster = self.roster_at(roll_call.until());
-        if !is_running_late() {
-            for copy in &mut roster.copies {
-                copy.is_up &= self.heartbeats.has_answered_since((copy.segment, copy.place), roll_call.began);
-            }
+        for copy in &mut roster.copies {
+            let id = (copy.segment, copy.place);
+            copy.is_up &= self.heartbeats.has_answered_since(id, roll_call.began) || is_excused(id, roll_call);
         }
         let standbys = standbys.into_iter().flatten().collect();
         let state = &self.applied().state;

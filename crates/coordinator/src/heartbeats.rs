@@ -97,6 +97,16 @@ impl HeartbeatDriver {
             && self.detector.lock().is_answering(self.time_of(at), segment, member)
     }
 
+    pub fn excused(&self) -> Duration {
+        self.detector.lock().excused()
+    }
+
+    /// The detector leaves long gaps out of every silence by moving the reports on. `at`, which leaves them out too, must move
+    /// with those, or a silence would shrink while the leader is held up.
+    pub fn net_of_excuses(&self, at: Instant, excused_before: Duration) -> Instant {
+        Instant::now().min(at + (self.excused() - excused_before))
+    }
+
     pub fn readable_mirror(&self, state: &ClusterState, segment: SegmentId) -> Option<Member> {
         let mirror = self.detector.lock().readable_mirror(self.now(), state, segment)?;
         self.answered_last_call((segment, mirror.place)).then_some(mirror)
@@ -391,10 +401,13 @@ mod tests {
         sleep(Duration::from_millis(1)).await;
     }
 
+    fn report() -> Report {
+        Report { incarnation: MEMBER.incarnation, ..Report::sample(&mut Sampler::default()) }
+    }
+
     fn end_call(driver: &HeartbeatDriver, answered: bool, refused: bool) {
         if answered {
-            let report = Report { incarnation: MEMBER.incarnation, ..Report::sample(&mut Sampler::default()) };
-            driver.detector.lock().heard(driver.now(), COPY.0, COPY.1, report);
+            driver.detector.lock().heard(driver.now(), COPY.0, COPY.1, report());
         }
         let contact = Contact { asked_at: Some(Instant::now()), answered, refused, ..Contact::default() };
         driver.contacts.lock().insert(COPY, contact);
@@ -449,6 +462,30 @@ mod tests {
             end_call(&driver, true, false);
         };
         assert!(!is_found_up(&driver, meanwhile).await);
+    }
+
+    /// Whether a copy that has been silent for so many seconds passes for answering, after the leader is held up for 8 more.
+    fn passes_after_a_gap(silence: u64) -> bool {
+        let driver = HeartbeatDriver::new();
+        let started_at = *driver.started_at.get_or_init(|| Instant::now() - Duration::from_secs(silence + 8));
+        let decide_at = |second| {
+            let (now, state) = (Duration::from_secs(second), ClusterState::default());
+            driver.detector.lock().decide(now, &state, None, &mut driver.gate.lock());
+        };
+        decide_at(0);
+        driver.contacts.lock().insert(COPY, Contact { answered: true, ..Contact::default() });
+        driver.detector.lock().heard(Duration::ZERO, COPY.0, COPY.1, report());
+        // So a report is fresh for 3 s.
+        driver.detector.lock().note_leaders_lateness(Duration::from_millis(600));
+        (1..=silence).for_each(decide_at);
+        let (listened_until, excused) = (started_at + Duration::from_secs(silence), driver.excused());
+        decide_at(silence + 8);
+        driver.was_answering(driver.net_of_excuses(listened_until, excused), COPY.0, MEMBER)
+    }
+
+    #[test]
+    fn a_gap_is_left_out_of_a_silence_only_once() {
+        assert_eq!([1, 2, 4, 10].map(passes_after_a_gap), [true, true, false, false]);
     }
 
     #[tokio::test]

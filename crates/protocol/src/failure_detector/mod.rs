@@ -57,6 +57,7 @@ pub struct FailureDetector {
     routes_in_use: BTreeSet<(SegmentId, RouteTarget)>,
     troubles: BTreeMap<SegmentId, Trouble>,
     last_decision: Duration,
+    excused: Duration,
     last_tidy: (Duration, CommitNumber),
     copies_known_at: Option<Epoch>,
     /// The watermark with which each copy last declined a heartbeat.
@@ -194,6 +195,7 @@ impl FailureDetector {
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
         if gap > LONGEST_ATTENTIVE_GAP {
             self.sightings.excuse(now, gap);
+            self.excused += gap;
         }
         if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
             self.sightings.expect_exactly(now, state.copies());
@@ -289,6 +291,11 @@ impl FailureDetector {
             reports.extend(report.map(|report| (copy, report)));
         }
         reports
+    }
+
+    /// How much time, in all, has been left out of the copies' silences because the leader was held up.
+    pub fn excused(&self) -> Duration {
+        self.excused
     }
 
     /// Whether this member is answering, as the same process that was appointed.
