@@ -15,6 +15,8 @@ By hand, the coordinators were paused for 1.8 s within a roll call that a mirror
 **Cost.** A leader that is starved takes up to 20 s more to answer, while some process would otherwise be called silent. On a punctual cluster there is none.
 
 **Limits.** A copy that a punctual leader does not hear is `silent`, even if it is only starved. So is one that is not heard within those 20 s, and every process if the leader [takes over a minute](bug-status-gives-up-on-a-starved-leader.md).
+While the cluster runs late, a copy still has the benefit of the doubt, and the hold-up no longer uses that up. With a mirror paused 1.2 s before a look, and the leader paused for 1 or 2.2 s within it,
+that look is now healthy, and the next is not. Before, that look was unhealthy, and after the longer pause the next was healthy. A killed copy has no such benefit.
 
 ## What was wrong at first
 
