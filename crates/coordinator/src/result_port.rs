@@ -4,12 +4,14 @@
 //! port. What stops their dials also stops those of the segments on their hosts.
 //!
 //! Invariant: a port is called blocked only when the control port has promptly taken a connection before and after each of several
-//! trials that failed. The kernel completes a connection by itself, so a process that is dead, paused or busy is never taken for one.
+//! trials that failed. The kernel completes a connection by itself, so a process that is dead, paused or busy is not taken for one,
+//! unless thousands of connections already wait for it there.
 
 use std::io::ErrorKind;
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use tokio::net::TcpStream;
+use tokio::net::{TcpStream, lookup_host};
 use tokio::time::timeout;
 
 const TRY_EVERY: Duration = Duration::from_secs(4);
@@ -30,11 +32,15 @@ pub(crate) enum PortTrial {
 impl PortTrial {
     pub async fn make(result_port: &str, control_port: &str) -> PortTrial {
         use ErrorKind::{ConnectionRefused, HostUnreachable, NetworkUnreachable, PermissionDenied, TimedOut};
-        match dial(result_port, LONGEST_DIAL).await {
+        // A name server that loses some questions says nothing of the port, so its time does not count.
+        let (Ok(result_port), Ok(control_port)) = (resolve(result_port).await, resolve(control_port).await) else {
+            return PortTrial::Inconclusive;
+        };
+        match dial(&result_port, LONGEST_DIAL).await {
             Ok(()) => PortTrial::Passed,
             // Other errors, such as a lack of descriptors, are this process's own.
             Err(TimedOut | ConnectionRefused | HostUnreachable | NetworkUnreachable | PermissionDenied)
-                if dial(control_port, PROMPT_DIAL).await.is_ok() =>
+                if dial(&control_port, PROMPT_DIAL).await.is_ok() =>
             {
                 PortTrial::OnlyControlPort
             }
@@ -43,8 +49,12 @@ impl PortTrial {
     }
 }
 
-async fn dial(address: &str, limit: Duration) -> Result<(), ErrorKind> {
-    let outcome = timeout(limit, TcpStream::connect(address)).await.map_err(|_| ErrorKind::TimedOut)?;
+async fn resolve(address: &str) -> std::io::Result<Vec<SocketAddr>> {
+    Ok(lookup_host(address).await?.collect())
+}
+
+async fn dial(addresses: &[SocketAddr], limit: Duration) -> Result<(), ErrorKind> {
+    let outcome = timeout(limit, TcpStream::connect(addresses)).await.map_err(|_| ErrorKind::TimedOut)?;
     outcome.map(drop).map_err(|error| error.kind())
 }
 
@@ -102,5 +112,21 @@ mod tests {
         let closed = &closed.local_addr().unwrap().to_string();
         assert_eq!(PortTrial::make(busy, busy).await, Passed);
         assert_eq!(PortTrial::make(closed, closed).await, Inconclusive);
+    }
+
+    #[test]
+    fn a_slow_name_server_is_not_a_blocked_port() {
+        let open = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
+        let open = &format!("localhost:{}", open.local_addr().unwrap().port());
+        // Names are looked up on a blocking thread, and the only one is kept until the dial's time is up.
+        let runtime = tokio::runtime::Builder::new_current_thread().max_blocking_threads(1).enable_all().build();
+        runtime.unwrap().block_on(async {
+            let (answer, answered) = std::sync::mpsc::channel::<()>();
+            tokio::task::spawn_blocking(move || answered.recv());
+            let mut trial = std::pin::pin!(PortTrial::make(open, open));
+            assert!(timeout(LONGEST_DIAL + PROMPT_DIAL / 2, &mut trial).await.is_err());
+            drop(answer);
+            assert_eq!(trial.await, Passed);
+        });
     }
 }
