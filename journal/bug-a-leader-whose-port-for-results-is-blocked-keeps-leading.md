@@ -14,5 +14,6 @@ A trial that needs an answer from that port would need the sessions' threads, an
 **Test.** The reproduction; `faults --only block_result_port`, for the leader and for a standby; three unit tests in `result_port.rs`.
 
 **Cost.** The coordinators make six connections in every 4 s. It needs cluster version 3.
+One coordinator's word is enough. If a firewall stops only the new connections of that one process, the other two are called failing and refuse clients, though their old connections work. The leader always goes on serving.
 
 **Not mended.** [A port that is blocked only for hosts without a coordinator](bug-a-port-for-results-that-only-plain-hosts-cannot-reach-goes-unnoticed.md).

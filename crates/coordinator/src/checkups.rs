@@ -20,6 +20,7 @@ use protocol::{Incarnation, Restarts};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
+use crate::drain::is_on_draining_host;
 use crate::raft::Peers;
 use crate::result_port::{PortTrial, ResultPort};
 use crate::{Coordinator, Leader, Leadership};
@@ -85,14 +86,20 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
         tokio::spawn(keep_checking_on(other, peers.clone(), coordinator.clone()));
     }
     for other in peers.others() {
-        tokio::spawn(keep_trying_result_port(other, peers.clone(), coordinator.checkups.clone()));
+        tokio::spawn(keep_trying_result_port(other, peers.clone(), coordinator.clone()));
     }
 }
 
-async fn keep_trying_result_port(other: CoordinatorId, peers: Arc<Peers>, checkups: Arc<Checkups>) {
+async fn keep_trying_result_port(other: CoordinatorId, peers: Arc<Peers>, coordinator: Arc<Coordinator>) {
+    let (checkups, log) = (&coordinator.checkups, coordinator.local_log().await);
     loop {
         sleep(checkups.with_record(other, |record, _| record.result_port.next_trial_in())).await;
         if !version::allows(FormatVersion::V3) {
+            continue;
+        }
+        // No query needs a drained host, so what it cannot reach is held against nobody.
+        if log.read(|state| is_on_draining_host(state, peers.me)) {
+            checkups.with_record(other, |record, _| record.result_port = ResultPort::default());
             continue;
         }
         let config = peers.directory.current();
