@@ -39,6 +39,8 @@ def deal(args):
     random, cards = Random(args.seed), []
     has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MOST_SEGMENTS_WITHOUT_RELAYS
     deck = [card for card in repertoire.deck(has_relays) if re.search(args.only, " ".join(card))]
+    if args.soak and not args.only:
+        deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
     return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]

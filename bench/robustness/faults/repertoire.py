@@ -49,6 +49,8 @@ CURSOR_ROWS = 500_000
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
 OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
+# A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
+BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 
 
 def deck(has_relays=False):
