@@ -53,6 +53,7 @@ enum Verdict {
 
 /// A call to one host, and how many checks have gone by since one was answered.
 struct HostProbe {
+    address: Address,
     call: AbortOnDropHandle<bool>,
     missed: u32,
 }
@@ -138,6 +139,7 @@ impl Fitness {
 }
 
 /// A call that is still unanswered is left to go on, since a slow host is not a lost one.
+/// One to a copy that is no longer the one to ask is dropped, since that copy may be frozen on a host that is well.
 async fn probe_again(
     mut earlier: BTreeMap<HostId, HostProbe>,
     hosts: impl Iterator<Item = (HostId, Address)>,
@@ -145,12 +147,12 @@ async fn probe_again(
 ) -> BTreeMap<HostId, HostProbe> {
     let mut probes = BTreeMap::new();
     for (host, address) in hosts {
-        let missed = match earlier.remove(&host) {
-            Some(HostProbe { call, missed }) if !call.is_finished() => {
-                probes.insert(host, HostProbe { call, missed: missed + 1 });
+        let missed = match earlier.remove(&host).filter(|probe| probe.address == address) {
+            Some(probe) if !probe.call.is_finished() => {
+                probes.insert(host, HostProbe { missed: probe.missed + 1, ..probe });
                 continue;
             }
-            Some(HostProbe { call, missed }) => {
+            Some(HostProbe { call, missed, .. }) => {
                 if call.await.unwrap_or(false) {
                     0
                 } else {
@@ -159,11 +161,10 @@ async fn probe_again(
             }
             None => 0,
         };
-        let network = network.clone();
+        let (network, to) = (network.clone(), address.clone());
         // Any question would do that a copy answers from memory.
-        let call =
-            async move { network.call_on(Lane::Control, &address, &ListJobs { with_nodes: false }).await.is_ok() };
-        probes.insert(host, HostProbe { call: AbortOnDropHandle::new(tokio::spawn(call)), missed });
+        let call = async move { network.call_on(Lane::Control, &to, &ListJobs { with_nodes: false }).await.is_ok() };
+        probes.insert(host, HostProbe { address, call: AbortOnDropHandle::new(tokio::spawn(call)), missed });
     }
     probes
 }
