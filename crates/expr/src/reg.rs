@@ -2,6 +2,9 @@
 //!
 //! Only the coordinator has a catalog, and a value may be spelled on any segment. So a value is the oid and then the
 //! name, and sorts by the oid. Making one is a question for the [`crate::system::System`].
+//!
+//! The name is right only for the catalog and the search path of the statement that made the value. Whoever keeps one
+//! for longer must call `name_anew` on it.
 
 use model::{Registry, SqlError, SqlState, Value};
 

@@ -29,6 +29,10 @@ pub trait Host: Send {
     fn settings(&self) -> Settings;
     /// For the catalog and the settings as they are now.
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
+    /// Whether a statement sees what the routine's earlier ones have defined. Otherwise all have the caller's catalog.
+    fn sees_new_definitions(&self) -> bool {
+        false
+    }
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
     fn run<'a>(
         &'a mut self,

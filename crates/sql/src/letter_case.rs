@@ -146,6 +146,7 @@ impl Binder<'_> {
         self.mention(|| Mention::Variable(position, rest.to_vec()));
         let variables = self.calls.variables.clone();
         let value = self.copy_of(variables.value(position, rest)?)?;
+        let value = self.with_present_names(value)?;
         // The fields of a record have the collations of their columns.
         self.under_letters(value, if rest.is_empty() { variables.letters } else { Letters::Default })
     }

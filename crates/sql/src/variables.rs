@@ -19,6 +19,8 @@ pub struct Variables {
     pub on_conflict: NameConflict,
     /// As in PostgreSQL, every text variable has the collation of the call's arguments.
     pub letters: Letters,
+    /// Whether earlier statements of the routine may have renamed what a `regclass` stands for, or hidden its name.
+    pub may_have_stale_names: bool,
 }
 
 #[derive(Clone)]

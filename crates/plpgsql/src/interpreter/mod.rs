@@ -62,7 +62,12 @@ pub fn call<'a>(
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
         let on_conflict = compiled.program.on_conflict.unwrap_or_else(|| host.settings().on_conflict);
-        let variables = Arc::new(Variables { on_conflict, letters: callee.letters, ..Variables::default() });
+        let variables = Arc::new(Variables {
+            on_conflict,
+            letters: callee.letters,
+            may_have_stale_names: host.sees_new_definitions(),
+            ..Variables::default()
+        });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
         let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
         let mut interpreter = Interpreter {

@@ -295,7 +295,7 @@ impl Session {
     async fn interpret(
         &mut self,
         callee: &Callee,
-        arguments: Vec<Value>,
+        mut arguments: Vec<Value>,
         mut scope: Scope,
         catalog: &Catalog,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
@@ -312,12 +312,41 @@ impl Session {
         let context = self.context.clone();
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
 
-        let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
-        let outcome = plpgsql::call(&mut host, callee, arguments).await;
+        let may_have_own_path = *is_security_definer || !settings.is_empty();
+        let outcome = async {
+            if may_have_own_path {
+                let inputs = callee.routine.parameters.iter().filter(|parameter| parameter.is_input());
+                let types = inputs.map(|input| input.ty.given(callee.element)).collect::<Result<Vec<_>>>()?;
+                Box::pin(self.name_anew(std::slice::from_mut(&mut arguments), &types)).await?;
+            }
+            let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
+            plpgsql::call(&mut host, callee, arguments).await
+        }
+        .await;
 
         self.leave(frame);
         self.context = expr::Context { transaction_start: self.context.transaction_start, ..context };
-        outcome
+        let (mut rows, memory) = outcome?;
+        if may_have_own_path || callee.routine.volatility == Volatility::Volatile {
+            let types = Vec::from_iter(callee.columns.iter().map(|(_, ty)| *ty));
+            Box::pin(self.name_anew(&mut rows, &types)).await?;
+        }
+        Ok((rows, memory))
+    }
+
+    /// Spells each `regclass` in rows that enter or leave a routine by the search path of the side that they come to.
+    async fn name_anew(&mut self, rows: &mut [Vec<Value>], types: &[Type]) -> Result<()> {
+        if !types.iter().copied().any(expr::carries_names) {
+            return Ok(());
+        }
+        let view = self.guard().run(self.open_transaction().view()).await?;
+        let context = self.system_context_at(&view);
+        self.memory.guarded(|| {
+            for (value, ty) in rows.iter_mut().flat_map(|row| row.iter_mut().zip(types)) {
+                *value = expr::name_anew(std::mem::replace(value, Value::Null), *ty, &context)?;
+            }
+            Ok(())
+        })
     }
 
     /// Called when the client's statement has failed.
@@ -406,6 +435,10 @@ impl Host for SessionHost<'_> {
 
     fn settings(&self) -> plpgsql::Settings {
         self.session.settings.of_plpgsql()
+    }
+
+    fn sees_new_definitions(&self) -> bool {
+        self.session.routines.scope.callers_view.is_none()
     }
 
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>> {

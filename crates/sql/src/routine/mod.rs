@@ -211,8 +211,21 @@ impl Binder<'_> {
     /// The fields of `name.*`, if that is a record.
     pub fn record_fields(&self, name: &[String]) -> Result<Option<Vec<(String, Expr)>>> {
         match self.calls.variables.find(name).filter(|_| !self.is_in_stored_text() && self.source(name).is_err()) {
-            Some((position, [])) => Ok(Some(self.calls.variables.fields(position)?.to_vec())),
+            Some((position, [])) => {
+                let fields = self.calls.variables.fields(position)?.iter().cloned();
+                fields.map(|(name, value)| Ok((name, self.with_present_names(value)?))).collect::<Result<_>>().map(Some)
+            }
             _ => Ok(None),
+        }
+    }
+
+    /// Dynamic SQL is made from the text of a `regclass` variable, so a name that it once had could find another table.
+    pub fn with_present_names(&self, variable: Expr) -> Result<Expr> {
+        match variable {
+            Expr::Literal(value, ty) if self.calls.variables.may_have_stale_names => {
+                Ok(Expr::Literal(expr::name_anew(value, ty, self.environment.context())?, ty))
+            }
+            other => Ok(other),
         }
     }
 }
