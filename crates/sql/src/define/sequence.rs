@@ -66,6 +66,12 @@ fn options(old: Option<SequenceOptions>, ty: Type, clauses: &SequenceClauses) ->
     Ok(options)
 }
 
+/// As in PostgreSQL, a rollback of such clauses also undoes what the transaction has done to the count since.
+fn changes_counting(SequenceClauses { ty, start, increment, min, max, cache, cycles, .. }: &SequenceClauses) -> bool {
+    let has_numbers = [start, increment, cache].iter().any(|it| it.is_some()) || min.or(*max).is_some();
+    has_numbers || ty.is_some() || cycles.is_some()
+}
+
 /// The default of a `serial` column. The sequence is too new to be found by its name.
 fn next_value_of(sequence: ObjectId) -> Definition {
     let name = Term::Constant(Value::Int(sequence.0.into()), Type::Reg(Registry::Class));
@@ -127,10 +133,7 @@ impl Binder<'_> {
             None => self.skip_or_fail(if_exists, no_such_relation(name))?,
             Some(Relation::Sequence(old)) => {
                 self.require_owner(old.id)?;
-                let SequenceClauses { ty, start, increment, min, max, cache, cycles, .. } = clauses;
-                let has_numbers = [start, increment, cache].iter().any(|it| it.is_some()) || min.or(*max).is_some();
-                // As in PostgreSQL, a rollback then undoes what the transaction has done to the count since.
-                self.change_sequence(old.id, clauses, has_numbers || ty.is_some() || cycles.is_some())?;
+                self.change_sequence(old.id, clauses, changes_counting(clauses))?;
                 clauses.owned_by.as_ref().map_or(Ok(()), |column| self.set_owning_column(old.id, column))?;
             }
             Some(other) => return Err(wrong_kind(other.name(), "sequence")),
@@ -222,7 +225,7 @@ impl Binder<'_> {
         for owned in table.sequences.iter_mut().filter(|owned| owned.sequence == sequence) {
             owned.identity = given.identity.or(owned.identity);
         }
-        self.change_sequence(sequence, &given.clauses, false)
+        self.change_sequence(sequence, &given.clauses, changes_counting(&given.clauses))
     }
 
     /// Brings a table's sequences into line with a change that has been made to it. The `cascading` columns were
