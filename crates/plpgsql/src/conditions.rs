@@ -37,7 +37,7 @@ pub(crate) fn state_named(name: &str) -> Result<SqlState> {
 #[derive(Clone)]
 pub(crate) struct Exception {
     pub error: SqlError,
-    /// Whether a RAISE of the routine itself made it.
+    /// Whether a RAISE is known to have made it.
     pub is_raised: bool,
 }
 

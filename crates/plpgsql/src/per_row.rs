@@ -120,8 +120,13 @@ impl System for Routines {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
                 self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], arguments)
             }
-            (FunctionId::FAILURE, [Value::Text(state), Value::Text(message)]) => {
-                Err(SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message))
+            (
+                FunctionId::FAILURE,
+                [Value::Text(state), Value::Text(message), Value::Text(detail), Value::Text(hint)],
+            ) => {
+                let error = SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message);
+                let error = if detail.is_empty() { error } else { error.detail(detail) };
+                Err(if hint.is_empty() { error } else { error.hint(hint) })
             }
             _ => self.system.call(function, args),
         }

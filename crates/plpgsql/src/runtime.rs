@@ -1,12 +1,13 @@
 //! What all the calls of one statement share: parsed bodies, memory, notices, and the means to be stopped.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
-use model::{Result, SqlError, SqlState};
+use model::{Result, Retry, SqlError, SqlState};
 use monitor::Guard;
 use parking_lot::Mutex;
 
@@ -17,6 +18,8 @@ use crate::program::Program;
 const PARSING_BYTES_PER_BYTE: usize = 256;
 const PROGRAM_BYTES_PER_BYTE: usize = 48;
 const MOST_CACHED_PROGRAMS: usize = 256;
+/// More than there are tasks whose calls can fail at once.
+const MOST_REMEMBERED_RAISES: usize = 256;
 /// A client gets a statement's notices when it ends, so a loop must not be able to fill the process with them.
 const MOST_NOTICES: usize = 2000;
 const LONGEST_NOTICE_BYTES: usize = 1000;
@@ -94,12 +97,26 @@ pub struct Runtime {
     guard: Guard,
     is_abandoned: AtomicBool,
     programs: Mutex<HashMap<usize, Arc<Compiled>>>,
+    /// The hashes of the errors that RAISE made last. An error that passes through a statement has no room to say so.
+    raised: Mutex<VecDeque<u64>>,
+    hasher: RandomState,
 }
 
 impl Runtime {
     pub fn new(memory: Account, notices: Arc<Notices>, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, programs) = Default::default();
-        Arc::new(Self { memory, notices, guard, is_abandoned, programs })
+        let (is_abandoned, programs, raised, hasher) = Default::default();
+        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, hasher })
+    }
+
+    pub(crate) fn note_raised(&self, error: &SqlError) {
+        let mut raised = self.raised.lock();
+        raised.truncate(MOST_REMEMBERED_RAISES - 1);
+        raised.push_front(self.hasher.hash_one((error.state, &error.message)));
+    }
+
+    /// Whether a RAISE made it, in any routine, so that PostgreSQL would have had it too, whatever its code.
+    pub fn was_raised(&self, error: &SqlError) -> bool {
+        error.retry == Retry::Never && self.raised.lock().contains(&self.hasher.hash_one((error.state, &error.message)))
     }
 
     /// Stops the calls that a query's tasks are still making.

@@ -99,7 +99,8 @@ impl Interpreter<'_> {
         let loops_over_writes = self.host.loops_over_writes();
         let outcome = self.steps(&block.body).await;
         self.host.end_subtransaction(outcome.is_ok());
-        let Err(exception) = outcome else { return outcome };
+        let Err(mut exception) = outcome else { return outcome };
+        exception.is_raised |= self.host.runtime().was_raised(&exception.error);
         self.host.set_loops_over_writes(loops_over_writes);
         let opened_inside = self.frame.slots.iter_mut().filter(|slot| slot.subtransactions_before >= number);
         opened_inside.for_each(|slot| slot.cursor = None);

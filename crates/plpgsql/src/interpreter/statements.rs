@@ -295,7 +295,10 @@ impl Interpreter<'_> {
         match raise.level {
             Level::Quiet => {}
             Level::Notice | Level::Warning => self.host.notice(&report),
-            Level::Exception => return Err(Exception { error: report, is_raised: true }),
+            Level::Exception => {
+                self.host.runtime().note_raised(&report);
+                return Err(Exception { error: report, is_raised: true });
+            }
         }
         Ok(())
     }

@@ -27,7 +27,8 @@ fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<E
 
 fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
-    let args = vec![text(error.state.as_str()), text(&error.message)];
+    let [detail, hint] = [&error.detail, &error.hint].map(|it| it.as_deref().unwrap_or_default());
+    let args = [error.state.as_str(), &error.message, detail, hint].map(text).into();
     system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
 }
 
