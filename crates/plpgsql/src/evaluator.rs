@@ -70,6 +70,8 @@ pub struct Evaluator {
     /// Set if a session can take over. It then evaluates nothing volatile, and keeps the notices here, so that it can
     /// give up at any point and leave no trace.
     pub(crate) tentative: Option<Arc<Notices>>,
+    /// Whether it serves a routine that another evaluator has called, and which that one may yet give up.
+    pub(crate) is_nested: bool,
 }
 
 pub(crate) fn needs_session() -> SqlError {
@@ -86,7 +88,7 @@ impl Evaluator {
         body_owner: Option<RoleId>,
         tentative: Option<Arc<Notices>>,
     ) -> Self {
-        Self { facts, runtime, context, body_owner, tentative }
+        Self { facts, runtime, context, body_owner, tentative, is_nested: false }
     }
 
     /// Computes or copies values, and fails with 53200 if the process has no room for them.
@@ -106,11 +108,11 @@ impl Evaluator {
             Ok(Some(outputs.map(|((name, it), value)| (name, value, it.ty, declared(it))).collect()))
         });
         let Some(held) = &self.tentative else { return outcome };
-        let (notices, _memory) = held.take();
+        let notices = (!self.is_nested).then(|| held.take());
         if outcome.as_ref().is_err_and(|error: &SqlError| error.state == needs_session().state) {
             return Ok(None);
         }
-        notices.iter().for_each(|notice| self.runtime.notices.push(notice));
+        notices.iter().flat_map(|(notices, _)| notices).for_each(|notice| self.runtime.notices.push(notice));
         outcome
     }
 }

@@ -46,7 +46,7 @@ impl Evaluator {
     pub fn tentative(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Arc<Self> {
         let notices = Notices::new(&runtime.memory);
         let body_owner = facts.body_owner;
-        Routines::new(context, facts, runtime, Some(notices)).evaluator(body_owner)
+        Arc::new(Routines::new(context, facts, runtime, Some(notices)).evaluator(body_owner))
     }
 }
 
@@ -60,9 +60,9 @@ impl Routines {
         Context { system: Some(Arc::new(self.clone())), ..self.context.clone() }
     }
 
-    fn evaluator(&self, body_owner: Option<RoleId>) -> Arc<Evaluator> {
+    fn evaluator(&self, body_owner: Option<RoleId>) -> Evaluator {
         let (facts, runtime) = (self.facts.clone(), self.runtime.clone());
-        Arc::new(Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone()))
+        Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone())
     }
 
     fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
@@ -83,7 +83,9 @@ impl Routines {
         }
         let _restore = Restore(DEPTH.replace(depth + 1));
         let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
-        let mut host = RowHost { evaluator: self.evaluator(catalog.access(id).map(|it| it.owner)) };
+        let mut evaluator = self.evaluator(catalog.access(id).map(|it| it.owner));
+        evaluator.is_nested = true;
+        let mut host = RowHost { evaluator: Arc::new(evaluator) };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
         Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
