@@ -220,8 +220,10 @@ impl Catalog {
     }
 
     /// `has_table_privilege` and its kin: whether `role` has any of a list such as `SELECT, INSERT WITH GRANT OPTION`.
-    pub fn has_privilege(&self, role: RoleId, object: ObjectId, wanted: &str) -> Result<bool> {
-        let possible = self.access(object).map_or(Privileges::all(), |access| access.class.privileges());
+    /// The list may name the `foreign` privileges too, which only a superuser has if the object's class lacks them.
+    pub fn has_privilege(&self, role: RoleId, object: ObjectId, wanted: &str, foreign: Privileges) -> Result<bool> {
+        let own = self.access(object).map_or(Privileges::all(), |access| access.class.privileges());
+        let possible = own | foreign;
         let holds = |word: &str| {
             let lower = word.trim().to_lowercase();
             // PostgreSQL still takes the name of this privilege, which nobody has any more.
@@ -233,6 +235,8 @@ impl Catalog {
             let privilege = privilege.ok_or_else(|| unrecognized_privilege(word))?;
             Ok(if to_grant.is_some() {
                 self.owns(role, object)
+            } else if !own.contains(privilege) {
+                self.roles.is_superuser(role)
             } else {
                 self.privileges(role, object).contains(privilege)
             })

@@ -4,7 +4,7 @@
 //! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
 
 use model::Type::{Bool, Int2, Name, Oid, Text};
-use model::catalog::{DATABASE, Privileges, Relation, no_such_schema};
+use model::catalog::{DATABASE, ObjectClass, Privileges, Relation, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
 
 use super::relations::has_dropped_column;
@@ -33,7 +33,7 @@ pub const MODULE: Module<Snapshot> = Module {
         "has_column_privilege"(Text, Text) = on_column;
         "has_column_privilege"(Text, Int2) = on_column;
         "has_function_privilege"(Text) = on_function;
-        "has_sequence_privilege"(Text) = on_table;
+        "has_sequence_privilege"(Text) = on_sequence;
         "has_schema_privilege"(Text) = on_schema;
         "has_database_privilege"(Text) = on_database;
         "pg_has_role"(Name) = on_role;
@@ -45,6 +45,8 @@ struct Question<'a> {
     /// The position of the object's argument.
     object: usize,
     wanted: &'a str,
+    /// What may be asked about, besides the privileges that the object can have.
+    foreign: Privileges,
 }
 
 impl<'a> Question<'a> {
@@ -56,12 +58,12 @@ impl<'a> Question<'a> {
             Value::Text(name) if name == "public" => RoleId::PUBLIC,
             _ => role_argument(snapshot, args, 0)?,
         };
-        Ok(Self { role, object, wanted: args.text(args.values.len() - 1) })
+        Ok(Self { role, object, wanted: args.text(args.values.len() - 1), foreign: Privileges::empty() })
     }
 
     /// About an object that exists.
     fn answer(&self, snapshot: &Snapshot, object: ObjectId) -> Result<Value> {
-        let holds = snapshot.catalog.has_privilege(self.role, object, self.wanted)?;
+        let holds = snapshot.catalog.has_privilege(self.role, object, self.wanted, self.foreign)?;
         let is_granted_on_system = |word: &str| {
             Privileges::named(word.trim()).is_some_and(|named| snapshot.privileges(object).contains(named))
         };
@@ -79,7 +81,18 @@ fn role_argument(snapshot: &Snapshot, args: Args, position: usize) -> Result<Rol
     }
 }
 
+/// Tools ask it of every row of `pg_class`, and so of sequences and indexes too. Nothing is granted on an index.
 fn on_table(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question { foreign: ObjectClass::Relation.privileges(), ..Question::of(snapshot, args, 1)? };
+    let id = snapshot.relation_argument(args, question.object)?;
+    if let Some((table, _)) = snapshot.index(id) {
+        question.answer(snapshot, table.id())?;
+        return Ok(snapshot.catalog.owns(question.role, table.id()).into_value());
+    }
+    snapshot.relation(id).map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
+}
+
+fn on_sequence(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 1)?;
     let table = snapshot.relation(snapshot.relation_argument(args, question.object)?);
     table.map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
@@ -134,6 +147,6 @@ fn on_database(snapshot: &Snapshot, args: Args) -> Result<Value> {
 }
 
 fn on_role(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let Question { role: member, object, wanted } = Question::of(snapshot, args, 1)?;
+    let Question { role: member, object, wanted, .. } = Question::of(snapshot, args, 1)?;
     Ok(snapshot.catalog.roles().has_role(member, role_argument(snapshot, args, object)?, wanted)?.into_value())
 }
