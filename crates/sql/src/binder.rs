@@ -260,6 +260,9 @@ impl<'a> Binder<'a> {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }
         }
+        if let (Statement::Query(query), Some(most_rows)) = (&mut statement, parsed.most_rows) {
+            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
+        }
         let parameter_types = match self.parameters {
             Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
             Parameters::Types(given) => (0..given.len().max(self.inferred_types.len()))

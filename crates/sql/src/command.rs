@@ -482,11 +482,13 @@ pub struct Parsed {
     pub(crate) results: Vec<CallResult>,
     /// The time zone and clock by which its literals are read, if it was prepared.
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
+    /// Set if no more of its rows will be read.
+    pub(crate) most_rows: Option<u64>,
 }
 
 impl Parsed {
     pub(crate) fn new(command: Command) -> Self {
-        Self { command: Arc::new(command), variables: None, results: Vec::new(), prepared_in: None }
+        Self { command: Arc::new(command), variables: None, results: Vec::new(), prepared_in: None, most_rows: None }
     }
 
     pub(crate) fn command(&self) -> &Command {
@@ -510,6 +512,12 @@ impl Parsed {
                 | Command::CreateTable(CreateTable { content: TableContent::Query { .. }, .. })
         );
         Self { variables: takes_variables.then_some(variables), ..self.clone() }
+    }
+
+    /// A query then makes no call for the rows beyond these, as under a LIMIT.
+    #[must_use]
+    pub fn read_up_to(self, most_rows: u64) -> Self {
+        Self { most_rows: Some(most_rows), ..self }
     }
 
     /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.

@@ -50,6 +50,15 @@ impl SequenceUses {
     }
 }
 
+/// Keeps a sequence from being moved for rows that nobody will read. Any other query is just stopped, and keeps its plan.
+pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64) {
+    let mut moves_sequence = false;
+    plan.visit(&mut |node| moves_sequence |= node.exprs().into_iter().any(Expr::moves_sequence));
+    if moves_sequence && !plan.has_at_most_one_row() {
+        *plan = Logical::Limit { input: Box::new(plan.take()), offset: 0, limit: Some(most_rows) };
+    }
+}
+
 fn makes_calls(node: &Logical) -> bool {
     node.exprs().into_iter().any(uses_sequence)
 }

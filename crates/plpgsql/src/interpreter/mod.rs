@@ -143,7 +143,9 @@ impl Interpreter<'_> {
 
     /// Runs a statement that may name the variables.
     async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
-        self.host.run(statement.with_variables(self.frame.variables.clone()), &[], most_rows).await
+        let statement = statement.with_variables(self.frame.variables.clone());
+        let statement = if matches!(most_rows, 0 | u64::MAX) { statement } else { statement.read_up_to(most_rows) };
+        self.host.run(statement, &[], most_rows).await
     }
 
     /// Gives the row of a query that needs no session.
