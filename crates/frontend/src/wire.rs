@@ -244,9 +244,8 @@ impl Outgoing {
         self.send(ErrorResponse::new(fields(severity, error)));
     }
 
-    pub fn notice(&mut self, notice: &SqlError) {
-        let is_warning = ["01", "25"].contains(&&notice.state.as_str()[..2]);
-        self.send(NoticeResponse::new(fields(if is_warning { "WARNING" } else { "NOTICE" }, notice)));
+    pub fn notice(&mut self, notice: &model::Notice) {
+        self.send(NoticeResponse::new(fields(notice.severity.name(), &notice.report)));
     }
 
     pub async fn flush(&mut self) -> Result<()> {

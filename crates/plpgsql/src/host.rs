@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::Rows;
 use futures::future::BoxFuture;
-use model::{Result, SqlError, Type, Value};
+use model::{Notice, Result, Type, Value};
 use sql::Parsed;
 
 use crate::evaluator::Evaluator;
@@ -57,5 +57,5 @@ pub trait Host: Send {
     fn set_loops_over_writes(&mut self, _: usize) {}
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
-    fn notice(&mut self, notice: &SqlError);
+    fn notice(&mut self, notice: &Notice);
 }

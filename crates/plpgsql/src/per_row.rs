@@ -10,7 +10,7 @@ use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, Sy
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
-use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use sql::{Callee, Letters, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
@@ -171,7 +171,7 @@ impl Host for RowHost {
         ready(Err(needs_session())).boxed()
     }
 
-    fn notice(&mut self, notice: &SqlError) {
+    fn notice(&mut self, notice: &Notice) {
         self.evaluator.tentative.as_ref().unwrap_or(&self.evaluator.runtime.notices).push(notice);
     }
 }

@@ -162,9 +162,6 @@ pub(crate) struct Raise {
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Level {
-    /// DEBUG and LOG, which a client does not see.
-    Quiet,
-    Notice,
-    Warning,
+    Report(model::Severity),
     Exception,
 }

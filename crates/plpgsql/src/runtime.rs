@@ -7,7 +7,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
-use model::{Result, Retry, SqlError, SqlState};
+use model::{Notice, Result, Retry, SqlError, SqlState};
 use monitor::Guard;
 use parking_lot::Mutex;
 
@@ -35,7 +35,7 @@ pub struct Notices {
 }
 
 struct Kept {
-    notices: Vec<SqlError>,
+    notices: Vec<Notice>,
     bytes: usize,
     is_full: bool,
     is_silent: bool,
@@ -53,7 +53,7 @@ impl Notices {
         Arc::new(Self { memory: memory.clone(), kept: Mutex::new(Kept::new(memory)) })
     }
 
-    pub fn push(&self, notice: &SqlError) {
+    pub fn push(&self, Notice { severity, report: notice }: &Notice) {
         let cut = |text: &str| text[..text.floor_char_boundary(LONGEST_NOTICE_BYTES)].to_owned();
         let mut kept = SqlError::new(notice.state, cut(&notice.message));
         kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
@@ -66,9 +66,9 @@ impl Notices {
         *bytes += NOTICE_BYTES + kept.message.len() + texts.map(|text| text.len()).sum::<usize>();
         *is_full = notices.len() == MOST_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
         notices.push(if *is_full {
-            SqlError::new(SqlState::WARNING, "further notices have been left out")
+            SqlError::new(SqlState::WARNING, "further notices have been left out").into()
         } else {
-            kept
+            Notice { severity: *severity, report: kept }
         });
     }
 
@@ -78,7 +78,7 @@ impl Notices {
     }
 
     /// Returns them with the reservation that accounts for them.
-    pub fn take(&self) -> (Vec<SqlError>, Reservation) {
+    pub fn take(&self) -> (Vec<Notice>, Reservation) {
         let kept = std::mem::replace(&mut *self.kept.lock(), Kept::new(&self.memory));
         (kept.notices, kept.memory)
     }

@@ -1,5 +1,6 @@
-//! The `plpgsql.` settings.
+//! The `plpgsql.` settings, and any other that only routines heed.
 
+use model::Severity;
 use sql::NameConflict;
 
 #[derive(Clone, Copy)]
@@ -11,6 +12,8 @@ pub struct Settings {
     pub(crate) refuses_more_rows: bool,
     /// Whether a row must have as many fields as there are targets.
     pub(crate) counts_targets: bool,
+    /// What a RAISE reports beneath this is dropped.
+    pub(crate) least_severity: Severity,
 }
 
 impl Settings {
@@ -25,8 +28,16 @@ impl Settings {
             name if has(name, &["use_variable"]) => NameConflict::UseVariable,
             _ => NameConflict::Error,
         };
+        let least_severity = match "client_min_messages" {
+            name if has(name, &["debug", "debug1", "debug2", "debug3", "debug4", "debug5"]) => Severity::Debug,
+            name if has(name, &["log"]) => Severity::Log,
+            name if has(name, &["warning"]) => Severity::Warning,
+            name if has(name, &["error", "fatal", "panic"]) => Severity::Info,
+            _ => Severity::Notice,
+        };
         Self {
             on_conflict,
+            least_severity,
             checks_asserts: !has("plpgsql.check_asserts", &["off", "false", "f", "no", "n", "0"]),
             refuses_more_rows: has("plpgsql.extra_errors", &["all", "too_many_rows"]),
             counts_targets: has("plpgsql.extra_errors", &["all", "strict_multi_assignment"]),

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use grammar::syntax_error;
 use model::catalog::{Language, Returns};
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Notice, Result, Severity, SqlError, SqlState, Type, Value};
 use sql::{DeclaredType, Parsed};
 
 use super::cursor::Cursor;
@@ -293,8 +293,8 @@ impl Interpreter<'_> {
     pub(super) async fn raise(&mut self, raise: &Raise) -> Result<(), Exception> {
         let report = Box::pin(self.report(raise)).await?;
         match raise.level {
-            Level::Quiet => {}
-            Level::Notice | Level::Warning => self.host.notice(&report),
+            Level::Report(severity) if severity < self.host.settings().least_severity => {}
+            Level::Report(severity) => self.host.notice(&Notice { severity, report }),
             Level::Exception => {
                 self.host.runtime().note_raised(&report);
                 return Err(Exception { error: report, is_raised: true });
@@ -334,8 +334,8 @@ impl Interpreter<'_> {
         }
         let usual = match level {
             Level::Exception => SqlState::RAISE_EXCEPTION,
-            Level::Warning => SqlState::WARNING,
-            Level::Quiet | Level::Notice => SqlState::SUCCESSFUL_COMPLETION,
+            Level::Report(Severity::Warning) => SqlState::WARNING,
+            Level::Report(_) => SqlState::SUCCESSFUL_COMPLETION,
         };
         let (state, name) = condition.unwrap_or_else(|| (usual, usual.as_str().to_owned()));
         let report = SqlError::new(state, message.unwrap_or(name));

@@ -2,7 +2,7 @@
 
 use grammar::syntax_error;
 use model::catalog::{Returns, Routine, SignatureType};
-use model::{Result, SqlError, SqlState, Type};
+use model::{Result, Severity, SqlError, SqlState, Type};
 
 use super::tokens::{Tokens, statement};
 use crate::conditions::state_named;
@@ -180,11 +180,11 @@ pub(super) fn sqlstate(tokens: &mut Tokens) -> Result<SqlState> {
 fn raise(tokens: &mut Tokens) -> Result<Raise> {
     use Level::*;
     let levels = [
-        ("debug", Quiet),
-        ("log", Quiet),
-        ("info", Notice),
-        ("notice", Notice),
-        ("warning", Warning),
+        ("debug", Report(Severity::Debug)),
+        ("log", Report(Severity::Log)),
+        ("info", Report(Severity::Info)),
+        ("notice", Report(Severity::Notice)),
+        ("warning", Report(Severity::Warning)),
         ("exception", Exception),
     ];
     let level = levels.into_iter().find(|(word, _)| tokens.eat(word)).map_or(Exception, |(_, level)| level);

@@ -278,9 +278,9 @@ impl Session {
         self.handle.arm(self.settings.timeout("statement_timeout")).run(wait)
     }
 
-    pub fn take_notices(&mut self) -> (Vec<SqlError>, memory::Reservation) {
+    pub fn take_notices(&mut self) -> (Vec<model::Notice>, memory::Reservation) {
         let (mut notices, memory) = self.routines.notices.take();
-        notices.append(&mut self.notices);
+        notices.extend(self.notices.drain(..).map(model::Notice::from));
         (notices, memory)
     }
 

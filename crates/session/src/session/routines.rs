@@ -12,7 +12,7 @@ use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
 use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
-use model::{Batch, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{Batch, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
@@ -390,7 +390,7 @@ impl Session {
         };
         self.bound_memory = None;
         // They must keep their places among the routine's own.
-        self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice));
+        self.notices.drain(..).for_each(|notice| self.routines.notices.push(&notice.into()));
         let reply = reply.inspect_err(|_| self.fail_fetch())?;
         self.note_delivered();
         self.adopt_assignments().await?;
@@ -537,7 +537,7 @@ impl Host for SessionHost<'_> {
         })
     }
 
-    fn notice(&mut self, notice: &SqlError) {
+    fn notice(&mut self, notice: &Notice) {
         self.session.routines.notices.push(notice);
     }
 }
