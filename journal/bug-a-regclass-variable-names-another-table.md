@@ -7,4 +7,5 @@
   one, or a volatile one. That goes for arrays and the fields of records, and for the kin of `regclass` other than `regtype`.
 - **Why not in the binder alone.** A query keeps the catalog that it began with, so it would show a table that its call has just made as a number.
 - **Test.** The reproduction.
-- **Cost.** A look-up for each such value that a statement names, and a snapshot for a call that passes or returns one.
+- **Cost.** A look-up for each such value that a statement names, and a snapshot for a call that passes or returns one. An array is named whole, so a loop that subscripts one of 500 tables
+  takes 1.8 s where it took 0.02 s; `FOREACH` does not slow.
