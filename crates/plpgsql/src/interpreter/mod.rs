@@ -217,7 +217,7 @@ impl Interpreter<'_> {
         evaluator.guarded(|context| self.frame.assign(target, value, context))
     }
 
-    async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
+    async fn assign_row(&mut self, targets: &[Vec<String>], mut row: frame::Row) -> Result<()> {
         if self.frame.fields_wanted(targets).is_some_and(|wanted| wanted != row.len())
             && self.host.settings().counts_targets
         {
@@ -225,6 +225,12 @@ impl Interpreter<'_> {
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
         let evaluator = self.evaluator().await?;
-        evaluator.guarded(|context| self.frame.assign_row(targets, row, context))
+        evaluator.guarded(|context| {
+            // A cursor's row may be older than a rename, and its target may be a text.
+            for (_, value, ty, _) in row.iter_mut().filter(|_| self.frame.variables.may_have_stale_names) {
+                *value = expr::name_anew(std::mem::replace(value, Value::Null), *ty, context)?;
+            }
+            self.frame.assign_row(targets, row, context)
+        })
     }
 }

@@ -29,6 +29,8 @@ DO 'DECLARE r record; every regclass[]; BEGIN
   FOR r IN SELECT oid::regclass AS name FROM pg_class WHERE relname = ''sale'' LOOP
     SET LOCAL search_path = other; INSERT INTO public.seen VALUES (r.name); END LOOP;
   CREATE TEMP TABLE sale (id int) ON COMMIT DROP; INSERT INTO public.seen VALUES (every); END';
+DO 'DECLARE spelling text; BEGIN FOR spelling IN SELECT ''sale''::regclass FROM generate_series(1, 2) LOOP
+  SET LOCAL search_path = other; INSERT INTO public.seen VALUES (''as text '' || spelling); END LOOP; END';
 SELECT * FROM seen;
 
 -- A table that the call has made or renamed is known by its name, although the caller's catalog is older.
