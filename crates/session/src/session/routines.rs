@@ -241,10 +241,9 @@ impl Session {
         match outcome {
             Ok((rows, memory)) => Ok((CallResult::Rows(Arc::new(rows)), Some(memory))),
             Err(error) if is_made_once => Err(error),
+            Err(error) if self.routines.runtime.was_raised(&error) => Ok((CallResult::Failed(error), None)),
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok((CallResult::Varies, None)),
-            Err(error) if plpgsql::is_ledgerlines_own(&error) && !self.routines.runtime.was_raised(&error) => {
-                Err(error)
-            }
+            Err(error) if plpgsql::is_ledgerlines_own(&error) => Err(error),
             Err(error) => Ok((CallResult::Failed(error), None)),
         }
     }

@@ -11,5 +11,8 @@ SELECT caught('SELECT refuse(''feature_not_supported'', 0) FROM item');
 SELECT caught('SELECT refuse(''program_limit_exceeded'', 0) FROM item');
 SELECT caught('SELECT refuse(''U0001'', 0) FROM item');
 SELECT caught('SELECT refuse(''query_canceled'', 0)');
+CREATE FUNCTION read_and_refuse() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN PERFORM count(*) FROM item; RAISE feature_not_supported; END';
+SELECT caught('SELECT read_and_refuse() FROM item');
 -- No row needs the call.
+SELECT CASE WHEN id > 3 THEN read_and_refuse() END FROM item;
 SELECT CASE WHEN id > 3 THEN refuse('internal_error', 0) END FROM item;
