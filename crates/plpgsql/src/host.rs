@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::Rows;
 use futures::future::BoxFuture;
-use model::{Notice, Result, Type, Value};
+use model::{Notice, Result, SqlError, Type, Value};
 use sql::Parsed;
 
 use crate::evaluator::Evaluator;
@@ -55,6 +55,8 @@ pub trait Host: Send {
         0
     }
     fn set_loops_over_writes(&mut self, _: usize) {}
+    /// A handler has this error. A call for each row does nothing, since other tasks may have raised the same.
+    fn note_caught(&mut self, _: &SqlError) {}
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
     fn notice(&mut self, notice: &Notice);

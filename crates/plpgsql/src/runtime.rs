@@ -114,6 +114,12 @@ impl Runtime {
         raised.push_front(self.hasher.hash_one((error.state, &error.message)));
     }
 
+    /// Once a handler has it. A later error that looks the same may be Ledgerline's own.
+    pub fn forget_raised(&self, error: &SqlError) {
+        let hash = self.hasher.hash_one((error.state, &error.message));
+        self.raised.lock().retain(|it| *it != hash);
+    }
+
     /// Whether a RAISE made it, in any routine, so that PostgreSQL would have had it too, whatever its code.
     pub fn was_raised(&self, error: &SqlError) -> bool {
         error.retry == Retry::Never && self.raised.lock().contains(&self.hasher.hash_one((error.state, &error.message)))

@@ -68,7 +68,13 @@ impl Interpreter<'_> {
             Statement::Jump { label, continues: true, .. } => Ok(Flow::Continue(label.as_deref())),
             Statement::Jump { label, continues: false, .. } => Ok(Flow::Exit(label.as_deref())),
             Statement::Raise(raise) => self.raise(raise).await.map(|()| Flow::Next),
-            Statement::RaiseAgain => Err(self.handled()?.clone()),
+            Statement::RaiseAgain => {
+                let exception = self.handled()?;
+                if exception.is_raised {
+                    self.host.runtime().note_raised(&exception.error);
+                }
+                Err(exception.clone())
+            }
             simple => Ok(Box::pin(self.simple(simple)).await?),
         };
         self.frame.leave(first_own);
@@ -106,6 +112,7 @@ impl Interpreter<'_> {
         opened_inside.for_each(|slot| slot.cursor = None);
         let catches = |handler: &&Handler| handler.conditions.iter().any(|condition| exception.matches(condition));
         let Some(handler) = block.handlers.iter().find(catches) else { return Err(exception) };
+        self.host.note_caught(&exception.error);
         for (name, text) in [("sqlstate", exception.error.state.as_str()), ("sqlerrm", &exception.error.message)] {
             self.frame.declare_scalar(name, None, (Value::Text(text.to_owned()), Type::Text))?;
         }

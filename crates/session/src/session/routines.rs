@@ -536,6 +536,10 @@ impl Host for SessionHost<'_> {
         })
     }
 
+    fn note_caught(&mut self, error: &SqlError) {
+        self.runtime().forget_raised(error);
+    }
+
     fn notice(&mut self, notice: &Notice) {
         self.session.routines.notices.push(notice);
     }
