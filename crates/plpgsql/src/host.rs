@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use dispatch::Rows;
 use futures::future::BoxFuture;
-use model::{Result, SqlError, Type, Value};
+use model::{Notice, Result, SqlError, Type, Value};
 use sql::Parsed;
 
 use crate::evaluator::Evaluator;
@@ -29,6 +29,10 @@ pub trait Host: Send {
     fn settings(&self) -> Settings;
     /// For the catalog and the settings as they are now.
     fn evaluator(&mut self) -> BoxFuture<'_, Result<Arc<Evaluator>>>;
+    /// Whether a statement sees what the routine's earlier ones have defined. Otherwise all have the caller's catalog.
+    fn sees_new_definitions(&self) -> bool {
+        false
+    }
     /// A query may be stopped once it has given `most_rows`. With zero, it runs to its end and its rows are only counted.
     fn run<'a>(
         &'a mut self,
@@ -51,7 +55,9 @@ pub trait Host: Send {
         0
     }
     fn set_loops_over_writes(&mut self, _: usize) {}
+    /// A handler has this error. A call for each row does nothing, since other tasks may have raised the same.
+    fn note_caught(&mut self, _: &SqlError) {}
     /// Begins another transaction too.
     fn end_transaction(&mut self, commits: bool) -> BoxFuture<'_, Result<()>>;
-    fn notice(&mut self, notice: &SqlError);
+    fn notice(&mut self, notice: &Notice);
 }

@@ -10,7 +10,7 @@ use expr::system::{Batches, FunctionId, Heading, Pending, Request, Signature, Sy
 use futures::FutureExt;
 use futures::future::{BoxFuture, ready};
 use model::catalog::QualifiedName;
-use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use sql::{Callee, Letters, Parsed};
 
 use crate::evaluator::{Evaluator, SessionFacts, needs_session};
@@ -46,7 +46,7 @@ impl Evaluator {
     pub fn tentative(context: Context, facts: SessionFacts, runtime: Arc<Runtime>) -> Arc<Self> {
         let notices = Notices::new(&runtime.memory);
         let body_owner = facts.body_owner;
-        Routines::new(context, facts, runtime, Some(notices)).evaluator(body_owner)
+        Arc::new(Routines::new(context, facts, runtime, Some(notices)).evaluator(body_owner))
     }
 }
 
@@ -60,9 +60,9 @@ impl Routines {
         Context { system: Some(Arc::new(self.clone())), ..self.context.clone() }
     }
 
-    fn evaluator(&self, body_owner: Option<RoleId>) -> Arc<Evaluator> {
+    fn evaluator(&self, body_owner: Option<RoleId>) -> Evaluator {
         let (facts, runtime) = (self.facts.clone(), self.runtime.clone());
-        Arc::new(Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone()))
+        Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone())
     }
 
     fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
@@ -83,7 +83,9 @@ impl Routines {
         }
         let _restore = Restore(DEPTH.replace(depth + 1));
         let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
-        let mut host = RowHost { evaluator: self.evaluator(catalog.access(id).map(|it| it.owner)) };
+        let mut evaluator = self.evaluator(catalog.access(id).map(|it| it.owner));
+        evaluator.is_nested = true;
+        let mut host = RowHost { evaluator: Arc::new(evaluator) };
         let rows = interpreter::call(&mut host, &callee, arguments.to_vec()).now_or_never();
         let (mut rows, _memory) = rows.unwrap_or_else(|| Err(needs_session()))?;
         Ok(rows.pop().and_then(|mut row| row.pop()).unwrap_or(Value::Null))
@@ -120,8 +122,13 @@ impl System for Routines {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
                 self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], arguments)
             }
-            (FunctionId::FAILURE, [Value::Text(state), Value::Text(message)]) => {
-                Err(SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message))
+            (
+                FunctionId::FAILURE,
+                [Value::Text(state), Value::Text(message), Value::Text(detail), Value::Text(hint)],
+            ) => {
+                let error = SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message);
+                let error = if detail.is_empty() { error } else { error.detail(detail) };
+                Err(if hint.is_empty() { error } else { error.hint(hint) })
             }
             _ => self.system.call(function, args),
         }
@@ -164,7 +171,7 @@ impl Host for RowHost {
         ready(Err(needs_session())).boxed()
     }
 
-    fn notice(&mut self, notice: &SqlError) {
+    fn notice(&mut self, notice: &Notice) {
         self.evaluator.tentative.as_ref().unwrap_or(&self.evaluator.runtime.notices).push(notice);
     }
 }

@@ -1,12 +1,13 @@
 //! What all the calls of one statement share: parsed bodies, memory, notices, and the means to be stopped.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, VecDeque};
+use std::hash::{BuildHasher, RandomState};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use memory::{Account, Reservation};
 use model::catalog::Routine;
-use model::{Result, SqlError, SqlState};
+use model::{Notice, Result, Retry, SqlError, SqlState};
 use monitor::Guard;
 use parking_lot::Mutex;
 
@@ -17,6 +18,8 @@ use crate::program::Program;
 const PARSING_BYTES_PER_BYTE: usize = 256;
 const PROGRAM_BYTES_PER_BYTE: usize = 48;
 const MOST_CACHED_PROGRAMS: usize = 256;
+/// More than there are tasks whose calls can fail at once.
+const MOST_REMEMBERED_RAISES: usize = 256;
 /// A client gets a statement's notices when it ends, so a loop must not be able to fill the process with them.
 const MOST_NOTICES: usize = 2000;
 const LONGEST_NOTICE_BYTES: usize = 1000;
@@ -32,7 +35,7 @@ pub struct Notices {
 }
 
 struct Kept {
-    notices: Vec<SqlError>,
+    notices: Vec<Notice>,
     bytes: usize,
     is_full: bool,
     is_silent: bool,
@@ -50,7 +53,7 @@ impl Notices {
         Arc::new(Self { memory: memory.clone(), kept: Mutex::new(Kept::new(memory)) })
     }
 
-    pub fn push(&self, notice: &SqlError) {
+    pub fn push(&self, Notice { severity, report: notice }: &Notice) {
         let cut = |text: &str| text[..text.floor_char_boundary(LONGEST_NOTICE_BYTES)].to_owned();
         let mut kept = SqlError::new(notice.state, cut(&notice.message));
         kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
@@ -63,9 +66,9 @@ impl Notices {
         *bytes += NOTICE_BYTES + kept.message.len() + texts.map(|text| text.len()).sum::<usize>();
         *is_full = notices.len() == MOST_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
         notices.push(if *is_full {
-            SqlError::new(SqlState::WARNING, "further notices have been left out")
+            SqlError::new(SqlState::WARNING, "further notices have been left out").into()
         } else {
-            kept
+            Notice { severity: *severity, report: kept }
         });
     }
 
@@ -75,7 +78,7 @@ impl Notices {
     }
 
     /// Returns them with the reservation that accounts for them.
-    pub fn take(&self) -> (Vec<SqlError>, Reservation) {
+    pub fn take(&self) -> (Vec<Notice>, Reservation) {
         let kept = std::mem::replace(&mut *self.kept.lock(), Kept::new(&self.memory));
         (kept.notices, kept.memory)
     }
@@ -94,12 +97,32 @@ pub struct Runtime {
     guard: Guard,
     is_abandoned: AtomicBool,
     programs: Mutex<HashMap<usize, Arc<Compiled>>>,
+    /// The hashes of the errors that RAISE made last. An error that passes through a statement has no room to say so.
+    raised: Mutex<VecDeque<u64>>,
+    hasher: RandomState,
 }
 
 impl Runtime {
     pub fn new(memory: Account, notices: Arc<Notices>, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, programs) = Default::default();
-        Arc::new(Self { memory, notices, guard, is_abandoned, programs })
+        let (is_abandoned, programs, raised, hasher) = Default::default();
+        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, hasher })
+    }
+
+    pub(crate) fn note_raised(&self, error: &SqlError) {
+        let mut raised = self.raised.lock();
+        raised.truncate(MOST_REMEMBERED_RAISES - 1);
+        raised.push_front(self.hasher.hash_one((error.state, &error.message)));
+    }
+
+    /// Once a handler has it. A later error that looks the same may be Ledgerline's own.
+    pub fn forget_raised(&self, error: &SqlError) {
+        let hash = self.hasher.hash_one((error.state, &error.message));
+        self.raised.lock().retain(|it| *it != hash);
+    }
+
+    /// Whether a RAISE made it, in any routine, so that PostgreSQL would have had it too, whatever its code.
+    pub fn was_raised(&self, error: &SqlError) -> bool {
+        error.retry == Retry::Never && self.raised.lock().contains(&self.hasher.hash_one((error.state, &error.message)))
     }
 
     /// Stops the calls that a query's tasks are still making.

@@ -62,7 +62,12 @@ pub fn call<'a>(
         let routine = &callee.routine;
         let compiled = host.runtime().compile(routine)?;
         let on_conflict = compiled.program.on_conflict.unwrap_or_else(|| host.settings().on_conflict);
-        let variables = Arc::new(Variables { on_conflict, letters: callee.letters, ..Variables::default() });
+        let variables = Arc::new(Variables {
+            on_conflict,
+            letters: callee.letters,
+            may_have_stale_names: host.sees_new_definitions(),
+            ..Variables::default()
+        });
         let memory = host.runtime().memory.require(CALL_BYTES)?;
         let frame = Frame { variables, slots: Vec::new(), returned: Vec::new(), memory };
         let mut interpreter = Interpreter {
@@ -138,7 +143,9 @@ impl Interpreter<'_> {
 
     /// Runs a statement that may name the variables.
     async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
-        self.host.run(statement.with_variables(self.frame.variables.clone()), &[], most_rows).await
+        let statement = statement.with_variables(self.frame.variables.clone());
+        let statement = if matches!(most_rows, 0 | u64::MAX) { statement } else { statement.read_up_to(most_rows) };
+        self.host.run(statement, &[], most_rows).await
     }
 
     /// Gives the row of a query that needs no session.
@@ -210,7 +217,7 @@ impl Interpreter<'_> {
         evaluator.guarded(|context| self.frame.assign(target, value, context))
     }
 
-    async fn assign_row(&mut self, targets: &[Vec<String>], row: frame::Row) -> Result<()> {
+    async fn assign_row(&mut self, targets: &[Vec<String>], mut row: frame::Row) -> Result<()> {
         if self.frame.fields_wanted(targets).is_some_and(|wanted| wanted != row.len())
             && self.host.settings().counts_targets
         {
@@ -218,6 +225,12 @@ impl Interpreter<'_> {
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
         }
         let evaluator = self.evaluator().await?;
-        evaluator.guarded(|context| self.frame.assign_row(targets, row, context))
+        evaluator.guarded(|context| {
+            // A cursor's row may be older than a rename, and its target may be a text.
+            for (_, value, ty, _) in row.iter_mut().filter(|_| self.frame.variables.may_have_stale_names) {
+                *value = expr::name_anew(std::mem::replace(value, Value::Null), *ty, context)?;
+            }
+            self.frame.assign_row(targets, row, context)
+        })
     }
 }
