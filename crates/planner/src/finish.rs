@@ -3,7 +3,7 @@
 
 use std::collections::HashMap;
 
-use expr::Column;
+use expr::{Column, Expr};
 use itertools::Itertools;
 use model::{MotionId, Result, RuleSet, SqlError, SqlState};
 use plan::Grid;
@@ -73,12 +73,15 @@ impl Finisher {
         self.fired = self.fired.union(path.rules);
         let mut wanted = ids(&columns);
         let computed: Option<Vec<_>> = match &path.operator {
-            // What has an effect is computed even if nobody wants its value.
+            // What has an effect is computed even if nobody wants its value. A projection computes its outputs in their
+            // order, so its calls must be output in the order in which they were written.
             Operator::Project(exprs) => {
-                let unwanted =
-                    exprs.iter().filter(|(column, expr)| !wanted.contains(&column.id) && expr.runs_even_if_unused());
-                let all = columns.iter().chain(unwanted.map(|(column, _)| column)).copied().collect_vec();
-                (all.len() > columns.len()).then_some(all)
+                let is_call = |(column, expr): &&(Column, Expr)| {
+                    expr.runs_even_if_unused() || expr.reads_sequence() && wanted.contains(&column.id)
+                };
+                let calls = exprs.iter().filter(is_call).map(|(column, _)| *column).collect_vec();
+                let (asked, plain): (Vec<_>, Vec<_>) = columns.iter().copied().partition(|it| calls.contains(it));
+                (asked != calls).then(|| [plain, calls].concat())
             }
             Operator::Values { columns: own, rows } => {
                 let effects =
