@@ -36,7 +36,7 @@ pub fn sink(root: &mut Logical, wanted: &ColumnSet, columns: &mut Columns, rules
     let mut sunk = root.clone();
     pass.visit(&mut sunk, Vec::new());
     // A stored subquery has no guard, so it is stored only if two versions of it would be read.
-    let mut read = ColumnSet::new();
+    let mut read = wanted.clone();
     sunk.visit(&mut |node| match node {
         Logical::Project { exprs, .. } => {
             read.extend(exprs.iter().filter(|it| it.1.as_column() != Some(it.0)).flat_map(|it| it.1.columns()));
