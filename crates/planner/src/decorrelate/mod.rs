@@ -100,6 +100,7 @@ pub fn decorrelate(
             &context.rules,
             !speculates,
         );
+        root.visit_mut(&mut volatile::fence_calls_beside_stand_ins);
         root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.

@@ -246,6 +246,21 @@ pub(super) fn is_drawn_anew(plan: &Logical) -> bool {
     }
 }
 
+/// A condition on a stand-in has stopped above its list. Once the stand-in is gone, only a fence keeps that condition from
+/// sparing the list's other calls.
+pub(super) fn fence_calls_beside_stand_ins(node: &mut Logical) {
+    let Logical::Filter { input, predicate } = node else { return };
+    let Logical::Project { exprs, .. } = &**input else { return };
+    let makes_calls = |expr: &Expr| expr.has_effect() || expr.moves_sequence();
+    let tested = predicate.columns();
+    let tests_stand_in = exprs
+        .iter()
+        .any(|(column, expr)| tested.contains(&column.id) && expr.runs_even_if_unused() && !makes_calls(expr));
+    if tests_stand_in && exprs.iter().any(|(_, expr)| makes_calls(expr)) {
+        **input = input.take().fenced();
+    }
+}
+
 pub(super) fn joins_effect(node: &Logical) -> bool {
     matches!(node, Logical::Join { kind, right, .. } if is_subquery(kind) && right.runs_even_if_unused())
 }

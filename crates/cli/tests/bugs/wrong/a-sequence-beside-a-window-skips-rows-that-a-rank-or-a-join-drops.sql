@@ -13,3 +13,7 @@ SELECT * FROM (SELECT nextval('s'), rank() OVER w AS r, lead(id, 5) OVER w FROM 
 -- Nor does it draw for those that a WHERE drops above a correlated query in LATERAL. The outer rows also take turns to draw.
 SELECT setval('s', 1, false);
 SELECT t.id, n FROM t, LATERAL (SELECT * FROM (SELECT id, nextval('s') AS n, rank() OVER (ORDER BY id) FROM t z WHERE z.k = t.k) q WHERE id < 7) l WHERE t.id < 3;
+-- Nor for those that a WHERE drops by a subquery that draws, if the list is sorted.
+CREATE SEQUENCE other;
+SELECT setval('s', 1, false);
+SELECT * FROM (SELECT nextval('s') AS n, (SELECT nextval('other') + 0 * t.id) AS b FROM t ORDER BY id) q WHERE b > 58;
