@@ -224,7 +224,7 @@ fn ascending(expr: Expr) -> SortKey {
 }
 
 /// Those by which PostgreSQL sorts the rows for it.
-fn keys_of(window: &Window) -> Vec<SortKey> {
+pub fn keys_of(window: &Window) -> Vec<SortKey> {
     let directed = |key: &Expr| window.order_by.iter().find(|it| it.expr == *key).cloned();
     let partitions = window.partition_by.iter().map(|key| directed(key).unwrap_or_else(|| ascending(key.clone())));
     partitions.chain(window.order_by.iter().filter(|key| !window.partition_by.contains(&key.expr)).cloned()).collect()

@@ -17,6 +17,7 @@ use model::Type;
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, Window, WindowCall, WindowFunction};
 
+use crate::calls_beside_windows::keys_of;
 use crate::computed_limits::scans_of;
 use crate::condition::{Condition, results_of, store};
 use crate::counts::Counts;
@@ -174,11 +175,14 @@ fn calls_in_order(node: &Logical, order: &[SortKey], has_calls: bool) -> bool {
     }
 }
 
-/// Whether the rows come from a sort whose keys begin with these, so that PostgreSQL does not sort them again.
+/// Whether the rows come from a sort or a window whose keys begin with these, so that PostgreSQL does not sort them again.
 fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>) -> bool {
     match node {
         Logical::Sort { keys, .. } => keys.starts_with(&order),
-        Logical::Filter { input, .. } => is_sorted_by(input, order),
+        Logical::Window { window, .. } => {
+            !window.order_by.is_empty() && !window.has_volatile_keys() && keys_of(window).starts_with(&order)
+        }
+        Logical::Filter { input, .. } | Logical::Limit { input, offset: 0, limit: None } => is_sorted_by(input, order),
         Logical::Project { input, exprs } => {
             order.iter_mut().for_each(|key| key.expr = substitute(key.expr.clone(), exprs));
             order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order)
