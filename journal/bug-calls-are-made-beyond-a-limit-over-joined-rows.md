@@ -14,6 +14,7 @@
 - A subquery between the calls and the limit makes calls itself, or has a guard.
 
 It may also move less: a limit over a grouping that is joined to a recursion can end the query before all segments have made their calls. [Any other waits for them](bug-a-limit-over-a-grouping-ends-before-every-segment-has-drawn.md).
+And a row of VALUES that a limit spares does not fail on a constant such as `2147483647 + 1`, which PostgreSQL computes while it plans (its manual, section 4.2.14). A division by zero mostly does.
 
 **Cause.** Only the calls can tell how many rows are needed, and a window, a spool or a join that spills reads all its rows first.
 

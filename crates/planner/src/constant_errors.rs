@@ -2,7 +2,8 @@
 //!
 //! PostgreSQL skips what a constant condition guards, the outputs of a subquery that nothing uses, and a subquery that
 //! a filter empties. So this looks only where it surely computes: the outermost select list and WHERE, and the outputs
-//! of the subqueries that those use. Any other constant fails when a row reaches it.
+//! of the subqueries that those use. So it does in a VALUES list that makes calls, whose later rows a limit may spare.
+//! Any other constant fails when a row reaches it.
 //!
 //! Invariant: no statement fails here that PostgreSQL answers. No rule changes which ones do.
 
@@ -12,7 +13,7 @@ use expr::{Column, ColumnId, Context, Expr};
 use model::{Result, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
-use crate::scalar::substitute;
+use crate::scalar::{ids, substitute};
 
 const CERTAIN_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION];
 
@@ -21,6 +22,8 @@ pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
     root.visit(&mut |node| {
         if let Logical::Scan(scan) = node {
             search.variables.extend(scan.columns.iter().map(|(column, _)| column.id));
+        } else if is_list_of_calls(node) {
+            search.variables.extend(ids(&node.outputs()));
         }
     });
     search.collect(root);
@@ -72,7 +75,13 @@ impl<'a> Search<'a> {
                 self.pending.truncate(certain);
             }
             // Conditions with subqueries are filters of their own, apart from the constants that may guard them.
-            Logical::Filter { predicate, .. } if self.varies(predicate) => self.pending.push(predicate),
+            Logical::Filter { input, predicate } if self.varies(predicate) => {
+                self.pending.push(predicate);
+                if is_list_of_calls(input) {
+                    self.collect(input);
+                }
+            }
+            Logical::Values { .. } if is_list_of_calls(node) => self.pending.extend(node.exprs()),
             _ => {}
         }
     }
@@ -145,6 +154,10 @@ impl<'a> Search<'a> {
             && columns.iter().all(|column| self.variables.contains(column))
             && !expr::simplify(expr, &self.context).columns().is_empty()
     }
+}
+
+fn is_list_of_calls(node: &Logical) -> bool {
+    matches!(node, Logical::Values { rows, .. } if rows.len() > 1) && node.runs_even_if_unused()
 }
 
 /// Such an expression depends on no setting, and takes no time to compute.

@@ -28,3 +28,6 @@ SELECT max(n) FROM (SELECT id, nextval('s') AS n FROM t UNION ALL SELECT id, nex
 SELECT setval('s', 1, false);
 SELECT (SELECT n FROM (SELECT g, nextval('s') AS n FROM generate_series(o.id, 12) g) q WHERE (g + 1) % 2 = 0 AND n % 3 = 1 LIMIT 1) FROM (VALUES (1), (2)) o (id);
 SELECT nextval('s'), setval('s', 1, false);
+-- The reverse: a row of VALUES that the limit spares is not computed, though PostgreSQL fails on its constant while it plans.
+VALUES (nextval('s')), (2147483647 + 1) LIMIT 1;
+SELECT nextval('s'), setval('s', 1, false);

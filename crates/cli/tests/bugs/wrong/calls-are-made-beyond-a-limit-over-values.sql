@@ -24,3 +24,8 @@ SELECT * FROM v ORDER BY i DESC LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT n, count(*) OVER () FROM v LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
+-- PostgreSQL divides constants while it plans, even in a row that the limit spares or a column that nothing reads.
+VALUES (nextval('s')), (1 / 0) LIMIT 1;
+SELECT n FROM (VALUES (nextval('s'), 1), (nextval('s'), 1 / 0)) l (n, i) WHERE n > 0 LIMIT 1;
+SELECT n FROM (VALUES (nextval('s'), 1), (nextval('s'), CASE WHEN false THEN 1 / 0 END)) l (n, i) LIMIT 1;
+SELECT nextval('s'), setval('s', 1, false);
