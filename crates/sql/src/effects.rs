@@ -15,6 +15,7 @@ use plan::logical::{JoinKind, Logical};
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::scalar::{is_null, not};
+use crate::sequence_uses::uses_sequence;
 
 /// One step of a CASE, COALESCE, AND or OR.
 struct Branch<'e> {
@@ -68,6 +69,12 @@ fn follows_move(expr: &Expr, column: Column) -> bool {
     let mut count = 0;
     part.visit(&mut |it| count += usize::from(it.as_column() == Some(column)));
     count == 1 && (parts[..position].iter().any(|it| it.moves_sequence()) || follows_move(part, column))
+}
+
+fn count_volatile_calls(expr: &Expr) -> usize {
+    let mut count = 0;
+    expr.visit(&mut |part| count += usize::from(part.volatile_function().is_some()));
+    count
 }
 
 impl Binder<'_> {
@@ -225,8 +232,7 @@ impl Binder<'_> {
             });
             is_found
         };
-        self.sequence_uses.overlap()
-            && !self.sequence_uses.has_branches
+        self.sequence_uses.take_turns()
             && (self.waits_for(expr, Expr::reads_sequence) || self.columns_needed_by(expr).iter().any(scans_reader))
     }
 
@@ -236,14 +242,21 @@ impl Binder<'_> {
         if self.deferred.is_empty() || !plan.has_at_most_one_row() {
             return;
         }
-        let is_read = self.sequence_uses.overlap() && !self.sequence_uses.has_branches;
+        let is_read = self.sequence_uses.take_turns();
         // A list that is computed for each outer row may not read `currval` itself.
         let is_own = |id: &ColumnId| self.deferred.contains_key(id) || plan.outputs().iter().any(|own| own.id == *id);
-        if is_read
+        let may_split = self.sequence_uses.is_outermost_list();
+        if (is_read || may_split && outputs.iter().any(|(_, output)| self.waits_for(output, Expr::moves_sequence)))
             && plan.free_columns().is_empty()
             && outputs.iter().all(|(_, output)| self.columns_needed_by(output).iter().all(is_own))
         {
-            outputs.iter_mut().for_each(|(_, output)| self.read_sequence_in_place(output));
+            let may_split = may_split && !outputs.iter().any(|(_, it)| self.seeks_among_calls(it));
+            for (_, output) in outputs.iter_mut() {
+                let is_in_place = is_read && self.read_sequence_in_place(output);
+                if !is_in_place && may_split && self.keeps_its_calls(output) {
+                    self.call_operands_in_turn(output);
+                }
+            }
         }
         let waits = |output: &Expr| self.waits_for(output, Expr::is_volatile) || self.waits_for_currval(output);
         let last = outputs.iter().rposition(|(_, output)| waits(output)).unwrap_or(0);
@@ -264,17 +277,19 @@ impl Binder<'_> {
     }
 
     /// If an output's last subquery follows a call that moves a sequence, and only selects a `currval`, has the output
-    /// read that itself. The call is not made beforehand, since a branch, a NULL or a limit may spare it.
-    fn read_sequence_in_place(&mut self, output: &mut Expr) {
+    /// read that itself. The call is not made beforehand, since a NULL or a limit may spare it. Returns whether it does.
+    fn read_sequence_in_place(&mut self, output: &mut Expr) -> bool {
         let awaited = self.deferred_in(output);
-        let [earlier @ .., Expr::Column(result)] = &awaited[..] else { return };
+        let [earlier @ .., Expr::Column(result)] = &awaited[..] else { return false };
         if earlier.iter().any(|operand| self.waits_for(operand, Expr::is_volatile)) {
-            return;
+            return false;
         }
         let result = *result;
-        let Some(Deferred::Subquery { kind: JoinKind::Single, plan }) = self.deferred.get(&result.id) else { return };
+        let Some(Deferred::Subquery { kind: JoinKind::Single, plan }) = self.deferred.get(&result.id) else {
+            return false;
+        };
         let Some(value) = selected_currval(plan, result.into()).filter(|_| follows_move(output, result)) else {
-            return;
+            return false;
         };
         let found = self.columns.add("found", Type::Bool);
         if let Some(Deferred::Subquery { plan, .. }) = self.deferred.get_mut(&result.id) {
@@ -283,6 +298,45 @@ impl Binder<'_> {
         self.deferred.insert(found.id, Deferred::Alongside(result.into()));
         let read = Expr::Case { branches: vec![(found.into(), value)], otherwise: Box::new(Expr::null(result.ty)) };
         output.replace(&mut |part| (part.as_column() == Some(result)).then(|| read.clone()));
+        true
+    }
+
+    /// Whether folding its constants spares none of an expression's calls, as a NULL beside one would.
+    fn keeps_its_calls(&self, expr: &Expr) -> bool {
+        count_volatile_calls(&expr::simplify(expr.clone(), self.environment.context())) == count_volatile_calls(expr)
+    }
+
+    /// Whether an expression waits for an IN whose subquery uses a sequence. PostgreSQL computes that out of turn.
+    fn seeks_among_calls(&self, expr: &Expr) -> bool {
+        self.columns_needed_by(expr).iter().any(|id| match self.deferred.get(id) {
+            Some(Deferred::Subquery { kind: JoinKind::Mark { test, .. }, plan }) => {
+                *test != Expr::TRUE && plan.is_volatile()
+            }
+            _ => false,
+        })
+    }
+
+    /// Has an operand computed beforehand, if one to its right waits for a call that must come after its own.
+    /// Returns whether there was any.
+    fn call_operands_in_turn(&mut self, expr: &mut Expr) -> bool {
+        let is_choice = !branches_of(expr).is_empty();
+        let mut has_changed = false;
+        let mut precedes_move = false;
+        let mut precedes_read = false;
+        for operand in expr.children_mut().into_iter().rev() {
+            has_changed |= self.call_operands_in_turn(operand);
+            let is_due = precedes_move && uses_sequence(operand) || precedes_read && operand.moves_sequence();
+            if is_due && !is_choice {
+                *operand = self.evaluated_once(std::mem::replace(operand, Expr::TRUE)).with_stand_in();
+                has_changed = true;
+            }
+            precedes_move |= self.waits_for(operand, Expr::moves_sequence);
+            precedes_read |= self.waits_for_currval(operand);
+        }
+        if is_choice && has_changed {
+            *expr = self.guard_branches(std::mem::replace(expr, Expr::TRUE));
+        }
+        has_changed
     }
 
     /// Keeps the branches of a CASE, COALESCE, AND or OR from computing their operands for rows that do not reach them.

@@ -42,7 +42,7 @@ impl Binder<'_> {
         match name {
             "nextval" => self.sequence_uses.advanced.push(sequence),
             "currval" | "lastval" => self.sequence_uses.read.push(sequence),
-            _ => {}
+            _ => self.sequence_uses.sets_any = true,
         }
         let call = expr::call(&format!("({name})"), args);
         call.map_err(|error| if error.state == SqlState::UNDEFINED_FUNCTION { unknown } else { error })

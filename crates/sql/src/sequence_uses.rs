@@ -12,10 +12,16 @@ use crate::refusal::refuse_rows;
 pub(crate) struct SequenceUses {
     pub advanced: Vec<Option<Value>>,
     pub read: Vec<Option<Value>>,
+    /// Whether it calls `setval`.
+    pub sets_any: bool,
     /// The WITH queries that read any.
     pub reading_ctes: Vec<CteId>,
     /// Whether a set operation has begun. A limit may never read its later branches, so less is computed beforehand.
     pub has_branches: bool,
+    /// How many queries enclose what is being bound.
+    pub depth: usize,
+    /// Whether that is in an item of FROM, or in a VALUES list of several rows.
+    pub is_inner: bool,
 }
 
 impl SequenceUses {
@@ -25,6 +31,17 @@ impl SequenceUses {
             self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
         };
         self.read.iter().any(may_be_advanced)
+    }
+
+    /// Whether a list of one row must make its calls in turn, because it may read a sequence that it advances or sets.
+    pub fn take_turns(&self) -> bool {
+        let reads_what_is_set = self.sets_any && !self.read.is_empty() && self.is_outermost_list();
+        (self.overlap() || reads_what_is_set) && !self.has_branches
+    }
+
+    /// Whether the list that is being bound is the statement's own. A join or a limit may never ask for any other.
+    pub fn is_outermost_list(&self) -> bool {
+        self.depth <= 1 && !self.is_inner && !self.has_branches
     }
 
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.

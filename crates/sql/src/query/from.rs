@@ -25,7 +25,7 @@ impl Binder<'_> {
         self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = true);
         let mut plan = target;
         for item in items {
-            let item = self.table_reference(item)?;
+            let item = self.in_inner_list(|binder| binder.table_reference(item))?;
             check_distinct_names(&self.level().sources, &item.sources)?;
             self.level().sources.extend(item.sources);
             plan = Some(match plan {

@@ -41,9 +41,11 @@ impl Rows {
 
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
-        let rows = self.nested(|binder| {
-            binder.record_query(|binder| binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(query)))
-        })?;
+        let body = |binder: &mut Self| binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(query));
+        self.sequence_uses.depth += 1;
+        let rows = self.nested(|binder| binder.record_query(body));
+        self.sequence_uses.depth -= 1;
+        let rows = rows?;
         let locks_rows = matches!(&query.body, ast::Body::Select(select) if select.locks_rows);
         if (query.with.is_some() || locks_rows || !query.ordering.is_empty()) && rows.plan.is_volatile() {
             self.columns.note_unmerged(rows.plan.free_columns());
@@ -115,8 +117,20 @@ impl Binder<'_> {
         if !rows.iter().flatten().any(|value| self.has_deferred(value)) {
             return Ok(Logical::Values { columns, rows });
         }
-        let input = |row: Vec<Expr>| self.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
+        let has_several = rows.len() > 1;
+        let input = |row: Vec<Expr>| {
+            let project = |it: &mut Self| it.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
+            if has_several { self.in_inner_list(project) } else { project(self) }
+        };
         Ok(Logical::UnionAll { columns, inputs: rows.into_iter().map(input).collect::<Result<_>>()? })
+    }
+
+    /// Binds what is not the statement's own list, even if no query encloses it: an item of FROM, or one of several rows.
+    fn in_inner_list<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
+        let was_inner = std::mem::replace(&mut self.sequence_uses.is_inner, true);
+        let bound = bind(self);
+        self.sequence_uses.is_inner = was_inner;
+        bound
     }
 
     /// Computes each expression into a column of its own, and drops all other columns.
