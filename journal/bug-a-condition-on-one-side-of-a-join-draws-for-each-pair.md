@@ -10,5 +10,8 @@
 - **Cost:** As in PostgreSQL, the call is made, and can fail, for rows that the join drops. With `nextval`, 2,000,000 rows of which 1% have a partner took 0.33 s in a debug build, and 0.05 s before in a release build.
   PostgreSQL's own count depends on its plan: it may skip a scan if the other side is empty, or repeat it in a nested loop. Of 2,000 generated joins, about 560 came to agree with it. About ten now leave the sequence elsewhere, for those reasons, with the same rows.
   For the same reasons, a call that fails for one row now fails some queries, mostly with an empty join, where the plan of PostgreSQL happens to skip that row: 8 of 900 that were generated to fail.
+  PostgreSQL disagrees with itself there, and its manual promises neither answer (section 4.2.14), so these have no expected failure. With 5 rows in `t`, 30 in `w` and none in `e`:
+  `t JOIN e USING (id) WHERE nextval('s') > 1 / (t.id - 3)` fails with 22012, and gives no row and no error with `enable_nestloop` off.
+  `t, w WHERE nextval('s') > 3 + 0 * w.id` draws 30 times and has 135 rows, but draws 150 times and has 147 rows with `enable_material` off.
   A PL/pgSQL function that draws is interpreted for each row of its table: over 8 s for 2,000,000 in a debug build, where a join that keeps ten took 0.01 s.
 - **What it broke:** [Guards and VOLATILE functions](bug-a-condition-on-one-side-leaves-what-protects-it.md), and [functions that only compute](bug-a-condition-calls-a-function-for-rows-that-a-join-drops.md).

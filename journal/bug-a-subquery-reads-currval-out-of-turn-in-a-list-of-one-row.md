@@ -10,3 +10,5 @@
   A sum that was right only because two wrong orders cancelled can now be wrong, if a `nextval` stands to the left of its subqueries.
 - **Review:** An independent review found that an output which is computed beforehand was a plain column to an outer query. A WHERE on it skipped the draws to its right, and if nothing read it, a later subquery drew first. It now has a stand-in, as a subquery that draws does.
   Of 3,000 generated lists, 153 are then mended and 4 have gone from right to wrong. Two of those have an IN whose subquery draws, which is in the expected failure. Two return no row and draw less, beneath an outer WHERE or a join to an empty table. Of 432 plain lists, 95 are mended and none broke.
+  [A WHERE on such an output](bug-draws-of-a-list-skip-the-rows-that-a-test-of-its-subquery-drops.md) has since been mended. The join depends on PostgreSQL's plan:
+  `(SELECT currval('s'), (SELECT nextval('s')) AS n) q JOIN empty ON id = n` draws once there, and not at all with `enable_nestloop` off.

@@ -8,6 +8,8 @@
 
 **Cause.** Two copies of such a query could disagree, which PostgreSQL's never do, and copies of copies would multiply. A session's value is a literal by the time that the planner sees it.
 
+**What PostgreSQL promises.** Each statement of the test has a LIMIT and no ORDER BY of its own, for which its manual promises no particular rows (section 7.6).
+
 **Tried.** Noting the tests that hold such a value. That does not follow a text through a cast or into a function's body, so texts are folded only where there is none.
 To do better, a literal would have to carry its origin, and expressions are part of the plan's format.
 
