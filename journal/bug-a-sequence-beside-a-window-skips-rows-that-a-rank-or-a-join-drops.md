@@ -6,7 +6,7 @@
 - Past a bound on a rank, PostgreSQL draws for whatever the window has read ahead. That is followed for peers and for whole partitions, but not for `lead`, a frame with an offset, or keys that are drawn themselves.
   The count also differs if the list has a set, or the bound is a subquery that can both fail and vary.
 - In a correlated LATERAL query the dropped rows draw nothing, and the outer rows take turns: two of them get 1, 3 and 2, 4, where PostgreSQL gives 1, 2 and 21, 22. No mend was tried.
-- A WHERE on a volatile subquery of the list is tested before the list's `nextval`, if the list is sorted, or the subquery does not draw from a sequence itself. [The other forms](bug-draws-of-a-list-skip-the-rows-that-a-test-of-its-subquery-drops.md) are mended.
+- A WHERE on a volatile subquery of the list is tested before the list's `nextval`, if the list is sorted or has a plain output that is read, or the subquery does not draw from a sequence itself. [The other forms](bug-draws-of-a-list-skip-the-rows-that-a-test-of-its-subquery-drops.md) are mended.
 
 **What depends on PostgreSQL's plan.** The range: with hash joins, merge joins and `enable_material` off, it runs the inner query again for each row of `t`, and gives the second row another value.
 By default, and in the other statements of the test under ten sets of planner settings, it has one answer.

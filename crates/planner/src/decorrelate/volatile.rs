@@ -247,7 +247,7 @@ pub(super) fn is_drawn_anew(plan: &Logical) -> bool {
 }
 
 /// A condition on a stand-in has stopped above its list. Once the stand-in is gone, only a fence keeps that condition from
-/// sparing the list's other calls.
+/// sparing the list's other calls. A list with a plain output gets none, since a condition on that must still sink.
 pub(super) fn fence_calls_beside_stand_ins(node: &mut Logical) {
     let Logical::Filter { input, predicate } = node else { return };
     let Logical::Project { exprs, .. } = &**input else { return };
@@ -256,7 +256,8 @@ pub(super) fn fence_calls_beside_stand_ins(node: &mut Logical) {
     let tests_stand_in = exprs
         .iter()
         .any(|(column, expr)| tested.contains(&column.id) && expr.runs_even_if_unused() && !makes_calls(expr));
-    if tests_stand_in && exprs.iter().any(|(_, expr)| makes_calls(expr)) {
+    let has_plain_output = exprs.iter().any(|(_, expr)| !expr.stays_in_its_list());
+    if tests_stand_in && !has_plain_output && exprs.iter().any(|(_, expr)| makes_calls(expr)) {
         **input = input.take().fenced();
     }
 }
