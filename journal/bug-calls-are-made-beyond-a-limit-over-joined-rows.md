@@ -11,6 +11,7 @@
 - A limit has made 4,096 round trips, counting all outer rows of a correlated one, and goes by forecasts. Those are wrong if WHERE calls `random()`, or another session draws meanwhile.
 - The limit is over a VALUES list with a join, a set or a UNION ALL between ([a plain one](bug-calls-are-made-beyond-a-limit-over-values.md) is mended), over a recursion whose WHERE has a subquery, or is computed and sorts rows as they already are, or is `FETCH FIRST (subquery) ROWS WITH TIES`.
 - A WHERE over a UNION ALL has a subquery that can both fail and vary. The rows also get higher values.
+- A condition waits for a window, as `r < 2.5` on a `row_number` does, and the limit sorts as that window does. [Without a condition](bug-calls-are-made-beyond-a-limit-that-sorts-as-a-window-does.md) that is mended.
 - A subquery between the calls and the limit makes calls itself, or has a guard.
 
 It may also move less: a limit over a grouping that is joined to a recursion can end the query before all segments have made their calls. [Any other waits for them](bug-a-limit-over-a-grouping-ends-before-every-segment-has-drawn.md).

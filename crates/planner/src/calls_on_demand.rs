@@ -182,7 +182,7 @@ fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>) -> bool {
         Logical::Window { window, .. } => {
             !window.order_by.is_empty() && !window.has_volatile_keys() && keys_of(window).starts_with(&order)
         }
-        Logical::Filter { input, .. } | Logical::Limit { input, offset: 0, limit: None } => is_sorted_by(input, order),
+        Logical::Filter { input, .. } => is_sorted_by(input, order),
         Logical::Project { input, exprs } => {
             order.iter_mut().for_each(|key| key.expr = substitute(key.expr.clone(), exprs));
             order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order)

@@ -31,3 +31,6 @@ SELECT nextval('s'), setval('s', 1, false);
 -- The reverse: a row of VALUES that the limit spares is not computed, though PostgreSQL fails on its constant while it plans.
 VALUES (nextval('s')), (2147483647 + 1) LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
+-- A condition waits for a window, and the limit sorts as that window does.
+SELECT * FROM (SELECT id, nextval('s') AS n, row_number() OVER (ORDER BY id) AS r FROM t) q WHERE r < 2.5 ORDER BY id LIMIT 2;
+SELECT nextval('s'), setval('s', 1, false);

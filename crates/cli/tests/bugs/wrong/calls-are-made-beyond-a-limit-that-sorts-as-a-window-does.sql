@@ -2,7 +2,7 @@
 -- Cause: crates/planner/src/calls_on_demand.rs did not know that PostgreSQL does not sort those rows again.
 CREATE TABLE t AS SELECT id, id % 3 AS k FROM generate_series(1, 30) id;
 CREATE SEQUENCE s;
-CREATE VIEW ranked AS SELECT id, nextval('s') AS n, row_number() OVER (ORDER BY id) AS r FROM t;
+CREATE VIEW ranked AS SELECT id, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t;
 CREATE VIEW parted AS SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id DESC) AS r FROM t;
 SELECT * FROM ranked WHERE r < 2.5 ORDER BY id LIMIT 2;
 SELECT nextval('s'), setval('s', 1, false);
