@@ -176,16 +176,21 @@ fn calls_in_order(node: &Logical, order: &[SortKey], has_calls: bool) -> bool {
 }
 
 /// Whether the rows come from a sort or a window whose keys begin with these, so that PostgreSQL does not sort them again.
-fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>) -> bool {
+/// It forgets a window's order if the calls are made by a query around that of the window.
+fn is_sorted_by(node: &Logical, mut order: Vec<SortKey>, columns: &Columns) -> bool {
     match node {
         Logical::Sort { keys, .. } => keys.starts_with(&order),
         Logical::Window { window, .. } => {
-            !window.order_by.is_empty() && !window.has_volatile_keys() && keys_of(window).starts_with(&order)
+            let is_beside_calls = window.calls.iter().any(|(it, _)| columns.windows_beside_calls.contains(&it.id));
+            is_beside_calls
+                && !window.order_by.is_empty()
+                && !window.has_volatile_keys()
+                && keys_of(window).starts_with(&order)
         }
-        Logical::Filter { input, .. } => is_sorted_by(input, order),
+        Logical::Filter { input, .. } => is_sorted_by(input, order, columns),
         Logical::Project { input, exprs } => {
             order.iter_mut().for_each(|key| key.expr = substitute(key.expr.clone(), exprs));
-            order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order)
+            order.iter().all(|key| key.expr.as_column().is_some()) && is_sorted_by(input, order, columns)
         }
         _ => false,
     }
@@ -356,7 +361,7 @@ impl Pass<'_> {
                 self.visit(right, demand);
             }
             Logical::Sort { input, keys } => {
-                let demand = demand.filter(|_| !keys.is_empty() && is_sorted_by(input, keys.clone()));
+                let demand = demand.filter(|_| !keys.is_empty() && is_sorted_by(input, keys.clone(), self.columns));
                 self.visit(input, demand);
             }
             // PostgreSQL numbers the rows as they come.

@@ -13,3 +13,6 @@ SELECT nextval('s'), setval('s', 1, false);
 -- Another order needs all the rows.
 SELECT * FROM ranked WHERE r < 2.5 ORDER BY id DESC LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
+-- So does the same order, if the window is in a query of its own beneath the calls.
+SELECT * FROM (SELECT *, nextval('s') FROM (SELECT id, rank() OVER (ORDER BY id) FROM t) r) q ORDER BY id LIMIT 2;
+SELECT nextval('s'), setval('s', 1, false);
