@@ -19,14 +19,18 @@ const CERTAIN_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::INV
 
 pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
     let mut search = Search::default();
+    let mut listed = HashSet::new();
     root.visit(&mut |node| {
         if let Logical::Scan(scan) = node {
             search.variables.extend(scan.columns.iter().map(|(column, _)| column.id));
         } else if is_list_of_calls(node) {
-            search.variables.extend(ids(&node.outputs()));
+            listed.extend(ids(&node.outputs()));
         }
     });
+    // These vary only to let the search through a filter. Their list may be in a subquery that a NULL spares.
+    search.variables.extend(&listed);
     search.collect(root);
+    search.variables.retain(|column| !listed.contains(column));
     search.collect_single_row(root);
     // Only now, since a filter with a subquery may stand apart from the constants that guard it.
     search.variables.extend(std::mem::take(&mut search.subquery_results));

@@ -29,3 +29,5 @@ VALUES (nextval('s')), (1 / 0) LIMIT 1;
 SELECT n FROM (VALUES (nextval('s'), 1), (nextval('s'), 1 / 0)) l (n, i) WHERE n > 0 LIMIT 1;
 SELECT n FROM (VALUES (nextval('s'), 1), (nextval('s'), CASE WHEN false THEN 1 / 0 END)) l (n, i) LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
+-- It never plans a subquery that a NULL spares.
+SELECT NULL::int + (SELECT CASE WHEN n < 0 THEN 1 / 0 END FROM (VALUES (nextval('s')), (nextval('s'))) l (n) LIMIT 1);
