@@ -9,7 +9,7 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, Expr, SortKey};
 use itertools::Itertools;
-use model::{Result, Type};
+use model::{Result, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
@@ -75,6 +75,17 @@ fn count_volatile_calls(expr: &Expr) -> usize {
     let mut count = 0;
     expr.visit(&mut |part| count += usize::from(part.volatile_function().is_some()));
     count
+}
+
+/// Whether one of a plan's columns may turn out to be a constant NULL, which spares the calls beside it.
+fn has_null(plan: &Logical) -> bool {
+    let mut is_found = false;
+    plan.visit(&mut |node| {
+        for expr in node.exprs() {
+            expr.visit(&mut |part| is_found |= matches!(part, Expr::Literal(Value::Null, _)));
+        }
+    });
+    is_found
 }
 
 impl Binder<'_> {
@@ -250,7 +261,7 @@ impl Binder<'_> {
             && plan.free_columns().is_empty()
             && outputs.iter().all(|(_, output)| self.columns_needed_by(output).iter().all(is_own))
         {
-            let may_split = may_split && !outputs.iter().any(|(_, it)| self.seeks_among_calls(it));
+            let may_split = may_split && !has_null(plan) && !outputs.iter().any(|(_, it)| self.seeks_among_calls(it));
             for (_, output) in outputs.iter_mut() {
                 let is_in_place = is_read && self.read_sequence_in_place(output);
                 if !is_in_place && may_split && self.keeps_its_calls(output) {

@@ -20,7 +20,7 @@ pub(crate) struct SequenceUses {
     pub has_branches: bool,
     /// How many queries enclose what is being bound.
     pub depth: usize,
-    /// Whether that is in an item of FROM, or in a VALUES list of several rows.
+    /// Whether that is in an item of FROM, a WITH query, or a VALUES list of several rows.
     pub is_inner: bool,
 }
 

@@ -61,7 +61,9 @@ impl Binder<'_> {
                 None if *recursive => {
                     self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.recursive_definition(alias, query)))
                 }
-                None => self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.query(query))),
+                None => {
+                    self.beyond_row_locks(|binder| binder.perhaps_unneeded(|it| it.in_inner_list(|it| it.query(query))))
+                }
             }?;
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();

@@ -125,7 +125,8 @@ impl Binder<'_> {
         Ok(Logical::UnionAll { columns, inputs: rows.into_iter().map(input).collect::<Result<_>>()? })
     }
 
-    /// Binds what is not the statement's own list, even if no query encloses it: an item of FROM, or one of several rows.
+    /// Binds what is not the statement's own list, even if no query encloses it: an item of FROM, a WITH query,
+    /// or one of several rows.
     fn in_inner_list<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let was_inner = std::mem::replace(&mut self.sequence_uses.is_inner, true);
         let bound = bind(self);

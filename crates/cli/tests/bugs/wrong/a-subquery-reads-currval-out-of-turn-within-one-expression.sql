@@ -16,3 +16,10 @@ SELECT CASE WHEN (SELECT id FROM one) = 2 THEN nextval('s') * 100 + (SELECT curr
 SELECT nextval('s') + nullif(1, 1) + (SELECT currval('s') + id FROM one);
 VALUES (1), (nextval('s') + (SELECT currval('s') + id FROM one) + (SELECT 1)) LIMIT 0;
 SELECT currval('s');
+-- So does a NULL that comes from FROM.
+SELECT nextval('s') + x + (SELECT nextval('s')) FROM (VALUES (NULL::int)) v (x);
+SELECT currval('s');
+-- The WITH query of an INSERT is not the statement's own list.
+CREATE TABLE empty (id int);
+WITH w AS (SELECT setval('s', currval('s') + 7) * 100 + (SELECT setval('s', 50) FROM one) AS n) INSERT INTO one SELECT n FROM w, empty LIMIT 1;
+SELECT currval('s');
