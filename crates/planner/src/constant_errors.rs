@@ -2,7 +2,8 @@
 //!
 //! PostgreSQL skips what a constant condition guards, the outputs of a subquery that nothing uses, and a subquery that
 //! a filter empties. So this looks only where it surely computes: the outermost select list and WHERE, and the outputs
-//! of the subqueries that those use. Any other constant fails when a row reaches it.
+//! of the subqueries that those use. So it does in a VALUES list that makes calls, whose later rows a limit may spare.
+//! Any other constant fails when a row reaches it.
 //!
 //! Invariant: no statement fails here that PostgreSQL answers. No rule changes which ones do.
 
@@ -12,18 +13,24 @@ use expr::{Column, ColumnId, Context, Expr};
 use model::{Result, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
-use crate::scalar::substitute;
+use crate::scalar::{ids, substitute};
 
 const CERTAIN_ERRORS: [SqlState; 2] = [SqlState::DIVISION_BY_ZERO, SqlState::INVALID_ARGUMENT_FOR_POWER_FUNCTION];
 
 pub fn check(root: &Logical, outputs: &[Column]) -> Result<()> {
     let mut search = Search::default();
+    let mut listed = HashSet::new();
     root.visit(&mut |node| {
         if let Logical::Scan(scan) = node {
             search.variables.extend(scan.columns.iter().map(|(column, _)| column.id));
+        } else if is_list_of_calls(node) {
+            listed.extend(ids(&node.outputs()));
         }
     });
+    // These vary only to let the search through a filter. Their list may be in a subquery that a NULL spares.
+    search.variables.extend(&listed);
     search.collect(root);
+    search.variables.retain(|column| !listed.contains(column));
     search.collect_single_row(root);
     // Only now, since a filter with a subquery may stand apart from the constants that guard it.
     search.variables.extend(std::mem::take(&mut search.subquery_results));
@@ -72,7 +79,13 @@ impl<'a> Search<'a> {
                 self.pending.truncate(certain);
             }
             // Conditions with subqueries are filters of their own, apart from the constants that may guard them.
-            Logical::Filter { predicate, .. } if self.varies(predicate) => self.pending.push(predicate),
+            Logical::Filter { input, predicate } if self.varies(predicate) => {
+                self.pending.push(predicate);
+                if is_list_of_calls(input) {
+                    self.collect(input);
+                }
+            }
+            Logical::Values { .. } if is_list_of_calls(node) => self.pending.extend(node.exprs()),
             _ => {}
         }
     }
@@ -145,6 +158,10 @@ impl<'a> Search<'a> {
             && columns.iter().all(|column| self.variables.contains(column))
             && !expr::simplify(expr, &self.context).columns().is_empty()
     }
+}
+
+fn is_list_of_calls(node: &Logical) -> bool {
+    matches!(node, Logical::Values { rows, .. } if rows.len() > 1) && node.runs_even_if_unused()
 }
 
 /// Such an expression depends on no setting, and takes no time to compute.

@@ -55,7 +55,9 @@ impl Binder<'_> {
             }
             let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
             let earlier_calls = self.calls.declared_volatile;
-            let read = |it: &mut Self| if *recursive { it.recursive_definition(alias, query) } else { it.query(query) };
+            let read = |it: &mut Self| {
+                if *recursive { it.recursive_definition(alias, query) } else { it.in_inner_list(|it| it.query(query)) }
+            };
             let (rows, denial) = match write {
                 Some(write) if may_write => (self.write_in_with(write)?, None),
                 Some(_) => return Err(misplaced_write()),
