@@ -48,7 +48,7 @@ pub(crate) struct Key {
 /// Why files were not all brought to their places.
 pub(crate) struct MoveFailure {
     pub error: SqlError,
-    /// Whether a store may have made a copy whose answer was lost, or may yet make it.
+    /// Whether a store may have carried out a request whose answer was lost, or may yet do so.
     pub is_in_doubt: bool,
 }
 
@@ -116,6 +116,13 @@ impl Key {
 
     pub fn put(&self, bytes: Vec<u8>) -> Result<()> {
         self.wait(self.store.put(&self.path, bytes.into())).map(drop)
+    }
+
+    pub fn put_empty(&self) -> Result<(), MoveFailure> {
+        let mut is_in_doubt = false;
+        let put = self.store.put(&self.path, Vec::new().into());
+        let put = self.wait(async { put.await.inspect_err(|error| is_in_doubt = !is_refusal(error)) });
+        put.map(drop).map_err(|error| MoveFailure { error, is_in_doubt })
     }
 
     /// Puts the object unless there is one, and returns whether it now holds `mark`.

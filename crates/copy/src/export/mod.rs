@@ -18,8 +18,9 @@ use plan::Export;
 
 use self::claim::Claim;
 use self::file::FileWriter;
-use self::place::{Place, Sink};
+use self::place::Place;
 use crate::LoadFolder;
+use crate::bucket::MoveFailure;
 use crate::folder_threads::close_later;
 
 /// A file ends once it is this large, so that many can read the export at once.
@@ -134,9 +135,12 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
     // A lost claim is also the reason for a draft that has gone.
     let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));
     let has_begun_success = claim.is_some() && moved.is_ok();
-    let published = if has_begun_success { destination.create(SUCCESS).and_then(Sink::finish) } else { moved };
-    let Err(error) = published else { return Ok(()) };
-    let is_undone = if export.file_name.is_some() {
+    let published = if has_begun_success { destination.create_empty(SUCCESS) } else { moved.map_err(Into::into) };
+    let Err(MoveFailure { error, is_in_doubt: may_yet_succeed }) = published else { return Ok(()) };
+    let is_undone = if may_yet_succeed {
+        // Nothing can stop a late `_SUCCESS`, so the files stay to make it true.
+        false
+    } else if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
         !is_in_doubt && drafts.iter().all(|draft| source.still_has(draft))
     } else {

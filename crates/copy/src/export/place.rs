@@ -76,6 +76,13 @@ impl Place {
         })
     }
 
+    pub fn create_empty(&self, name: &str) -> Result<(), MoveFailure> {
+        match self {
+            Place::Local(_) => Ok(self.create(name)?.finish()?),
+            Place::Remote(key) => key.join(name)?.put_empty(),
+        }
+    }
+
     /// Makes a file unless there is one of that name. Of several that try at once, each with its `mark`, one is told true.
     pub fn claim(&self, name: &str, mark: &str) -> Result<bool> {
         match self.join(name)? {
