@@ -168,7 +168,7 @@ impl Binder<'_> {
         self.modifiers.stable_values += usize::from(is_constant);
     }
 
-    fn simplified(&self, value: &Expr) -> Option<Value> {
+    pub fn simplified(&self, value: &Expr) -> Option<Value> {
         let mut value = value.clone();
         value.replace(&mut |part| {
             let column = part.as_column()?;

@@ -160,9 +160,9 @@ impl Binder<'_> {
                 };
             }
         };
-        // PostgreSQL does not fold the test of a column against no elements.
+        // PostgreSQL does not fold the test of a column against no elements, unless that column is a constant.
         let is_unfolded = self.modifiers.make_a_table && items.is_empty() && !value.columns().is_empty();
-        self.modifiers.stable_values += usize::from(is_unfolded);
+        self.modifiers.stable_values += usize::from(is_unfolded && self.simplified(&value).is_none());
         // As a list, a test for equality is hashed, prunes files, and may become a join's key.
         if is_membership {
             return Ok(not_if(all, self.in_list(value, items)?));

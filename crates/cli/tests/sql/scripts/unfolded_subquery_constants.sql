@@ -15,5 +15,7 @@ CREATE TABLE t10 AS SELECT CASE WHEN r IS NOT NULL THEN n ELSE 0.125 END AS c FR
 CREATE TABLE t11 AS SELECT CASE WHEN y THEN 0.125 ELSE n END AS c FROM (SELECT id = ANY ('{}') AS y, n FROM fare) q;
 -- The column beside such a one is still folded.
 CREATE TABLE t5 AS WITH q AS MATERIALIZED (SELECT 1 AS y) SELECT CASE WHEN y = 1 THEN n ELSE 0.125 END AS c, CASE WHEN true THEN n ELSE 0 END AS d FROM fare, q;
+-- So is the test of a constant column against no elements.
+CREATE TABLE t12 AS SELECT CASE WHEN y = ANY ('{}') THEN 0.125 ELSE n END AS c FROM fare, (SELECT 1 AS y) q;
 SELECT relname, attname, format_type(atttypid, atttypmod) FROM pg_attribute JOIN pg_class c ON c.oid = attrelid
     WHERE relnamespace = current_schema::regnamespace AND attnum > 0 AND relname ~ '^t[0-9]' ORDER BY 1, 2;
