@@ -8,4 +8,6 @@
 
 **Test.** The reproduction, and that fault.
 
-**Cost.** A standby that is really cut off from a host begins its count of ten checks anew when that host's last primary changes.
+**Cost.** None.
+
+**What failed.** Dropping the probe's count too, which [let a flapping primary hide a cut](bug-a-primary-that-flaps-hides-a-standbys-cut.md).

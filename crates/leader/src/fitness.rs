@@ -140,6 +140,7 @@ impl Fitness {
 
 /// A call that is still unanswered is left to go on, since a slow host is not a lost one.
 /// One to a copy that is no longer the one to ask is dropped, since that copy may be frozen on a host that is well.
+/// The count stays until another copy answers, or a primary that comes and goes would hide a cut for ever.
 async fn probe_again(
     mut earlier: BTreeMap<HostId, HostProbe>,
     hosts: impl Iterator<Item = (HostId, Address)>,
@@ -147,7 +148,8 @@ async fn probe_again(
 ) -> BTreeMap<HostId, HostProbe> {
     let mut probes = BTreeMap::new();
     for (host, address) in hosts {
-        let missed = match earlier.remove(&host).filter(|probe| probe.address == address) {
+        let missed = match earlier.remove(&host) {
+            Some(probe) if probe.address != address && !probe.call.is_finished() => probe.missed,
             Some(probe) if !probe.call.is_finished() => {
                 probes.insert(host, HostProbe { missed: probe.missed + 1, ..probe });
                 continue;
