@@ -493,3 +493,14 @@ f85a985a, which is release 0.2.1, was measured with `--seed 211 --draw 911 --dec
 
 Every answer was right. The ranges overlap, and the third pair reverses both signs. So this shows neither a cost nor a gain, and does not rule out a cost of 12% for the close.
 The coordinator's peak grew from 84 MiB to 92, and that of all processes together by about 3.5%.
+Five more runs of the close, with `--seed 191 --draw 891 --decks 40`, gave a ratio of 1.02.
+
+880297f2, which is release 0.2.2 but for a few small fixes, was measured with `--rows 50000000 --via sql --seed 223 --draw 923 --decks 20`, on an idle machine.
+
+| Queries an hour | 220bd883 | 880297f2 | Ratio of medians |
+| --- | --- | --- | ---: |
+| kestrel | 626,476 / 641,503 / 669,720 | 611,855 / 633,643 / 652,646 | 0.99 |
+| scattered | 483,014 / 495,254 / 504,654 | 490,684 / 508,472 / 515,209 | 1.03 |
+
+Every answer was right. The close was slower in all three pairs, by 1 to 3%, so it may have lost about 2%. The 1.03 is no gain: the machine was getting quicker, and 880297f2 always ran second.
+The coordinator's peak grew from 83 MiB to 93, and that of all processes together by 2 to 4%.
