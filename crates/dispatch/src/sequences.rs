@@ -233,14 +233,24 @@ impl Served {
         let mut runs = self.draws.lock().take_spare(attempt, id, count).ok_or_else(has_ended)?;
         let lacking = count - runs.iter().map(|run| run.count).sum::<u64>();
         if lacking > 0 {
-            let (new, _) = self.count(sequence, CounterOperation::Advance(lacking)).await?;
+            let (new, _) = self.count(sequence, CounterOperation::Advance(lacking)).await.map_err(|mut error| {
+                if let Some(last) = Sequence::take_last_drawn(&mut error) {
+                    self.note_drawn(attempt, id, last);
+                }
+                error
+            })?;
             self.draws.lock().note_given(id, &new);
             runs.extend(new);
         }
+        if let Some(last) = runs.last().and_then(|run| run.values().next_back()) {
+            self.note_drawn(attempt, id, last);
+        }
+        Ok(runs)
+    }
+
+    fn note_drawn(&self, attempt: u32, id: ObjectId, last: i64) {
         let mut traces = self.traces.lock();
-        if attempt == traces.attempt
-            && let Some(last) = runs.last().and_then(|run| run.values().next_back())
-        {
+        if attempt == traces.attempt {
             let before = self.remember(id, last);
             let latest = self.user.drawn.lock().latest.replace(id);
             if traces.current.is_empty() {
@@ -248,7 +258,6 @@ impl Served {
             }
             traces.current.entry(id).or_insert((before, last)).1 = last;
         }
-        Ok(runs)
     }
 
     async fn set(&self, id: ObjectId, position: Position) -> Result<i64> {

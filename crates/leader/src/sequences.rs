@@ -161,7 +161,7 @@ impl Counters {
                 count.given += wanted;
                 runs = options.advance(&mut count.position, wanted);
                 if runs.iter().map(|run| run.count).sum::<u64>() < wanted {
-                    return Err(sequence.exhausted());
+                    return Err(sequence.exhausted_by(&runs));
                 }
             }
         }
