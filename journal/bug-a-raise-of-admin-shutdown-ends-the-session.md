@@ -1,8 +1,8 @@
-# A RAISE of admin_shutdown ends the session
+# A RAISE of admin_shutdown ended the session
 
-This is open.
-
-- **How it shows.** `RAISE SQLSTATE '57P01'` that no handler catches closes the client's connection, and rolls its transaction back.
+- **How it showed.** `RAISE SQLSTATE '57P01'` that no handler caught closed the client's connection, and rolled its transaction back.
 - **Cause.** That code is how a drain, `pg_terminate_backend` and a lost advisory lock tell the conversation to end.
-- **Why it is not mended.** Only a hash of its message tells that a RAISE made an error, and a session that must end should not depend on that. No other mark was tried.
-- **Test.** The reproduction, which is expected to fail.
+- **Fix.** A session remembers the hashes of such RAISEs across its statements, since a cursor's calls outlive theirs. An error that comes out of a routine and matches one is an ordinary error, once.
+- **Why a hash will do.** A real one is mistaken only if a RAISE that never reached the client has used its very words. Each real cause lasts, so the session then ends at its next statement.
+- **Test.** The reproduction.
+- **Cost.** None.

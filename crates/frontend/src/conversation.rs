@@ -73,7 +73,7 @@ impl Conversation {
             let outcome = AssertUnwindSafe(answer).catch_unwind().await;
             match outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline"))) {
                 Ok(()) => {}
-                Err(error) if error.state == SqlState::ADMIN_SHUTDOWN => return Err(error),
+                Err(error) if self.session.is_ended_by(&error) => return Err(error),
                 Err(error) => {
                     let error = self.session.account_for_exports(error);
                     self.session.fail();

@@ -99,25 +99,48 @@ pub struct Runtime {
     programs: Mutex<HashMap<usize, Arc<Compiled>>>,
     /// The hashes of the errors that RAISE made last. An error that passes through a statement has no room to say so.
     raised: Mutex<VecDeque<u64>>,
+    /// The same for `admin_shutdown` alone. A session's statements share them, since a cursor's calls outlive theirs.
+    shutdowns: Arc<Mutex<VecDeque<u64>>>,
     hasher: RandomState,
 }
 
 impl Runtime {
     pub fn new(memory: Account, notices: Arc<Notices>, guard: Guard) -> Arc<Self> {
-        let (is_abandoned, programs, raised, hasher) = Default::default();
-        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, hasher })
+        let (is_abandoned, programs, raised, shutdowns, hasher) = Default::default();
+        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, shutdowns, hasher })
     }
 
-    pub(crate) fn note_raised(&self, error: &SqlError) {
-        let mut raised = self.raised.lock();
-        raised.truncate(MOST_REMEMBERED_RAISES - 1);
-        raised.push_front(self.hasher.hash_one((error.state, &error.message)));
+    /// That of the session's next statement.
+    pub fn successor(&self, memory: Account, guard: Guard) -> Arc<Self> {
+        let (is_abandoned, programs, raised) = Default::default();
+        let (notices, shutdowns, hasher) = (self.notices.clone(), self.shutdowns.clone(), self.hasher.clone());
+        Arc::new(Self { memory, notices, guard, is_abandoned, programs, raised, shutdowns, hasher })
+    }
+
+    pub fn note_raised(&self, error: &SqlError) {
+        let note = |raised: &mut VecDeque<u64>| {
+            raised.truncate(MOST_REMEMBERED_RAISES - 1);
+            raised.push_front(self.hasher.hash_one((error.state, &error.message)));
+        };
+        note(&mut self.raised.lock());
+        if error.state == SqlState::ADMIN_SHUTDOWN {
+            note(&mut self.shutdowns.lock());
+        }
     }
 
     /// Once a handler has it. A later error that looks the same may be Ledgerline's own.
     pub fn forget_raised(&self, error: &SqlError) {
         let hash = self.hasher.hash_one((error.state, &error.message));
         self.raised.lock().retain(|it| *it != hash);
+        self.shutdowns.lock().retain(|it| *it != hash);
+    }
+
+    /// Whether a RAISE made this `admin_shutdown`, which is then forgotten.
+    pub fn take_raised_shutdown(&self, error: &SqlError) -> bool {
+        let hash = self.hasher.hash_one((error.state, &error.message));
+        let was_raised = error.context.is_some() && self.shutdowns.lock().contains(&hash);
+        self.forget_raised(error);
+        was_raised
     }
 
     /// Whether a RAISE made it, in any routine, so that PostgreSQL would have had it too, whatever its code.

@@ -311,7 +311,7 @@ impl Session {
 
     fn set_guard(&mut self, guard: Guard) {
         self.guard = guard;
-        self.routines.runtime = plpgsql::Runtime::new(self.memory.clone(), self.routines.notices.clone(), self.guard());
+        self.routines.runtime = self.routines.runtime.successor(self.memory.clone(), self.guard());
     }
 
     fn guard(&self) -> Guard {

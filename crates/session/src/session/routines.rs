@@ -350,6 +350,12 @@ impl Session {
         })
     }
 
+    /// Ask once for each error. If a real `admin_shutdown` is taken for a RAISE with the same words, its cause lasts,
+    /// and ends the session at the next statement.
+    pub fn is_ended_by(&self, error: &SqlError) -> bool {
+        error.state == SqlState::ADMIN_SHUTDOWN && !self.routines.runtime.take_raised_shutdown(error)
+    }
+
     /// Called when the client's statement has failed.
     pub(super) fn abandon_routines(&mut self) {
         self.routines.runtime.abandon();
