@@ -69,6 +69,15 @@ impl Snapshot {
         self.on_search_path(&relation.name().name).is_some_and(|found| found.id() == relation.id())
     }
 
+    /// It is hidden by what has its own name, and not by what has its table's.
+    fn is_index_visible(&self, table: &Relation, name: &str) -> bool {
+        let has_name = |schema: &&str| {
+            let name = QualifiedName { schema: (*schema).to_owned(), name: name.to_owned() };
+            self.relation_named(&name).is_some() || self.catalog.table_of_index(&name).is_some()
+        };
+        self.search_path(true).find(has_name).is_some_and(|schema| schema == table.name().schema)
+    }
+
     pub(crate) fn find_relation(&self, parts: &[String]) -> Result<Option<&Relation>> {
         match parts {
             [name] => Ok(self.on_search_path(name)),
@@ -181,10 +190,12 @@ impl Snapshot {
     /// The shortest name that finds an object, if there is such an object.
     pub(crate) fn spell(&self, registry: Registry, id: ObjectId) -> Option<String> {
         Some(match registry {
-            Registry::Class if let Some((table, index)) = self.index(id) => match self.is_visible(table) {
-                true => quote_identifier(&index.name),
-                false => format!("{}.{}", quote_identifier(&table.name().schema), quote_identifier(&index.name)),
-            },
+            Registry::Class if let Some((table, index)) = self.index(id) => {
+                match self.is_index_visible(table, &index.name) {
+                    true => quote_identifier(&index.name),
+                    false => format!("{}.{}", quote_identifier(&table.name().schema), quote_identifier(&index.name)),
+                }
+            }
             Registry::Class => self.spell_relation(self.relation(id)?),
             Registry::Namespace => quote_identifier(self.schema_name(id)?),
             Registry::Role => quote_identifier(&self.catalog.roles().get(RoleId(id.0))?.name),

@@ -38,3 +38,12 @@ CREATE FUNCTION made() RETURNS regclass LANGUAGE plpgsql AS 'BEGIN DROP TABLE IF
 CREATE FUNCTION shown(it regclass) RETURNS text LANGUAGE plpgsql STABLE AS 'BEGIN RETURN format(''%s'', it); END';
 SELECT made();
 SELECT shown(made());
+
+-- An index is hidden by what takes its own name, and not its table's.
+CREATE TABLE keyed (id int PRIMARY KEY);
+CREATE FUNCTION beside(temporary text) RETURNS text LANGUAGE plpgsql AS $$ DECLARE key regclass := 'public.keyed_pkey'; BEGIN
+  EXECUTE format('CREATE TEMP TABLE %s ON COMMIT DROP', temporary); RETURN key; END $$;
+SELECT beside('keyed (id int)');
+SELECT beside('keyed (id int PRIMARY KEY)');
+SELECT beside('keyed_pkey (id int)');
+SELECT beside('unrelated (id int CONSTRAINT keyed_pkey PRIMARY KEY)');
