@@ -87,7 +87,8 @@ fn on_table(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let id = snapshot.relation_argument(args, question.object)?;
     if let Some((table, _)) = snapshot.index(id) {
         question.answer(snapshot, table.id())?;
-        return Ok(snapshot.catalog.owns(question.role, table.id()).into_value());
+        let is_only_rule = question.wanted.split(',').all(|word| word.trim().eq_ignore_ascii_case("rule"));
+        return Ok((!is_only_rule && snapshot.catalog.owns(question.role, table.id())).into_value());
     }
     snapshot.relation(id).map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
 }

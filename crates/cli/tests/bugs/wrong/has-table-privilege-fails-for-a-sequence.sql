@@ -9,3 +9,4 @@ SELECT relname, rolname, has_table_privilege(rolname, c.oid, 'SELECT'), has_tabl
 FROM pg_class c, pg_roles WHERE relnamespace = 'public'::regnamespace AND rolname IN ('keeper', 'reader', 'ledgerline');
 SELECT has_table_privilege('item_pkey', 'CONNECT');
 SELECT has_sequence_privilege('item_id_seq', 'INSERT');
+SELECT has_table_privilege('keeper', 'item_pkey', wanted), wanted FROM unnest(ARRAY['RULE', ' rule , RULE', 'RULE, SELECT']) wanted;
