@@ -4,5 +4,6 @@
   of one of Ledgerline's own errors, as code that imitates a serialization failure does, later handlers in that statement caught the real error too.
 - **Cause.** A statement remembered what had been raised until it ended.
 - **Fix.** A handler that catches an error forgets it, and a bare `RAISE` notes it again. It is still remembered if no row needed the call, or if the handler is in a call for each row.
+- **Found since.** An independent review saw that a handler in a later call of the statement also forgot an earlier call's equal error, which was waiting for a row. Those are noted again after each call.
 - **Test.** The reproduction.
 - **Cost.** None.

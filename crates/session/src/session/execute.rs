@@ -35,6 +35,8 @@ struct Called {
     view: ReadView,
     /// Whether one may have had an effect, and so must not be made again.
     is_final: bool,
+    /// What RAISE made in those that failed. The statement fails with one only if a row needs that call.
+    raised: Vec<SqlError>,
     memory: Vec<Reservation>,
 }
 
@@ -241,12 +243,22 @@ impl Session {
                     locks: Vec::new(),
                     view: view.clone(),
                     is_final: false,
+                    raised: Vec::new(),
                     memory: Vec::new(),
                 });
                 called.locks = std::mem::take(&mut bound.locks);
                 called.is_final |= call.is_made_once && call.callee.routine.volatility == Volatility::Volatile;
                 let locks_before = bound.has_volatile_reads.then(|| self.open_transaction().locks());
                 let (result, memory) = Box::pin(self.call_function(*call, &bound.statement, &called.view)).await?;
+                if let sql::CallResult::Failed(error) = &result
+                    && self.routines.runtime.was_raised(error)
+                {
+                    called.raised.push(error.clone());
+                }
+                // A handler in this call may have caught the like of an earlier call's error, and so forgotten both.
+                for error in called.raised.iter().filter(|error| !self.routines.runtime.was_raised(error)) {
+                    self.routines.runtime.note_raised(error);
+                }
                 called.parsed.add_result(result);
                 called.memory.extend(memory);
                 view = Box::pin(self.view_after_call(&bound, view)).await?;

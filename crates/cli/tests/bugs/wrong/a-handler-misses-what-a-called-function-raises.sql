@@ -16,3 +16,6 @@ SELECT caught('SELECT read_and_refuse() FROM item');
 -- No row needs the call.
 SELECT CASE WHEN id > 3 THEN read_and_refuse() END FROM item;
 SELECT CASE WHEN id > 3 THEN refuse('internal_error', 0) END FROM item;
+-- A later call catches the same error.
+CREATE FUNCTION swallow() RETURNS int LANGUAGE plpgsql STABLE AS 'BEGIN RETURN read_and_refuse(); EXCEPTION WHEN OTHERS THEN RETURN 0; END';
+SELECT caught('SELECT read_and_refuse(), swallow() FROM item');
