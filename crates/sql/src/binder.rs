@@ -27,7 +27,7 @@ use crate::relation::Usage;
 use crate::scope::{Clause, Cte, Level, Shape};
 use crate::sequence_uses::SequenceUses;
 use crate::syntax::{Command, Name, Parsed, ast, too_complex};
-use crate::{Environment, Statement, Target, WriteVerb};
+use crate::{Environment, Statement, Target, Write, WriteVerb};
 
 /// Views and BETWEEN can each double a statement with a few more words. These bound what it may grow to.
 const MAX_JOINS: usize = 5000;
@@ -260,8 +260,10 @@ impl<'a> Binder<'a> {
                 query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| self.infer_from(expr)));
             }
         }
-        if let (Statement::Query(query), Some(most_rows)) = (&mut statement, parsed.most_rows) {
-            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
+        if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
+            && let Some(most_rows) = parsed.most_rows
+        {
+            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows, self.environment.context());
         }
         let parameter_types = match self.parameters {
             Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),
