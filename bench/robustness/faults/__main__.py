@@ -8,7 +8,7 @@
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
-It needs Linux with user namespaces, `ip`, `tc`, `nft` and `strace`. Each cluster takes about one core.
+It needs Linux with user namespaces, `ip`, `tc`, `nft`, `strace` and /dev/fuse. Each cluster takes about one core.
 A run that fails keeps its records and its clusters' logs, and says where.
 """
 

@@ -14,6 +14,7 @@ from promises.books import LARGE_BATCH
 from promises.check import PROMISED_RECOVERY, is_acknowledged, is_served, patient_clients
 from promises.clients import now
 
+from .file_server import FileServer
 from .rig import HOSTS, PORT, RESULT_PORT, Stuck, address, kill, paused, thread_states, traced, wait_for
 
 # Who is held, on entering which system call, on which of its files.
@@ -359,8 +360,8 @@ class Fault:
         """Its server dies under some loads, which are cancelled. No other client may notice, and loads must work once it is back."""
         file = self.rig.disk("shared") / "hung" / "rows.csv"
         file.parent.mkdir(exist_ok=True)
-        file.write_text("".join(f"{n}\n" for n in range(LOAD_ROWS)))
-        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+        rows = "".join(f"{n}\n" for n in range(LOAD_ROWS)).encode()
+        with FileServer(file, rows) as server, psycopg.connect(self.rig.dsn, autocommit=True) as session:
             session.execute("CREATE TABLE IF NOT EXISTS staged (n int) DISTRIBUTED BY (n)")
 
             def load(seconds):
@@ -370,8 +371,7 @@ class Fault:
 
             @contextmanager
             def hung_under_loads():
-                calls = "read,pread64" if what == "reads" else "read,pread64,%file"
-                with traced(self.rig.pids(*HOSTS), calls, "delay_enter=300s", file, file.parent):
+                with server.hung(only_reads=what == "reads"):
                     if not wait_for(lambda: all(load(2) is None for _ in range(STUCK_LOADS)), 30):
                         raise Stuck("no load met the hang, so nothing was tested")
                     yield

@@ -115,6 +115,8 @@ class Rig:
         config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
         if has_load_folder:
             self.disk("shared").mkdir(parents=True)
+            # Each host has mounts of its own, and must see what is mounted here later.
+            sh(f"mount --bind --make-shared {self.disk('shared')} {self.disk('shared')}")
             config += f'load_folder = "{self.disk("shared")}"\n'
         for host in HOSTS:
             self.plug_in(host)
