@@ -319,7 +319,14 @@ async fn a_primary_killed_in_the_middle_of_a_load_doubles_and_drops_nothing() {
     assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
 
     let load_from_client = async || {
-        let primary = cluster.await_health().await.one(Role::Primary).alone();
+        // A stand-in may give its role back at any moment, and the kill would then hit a mirror.
+        let home = &primary.0[0].host;
+        let is_home =
+            |copy: &testbed::Process| copy.role == Role::Primary && copy.segment == Some(0) && copy.host == *home;
+        let status = cluster
+            .await_status("the primary is home", |status| status.healthy && status.processes.iter().any(is_home))
+            .await;
+        let primary = status.select(is_home);
         let mut sink = Box::pin(session.copy_in("COPY t FROM STDIN CSV").await.unwrap());
         // This is more than the sockets hold, so the segments have taken some.
         for part in 30..50 {
