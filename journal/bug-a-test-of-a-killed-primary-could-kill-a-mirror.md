@@ -4,3 +4,4 @@
 - **Cause:** The test's. It chose its victim as soon as the cluster was healthy, while a stand-in was still the primary. The logs show that the role went home just afterwards, before the load's job began.
   So a mirror was killed, and the load was right to succeed.
 - **Fix:** The test waits until the role is home, and kills that primary. Its loads, limits and assertions are unchanged, and the product is too.
+  An independent review confirmed that the test was wrong, and that the new one is as strict.
