@@ -15,7 +15,6 @@ use model::{ObjectId, Result, Type, Value};
 
 use crate::binder::Binder;
 use crate::deferred::Deferred;
-use crate::syntax::ast;
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Mention {
@@ -39,8 +38,6 @@ pub(crate) struct MentionLog {
     pub of_groupings: HashMap<ColumnId, Vec<Mentions>>,
     pub window_keys: Vec<WindowKey>,
     pub closed_calls: Vec<ClosedCall>,
-    /// For each output or key that has no columns, whether PostgreSQL folds it to a constant wherever it is written as one.
-    folds: HashMap<Expr, bool>,
 }
 
 /// An inlined call that PostgreSQL does not inline. No key can stand for a part of its body.
@@ -72,10 +69,6 @@ pub(crate) fn sealed(function: ObjectId, value: Expr) -> Expr {
 }
 
 impl MentionLog {
-    pub fn is_folded(&self, key: &Expr) -> bool {
-        self.folds.get(key) == Some(&true)
-    }
-
     pub fn is_of_target(&self, target: usize, mentions: &Mentions) -> bool {
         self.of_targets.get(&target).map_or(mentions.is_empty(), |own| own == mentions)
     }
@@ -93,18 +86,6 @@ impl Binder<'_> {
         let earlier = self.level().mentions.all.len();
         let bound = bind(self)?;
         Ok((bound, self.level().mentions.all[earlier..].to_vec()))
-    }
-
-    /// Binds an output or a key of the grouping, and notes whether PostgreSQL makes a constant of it.
-    pub fn possible_key(&mut self, item: &ast::Expr) -> Result<(Expr, Mentions)> {
-        let doubtful_values = self.doubtful_values();
-        let (value, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
-        if self.level().mentions.is_kept && value.columns().is_empty() {
-            let calls_function = mentions.iter().any(|it| matches!(it, Mention::Function(_)));
-            let is_folded = value.is_immutable() && !calls_function && self.doubtful_values() == doubtful_values;
-            *self.level().mentions.folds.entry(value.clone()).or_insert(true) &= is_folded;
-        }
-        Ok((value, mentions))
     }
 
     /// What is to stand for a window's key. Keys that differ in their mentions get different expressions.

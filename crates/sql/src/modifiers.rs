@@ -164,8 +164,7 @@ impl Binder<'_> {
 
     /// PostgreSQL folds a row of constants to one value, and then not its test for NULL.
     pub fn note_tested_row(&mut self, fields: &[Expr]) {
-        let matters = self.modifiers.make_a_table || self.levels.last().is_some_and(|level| level.mentions.is_kept);
-        let is_constant = matters && fields.iter().all(|field| self.simplified(field).is_some());
+        let is_constant = self.modifiers.make_a_table && fields.iter().all(|field| self.simplified(field).is_some());
         self.modifiers.stable_values += usize::from(is_constant);
     }
 

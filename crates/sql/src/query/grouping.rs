@@ -2,7 +2,6 @@
 //!
 //! Invariant: above the grouping, no expression uses a column of FROM. Each part of an expression that equals a key
 //! is replaced by the key's column, and any column of FROM that is left is an error.
-//! A key that PostgreSQL folds to a constant stands only for a whole output, sort key or window key.
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -11,8 +10,8 @@ use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, 
 use itertools::{Itertools, izip};
 use model::catalog::Table;
 use model::{Result, SqlError, SqlState, Type, Value};
+use plan::Window;
 use plan::logical::{Logical, ScanColumn};
-use plan::{FrameBound, Window};
 
 use super::ordering::Targets;
 use crate::binder::Binder;
@@ -64,10 +63,8 @@ pub(super) struct Grouped {
     casts_to_text: bool,
     /// What stands for each key, and for each call of `GROUPING()`.
     replacements: Vec<(Expr, Expr)>,
-    /// What stands for each key of a window that equals several keys of the grouping, or a constant one.
+    /// What stands for each key of a window that equals several keys of the grouping.
     window_keys: Vec<(Expr, Expr)>,
-    /// What stands for each constant key that is also a window's, in the bounds of a RANGE frame.
-    constant_window_keys: Vec<(Expr, Expr)>,
     /// See [`crate::mentions::MentionLog`].
     closed_calls: Vec<ClosedCall>,
     lost: HashSet<ColumnId>,
@@ -75,17 +72,6 @@ pub(super) struct Grouped {
 
 impl Grouped {
     pub fn choose_keys_of(&self, window: &mut Window) {
-        let bounds = window.calls.iter_mut().flat_map(|(_, call)| [&mut call.frame.start, &mut call.frame.end]);
-        let bounds = bounds.filter_map(|bound| if let FrameBound::Value(value) = bound { Some(value) } else { None });
-        let bounds: Vec<_> = bounds.collect();
-        // Such bounds are computed from the sort key, which may have been cast to their type.
-        if let [key] = &mut window.order_by[..]
-            && !bounds.is_empty()
-            && key.expr.columns().is_empty()
-        {
-            let mut shown = |part: &Expr| Some(self.constant_window_keys.iter().find(|it| it.0 == *part)?.1.clone());
-            bounds.into_iter().chain([&mut key.expr]).for_each(|value| value.replace(&mut shown));
-        }
         for key in window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)) {
             if let Some((_, shown)) = self.window_keys.iter().find(|(written, _)| written == key) {
                 *key = shown.clone();
@@ -292,7 +278,8 @@ impl Binder<'_> {
     fn grouping_key(&mut self, item: &ast::Expr, targets: &mut Targets) -> Result<Key> {
         let named = if self.is_input_column(item) { None } else { targets.output(item, "GROUP BY")? };
         let Some(output) = named.or_else(|| self.output_spelled_like(item)) else {
-            let (expr, mentions) = self.in_clause(Clause::GroupBy, |binder| binder.possible_key(item))?;
+            let (expr, mentions) =
+                self.in_clause(Clause::GroupBy, |binder| binder.with_mentions(|it| it.scalar(item)))?;
             let expr = comparable(expr)?;
             let log = &self.level().mentions;
             let target =
@@ -385,7 +372,6 @@ impl Binder<'_> {
         }
         let mut key_targets = Vec::new();
         let mut window_keys = Vec::new();
-        let mut constant_window_keys = Vec::new();
         let has_twin = |key: &Key| written.iter().any(|other| other.expr == key.expr && other.mentions != key.mentions);
         // Of equal keys, the first in the select list stands for the expression wherever else it is used.
         let in_select_order = izip!(&written, &outputs, padded)
@@ -397,16 +383,9 @@ impl Binder<'_> {
                 otherwise: Box::new(padded.into()),
             });
             key_targets.extend(target.map(|target| (target, shown.clone())));
-            let is_constant =
-                sets.len() > 1 && log.is_folded(key) && !has_twin(own) && !matches!(key, Expr::Literal(..));
-            let of_windows = log.window_keys.iter().filter(|it| it.value == *key && it.mentions == *mentions);
-            let of_windows = of_windows.filter(|_| is_constant || has_twin(own));
-            window_keys
-                .extend(of_windows.clone().map(|it| (expr::key_of(it.stand_in.clone()), expr::key_of(shown.clone()))));
-            if is_constant {
-                constant_window_keys.extend(of_windows.map(|_| (key.clone(), shown.clone())));
-                continue;
-            }
+            let of_windows =
+                log.window_keys.iter().filter(|it| it.value == *key && it.mentions == *mentions && has_twin(own));
+            window_keys.extend(of_windows.map(|it| (expr::key_of(it.stand_in.clone()), expr::key_of(shown.clone()))));
             replacements.push((key.clone(), shown.clone()));
             if let Some(definition) = key.as_column().and_then(|column| self.level().merged_columns.get(&column.id)) {
                 if let Expr::Cast { input, to, .. } = definition {
@@ -434,16 +413,7 @@ impl Binder<'_> {
         let closed_calls = if has_several_sets { log.closed_calls } else { Vec::new() };
         Ok((
             plan,
-            Grouped {
-                key_targets,
-                has_several_sets,
-                casts_to_text,
-                replacements,
-                window_keys,
-                constant_window_keys,
-                closed_calls,
-                lost,
-            },
+            Grouped { key_targets, has_several_sets, casts_to_text, replacements, window_keys, closed_calls, lost },
         ))
     }
 

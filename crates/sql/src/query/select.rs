@@ -261,7 +261,7 @@ impl Binder<'_> {
         let unshared_calls = self.unshared_calls;
         let effects = self.calls.effects;
         let volatile_inlined = self.calls.volatile_inlined;
-        let (bound, mentions) = self.possible_key(item)?;
+        let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
         self.level().mentions.of_targets.insert(position, mentions);
         self.infer_from(&bound);
         if self.calls.volatile_inlined > volatile_inlined {
