@@ -26,6 +26,7 @@ use session::Warehouse;
 use tokio::net::{TcpListener, TcpStream};
 
 use crate::forward::Passage;
+use crate::sql_port::Arrival;
 pub use crate::sql_port::SqlPort;
 use crate::startup::Greeted;
 #[doc(hidden)]
@@ -67,6 +68,13 @@ enum Entered {
 }
 
 async fn let_in(client: TcpStream, sql_port: &SqlPort, warehouse: &Arc<Warehouse>) -> io::Result<Entered> {
+    // A cancel request needs no leader, but only the end of the TLS handshake tells it from a login.
+    if warehouse.holds_own_clients_back() && sql_port::is_direct(&client).await? {
+        let arrival = sql_port.receive(client).await?;
+        let is_open =
+            if arrival.is_cancel_request() { Ok(()) } else { warehouse.leader_to_forward_to().await.map(drop) };
+        return greet(arrival, sql_port, warehouse, is_open).await;
+    }
     let is_open = match warehouse.leader_to_forward_to().await {
         Ok(Some(leader)) => {
             let address = warehouse.coordinator().config().sql_address(leader);
@@ -77,6 +85,15 @@ async fn let_in(client: TcpStream, sql_port: &SqlPort, warehouse: &Arc<Warehouse
         }
         here => here.map(drop),
     };
-    let greeted = startup::greet(sql_port.receive(client).await?, sql_port, warehouse, is_open).await?;
+    greet(sql_port.receive(client).await?, sql_port, warehouse, is_open).await
+}
+
+async fn greet(
+    arrival: Arrival,
+    sql_port: &SqlPort,
+    warehouse: &Arc<Warehouse>,
+    is_open: model::Result<()>,
+) -> io::Result<Entered> {
+    let greeted = startup::greet(arrival, sql_port, warehouse, is_open).await?;
     Ok(greeted.map_or(Entered::Nothing, |greeted| Entered::Session(Box::new(greeted))))
 }

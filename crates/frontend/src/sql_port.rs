@@ -21,6 +21,7 @@ use trust::{Credentials, PreAuthQueue, Secrets};
 
 use crate::forward::{FORWARDED_BY, Forwarded};
 
+pub const CANCEL_REQUEST: u32 = 80877102;
 const SSL_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 const MAX_PACKET_BYTES: usize = 10_000;
@@ -60,6 +61,12 @@ pub struct Arrival {
     pub address: SocketAddr,
     /// The one that forwards it, if any.
     pub standby: Option<CoordinatorId>,
+}
+
+impl Arrival {
+    pub fn is_cancel_request(&self) -> bool {
+        self.code == CANCEL_REQUEST
+    }
 }
 
 impl SqlPort {
@@ -109,6 +116,12 @@ impl SqlPort {
         }
         Ok(())
     }
+}
+
+/// Whether a connection is known not to come from a standby, which can refuse its client properly only until it is answered.
+pub async fn is_direct(client: &TcpStream) -> io::Result<bool> {
+    let mut header = [0; 8];
+    Ok(client.peek(&mut header).await? == header.len() && !header.ends_with(&FORWARDED_BY.to_be_bytes()))
 }
 
 async fn read_packet(client: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, BytesMut)> {

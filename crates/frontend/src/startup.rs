@@ -18,10 +18,8 @@ use crate::authenticate::authenticate;
 use crate::conversation::Conversation;
 use crate::forward::standby_silent;
 use crate::liveness::peer_lost;
-use crate::sql_port::{Arrival, Channel, SqlPort, socket_of};
+use crate::sql_port::{Arrival, CANCEL_REQUEST, Channel, SqlPort, socket_of};
 use crate::wire::{Incoming, Outgoing, Wire, protocol_violation};
-
-const CANCEL_REQUEST: u32 = 80877102;
 
 /// A client that has logged in.
 pub struct Greeted {

@@ -87,7 +87,7 @@ impl Locator {
                 Leadership::Here(_) => return Ok(None),
                 Leadership::Elsewhere(leader, _) => {
                     self.refuse_if_unfit().await?;
-                    return Ok((!standbys_have_sessions() || self.fitness.is_impaired()).then_some(leader));
+                    return Ok(self.forwards_as_standby().then_some(leader));
                 }
                 Leadership::Unknown => tokio::select! {
                     biased;
@@ -96,6 +96,15 @@ impl Locator {
                 },
             }
         }
+    }
+
+    /// Whether a new client must wait for a leader, and would be served here whoever that is.
+    pub fn holds_own_clients_back(&self) -> bool {
+        matches!(self.coordinator.leadership(), Leadership::Unknown) && !self.forwards_as_standby()
+    }
+
+    fn forwards_as_standby(&self) -> bool {
+        !standbys_have_sessions() || self.fitness.is_impaired()
     }
 
     /// Returns when it is no use to go on waiting for a leader.

@@ -53,6 +53,11 @@ impl Warehouse {
         self.locator.leader_to_forward_to().await
     }
 
+    /// Whether a new client must wait for a leader, and would be served here whoever that is.
+    pub fn holds_own_clients_back(&self) -> bool {
+        self.locator.holds_own_clients_back()
+    }
+
     pub(crate) async fn leader(&self) -> Result<LeaderHandle> {
         self.locator.leader().await
     }
