@@ -138,14 +138,21 @@ impl Runtime {
     /// Whether a RAISE made this `admin_shutdown`, which is then forgotten.
     pub fn take_raised_shutdown(&self, error: &SqlError) -> bool {
         let hash = self.hasher.hash_one((error.state, &error.message));
-        let was_raised = error.context.is_some() && self.shutdowns.lock().contains(&hash);
+        let was_raised = error.context.is_some() && self.shutdowns.lock().contains(&hash) && !self.is_terminated();
         self.forget_raised(error);
         was_raised
     }
 
     /// Whether a RAISE made it, in any routine, so that PostgreSQL would have had it too, whatever its code.
     pub fn was_raised(&self, error: &SqlError) -> bool {
-        error.retry == Retry::Never && self.raised.lock().contains(&self.hasher.hash_one((error.state, &error.message)))
+        error.retry == Retry::Never
+            && self.raised.lock().contains(&self.hasher.hash_one((error.state, &error.message)))
+            && !self.is_terminated()
+    }
+
+    /// A RAISE may have used the very words of a termination.
+    fn is_terminated(&self) -> bool {
+        self.guard.check().is_err_and(|error| error.state == SqlState::ADMIN_SHUTDOWN)
     }
 
     /// Stops the calls that a query's tasks are still making.
