@@ -1,0 +1,9 @@
+-- pg_table_is_visible and regclass do not treat an index as a name that can hide, or be hidden by, another on the search path.
+CREATE SCHEMA early;
+CREATE SCHEMA late;
+CREATE TABLE early.a (id int CONSTRAINT b PRIMARY KEY);
+CREATE TABLE late.a (id int CONSTRAINT late_key PRIMARY KEY);
+CREATE TABLE late.b (id int);
+SET search_path = early, late;
+SELECT pg_table_is_visible(oid) FROM pg_class WHERE relname = 'late_key';
+SELECT 'late.b'::regclass::text;
