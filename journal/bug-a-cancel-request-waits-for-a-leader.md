@@ -12,4 +12,4 @@ Peeking at the packet would not do, since newer drivers send the request inside 
 
 **Cost.** A client whose login began during an election stays on that coordinator, even if it becomes impaired in those seconds, as one that came a moment earlier does.
 
-**Left.** A standby that forwards its clients, because it is impaired or the cluster version is 1, still waits for the election, since it must pass the bytes on unread. So does a request that it has forwarded.
+**Left.** A standby that forwards its clients, because it is impaired or the cluster version is 1, still waits for the election, since it must pass the bytes on unread. So does a request that it has forwarded. That is [still open](bug-a-cancel-waits-at-a-coordinator-that-may-have-to-forward-it.md).
