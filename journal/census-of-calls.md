@@ -8,7 +8,7 @@ Simplification, pushdown and decorrelation may drop calls, since they find what 
 nor one that a domain shares among outer rows. The SQL scripts that count calls stand guard over those.
 
 It was tried on 700 statements that put six kinds of volatile expression in every clause, in four modes of planning, beside PostgreSQL. It raised no false alarm, and found
-[one copy](bug-grouping-sets-frames-and-overlaps-draw-again.md). An independent review then planned tens of thousands of random nested statements, with the rules on and off, and met no false alarm.
+[one copy](bugs/grouping-sets-frames-and-overlaps-draw-again.md). An independent review then planned tens of thousands of random nested statements, with the rules on and off, and met no false alarm.
 
 ## Counts that still differ
 

@@ -87,5 +87,5 @@ segment has 21 threads.
 - **A scan with a filter reads every file's zones,** about 2 µs each once they are paged. Zones over runs of files would remove that.
 - **Commits after a failover wait for the new mirror's manifest,** and that includes the bitmaps: 3 s for 239 MiB. From about a gigabyte of them we expect, but did not see, that
   rewriting and reading the log would outlast the leader's patience. That takes billions of rows on one segment, with deletes among all of them. Bitmaps as files, fetched behind the commits, would be the cure.
-- Deletes that are newer than the oldest snapshot, and a transaction's own work, [are now paged too](bug-updates-under-an-old-snapshot-make-a-manifest-that-no-copy-can-load.md). They still lengthen the log.
+- Deletes that are newer than the oldest snapshot, and a transaction's own work, [are now paged too](bugs/updates-under-an-old-snapshot-make-a-manifest-that-no-copy-can-load.md). They still lengthen the log.
 - A read that misses the page cache blocks its worker, which short queries feel where a segment has only two.

@@ -47,8 +47,8 @@ The stand-in also made `GROUP BY x % f()` fail, since one of the two calls had i
 A second review found that the cures were too narrow:
 
 - **A write was lost with no error.** In `SELECT 1 FROM f() WHERE true`, pruning dropped the unused column, and with it the call that would have been refused. Only projections kept what has an effect. Now VALUES, aggregates and windows do too, and an unused `nextval` or `setval` is kept as well.
-- **One form stayed wrong** until [later](bug-unused-subquery-drops-its-write.md): `SELECT count(*) FROM (SELECT (SELECT f())) q` made no call. Keeping its join regardless (`2a55b7a4`) mended that, but made the call in `CASE WHEN false THEN (SELECT f()) END` too, which is worse. Keeping the expression that reads it (`e9b5296a`) missed the bare form, and by a review could make the call under EXISTS or for no row. The binder should mark such an output.
-- A VALUES that holds a subquery is planned as a UNION ALL, which the guard on a statement's own writes did not know. The guard now takes in every UNION ALL. That [was](bug-upsert-with-a-function-that-reads-its-table-is-refused.md) too wide: a MERGE or ON CONFLICT DO UPDATE was refused if a volatile function in it reads its table, though PostgreSQL could call it first.
+- **One form stayed wrong** until [later](bugs/unused-subquery-drops-its-write.md): `SELECT count(*) FROM (SELECT (SELECT f())) q` made no call. Keeping its join regardless (`2a55b7a4`) mended that, but made the call in `CASE WHEN false THEN (SELECT f()) END` too, which is worse. Keeping the expression that reads it (`e9b5296a`) missed the bare form, and by a review could make the call under EXISTS or for no row. The binder should mark such an output.
+- A VALUES that holds a subquery is planned as a UNION ALL, which the guard on a statement's own writes did not know. The guard now takes in every UNION ALL. That [was](bugs/upsert-with-a-function-that-reads-its-table-is-refused.md) too wide: a MERGE or ON CONFLICT DO UPDATE was refused if a volatile function in it reads its table, though PostgreSQL could call it first.
 - Keeping `nextval` made it run in the select list of an EXISTS, which PostgreSQL discards. That is refused now.
 
 ## Not done

@@ -86,7 +86,7 @@ the value that lay beneath its NULL (a82c1d1). A sample of 100,000 queries had n
 An independent review ran other projects' SQL and found wrong answers that five million of our own queries had missed. `bench/compatibility/regress.py`
 makes that repeatable. None of that SQL is in this repository; the cases in our scripts are our own.
 
-But for what is [Greenplum's own](bug-checks-that-had-been-weakened.md), the suites' expected files are of no use to us: they hold plans, messages and another DateStyle, and after the first refusal every later line differs.
+But for what is [Greenplum's own](bugs/checks-that-had-been-weakened.md), the suites' expected files are of no use to us: they hold plans, messages and another DateStyle, and after the first refusal every later line differs.
 So each statement goes to a live PostgreSQL 15 too. Three problems had to be solved.
 
 **Keeping the databases equal.** One statement in seven is refused. A list of statements to skip would go stale, and would hide what it listed.

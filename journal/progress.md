@@ -71,7 +71,7 @@ On 220bd883 the one that was tried stopped both for as long as it lasted. A firs
 
 In the one run whose logs were read, 46 of the 48 had met the 5 s within which a newcomer must prove itself. The machine's load differed from run to run, so it is not known how much of the remaining gap this work causes.
 
-An independent review ran it with 36 hosts and read the logs. The statements that were run again came with [that limit](bug-a-starved-dialler-fails-its-query.md), which is older than this work. A dialler now tries again.
+An independent review ran it with 36 hosts and read the logs. The statements that were run again came with [that limit](bugs/a-starved-dialler-fails-its-query.md), which is older than this work. A dialler now tries again.
 This work may have made it commoner, as the watchdog dials more often: the earlier build met it in none of its dials. Each row is one run, and only the first two ran side by side.
 
 | Build | Dials hung up on | Changes of members | Statements run again | The load, and the close |
@@ -94,4 +94,4 @@ All of this needs cluster version 3, since the reports' new fields are dropped b
 
 - A new leader has seen no copy die, and needs three more deaths.
 - With one other host, or if most hosts' disks are in trouble, the leader does not hand over.
-- Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it, [which is soon enough](suspicions-failover.md).
+- Above 256 hosts, a blocked link is found only once a segment's rows have stalled on it, [which is soon enough](bugs/suspicions-failover.md).

@@ -31,5 +31,5 @@ A tally runs on the recursion's one site. So it counts through a join with a tab
 does not use, or through what can fail in one of several readers, only if the step plainly makes a row of each row. With a WHERE in its step, such a recursion is computed to its own end,
 unless that is a bound which a million rounds from a constant seed do not reach.
 So is a UNION, unless its step adds a constant to a column or it comes before a sorted side of a join: it may come back to a row, and cutting one that did gave `sorted JOIN r LIMIT 3` the wrong rows.
-Nothing is [counted](bug-endless-recursion-under-a-running-total-never-stops.md) through `lead`, a filter on `lag` or a running total, ANY, `nextval`, a larger limit, or a join with another endless recursion.
+Nothing is [counted](bugs/endless-recursion-under-a-running-total-never-stops.md) through `lead`, a filter on `lag` or a running total, ANY, `nextval`, a larger limit, or a join with another endless recursion.
 If a round has several rows, nor is it through a filter on `row_number`, or for a correlated reader of a shared recursion that reads a table.

@@ -306,9 +306,9 @@ So twelve long runs have not given one that is clean. The fuzzer makes no functi
 This was the first with ordered statements, checks and [a dump after each round](../crates/cli/tests/fuzz/dump.rs). It ran development builds on about 8 busy cores, from seeds between 27000000 and 27070007.
 171,285 statements agreed, about 370 for each minute of a core, and 240 dumps were restored. Seven statements did not agree, for four causes:
 
-- Three had [calls that lost their order under a subquery](bug-calls-lose-their-order-under-a-subquery.md).
-- In one, [a late fetch shuffled a set](bug-a-late-fetch-shuffles-a-set-over-a-sorted-limit.md).
-- One [counted a limit's rows](bug-a-count-of-a-limit-sorts-every-row.md), and timed out.
+- Three had [calls that lost their order under a subquery](bugs/calls-lose-their-order-under-a-subquery.md).
+- In one, [a late fetch shuffled a set](bugs/a-late-fetch-shuffles-a-set-over-a-sorted-limit.md).
+- One [counted a limit's rows](bugs/a-count-of-a-limit-sorts-every-row.md), and timed out.
 - In seeds 27000029 and 27030053, a drawn value broke a CHECK. The INSERT was run again with exact subqueries, drew later values, and succeeded.
 
 The last 75,952 statements ran after the first three causes were mended, and had no finding. Six of the seven were ordered statements, so `FUZZ_STATEMENTS=0` is the quickest way to more.
@@ -318,7 +318,7 @@ The last 75,952 statements ran after the first three causes were mended, and had
 This was the first with exact numerics. It ran on a share of 10 very busy cores, from seeds between 91000000 and 91080012, and about a third of it on a release build.
 150,553 statements agreed. None gave other rows or another error, and no process panicked or passed its cap. The servers take over 90% of the processor time, so the harness has little to give.
 
-- Seed 91000000 had [a correlated LIMIT 0](bug-a-correlated-limit-of-zero-computes-its-input.md), and timed out under default settings too. It is mended.
+- Seed 91000000 had [a correlated LIMIT 0](bugs/a-correlated-limit-of-zero-computes-its-input.md), and timed out under default settings too. It is mended.
 - Three are **not mended**. Each was making rows when it was stopped, and the code from before these fixes is slow on it too.
   - Seed 91050003 sends 2.8 million rows through several sorts and relayed motions of one byte, with 26 rules disabled. Alone it gave the same answer as under default settings, in 97 s instead of 0.4 s.
   - One statement of seed 91060049 groups a join of 29 million rows, which an uncorrelated NOT EXISTS then rejects whole. Under default settings it takes 10 s or more.

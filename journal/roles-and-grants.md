@@ -39,7 +39,7 @@ A snapshot carries its catalog, so under REPEATABLE READ the simple thing is to 
 never notices a REVOKE, and a demoted superuser stays one. So each statement takes definitions from its snapshot, and roles and grants from the
 latest commit. That costs such a statement the round trip to a majority that READ COMMITTED already pays. A table that has been dropped since
 keeps the grants that it had last, or the nightly swap would fail every report in progress. A new right does not open
-[an old definition](bug-repeatable-read-joins-old-definitions-to-new-grants.md).
+[an old definition](bugs/repeatable-read-joins-old-definitions-to-new-grants.md).
 
 ## Logging in
 

@@ -74,7 +74,7 @@ Two ways of steering from the server were rejected. Refusing a login with `57P03
 
 Sixteen bugs were planted, and the cluster tests catch fifteen: not waiting for the standby's log, not confirming the term, ignoring the standbys' snapshots, a new leader that does not wait to hear of them, reading on after the locks were lost,
 calling a lost commit rolled back, calling it committed, not registering sessions again, two coordinators using one query id, never ending a silent link, dropping a silent standby's temporary tables at once, going on without them, not counting changed rows,
-and a handover and a drain that ignore a standby's transactions. Two of those, the ids and the drain, were missed until the tests were made stricter. The last, telling a client that it has rolled back before the leader has heard, is caught only by [holding the message](bug-checks-that-had-been-weakened.md).
+and a handover and a drain that ignore a standby's transactions. Two of those, the ids and the drain, were missed until the tests were made stricter. The last, telling a client that it has rolled back before the leader has heard, is caught only by [holding the message](bugs/checks-that-had-been-weakened.md).
 The checker of `bench/robustness/faults` caught the one that it was tried on, the sessions that are not registered again.
 
 The simulation has no sessions, so it covers none of this. Nothing here was run on separate machines, or beside a running process of release 0.1.

@@ -20,7 +20,7 @@ These were weighed, and only the last was built.
 
 Half of the hosts must record, and more than half must be asked, so the two sets meet. A majority alone is weak in the likeliest accident:
 in a cluster of four, the three coordinators' machines are restored whole, and they are a majority. So the leader asks all, and at first settled for a majority after 5 s.
-That [lost commits](bug-restored-majority-answers-and-commits-as-of-the-backup.md), and it now waits until an operator excuses a host.
+That [lost commits](bugs/restored-majority-answers-and-commits-as-of-the-backup.md), and it now waits until an operator excuses a host.
 
 That wait would have been added to every failover in which a host died. But a disk goes back in time only while its process is down, and
 rejoining makes up for one. So two coordinators that have kept running since the log was last vouched for vouch for it themselves, in one round trip.

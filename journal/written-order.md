@@ -17,7 +17,7 @@ An order passes filters, projections, limits, subqueries, windows, sets, LATERAL
 If both sides of a join are sorted, it is the first side's. It does not pass a grouping or DISTINCT, where PostgreSQL's own order depends on its plan.
 
 A window's ORDER BY is an order too, for every reader but the client, who did not ask for it. It breaks the ties only of a sort or a window whose keys it begins with.
-A window whose result [nothing reads](bug-a-window-that-nothing-reads-reorders-its-rows.md) gives no order.
+A window whose result [nothing reads](bugs/a-window-that-nothing-reads-reorders-its-rows.md) gives no order.
 
 | Instead | Why not |
 | --- | --- |

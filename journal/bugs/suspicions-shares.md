@@ -1,0 +1,15 @@
+# Suspicions about shared memory, disks and descriptors
+
+Each that was staged proved real.
+
+| Suspected | Settled in |
+| --- | --- |
+| Resting segments creep | [resting segments](resting-segments-keep-memory-and-descriptors.md); it was no leak |
+| The permit for a memory retry is held in the queue | [a queued retry](a-queued-retry-for-memory-holds-up-the-others.md) |
+| Dropped storages stop the merging of newer tables | [dropped tables](dropped-tables-keep-newer-ones-from-being-merged.md) |
+| A process's first 64 MiB of spill files ignore the disk's reserve | [a runaway spill](runaway-spill-fails-other-queries.md) |
+| 53200 with nine clients at 96 MiB | [a second chance](a-second-chance-is-cancelled-for-what-it-borrowed.md) |
+| A dead host takes more memory than was counted | [a dead host](a-dead-host-takes-more-memory-than-was-counted.md) |
+| A fuller mirror takes the room kept for logs | [a mirror](a-mirror-takes-the-room-kept-for-the-coordinators.md) |
+
+The [counters of rolled-back sequences](counters-of-rolled-back-sequences-leak.md) and the [systemd unit](systemd-unit-cannot-export.md) had been mended already, and were not staged again.

@@ -1,15 +1,0 @@
-# Suspicions about shared memory, disks and descriptors
-
-Each that was staged proved real.
-
-| Suspected | Settled in |
-| --- | --- |
-| Resting segments creep | [resting segments](bug-resting-segments-keep-memory-and-descriptors.md); it was no leak |
-| The permit for a memory retry is held in the queue | [a queued retry](bug-a-queued-retry-for-memory-holds-up-the-others.md) |
-| Dropped storages stop the merging of newer tables | [dropped tables](bug-dropped-tables-keep-newer-ones-from-being-merged.md) |
-| A process's first 64 MiB of spill files ignore the disk's reserve | [a runaway spill](bug-runaway-spill-fails-other-queries.md) |
-| 53200 with nine clients at 96 MiB | [a second chance](bug-a-second-chance-is-cancelled-for-what-it-borrowed.md) |
-| A dead host takes more memory than was counted | [a dead host](bug-a-dead-host-takes-more-memory-than-was-counted.md) |
-| A fuller mirror takes the room kept for logs | [a mirror](bug-a-mirror-takes-the-room-kept-for-the-coordinators.md) |
-
-The [counters of rolled-back sequences](bug-counters-of-rolled-back-sequences-leak.md) and the [systemd unit](bug-systemd-unit-cannot-export.md) had been mended already, and were not staged again.
