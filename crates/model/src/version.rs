@@ -27,6 +27,8 @@ impl FormatVersion {
     pub const V2: FormatVersion = FormatVersion(2);
     /// Release 0.2.
     pub const V3: FormatVersion = FormatVersion(3);
+    /// Release 0.3.
+    pub const V4: FormatVersion = FormatVersion(4);
     /// A made-up successor to the newest real version, with which upgrades are tested.
     #[cfg(feature = "next-format")]
     pub const NEXT: FormatVersion = FormatVersion(NEWEST.0 + 1);
@@ -40,7 +42,7 @@ impl Default for FormatVersion {
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
 /// The version of whatever no release has.
-pub const NEWEST: FormatVersion = FormatVersion::V3;
+pub const NEWEST: FormatVersion = FormatVersion::V4;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
 pub const LAST_RELEASED: FormatVersion = FormatVersion::V3;
 
