@@ -16,11 +16,11 @@ PANELS = [
     ("A bank's postings: queries an hour", "thaler", "queries_per_hour"),
     ("A bank's postings: peak MiB", "thaler", "all_mib"),
 ]
-PANEL_WIDTH, PANEL_HEIGHT, LABEL_WIDTH, LONGEST_BAR, ROW_HEIGHT = 410, 125, 90, 240, 28
+PANEL_WIDTH, PANEL_HEIGHT, LABEL_WIDTH, MAX_BAR, ROW_HEIGHT = 410, 125, 90, 240, 28
 
 
 def panel(title, bars):
-    scale = LONGEST_BAR / max(max(values) for values in bars.values())
+    scale = MAX_BAR / max(max(values) for values in bars.values())
     yield f'<text x="12" y="24" font-weight="bold">{title}</text>'
     for row, (label, values) in enumerate(bars.items()):
         top, colour = 36 + row * ROW_HEIGHT, COLOURS.get(label, COLOURS["Ledgerline"])

@@ -30,7 +30,7 @@ import servers
 # Two blocks, which is the least that has a sketch.
 FILE_ROWS = 8192
 FILES_A_NIGHT = 300
-PATIENCE_SECONDS = 1800
+TIMEOUT_SECONDS = 1800
 MIB = 1 << 20
 
 
@@ -76,7 +76,7 @@ def stage(cluster, what):
 
 
 def wait_until(what, condition):
-    deadline = time.monotonic() + PATIENCE_SECONDS
+    deadline = time.monotonic() + TIMEOUT_SECONDS
     while not condition():
         assert time.monotonic() < deadline, f"waited in vain until {what}"
         time.sleep(0.2)

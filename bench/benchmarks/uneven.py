@@ -33,7 +33,7 @@ from servers import pin
 QUOTA_PERIOD_MICROSECONDS = 10_000
 LIBC = ctypes.CDLL(None)
 CACHESTAT = 451
-LEAST_SQUEEZED_BYTES = 256 << 10
+MIN_SQUEEZED_BYTES = 256 << 10
 SQUEEZE_EVERY_SECONDS = 0.1
 SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
 
@@ -83,7 +83,7 @@ def squeeze(folder, share):
         sizes = {}
         for path in folder.rglob("*"):
             with suppress(OSError):
-                if path.is_file() and (size := path.stat().st_size) > LEAST_SQUEEZED_BYTES:
+                if path.is_file() and (size := path.stat().st_size) > MIN_SQUEEZED_BYTES:
                     sizes[stack.enter_context(path.open("rb")).fileno()] = size
         cached = {file: cached_bytes(file) for file in sizes}
         # Half of the files are its mirrors'. Pages that are dirty stay, so it gives up at some point.

@@ -34,9 +34,9 @@ from workloads.closebench import Query
 QUERIES = servers.CLOSEBENCH.with_name("kestrel") / "queries"
 REDISTRIBUTE = {"broadcast": "off", "early_aggregation": "off", "runtime_filters": "off"}
 # Each of two legs has 2 MiB at its receiving end and up to 4 at the other, besides the batches on their way in.
-MOST_MOTION_KB = 12 << 10
+MAX_MOTION_KB = 12 << 10
 # The plan, the rows, the report and perhaps a cancellation; and the leader's round of the standbys.
-MOST_ONE_KEY_MESSAGES = 12
+MAX_ONE_KEY_MESSAGES = 12
 
 
 class Machine:
@@ -174,7 +174,7 @@ def shuffle(args, machine):
             during |= Counter(machine.holdings())
     is_right = all(rows == expected for rows in answers.result())
     print(f"a primary had {before} before, and {dict(during)} with {args.clients} such queries at once ({time.monotonic() - began:.1f} s)")
-    return is_right and unevenness < 2 and most_kb <= MOST_MOTION_KB and all(during[name] <= before[name] for name in before)
+    return is_right and unevenness < 2 and most_kb <= MAX_MOTION_KB and all(during[name] <= before[name] for name in before)
 
 
 def one_key(args, machine):
@@ -185,7 +185,7 @@ def one_key(args, machine):
     at_once(args, statements[:1000], 4)
     cost = machine.meter()(lambda: at_once(args, statements, 4), len(statements))
     print(f"each query: {figures(cost)}")
-    return re.findall(r"Motion (\d+:\d+)", plan) == ["1:1"] and cost["messages"] <= MOST_ONE_KEY_MESSAGES
+    return re.findall(r"Motion (\d+:\d+)", plan) == ["1:1"] and cost["messages"] <= MAX_ONE_KEY_MESSAGES
 
 
 def commit(args, machine):

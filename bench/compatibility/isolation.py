@@ -35,7 +35,7 @@ DIFFERENCES = Path(__file__).with_name("isolation-differences.txt")
 RETRYABLE, REFUSED = {"40001", "40P01"}, "0A000"
 SERIAL = "DIFFERENT, but same as the transactions in the order of their commits"
 # A step is taken to wait once it has been seen to for so many looks in a row, or has run for this long.
-LOOKS, LOOK_SECONDS, LONGEST_STEP_SECONDS = 6, 0.02, 3
+LOOKS, LOOK_SECONDS, MAX_STEP_SECONDS = 6, 0.02, 3
 TOKEN = re.compile(r'#[^\n]*|(\{.*?\}(?=[ \t]*(?:#[^\n]*)?(?:\n|$))|"[^"]*"|\([^)]*\)|\w+)', re.DOTALL)
 STATEMENT = re.compile(r"(?:--[^\n]*|'[^']*'|(\$\w*\$).*?\1|[^;])+", re.DOTALL)
 
@@ -149,7 +149,7 @@ class Server:
 
             def settle():
                 """Returns once every step that is running waits."""
-                deadline, looks = time.monotonic() + LONGEST_STEP_SECONDS, 0
+                deadline, looks = time.monotonic() + MAX_STEP_SECONDS, 0
                 while running and looks < LOOKS and time.monotonic() < deadline:
                     ended, _ = wait(running.values(), LOOK_SECONDS, "FIRST_COMPLETED")
                     for position in [position for position, step in running.items() if step in ended]:

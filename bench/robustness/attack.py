@@ -33,7 +33,7 @@ from attacks.garbage import Garbage
 from attacks.intruder import Intruder
 
 # A statement that outlives its one-second timeout by this many seconds has hung.
-PATIENCE = 60
+TIMEOUT = 60
 CONNECTIONS_PER_SECOND = 50
 BROKEN = ["XX000", "XX001", "lost"]
 UNAVAILABLE = ["40001", "57P01", "57P03"]
@@ -103,7 +103,7 @@ class Attack:
                 time.sleep(0.2)
                 if self.cluster.has_lost_a_process():
                     return self.fault("a process died")
-                if time.monotonic() > self.sent_at + PATIENCE:
+                if time.monotonic() > self.sent_at + TIMEOUT:
                     return self.fault("a statement hung")
         finally:
             self.over.set()

@@ -24,7 +24,7 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 import servers
 from attacks import hogs, neighbours
 
-PATIENCE = 60
+TIMEOUT = 60
 WARM_UP_SECONDS = 20
 # A recalled query that cannot start again, a file that is refused, and the superuser's doing.
 CLEAN_ENDINGS = hogs.CLEAN_FAILURES | {"answered", "40001", "22P04", "57P01", "disconnected"}
@@ -32,7 +32,7 @@ HOGS_SESSIONS = f"FROM pg_stat_activity WHERE usename = '{neighbours.ROLE}'"
 
 
 def connect(dsn, **options):
-    return psycopg.connect(dsn, autocommit=True, prepare_threshold=None, connect_timeout=PATIENCE, **options)
+    return psycopg.connect(dsn, autocommit=True, prepare_threshold=None, connect_timeout=TIMEOUT, **options)
 
 
 def be_a_hog(dsn, name, over, endings):
@@ -51,7 +51,7 @@ def be_a_hog(dsn, name, over, endings):
 
 
 def as_superuser(dsn, sql):
-    with connect(dsn, options=f"-c statement_timeout={PATIENCE}s") as connection:
+    with connect(dsn, options=f"-c statement_timeout={TIMEOUT}s") as connection:
         return connection.execute(sql).fetchall()
 
 
@@ -69,7 +69,7 @@ def end_hog(dsn, name):
     """Returns how long that took, or None if it failed."""
     began = time.monotonic()
     with suppress(psycopg.Error):
-        while time.monotonic() - began < PATIENCE:
+        while time.monotonic() - began < TIMEOUT:
             if not as_superuser(dsn, f"SELECT pg_terminate_backend(pid) {HOGS_SESSIONS} AND application_name = '{name}'"):
                 return time.monotonic() - began
             time.sleep(0.1)
@@ -89,7 +89,7 @@ def run_beside_hogs(dsn, names, close):
     over.set()
     for name in names:
         seconds = end_hog(dsn, name)
-        print(f"{name:18} x{neighbours.HOGS[name].sessions:<4} ended in {seconds or PATIENCE:4.1f} s  {dict(endings[name])}", flush=True)
+        print(f"{name:18} x{neighbours.HOGS[name].sessions:<4} ended in {seconds or TIMEOUT:4.1f} s  {dict(endings[name])}", flush=True)
         faults += [f"{name} could not be ended"] * (seconds is None)
         faults += [f"{name} got {ending}" for ending in endings[name].keys() - CLEAN_ENDINGS]
     print(f"a superuser logged in and looked {len(waits)} times, within {max(waits):.1f} s")

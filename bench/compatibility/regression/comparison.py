@@ -64,8 +64,8 @@ FIRST_USER_OID = 16384
 NUMERIC, REAL, DOUBLE = 1700, 700, 701
 # What PostgreSQL would answer if it could compile the pattern. The first x* takes the x, and all the rest match nothing.
 ANSWERS_BEYOND_POSTGRESQL = {"select 'x' ~ repeat('x*y*z*', 1000)": [(b"t",)]}
-MOST_ROWS_CHECKED = 20_000
-MOST_ROWS_CHECKED_AFTER_VALUES = 200
+MAX_ROWS_CHECKED = 20_000
+MAX_ROWS_CHECKED_AFTER_VALUES = 200
 # Each is an order for the tables' rows, a direction in which to break ties, and plans to forbid.
 VARIATIONS = [
     ("ctid DESC", None, []),
@@ -507,7 +507,7 @@ def answer_of(client, sql, data):
         if re.match(r"(?i)create\s+table\s+pg_\w+\s", sql):
             # Its bare name may be that of a catalog.
             table = f"public.{table}"
-        most = MOST_ROWS_CHECKED if data or words(sql) & {"select", "update", "delete"} else MOST_ROWS_CHECKED_AFTER_VALUES
+        most = MAX_ROWS_CHECKED if data or words(sql) & {"select", "update", "delete"} else MAX_ROWS_CHECKED_AFTER_VALUES
         contents = client.ask(f"SELECT * FROM {table} LIMIT {most + 1}")
         if contents.error:
             return contents

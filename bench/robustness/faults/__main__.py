@@ -31,13 +31,13 @@ from faults import close, repertoire, soak, stalls, trial, with_features
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
-MOST_SEGMENTS_WITHOUT_RELAYS = 32
+MAX_SEGMENTS_WITHOUT_RELAYS = 32
 
 
 def deal(args):
     """Goes through the whole deck before repeating any fault."""
     random, cards = Random(args.seed), []
-    has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MOST_SEGMENTS_WITHOUT_RELAYS
+    has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MAX_SEGMENTS_WITHOUT_RELAYS
     deck = [card for card in repertoire.deck(has_relays) if re.search(args.only, " ".join(card))]
     if args.soak and not args.only:
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]

@@ -29,11 +29,11 @@ PLAN = [
 ]
 WARM_UP = 3
 # Its copies are large, and share the machine with the close while they are filled.
-HEALTH_PATIENCE = 180
+HEALTH_TIMEOUT = 180
 
 
 def run(args, folder, seed, options):
-    rig = Rig(args.ledgerline, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_PATIENCE)
+    rig = Rig(args.ledgerline, folder, disks_in_memory=False, threads=max(2, os.cpu_count() // 8), patience=HEALTH_TIMEOUT)
     faults, problems = [], []
     record, answers, random = rig.folder / "close.jsonl", {}, Random(seed)
     closebench = [sys.executable, Path(__file__).resolve().parents[2] / "workloads/closebench.py", "--dsn", rig.dsn, "--record", record, *options]

@@ -16,7 +16,7 @@ REQUEST, REPLY = struct.Struct("IIQQIIII"), struct.Struct("IiQ")
 VERSION = (7, 22)
 FOLDER, FILE = 1, 2
 UNCACHED = 1
-LARGEST_REQUEST = 1 << 16
+MAX_REQUEST = 1 << 16
 
 
 class FileServer:
@@ -50,7 +50,7 @@ class FileServer:
     def serve(self):
         # Reading fails once the folder is unmounted, and nothing in it is open.
         with suppress(OSError):
-            while request := os.read(self.device, LARGEST_REQUEST):
+            while request := os.read(self.device, MAX_REQUEST):
                 _, operation, number, node, *_ = REQUEST.unpack_from(request)
                 if operation in (FORGET, BATCH_FORGET, INTERRUPT):
                     continue

@@ -28,7 +28,7 @@ PORT = 5432
 RESULT_PORT = PORT + 2
 DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
-HEALTH_PATIENCE = 120
+HEALTH_TIMEOUT = 120
 CAPS = {"coordinator": 1 << 30, "segment": 256 << 20, "host": 256 << 20}
 
 
@@ -106,7 +106,7 @@ def traced(pids, calls, injection, *paths):
 
 
 class Rig:
-    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_PATIENCE, segments_per_host=2, has_load_folder=False):
+    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_TIMEOUT, segments_per_host=2, has_load_folder=False):
         self.program, self.folder, self.supervisors = program, Path(folder), {}
         self.peaks, self.panics, self.patience = Counter(), set(), patience
         self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()

@@ -17,7 +17,7 @@ sys.path[0] = str(Path(__file__).resolve().parents[1])
 from faults.rig import paused
 
 # A leader whose host is silent for 1.65 s is replaced, and its last message may be 0.3 s old already.
-LONGEST_PAUSE = 1
+MAX_PAUSE = 1
 ATTEMPTS = 20
 
 
@@ -51,13 +51,13 @@ def take(disk, backup, pids):
         began = time.time() - 1
         copy_changes(disk, backup, since=0)
         with suppress(Overdue):
-            signal.setitimer(signal.ITIMER_REAL, LONGEST_PAUSE)
+            signal.setitimer(signal.ITIMER_REAL, MAX_PAUSE)
             with paused(*pids):
                 copy_changes(disk, backup, since=began)
                 signal.setitimer(signal.ITIMER_REAL, 0)
                 return
-        time.sleep(LONGEST_PAUSE)
-    sys.exit(f"this machine is too busy to copy {disk} within a pause of {LONGEST_PAUSE} s")
+        time.sleep(MAX_PAUSE)
+    sys.exit(f"this machine is too busy to copy {disk} within a pause of {MAX_PAUSE} s")
 
 
 if __name__ == "__main__":

@@ -19,7 +19,7 @@ from pathlib import Path
 import psycopg
 from promises.check import PROMISED_RECOVERY
 
-from .rig import HEALTH_PATIENCE, HOSTS, PORT, Rig, Stuck, address, paused, traced, wait_for
+from .rig import HEALTH_TIMEOUT, HOSTS, PORT, Rig, Stuck, address, paused, traced, wait_for
 from .soak import Office, meanwhile
 
 # How soon a peer that has vanished must be found.
@@ -339,7 +339,7 @@ def open_writes_outlast_cuts(rig):
         with ExitStack() as healing:
             point(lambda: healing.enter_context(rig.cut([pair for other in others for pair in ((victim, other), (other, victim))])))
             session.execute("COMMIT")
-        require(wait_for(lambda: roles(rig) == home, HEALTH_PATIENCE, every=0.3), f"the roles never went home: {what}")
+        require(wait_for(lambda: roles(rig) == home, HEALTH_TIMEOUT, every=0.3), f"the roles never went home: {what}")
         tally = session.execute("SELECT count(*), count(DISTINCT n) FROM t").fetchone()
         require(tally == (2_000_000, 2_000_000), f"the table has {tally}: {what}")
 

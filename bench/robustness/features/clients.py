@@ -5,7 +5,7 @@ import time
 from contextlib import contextmanager
 
 import psycopg
-from promises.clients import LAST_READ_PATIENCE, Client, Recording, now
+from promises.clients import LAST_READ_TIMEOUT, Client, Recording, now
 
 from . import work
 
@@ -102,7 +102,7 @@ def share_snapshots(client):
 
 
 def read_once(client):
-    deadline, line = now() + LAST_READ_PATIENCE, {}
+    deadline, line = now() + LAST_READ_TIMEOUT, {}
     while "rows" not in line and now() < deadline:
         if client.connection or client.connect():
             with client.operation("read") as line:

@@ -7,7 +7,7 @@ which transactions it saw, and all its other figures must be the sum of exactly 
 
 from dataclasses import dataclass
 
-FEWEST_JOURNAL_LINES = 64
+MIN_JOURNAL_LINES = 64
 ACCOUNTS = 64
 SOURCE_ROWS = 60_000
 # Enough to be stored as files, where small writes stay in a segment's log.
@@ -67,7 +67,7 @@ EVERYTHING = f"""
     UNION ALL SELECT 'latest', {DEFINER}, 0, serial, 0, 0 FROM audit_latest"""
 
 # How many lines it takes for a journal entry to reach every segment.
-JOURNAL_LINES = f"SELECT greatest(max(first), {FEWEST_JOURNAL_LINES}) FROM (SELECT min(n) AS first FROM audit_source GROUP BY gp_segment_id) s"
+JOURNAL_LINES = f"SELECT greatest(max(first), {MIN_JOURNAL_LINES}) FROM (SELECT min(n) AS first FROM audit_source GROUP BY gp_segment_id) s"
 # Needs no segment, so nothing but the coordinator's own check keeps it fresh.
 LATEST = "SELECT serial FROM audit_latest"
 # Many times what a coordinator holds back.

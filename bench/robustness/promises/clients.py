@@ -25,10 +25,10 @@ logging.getLogger("psycopg").setLevel(logging.ERROR)
 
 UNIX_TIME_AT_ZERO = time.time() - time.monotonic()
 # A client of a machine that has hung hears nothing, and has to give up by itself.
-PATIENCE = 40
+TIMEOUT = 40
 # Those that time an outage give up sooner, and connect afresh for each statement.
-PROBE_PATIENCE = 3
-LAST_READ_PATIENCE = 120
+PROBE_TIMEOUT = 3
+LAST_READ_TIMEOUT = 120
 # Longer than a failover.
 IDLE_SECONDS = 12
 
@@ -80,7 +80,7 @@ class Client:
             with suppress(OSError):
                 wire.shutdown(socket.SHUT_RDWR)
 
-        alarm = threading.Timer(PROBE_PATIENCE if self.is_probe else PATIENCE, give_up)
+        alarm = threading.Timer(PROBE_TIMEOUT if self.is_probe else TIMEOUT, give_up)
         alarm.start()
         self.recording.in_flight[self.name] = line
         line["began"] = now()
@@ -265,7 +265,7 @@ class Client:
                 line["distinct"], line["total"] = len(numbers), sum(numbers)
 
     def finish(self):
-        deadline = now() + LAST_READ_PATIENCE
+        deadline = now() + LAST_READ_TIMEOUT
         while now() < deadline:
             if self.connection or self.connect():
                 with self.operation("read", last=True) as line:

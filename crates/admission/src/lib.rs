@@ -57,10 +57,10 @@ const FULL_WAIT_WORK: Duration = Duration::from_millis(200);
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
-const MOST_PASSED: u64 = 1000;
+const MAX_PASSED: u64 = 1000;
 const RECHECK: Duration = Duration::from_secs(1);
 /// However many queries wait, the whole queue is looked through again only so often.
-const LEAST_RECHECK: Duration = Duration::from_millis(100);
+const MIN_RECHECK: Duration = Duration::from_millis(100);
 /// One session's cursors can make a queue far longer than this. Only the end of a running query then has it looked
 /// through at once, and those that have waited for a while ask less often.
 const LONG_QUEUE: usize = 500;
@@ -215,7 +215,7 @@ impl<T> Queue<T> {
         let first = due.next()?;
         let (&oldest, (oldest_demand, _)) = first;
         let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));
-        let mut near = due.clone().take_while(|(place, _)| place - oldest <= MOST_PASSED);
+        let mut near = due.clone().take_while(|(place, _)| place - oldest <= MAX_PASSED);
         if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
             return Some(place);
         }
@@ -404,7 +404,7 @@ impl Admission {
     }
 
     fn recheck(&self) {
-        if let Some(mut rechecked_at) = self.rechecked_at.try_lock().filter(|at| at.elapsed() >= LEAST_RECHECK) {
+        if let Some(mut rechecked_at) = self.rechecked_at.try_lock().filter(|at| at.elapsed() >= MIN_RECHECK) {
             self.start_due();
             *rechecked_at = Instant::now();
         }
@@ -594,7 +594,7 @@ mod tests {
     fn a_query_that_blocks_others_goes_first_but_cannot_starve_a_large_one() {
         let update = Demand { blocks_others: true, ..demand(30, 1000) };
         let mut queue = queue_of(&[(demand(70, 1000), "large")]);
-        for _ in 0..MOST_PASSED {
+        for _ in 0..MAX_PASSED {
             let place = queue.join(update, "update");
             assert_eq!(started(&mut queue, Instant::now()), ["update"]);
             queue.leave(place);

@@ -21,13 +21,13 @@ const FAR_LONGER: u32 = 4 * OVERSTAY;
 /// No query is recalled before it has run for this long.
 pub const EARLIEST_RECALL: Duration = Duration::from_secs(1);
 /// A lane that has started nothing for this long forces a query to stop.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 /// The same for the short lane, while misjudged queries hold most of the pool.
-const SHORT_PATIENCE: Duration = Duration::from_secs(5);
+const SHORT_TIMEOUT: Duration = Duration::from_secs(5);
 /// A query that has run for this long may well run for hours.
 const LONG_STAY: Duration = Duration::from_secs(10);
 /// A query that has spent less than this on a site gains nothing by starting again, whatever its estimate.
-const LEAST_MISJUDGED_WORK: Duration = Duration::from_millis(250);
+const MIN_MISJUDGED_WORK: Duration = Duration::from_millis(250);
 
 /// How urgently a running query's memory is wanted back.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -37,9 +37,9 @@ pub enum Recall {
 }
 
 /// Whether a recalled query is long by its own doing, having `spent` so much on one site.
-/// Not every cause of delay is measured, so one that outlasts a lane's patience is taken for long too.
+/// Not every cause of delay is measured, so one that outlasts a lane's timeout is taken for long too.
 pub fn proves_misjudged(estimate: Duration, spent: Duration, age: Duration) -> bool {
-    spent >= estimate.saturating_mul(FAR_LONGER).max(LEAST_MISJUDGED_WORK) || age >= PATIENCE
+    spent >= estimate.saturating_mul(FAR_LONGER).max(MIN_MISJUDGED_WORK) || age >= TIMEOUT
 }
 
 impl Running {
@@ -102,7 +102,7 @@ impl<T> Queue<T> {
         let stalled = self.running_in(lane).map(|running| now - running.since).fold(waited, Duration::min);
         // A few long queries are what the long lane is for, however poor their estimates.
         let may_force = lane == Lane::Short || self.misjudged_in(Lane::Long, now).len() > PLACES;
-        let is_stuck = may_force && stalled >= self.patience(lane, now);
+        let is_stuck = may_force && stalled >= self.timeout(lane, now);
         if is_stuck && lane == Lane::Long {
             self.forced_for = Some(place);
         }
@@ -159,10 +159,10 @@ impl<T> Queue<T> {
         if self.fits_beside(kept, waiter, tally) { surplus } else { Vec::new() }
     }
 
-    fn patience(&self, lane: Lane, now: Instant) -> Duration {
+    fn timeout(&self, lane: Lane, now: Instant) -> Duration {
         let misjudged = self.running.values().filter(|running| running.lane != Lane::Load && running.is_misjudged(now));
         let held: usize = misjudged.map(|running| running.demand.memory.minimum).sum();
-        if lane == Lane::Short && held > self.pool / 2 { SHORT_PATIENCE } else { PATIENCE }
+        if lane == Lane::Short && held > self.pool / 2 { SHORT_TIMEOUT } else { TIMEOUT }
     }
 }
 
@@ -204,7 +204,7 @@ mod tests {
         let (mut queue, now) = filled();
         queue.recall_for(9, 100 * SECOND, now);
         assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Asked)]);
-        queue.recall_for(9, 100 * SECOND, now + SHORT_PATIENCE);
+        queue.recall_for(9, 100 * SECOND, now + SHORT_TIMEOUT);
         assert_eq!(recalled(&queue), [(7, Recall::Asked), (8, Recall::Forced)]);
     }
 
@@ -269,11 +269,11 @@ mod tests {
     }
 
     #[test]
-    fn a_query_that_has_only_waited_is_not_misjudged_until_it_outlasts_a_lanes_patience() {
+    fn a_query_that_has_only_waited_is_not_misjudged_until_it_outlasts_a_lanes_timeout() {
         let estimate = SECOND / 100;
         assert!(!proves_misjudged(estimate, 10 * estimate, 30 * SECOND));
         assert!(proves_misjudged(estimate, SECOND, SECOND));
-        assert!(proves_misjudged(estimate, Duration::ZERO, PATIENCE));
+        assert!(proves_misjudged(estimate, Duration::ZERO, TIMEOUT));
     }
 
     #[test]

@@ -17,7 +17,7 @@ use crate::folder::ClusterFolder;
 use crate::leader;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
-const LEADER_PATIENCE: Duration = Duration::from_secs(20);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
 pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
@@ -47,7 +47,7 @@ pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
 async fn excuse_witness(cluster: &ClusterFolder, name: &str) -> Result<()> {
     let config = &cluster.config;
     let request = ExcuseHost { config_digest: config.digest(), host: config.host_named(name)? };
-    if !leader::request(&cluster.network()?, config, &request, LEADER_PATIENCE).await? {
+    if !leader::request(&cluster.network()?, config, &request, LEADER_TIMEOUT).await? {
         bail!("{name} runs no coordinator, and nothing waits for it");
     }
     println!("The leader no longer waits for {name}. A machine started under that name will take its place.");

@@ -17,26 +17,26 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(50);
 const STARVATION_CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// A starved leader is held up anew at each step of its answer, so that can take far longer than the silence for which it
 /// would be replaced. This is the minute within which service must resume.
-const LONGEST_STARVATION: Duration = Duration::from_secs(60);
+const MAX_STARVATION: Duration = Duration::from_secs(60);
 /// After this, only a coordinator that has mostly been found starved is waited for. On a busy machine an idle one sometimes is.
-const LONGEST_FITFUL_STARVATION: Duration = Duration::from_secs(20);
+const MAX_FITFUL_STARVATION: Duration = Duration::from_secs(20);
 
-/// `None` if no leader has answered within `patience`.
+/// `None` if no leader has answered within `timeout`.
 pub async fn ask<C: Call>(
     network: &Arc<Network>,
     config: &ClusterConfig,
     question: &C,
-    patience: Duration,
+    timeout: Duration,
 ) -> Option<C::Reply> {
-    ask_until(network, config, question, patience, Result::ok).await
+    ask_until(network, config, question, timeout, Result::ok).await
 }
 
-/// Like [`ask`], but `patience` starts afresh whenever a host says that its coordinator is waiting for a processor.
+/// Like [`ask`], but `timeout` starts afresh whenever a host says that its coordinator is waiting for a processor.
 pub async fn ask_even_if_starved<C: Call>(
     network: &Arc<Network>,
     config: &ClusterConfig,
     question: &C,
-    patience: Duration,
+    timeout: Duration,
 ) -> Option<C::Reply> {
     let began = Instant::now();
     let await_starvation = async |coordinator, tally: &Tally| {
@@ -44,7 +44,7 @@ pub async fn ask_even_if_starved<C: Call>(
         loop {
             tokio::time::sleep(STARVATION_CHECK_INTERVAL).await;
             let is_starved = matches!(network.call(&address, &IsCoordinatorStarved { coordinator }).await, Ok(true));
-            if tally.renews_patience(is_starved, began.elapsed()) {
+            if tally.renews_timeout(is_starved, began.elapsed()) {
                 return;
             }
         }
@@ -52,8 +52,8 @@ pub async fn ask_even_if_starved<C: Call>(
     let tallies: Vec<_> = config.coordinator_ids().map(|id| (id, Tally::default())).collect();
     let any_starves = || select_all(tallies.iter().map(|(id, tally)| await_starvation(*id, tally).boxed_local()));
     tokio::select! {
-        answer = ask(network, config, question, patience + LONGEST_STARVATION) => answer,
-        () = async { while tokio::time::timeout(patience, any_starves()).await.is_ok() {} } => None,
+        answer = ask(network, config, question, timeout + MAX_STARVATION) => answer,
+        () = async { while tokio::time::timeout(timeout, any_starves()).await.is_ok() {} } => None,
     }
 }
 
@@ -62,9 +62,9 @@ pub async fn ask_even_if_starved<C: Call>(
 struct Tally(Cell<i32>);
 
 impl Tally {
-    fn renews_patience(&self, is_starved: bool, waited: Duration) -> bool {
+    fn renews_timeout(&self, is_starved: bool, waited: Duration) -> bool {
         self.0.update(|surplus| surplus + if is_starved { 1 } else { -1 });
-        is_starved && (waited < LONGEST_FITFUL_STARVATION || self.0.get() > 0)
+        is_starved && (waited < MAX_FITFUL_STARVATION || self.0.get() > 0)
     }
 }
 
@@ -73,21 +73,21 @@ pub async fn request<C: Call>(
     network: &Arc<Network>,
     config: &ClusterConfig,
     request: &C,
-    patience: Duration,
+    timeout: Duration,
 ) -> anyhow::Result<C::Reply> {
     let if_final = |outcome| match outcome {
         Ok(reply) => Some(Ok(reply)),
         Err(CallError::Refused(error)) if error.retry != Retry::AfterInterruption => Some(Err(error)),
         Err(_) => None,
     };
-    Ok(ask_until(network, config, request, patience, if_final).await.context("no leader answers")??)
+    Ok(ask_until(network, config, request, timeout, if_final).await.context("no leader answers")??)
 }
 
 async fn ask_until<C: Call, T>(
     network: &Arc<Network>,
     config: &ClusterConfig,
     question: &C,
-    patience: Duration,
+    timeout: Duration,
     if_final: impl Fn(Result<C::Reply, CallError>) -> Option<T>,
 ) -> Option<T> {
     let keep_asking = async |address: String| {
@@ -101,14 +101,14 @@ async fn ask_until<C: Call, T>(
         }
     };
     let calls = config.coordinator_ids().map(|id| keep_asking(config.coordinator_address(id)).boxed_local());
-    tokio::time::timeout(patience, select_all(calls)).await.ok().map(|(answer, _, _)| answer)
+    tokio::time::timeout(timeout, select_all(calls)).await.ok().map(|(answer, _, _)| answer)
 }
 
 #[test]
 fn only_a_coordinator_that_is_mostly_starved_is_awaited_for_long() {
     let last_renewal = |looks: [bool; 3]| {
         let tally = Tally::default();
-        let renews = |second: &u64| tally.renews_patience(looks[*second as usize % 3], Duration::from_secs(*second));
+        let renews = |second: &u64| tally.renews_timeout(looks[*second as usize % 3], Duration::from_secs(*second));
         (0..60).filter(renews).max()
     };
     assert_eq!(last_renewal([false, true, true]), Some(59));

@@ -13,7 +13,7 @@ use tracing_subscriber::EnvFilter;
 
 const QUEUE_BYTES: usize = 1 << 20;
 /// How long a process that is ending waits for its last lines.
-const EXIT_PATIENCE: Duration = Duration::from_secs(1);
+const EXIT_TIMEOUT: Duration = Duration::from_secs(1);
 
 static QUEUE: LineQueue = LineQueue::new();
 
@@ -28,7 +28,7 @@ pub fn log_to(file: File) -> io::Result<()> {
 
 /// Gives the lines that are still queued a moment to reach the file.
 pub fn finish() {
-    QUEUE.drain(EXIT_PATIENCE);
+    QUEUE.drain(EXIT_TIMEOUT);
 }
 
 struct LineQueue {
@@ -66,9 +66,9 @@ impl LineQueue {
         }
     }
 
-    fn drain(&self, patience: Duration) {
+    fn drain(&self, timeout: Duration) {
         let is_busy = |state: &mut State| state.is_writing || !state.lines.is_empty();
-        self.changed.wait_while_for(&mut self.state.lock(), is_busy, patience);
+        self.changed.wait_while_for(&mut self.state.lock(), is_busy, timeout);
     }
 }
 

@@ -18,7 +18,7 @@ use crate::folder::ClusterFolder;
 use crate::leader;
 use crate::status::{State, Status};
 
-const LEADER_PATIENCE: Duration = Duration::from_secs(60);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A wait that is shorter than this is not explained.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
@@ -125,6 +125,6 @@ impl Maintenance {
     }
 
     async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
-        leader::request(&self.network, &self.cluster.config, request, LEADER_PATIENCE).await
+        leader::request(&self.network, &self.cluster.config, request, LEADER_TIMEOUT).await
     }
 }

@@ -28,9 +28,9 @@ pub const CONTROL_THREAD_NAME: &str = "control";
 /// For a segment's sockets. Queries run on the executor's own threads.
 const SEGMENT_IO_THREADS: usize = 2;
 pub const SESSION_THREAD_NAME: &str = "session";
-const MOST_SESSION_THREADS: usize = 8;
+const MAX_SESSION_THREADS: usize = 8;
 /// Long work leaves the sessions' threads, and each that leaves must be replaced. So this is more than all sessions need.
-const MOST_ABSENT_THREADS: usize = 8192;
+const MAX_ABSENT_THREADS: usize = 8192;
 /// Parsing, planning and decoding a plan recurse as deeply as the SQL nests. Only the pages that are touched are resident.
 const STACK_BYTES: usize = 64 << 20;
 const SHRINK_CHECK_INTERVAL: Duration = Duration::from_secs(1);
@@ -39,7 +39,7 @@ const DISK_TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 /// A process that has failed is ended by the kernel after so many seconds, if it is stuck in writing down why.
 const SECONDS_TO_EXIT: u32 = 3;
 const SHRINK_AFTER: Duration = Duration::from_secs(5);
-const GATHERING_PATIENCE: Duration = Duration::from_millis(200);
+const GATHERING_TIMEOUT: Duration = Duration::from_millis(200);
 const SQL_BACKLOG: u32 = 4096;
 
 /// The host process that started this one.
@@ -114,8 +114,8 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;
-    let threads = std::thread::available_parallelism()?.get().clamp(2, MOST_SESSION_THREADS);
-    let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MOST_ABSENT_THREADS).build()?;
+    let threads = std::thread::available_parallelism()?.get().clamp(2, MAX_SESSION_THREADS);
+    let sessions = runtime(SESSION_THREAD_NAME, threads).max_blocking_threads(MAX_ABSENT_THREADS).build()?;
     let visitors = runtime("console", 1).build()?;
     let page = config.console_address(id);
     let listener = visitors.block_on(listen_for_clients(&page)).with_context(|| format!("cannot listen on {page}"))?;
@@ -210,7 +210,7 @@ async fn shrink_after_leading(coordinator: Arc<Coordinator>) {
 async fn on_every_thread(work: fn()) {
     let threads = tokio::runtime::Handle::current().metrics().num_workers();
     let begun = Arc::new(AtomicUsize::new(0));
-    let deadline = Instant::now() + GATHERING_PATIENCE;
+    let deadline = Instant::now() + GATHERING_TIMEOUT;
     let mut tasks = tokio::task::JoinSet::new();
     for _ in 0..threads {
         let begun = begun.clone();

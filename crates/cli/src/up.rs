@@ -25,9 +25,9 @@ use crate::status::{State, Status};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
-const STRAGGLER_PATIENCE: Duration = Duration::from_secs(5);
+const STRAGGLER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a process that the cluster cannot do without may keep failing. A restart may cure it.
-const ERROR_PATIENCE: Duration = Duration::from_secs(10);
+const ERROR_TIMEOUT: Duration = Duration::from_secs(10);
 const POLL_INTERVAL: Duration = Duration::from_millis(50);
 
 /// For a cluster that exists, a flag that is left out means "as before".
@@ -222,13 +222,13 @@ async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<S
         let has_stragglers =
             status.processes.iter().any(|process| matches!(process.state, State::Silent | State::Down));
         if status.takes_writes
-            && (!has_stragglers || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_PATIENCE)
+            && (!has_stragglers || writable_since.get_or_insert_with(Instant::now).elapsed() > STRAGGLER_TIMEOUT)
         {
             return Ok(status);
         }
         match status.blocking_error() {
             // The time counts from the first sight of an error, since a status may itself take longer than that.
-            Some(error) if blocked_since.get_or_insert_with(Instant::now).elapsed() > ERROR_PATIENCE => {
+            Some(error) if blocked_since.get_or_insert_with(Instant::now).elapsed() > ERROR_TIMEOUT => {
                 bail!("the cluster is running, but does not take writes: {error}")
             }
             Some(_) => {}
@@ -264,12 +264,12 @@ mod tests {
     use super::*;
 
     #[tokio::test]
-    async fn an_error_in_a_status_that_was_slow_to_come_still_gets_its_patience() {
+    async fn an_error_in_a_status_that_was_slow_to_come_still_gets_its_timeout() {
         let mut is_first = true;
         let look = async || {
             let mut status = Status::default();
             if std::mem::take(&mut is_first) {
-                sleep(ERROR_PATIENCE + POLL_INTERVAL).await;
+                sleep(ERROR_TIMEOUT + POLL_INTERVAL).await;
                 status.error = Some("the coordinators wait for a host".to_owned());
             } else {
                 status.takes_writes = true;

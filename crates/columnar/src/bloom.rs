@@ -29,15 +29,15 @@ use crate::zone::{Zone, keys_are_values, order_key, order_keys, without_nulls};
 
 pub(crate) const STRIPE_BLOCKS: usize = 64;
 /// Every filter's number of words is a multiple of this.
-const MOST_PAGES: usize = 32;
-const LEAST_PAGE_BYTES: usize = 2 << 10;
+const MAX_PAGES: usize = 32;
+const MIN_PAGE_BYTES: usize = 2 << 10;
 /// A block that lacks a value passes for it 3.3% and 0.5% of the time.
 const LEAN_BITS: usize = 8;
 const AMPLE_BITS: usize = 16;
 /// A column of fewer blocks is read too quickly to need filters.
-const LEAST_BLOCKS: usize = 4;
+const MIN_BLOCKS: usize = 4;
 /// Strings that are longer than this on average are not taken for keys.
-const LONGEST_KEY_BYTES: usize = 80;
+const MAX_KEY_BYTES: usize = 80;
 
 /// What stands for a value in a filter. NULL has nothing.
 pub(crate) fn member(value: &Value) -> Option<i64> {
@@ -98,8 +98,8 @@ impl BloomStripe {
     pub fn is_well_formed(&self, blocks: usize) -> bool {
         let total_bytes: usize = self.words.iter().map(|&words| 8 * usize::from(words)).sum();
         self.first_block as usize + self.words.len() <= blocks
-            && MOST_PAGES.is_multiple_of(self.pages.len())
-            && self.words.iter().all(|&words| usize::from(words).is_multiple_of(MOST_PAGES))
+            && MAX_PAGES.is_multiple_of(self.pages.len())
+            && self.words.iter().all(|&words| usize::from(words).is_multiple_of(MAX_PAGES))
             && self.pages.iter().all(|page| page.length as usize * self.pages.len() == total_bytes)
     }
 
@@ -166,8 +166,7 @@ impl BloomBuilder {
     /// Whether a block leaves it possible that the column is a key.
     pub fn admits(&self, block: &PlainBlock) -> bool {
         let is_long = block.planes.is_empty()
-            && Strings::of(block.array).all().len()
-                > LONGEST_KEY_BYTES * (block.array.len() - block.array.null_count());
+            && Strings::of(block.array).all().len() > MAX_KEY_BYTES * (block.array.len() - block.array.null_count());
         self.is_required || !is_long
     }
 
@@ -191,7 +190,7 @@ impl BloomBuilder {
 
     /// Whether it is time to ask [`Self::is_worthwhile`] again.
     pub fn is_due_for_trial(&self) -> bool {
-        self.blocks >= LEAST_BLOCKS && self.blocks.is_power_of_two()
+        self.blocks >= MIN_BLOCKS && self.blocks.is_power_of_two()
     }
 
     /// Whether a value lies in few blocks, and within the zones of many. `distinct` is the column's count so far.
@@ -199,7 +198,7 @@ impl BloomBuilder {
         let blocks = self.blocks as f64;
         let zones_over_a_value = self.spans / (self.zone.max.abs_diff(self.zone.min) as f64 + 1.0);
         self.is_required
-            || self.blocks >= LEAST_BLOCKS
+            || self.blocks >= MIN_BLOCKS
                 && zones_over_a_value > blocks / 2.0
                 && self.distinct_in_blocks as f64 <= distinct() * (1.5 + blocks / 32.0)
     }
@@ -211,7 +210,7 @@ impl BloomBuilder {
         if total_bytes == 0 {
             return Ok(None);
         }
-        let pages = 1 << (total_bytes / LEAST_PAGE_BYTES).clamp(1, MOST_PAGES).ilog2();
+        let pages = 1 << (total_bytes / MIN_PAGE_BYTES).clamp(1, MAX_PAGES).ilog2();
         let mut bytes = Vec::with_capacity(total_bytes / pages);
         let store_page = |page: usize| {
             bytes.clear();
@@ -231,7 +230,7 @@ impl BloomBuilder {
 
 /// Returns a filter of at least so many bits, and about how many of the members are distinct.
 fn filter_of(members: &[i64], bits: usize) -> (Vec<u64>, usize) {
-    let mut words = vec![0; bits.div_ceil(64).next_multiple_of(MOST_PAGES)];
+    let mut words = vec![0; bits.div_ceil(64).next_multiple_of(MAX_PAGES)];
     let count = words.len();
     let mut distinct = 0;
     for hash in members.iter().copied().map(Hash::of) {

@@ -29,7 +29,7 @@ use crate::writer::Contents;
 use crate::{FileSummary, FileWriter, ScanCursor, Sketch, VisibleFile, WriteOptions};
 
 /// A smaller file is cheap to rewrite, and will soon be merged anyway.
-const LEAST_FILE_BYTES: u64 = 256 << 10;
+const MIN_FILE_BYTES: u64 = 256 << 10;
 /// A row that is moved is fetched and written, and compaction later copies several others to close its hole. So a patch
 /// may be this many times as large as the rows that it saves moving.
 const MOVE_COST: u64 = 8;
@@ -68,7 +68,7 @@ impl PatchPlan {
         let summary = &file.summary;
         let is_forced = options.encodings.is_forced;
         let most_bytes = MOVE_COST * changes.rows * summary.bytes / u64::from(summary.rows);
-        if !is_forced && (summary.bytes < LEAST_FILE_BYTES || most_bytes < summary.footer.length.into()) {
+        if !is_forced && (summary.bytes < MIN_FILE_BYTES || most_bytes < summary.footer.length.into()) {
             return Ok(None);
         }
         let footer = Footer::read(file)?;

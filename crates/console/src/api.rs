@@ -9,8 +9,8 @@ use tokio_postgres::SimpleQueryRow;
 use crate::database::{APPLICATION_NAME, Session};
 use crate::routes::Refusal;
 
-const MOST_QUERIES: usize = 300;
-const MOST_EVENTS: usize = 100;
+const MAX_QUERIES: usize = 300;
+const MAX_EVENTS: usize = 100;
 
 async fn select(session: &Session, sql: &str) -> Result<Value, Refusal> {
     let object = |row: &SimpleQueryRow| -> Value {
@@ -24,11 +24,11 @@ pub(crate) async fn overview(session: &Session, config: &ClusterConfig) -> Resul
         "SELECT query_id, usename, state, progress, elapsed_ms, queued_ms, memory_bytes, spill_bytes, sqlstate,
                 left(query, 300) AS query
          FROM pg_catalog.gp_stat_queries WHERE application_name <> '{APPLICATION_NAME}'
-         ORDER BY query_end DESC NULLS FIRST, query_id LIMIT {MOST_QUERIES}"
+         ORDER BY query_end DESC NULLS FIRST, query_id LIMIT {MAX_QUERIES}"
     );
     let history = format!(
         "SELECT extract(epoch FROM time) AS time, content, hostname, event
-         FROM pg_catalog.gp_configuration_history ORDER BY number DESC LIMIT {MOST_EVENTS}"
+         FROM pg_catalog.gp_configuration_history ORDER BY number DESC LIMIT {MAX_EVENTS}"
     );
     Ok(json!({
         "user": select(session, "SELECT current_user").await?[0]["current_user"],

@@ -34,10 +34,10 @@ use trust::{PreAuthQueue, Secrets};
 
 use crate::database::Database;
 
-const MOST_CONNECTIONS: usize = 128;
+const MAX_CONNECTIONS: usize = 128;
 /// Longer than an election and a failover together.
-const PATIENCE: Duration = Duration::from_secs(30);
-const MOST_REQUEST_BYTES: usize = 16 << 10;
+const TIMEOUT: Duration = Duration::from_secs(30);
+const MAX_REQUEST_BYTES: usize = 16 << 10;
 
 /// One coordinator's console.
 pub struct Console {
@@ -53,7 +53,7 @@ impl Console {
         Ok(Console {
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             database: Database::new(&config, me, secrets)?,
-            pre_auth: PreAuthQueue::new(MOST_CONNECTIONS, PATIENCE),
+            pre_auth: PreAuthQueue::new(MAX_CONNECTIONS, TIMEOUT),
             directory,
         })
     }
@@ -86,7 +86,7 @@ impl Console {
             async move { Ok::<_, Infallible>(self.answer(&head).await) }
         };
         let mut http = http1::Builder::new();
-        http.keep_alive(false).max_buf_size(MOST_REQUEST_BYTES);
+        http.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);
         http.serve_connection(TokioIo::new(channel), hyper::service::service_fn(answer)).await.map_err(io::Error::other)
     }
 }

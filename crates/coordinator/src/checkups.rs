@@ -11,7 +11,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, CoordinatorId, SqlError};
@@ -27,7 +27,7 @@ use crate::{Coordinator, Leader, Leadership};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
-const FRESH_CHECK_PATIENCE: Duration = Duration::from_millis(500);
+const FRESH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(20);
 const HEARSAY_LASTS: Duration = Duration::from_millis(2500);
@@ -46,7 +46,7 @@ pub(crate) struct CheckUp {
 impl Call for CheckUp {
     type Reply = Vitals;
     const NAME: &'static str = "check_up";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 #[derive(Clone, Copy)]
@@ -203,7 +203,7 @@ impl Leader {
         self.log.peers.hasten_check_of(coordinator);
         let mut checks = self.checkups.last_answered.subscribe();
         let answered = checks.wait_for(|checks| checks.get(&coordinator).is_some_and(|asked_at| *asked_at >= now));
-        let _or_it_is_out_of_reach = timeout(FRESH_CHECK_PATIENCE, answered).await;
+        let _or_it_is_out_of_reach = timeout(FRESH_CHECK_TIMEOUT, answered).await;
     }
 
     /// Whether it has won an election though it is known to fail, and so will end its sessions as soon as it has handed over.

@@ -11,11 +11,11 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, FOUNDING_LAYOUT_VERSION};
 use model::version::FormatVersion;
 use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, codec};
-use protocol::{ClusterLayout, ClusterState, Command, Member, Patience, Place, Watermark};
+use protocol::{ClusterLayout, ClusterState, Command, Member, Place, TimeoutScale, Watermark};
 use tokio::time::{Instant, timeout};
 
 use crate::listening::{Listening, await_answer};
@@ -23,8 +23,8 @@ use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
 use crate::{Coordinator, Leader};
 
-const ROLL_CALL_PATIENCE: Duration = Duration::from_millis(1200);
-const STANDBY_PATIENCE: Duration = Duration::from_secs(2);
+const ROLL_CALL_TIMEOUT: Duration = Duration::from_millis(1200);
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(2);
 const ROSTER_INTERVAL: Duration = Duration::from_millis(200);
 
 /// What the log says to one host.
@@ -49,7 +49,7 @@ impl Call for AwaitAssignment {
     /// `None` if the host's configuration has another digest than the cluster's.
     type Reply = Option<Assignment>;
     const NAME: &'static str = "await_assignment";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -68,7 +68,7 @@ impl Call for CheckWatermark {
     /// whole members have answered since the question came.
     type Reply = bool;
     const NAME: &'static str = "check_watermark";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -78,7 +78,7 @@ pub struct GetClusterStatus;
 impl Call for GetClusterStatus {
     type Reply = ClusterStatus;
     const NAME: &'static str = "cluster_status";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -269,7 +269,7 @@ impl Leader {
     /// for an answer.
     async fn finds_two_whole_members(&self, segment: SegmentId) -> bool {
         // Nothing is lost by a no, so it is not worth any overtime.
-        let asked = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE, |_, _| true).await.began;
+        let asked = self.heartbeats.call_the_roll(ROLL_CALL_TIMEOUT, |_, _| true).await.began;
         let state = &self.applied().state;
         let membership = state.membership(segment);
         let has_answered = |member: Member| self.heartbeats.has_answered_since((segment, member.place), asked);
@@ -281,7 +281,7 @@ impl Leader {
         let error = self.confirm_and_check_log().await?;
         let peers = &self.log.peers;
         // The caller waits longer only for a leader that is itself starved.
-        let limit = Patience::given(peers.punctuality.own_lateness()).stretch(STANDBY_PATIENCE);
+        let limit = TimeoutScale::given(peers.punctuality.own_lateness()).stretch(STANDBY_TIMEOUT);
         let if_answering = async |peer| {
             let term = await_answer(limit, || self.log.term_of(peer));
             let (term, _) = tokio::join!(term, timeout(limit, self.share_verdict(peer)));
@@ -292,9 +292,9 @@ impl Leader {
         let excused_before = self.heartbeats.excused();
         let is_excused = |copy, roll_call: Listening| {
             let at = self.heartbeats.net_of_excuses(roll_call.until(), excused_before);
-            !self.heartbeats.patience().is_ordinary() && self.was_up(at, &self.applied().state, copy)
+            !self.heartbeats.timeout_scale().is_ordinary() && self.was_up(at, &self.applied().state, copy)
         };
-        let roll_call = self.heartbeats.call_the_roll(ROLL_CALL_PATIENCE, is_excused);
+        let roll_call = self.heartbeats.call_the_roll(ROLL_CALL_TIMEOUT, is_excused);
         let (standbys, roll_call) = tokio::join!(standbys, roll_call);
         let mut roster = self.roster_at(roll_call.until());
         for copy in &mut roster.copies {

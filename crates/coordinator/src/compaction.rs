@@ -27,13 +27,13 @@ use crate::{Changes, Leader, Snapshot, Transaction};
 const INTERVAL: Duration = Duration::from_secs(1);
 const TABLES_AT_ONCE: usize = 4;
 /// A table begins on no more of its partitions after this, until its next turn.
-const LONGEST_TURN: Duration = Duration::from_secs(10);
+const MAX_TURN: Duration = Duration::from_secs(10);
 /// A compaction that is stuck behind a long UPDATE gives up, rather than hold its snapshot and its place.
-const LOCK_PATIENCE: Duration = Duration::from_secs(30);
+const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
 /// A sort whose temporary files do not fit would otherwise fill the disk again every second.
 const REST_AFTER_FULL_DISK: Duration = Duration::from_secs(600);
 /// Keeps VACUUM from chasing a table that is being written for ever.
-const MOST_ROUNDS: usize = 64;
+const MAX_ROUNDS: usize = 64;
 const THE_STATEMENT: StatementNumber = StatementNumber(0);
 
 /// How much a compaction should do.
@@ -57,14 +57,14 @@ pub struct Caller {
     /// Holds its advisory locks, if it has any.
     pub session: Option<TxnId>,
     /// Its `lock_timeout`.
-    pub patience: Option<Duration>,
+    pub timeout: Option<Duration>,
 }
 
 impl Caller {
     async fn wait<T>(self, lock: impl Future<Output = Result<T>>) -> Result<T> {
         let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
         let granted = tokio::task::unconstrained(lock);
-        tokio::time::timeout(self.patience.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
+        tokio::time::timeout(self.timeout.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
     }
 }
 
@@ -105,7 +105,7 @@ impl Leader {
     pub async fn compact(self: &Arc<Self>, table: &Table, caller: Caller) -> Result<()> {
         for storage in table.storages() {
             let mut segments = segments_of(table);
-            for _ in 0..MOST_ROUNDS {
+            for _ in 0..MAX_ROUNDS {
                 if !segments.is_empty() {
                     segments = match self.compact_once(table.id, storage, &segments, Effort::Vacuum, caller).await {
                         // PostgreSQL's VACUUM too leaves what an open transaction is using.
@@ -214,7 +214,7 @@ impl Leader {
         // In no fixed order, so that a few busy partitions cannot take every turn.
         due.shuffle(&mut rand::rng());
         let began = Instant::now();
-        for (storage, segments) in due.into_iter().take_while(|_| began.elapsed() < LONGEST_TURN) {
+        for (storage, segments) in due.into_iter().take_while(|_| began.elapsed() < MAX_TURN) {
             if let Err(error) =
                 self.compact_once(table.id, storage, &segments, Effort::Background, Caller::default()).await
             {
@@ -296,9 +296,9 @@ impl Leader {
         if rewritten.is_empty() {
             return Ok(Step::default());
         }
-        let patience = if effort == Effort::Background { LOCK_PATIENCE } else { Duration::MAX };
+        let timeout = if effort == Effort::Background { LOCK_TIMEOUT } else { Duration::MAX };
         let locked =
-            tokio::time::timeout(patience, caller.wait(self.lock_storage(&transaction, table.id, storage))).await;
+            tokio::time::timeout(timeout, caller.wait(self.lock_storage(&transaction, table.id, storage))).await;
         if !locked.map_err(|_| SqlError::interrupted("the table is being updated"))?? {
             return Ok(Step::default());
         }

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState, TxnId};
@@ -38,9 +38,9 @@ const BETWEEN_TRIES_FOR_POLLERS: Duration = Duration::from_secs(20);
 /// The age that a standby reports for a session with advisory locks. No pause would see them released.
 const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
-const HANDOVER_PATIENCE: Duration = Duration::from_secs(5);
+const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the leader waits for a standby. One that is silent has no clients that a drain could spare anything.
-const STANDBY_PATIENCE: Duration = Duration::from_secs(2);
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(2);
 /// How long a standby pauses its clients unless it is asked again.
 const STANDBY_PAUSE: Duration = Duration::from_secs(5);
 
@@ -54,7 +54,7 @@ impl Call for Drain {
     /// Why the host cannot be stopped yet. It can if there is no reason.
     type Reply = Vec<String>;
     const NAME: &'static str = "drain";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -67,7 +67,7 @@ pub struct Undrain {
 impl Call for Undrain {
     type Reply = ();
     const NAME: &'static str = "undrain";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -82,7 +82,7 @@ impl Call for PauseClients {
     /// For how long its oldest transaction has been open, if it has any.
     type Reply = Option<Duration>;
     const NAME: &'static str = "pause_clients";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// Asks the standby on the draining host how many clients it still has.
@@ -91,7 +91,7 @@ pub(crate) struct CountClients;
 impl Call for CountClients {
     type Reply = usize;
     const NAME: &'static str = "count_clients";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 pub(crate) fn is_on_draining_host(state: &ClusterState, coordinator: CoordinatorId) -> bool {
@@ -155,7 +155,7 @@ impl Coordinator {
     /// Until this coordinator has applied the drain it may let in more clients, so it waits for that first.
     async fn count_clients(&self) -> usize {
         let knows_of_drain = async { self.local_log().await.wait_for(ClusterState::draining).await };
-        let _or_its_log_is_stuck = timeout(STANDBY_PATIENCE / 2, knows_of_drain).await;
+        let _or_its_log_is_stuck = timeout(STANDBY_TIMEOUT / 2, knows_of_drain).await;
         self.dismiss_clients()
     }
 }
@@ -254,7 +254,7 @@ impl Leader {
         let peers = &self.log.peers;
         let Some(standby) = peers.others().find(|standby| self.is_on_draining_host(*standby)) else { return 0 };
         let forwarded = self.clients.dismiss(|entry| entry == standby);
-        forwarded + peers.call(standby, &CountClients, STANDBY_PATIENCE).await.unwrap_or(0)
+        forwarded + peers.call(standby, &CountClients, STANDBY_TIMEOUT).await.unwrap_or(0)
     }
 
     /// Pauses the standbys' clients, except for `passes`, or with `None` lets all go on. Returns the age of the oldest transaction on any coordinator.
@@ -266,7 +266,7 @@ impl Leader {
         self.clients.let_pass(&passes);
         let about_to_begin = (!passes.is_empty()).then_some(Duration::ZERO);
         let pause = PauseClients { is_paused, passes };
-        let answers = join_all(peers.others().map(|standby| peers.call(standby, &pause, STANDBY_PATIENCE))).await;
+        let answers = join_all(peers.others().map(|standby| peers.call(standby, &pause, STANDBY_TIMEOUT))).await;
         let own = self.clients.busy_since().map(|since| since.elapsed());
         answers.into_iter().flatten().fold(own.max(about_to_begin), Ord::max)
     }
@@ -327,7 +327,7 @@ impl Leader {
         // The end of the term drops this task, and the pause with it. So clients reconnect only when there is a successor.
         pause.ends_sessions = true;
         self.log.hand_over_to(successor).await;
-        sleep(HANDOVER_PATIENCE).await;
+        sleep(HANDOVER_TIMEOUT).await;
     }
 }
 

@@ -16,7 +16,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Declined, Heartbeat, Outage, Penalty, Place, Report};
@@ -31,9 +31,9 @@ const COMPARE_EVERY: Duration = Duration::from_secs(1);
 /// A host that is just coming back answers one coordinator a moment before another.
 const COMPARISONS_IN_A_ROW: u32 = 3;
 /// How long a standby waits for a copy.
-const COPY_PATIENCE: Duration = Duration::from_secs(1);
+const COPY_TIMEOUT: Duration = Duration::from_secs(1);
 /// How long the leader waits for a standby.
-const RELAY_PATIENCE: Duration = Duration::from_secs(3);
+const RELAY_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Has a standby deliver these heartbeats. A heartbeat does no harm late or twice, whoever brings it.
 pub(crate) struct RelayHeartbeats(pub(crate) Vec<(Place, Heartbeat)>);
@@ -42,7 +42,7 @@ impl Call for RelayHeartbeats {
     /// In the same order, with `None` for a copy that did not answer.
     type Reply = Vec<Option<Result<Report, Declined>>>;
     const NAME: &'static str = "relay_heartbeats";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -59,7 +59,7 @@ pub fn serve(peers: &Arc<Peers>) {
             for (place, heartbeat) in relayed {
                 let address = config.slot_address(place.host, place.slot);
                 let network = &peers.network;
-                calls.push(async move { timeout(COPY_PATIENCE, network.call(&address, &heartbeat)).await.ok()?.ok() });
+                calls.push(async move { timeout(COPY_TIMEOUT, network.call(&address, &heartbeat)).await.ok()?.ok() });
             }
             Ok(join_all(calls).await)
         }
@@ -162,7 +162,7 @@ impl Leader {
         let applied = self.applied();
         let relayed = applied.state.copies().map(|(segment, place)| (place, self.heartbeat_for(segment, place)));
         let relay = RelayHeartbeats(relayed.collect());
-        let answers = self.log.peers.call(standby, &relay, RELAY_PATIENCE).await.ok()?;
+        let answers = self.log.peers.call(standby, &relay, RELAY_TIMEOUT).await.ok()?;
         let answers = applied.state.copies().zip(answers).filter_map(|(copy, answer)| Some((copy, answer?)));
         let latest = self.applied();
         let reports = self.heartbeats.relayed_reports(&latest.state, answers);

@@ -15,7 +15,7 @@ use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, StorageId};
 use parking_lot::Mutex;
 use protocol::{
     ClusterState, Command, CopyAhead, Declined, FailureDetector, HEARTBEAT, Heartbeat, Member, MemberHosts, Outage,
-    Patience, Place, ReadBalancer, Report, Watermark, WriteGate,
+    Place, ReadBalancer, Report, TimeoutScale, Watermark, WriteGate,
 };
 use tokio::sync::{Notify, watch};
 use tokio::time::{Instant, sleep, timeout};
@@ -79,12 +79,12 @@ impl HeartbeatDriver {
         self.started_at.get_or_init(Instant::now);
     }
 
-    pub fn patience(&self) -> Patience {
-        self.detector.lock().patience()
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        self.detector.lock().timeout_scale()
     }
 
     pub fn has_only_just_begun(&self) -> bool {
-        self.now() < self.patience().stretch(SETTLING_TIME)
+        self.now() < self.timeout_scale().stretch(SETTLING_TIME)
     }
 
     pub fn is_answering(&self, segment: SegmentId, member: Member) -> bool {
@@ -168,15 +168,15 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
-    /// Calls every copy now, and listens until each has answered or refused, or for `patience`.
+    /// Calls every copy now, and listens until each has answered or refused, or for `timeout`.
     ///
     /// If the leader is held up meanwhile, that takes longer by the clock. It does so only for the copies that `is_excused`
     /// does not vouch for.
-    pub async fn call_the_roll(&self, patience: Duration, is_excused: impl Fn(CopyId, Listening) -> bool) -> Listening {
+    pub async fn call_the_roll(&self, timeout: Duration, is_excused: impl Fn(CopyId, Listening) -> bool) -> Listening {
         let mut listening = Listening::begin();
         self.contacts.lock().values().for_each(|contact| contact.call_now.notify_one());
-        while !listening.has_lasted(patience) {
-            let is_overtime = listening.began.elapsed() >= patience;
+        while !listening.has_lasted(timeout) {
+            let is_overtime = listening.began.elapsed() >= timeout;
             if self.awaited_copies(listening).into_iter().all(|copy| is_overtime && is_excused(copy, listening)) {
                 break;
             }
@@ -195,14 +195,14 @@ impl HeartbeatDriver {
     async fn call_times_out(&self, asked_at: Instant) {
         sleep(CALL_TIMEOUT).await;
         // The cluster may have begun to run late since the call was made.
-        tokio::time::sleep_until(asked_at + self.patience().stretch(CALL_TIMEOUT)).await;
+        tokio::time::sleep_until(asked_at + self.timeout_scale().stretch(CALL_TIMEOUT)).await;
     }
 
     fn publish_suspects(&self) {
         let suspects = self.detector.lock().suspects(self.now());
         if *self.suspects.borrow() != suspects {
-            let patience = self.patience();
-            tracing::info!(?suspects, ?patience, "the hosts that reads avoid have changed");
+            let timeout_scale = self.timeout_scale();
+            tracing::info!(?suspects, ?timeout_scale, "the hosts that reads avoid have changed");
             self.suspects.send_replace(suspects);
         }
     }
@@ -284,7 +284,7 @@ impl Leader {
                 () = heartbeats.call_times_out(asked_at) => None,
             };
             let answered = matches!(report, Some(Ok(_)));
-            let refused = report.is_none() && network.was_refused(&address, Heartbeat::LANE);
+            let refused = report.is_none() && network.was_refused(&address, Heartbeat::TRAFFIC_CLASS);
             match report {
                 Some(Ok(report)) => heartbeats.detector.lock().heard(heartbeats.now(), segment, place, report),
                 Some(Err(declined)) => {
@@ -384,7 +384,7 @@ mod tests {
 
     use super::*;
 
-    const PATIENCE: Duration = Duration::from_millis(1200);
+    const TIMEOUT: Duration = Duration::from_millis(1200);
     const MEMBER: Member = Member { place: Place { host: HostId(0), slot: Slot(0) }, incarnation: Incarnation(1) };
     const COPY: CopyId = (SegmentId(0), MEMBER.place);
 
@@ -416,7 +416,7 @@ mod tests {
     /// Whether the copy passes for up at the moment when the roll call ends.
     async fn is_found_up(driver: &HeartbeatDriver, meanwhile: impl Future<Output = ()>) -> bool {
         let look = async {
-            let roll_call = driver.call_the_roll(PATIENCE, |_, _| false).await;
+            let roll_call = driver.call_the_roll(TIMEOUT, |_, _| false).await;
             driver.has_answered_since(COPY, roll_call.began) && driver.was_answering(roll_call.until(), COPY.0, MEMBER)
         };
         tokio::join!(biased; look, meanwhile).0

@@ -3,7 +3,7 @@
 //! It is worked out from the log as each entry is applied, and kept in the log's snapshots, so every coordinator has
 //! the same. The times are those of the leader that proposed each entry. Nothing is decided by it.
 //!
-//! Invariant: it holds the latest [`MOST_EVENTS`] and no more.
+//! Invariant: it holds the latest [`MAX_EVENTS`] and no more.
 
 use std::fmt;
 use std::time::SystemTime;
@@ -13,7 +13,7 @@ use model::{CommitNumber, CoordinatorId, HostId, SegmentId, Term};
 use protocol::{ClusterLayout, Member, Membership};
 
 /// Losing a host of four segments, and having it back, takes about fifty.
-const MOST_EVENTS: usize = 2000;
+const MAX_EVENTS: usize = 2000;
 
 #[derive(Clone, Default)]
 pub struct History {
@@ -120,7 +120,7 @@ impl History {
 
     fn add(&mut self, at: SystemTime, change: Change) {
         self.events.push_back(Event { at, term: self.term, change });
-        if self.events.len() > MOST_EVENTS {
+        if self.events.len() > MAX_EVENTS {
             self.events.pop_front();
             self.forgotten += 1;
         }
@@ -134,14 +134,14 @@ mod tests {
     #[test]
     fn only_the_latest_events_are_kept_and_a_term_is_noted_once() {
         let mut history = History::default();
-        for entry in 2..2 * (MOST_EVENTS as u64 + 11) {
+        for entry in 2..2 * (MAX_EVENTS as u64 + 11) {
             history.note_leader(SystemTime::UNIX_EPOCH, Term(entry / 2), CoordinatorId(0));
         }
         assert!(
             history
                 .events()
                 .map(|(number, event)| (number, event.term.0))
-                .eq((11..MOST_EVENTS as u64 + 11).map(|n| (n, n)))
+                .eq((11..MAX_EVENTS as u64 + 11).map(|n| (n, n)))
         );
     }
 }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
@@ -20,7 +20,7 @@ use tokio::time::{Instant, sleep};
 use crate::{Coordinator, Leader};
 
 /// How long a move waits for a coordinator that stays, which may itself have just moved.
-const STANDBY_PATIENCE: Duration = Duration::from_secs(5);
+const STANDBY_TIMEOUT: Duration = Duration::from_secs(5);
 const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 /// Asks the leader, or a host process, for the latest layout that it knows. Any answer was once committed.
@@ -30,7 +30,7 @@ impl Call for GetLayout {
     /// `None` from a host that knows only what its file says.
     type Reply = Option<VersionedLayout>;
     const NAME: &'static str = "layout";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -103,7 +103,7 @@ impl Leader {
         if peers.others().all(|peer| peer != moving) {
             return Err(refusal("there is no such coordinator"));
         }
-        let deadline = Instant::now() + STANDBY_PATIENCE;
+        let deadline = Instant::now() + STANDBY_TIMEOUT;
         for staying in peers.others().filter(|peer| *peer != moving) {
             // Until the directory has caught up with the log, the answer could come from a replaced process.
             let is_current = || peers.directory.current().generations() == self.layout().generations();

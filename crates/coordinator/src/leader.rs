@@ -38,7 +38,7 @@ const ID_COUNTER_BITS: u32 = 40;
 const IDLE_CONFIRMATION: Duration = Duration::from_millis(500);
 const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
 /// How long a leader goes on without a majority. By then the others, if they are up, have elected a new leader.
-const MAJORITY_PATIENCE: Duration = Duration::from_secs(4);
+const MAJORITY_TIMEOUT: Duration = Duration::from_secs(4);
 /// A compaction that has missed more announcements than this assumes that one was of its table.
 const MODIFIED_TABLES_KEPT: usize = 4096;
 
@@ -269,7 +269,7 @@ impl Leader {
                     waiting.retain(|waiter| !waiter.is_closed());
                 }
             }
-            let limit = self.log.peers.punctuality.patience().stretch(MAJORITY_PATIENCE);
+            let limit = self.log.peers.punctuality.timeout_scale().stretch(MAJORITY_TIMEOUT);
             let has_majority = unanswered_since.is_none_or(|since| asked - since < limit);
             if *self.has_majority.borrow() != has_majority {
                 tracing::warn!(has_majority, "contact with the other coordinators has changed");

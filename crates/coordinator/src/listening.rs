@@ -10,9 +10,9 @@ use tokio::time::{Instant, sleep};
 
 const LOOK_EVERY: Duration = Duration::from_millis(5);
 /// The most that one sleep counts for.
-const LONGEST_LOOK: Duration = Duration::from_millis(100);
+const MAX_LOOK: Duration = Duration::from_millis(100);
 /// A wait ends after this long however little of it counted, since `status` gives a starved leader a minute for all its steps.
-const LONGEST_WAIT: Duration = Duration::from_secs(20);
+const MAX_WAIT: Duration = Duration::from_secs(20);
 
 #[derive(Clone, Copy)]
 pub struct Listening {
@@ -35,7 +35,7 @@ impl Listening {
 
     fn note_look(&mut self, now: Instant) {
         let gap = now - std::mem::replace(&mut self.looked_at, now);
-        self.held_up_for += gap.saturating_sub(LONGEST_LOOK);
+        self.held_up_for += gap.saturating_sub(MAX_LOOK);
     }
 
     pub fn was_held_up(&self) -> bool {
@@ -47,30 +47,30 @@ impl Listening {
         self.looked_at - self.held_up_for
     }
 
-    pub fn has_lasted(&self, patience: Duration) -> bool {
-        self.until() - self.began >= patience || self.looked_at - self.began >= LONGEST_WAIT
+    pub fn has_lasted(&self, timeout: Duration) -> bool {
+        self.until() - self.began >= timeout || self.looked_at - self.began >= MAX_WAIT
     }
 }
 
-/// Listens for an answer for `patience`. The question may have a time limit of its own, so it is put again if it fails
+/// Listens for an answer for `timeout`. The question may have a time limit of its own, so it is put again if it fails
 /// while this process is held up, but only to make up for the time that was lost.
-pub async fn await_answer<T, F: Future<Output = Option<T>>>(mut patience: Duration, ask: impl Fn() -> F) -> Option<T> {
+pub async fn await_answer<T, F: Future<Output = Option<T>>>(mut timeout: Duration, ask: impl Fn() -> F) -> Option<T> {
     let mut listening = Listening::begin();
-    while !listening.has_lasted(patience) {
+    while !listening.has_lasted(timeout) {
         let held_up_before = listening.held_up_for;
         let mut question = pin!(ask());
         let answer = loop {
             tokio::select! {
                 biased;
                 answer = &mut question => break answer,
-                () = listening.listen() => if listening.has_lasted(patience) { return None },
+                () = listening.listen() => if listening.has_lasted(timeout) { return None },
             }
         };
         listening.note_look(Instant::now());
         if answer.is_some() || listening.held_up_for == held_up_before {
             return answer;
         }
-        patience = patience.min(listening.began.elapsed());
+        timeout = timeout.min(listening.began.elapsed());
     }
     None
 }
@@ -118,12 +118,12 @@ mod tests {
         let (began, questions) = (Instant::now(), std::cell::Cell::new(0));
         let ask = || async {
             if questions.replace(questions.get() + 1) == 0 {
-                std::thread::sleep(2 * LONGEST_LOOK);
+                std::thread::sleep(2 * MAX_LOOK);
                 return None;
             }
             await_answer(began.elapsed() + Duration::from_secs(1), std::future::pending::<Option<()>>).await;
             Some(())
         };
-        assert_eq!(await_answer(LONGEST_WAIT, ask).await, None);
+        assert_eq!(await_answer(MAX_WAIT, ask).await, None);
     }
 }

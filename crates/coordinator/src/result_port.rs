@@ -17,7 +17,7 @@ use tokio::time::timeout;
 const TRY_EVERY: Duration = Duration::from_secs(4);
 const TRY_AGAIN_AFTER: Duration = Duration::from_secs(1);
 /// The kernel repeats a lost first packet within this time.
-const LONGEST_DIAL: Duration = Duration::from_millis(2500);
+const MAX_DIAL: Duration = Duration::from_millis(2500);
 const PROMPT_DIAL: Duration = Duration::from_millis(900);
 /// Only the second and later ones are known to have begun while the control port was open.
 const TRIALS_THAT_CONDEMN: u32 = 4;
@@ -36,7 +36,7 @@ impl PortTrial {
         let (Ok(result_port), Ok(control_port)) = (resolve(result_port).await, resolve(control_port).await) else {
             return PortTrial::Inconclusive;
         };
-        match dial(&result_port, LONGEST_DIAL).await {
+        match dial(&result_port, MAX_DIAL).await {
             Ok(()) => PortTrial::Passed,
             // Other errors, such as a lack of descriptors, are this process's own.
             Err(TimedOut | ConnectionRefused | HostUnreachable | NetworkUnreachable | PermissionDenied)
@@ -124,7 +124,7 @@ mod tests {
             let (answer, answered) = std::sync::mpsc::channel::<()>();
             tokio::task::spawn_blocking(move || answered.recv());
             let mut trial = std::pin::pin!(PortTrial::make(open, open));
-            assert!(timeout(LONGEST_DIAL + PROMPT_DIAL / 2, &mut trial).await.is_err());
+            assert!(timeout(MAX_DIAL + PROMPT_DIAL / 2, &mut trial).await.is_err());
             drop(answer);
             assert_eq!(trial.await, Passed);
         });

@@ -17,8 +17,8 @@ use tokio::time::Instant;
 use crate::Leader;
 
 /// Well past the time that a failover takes.
-pub const FAILOVER_PATIENCE: Duration = Duration::from_secs(15);
-const LONGEST_FAILOVER_PATIENCE: Duration = Duration::from_secs(50);
+pub const FAILOVER_TIMEOUT: Duration = Duration::from_secs(15);
+const MAX_FAILOVER_TIMEOUT: Duration = Duration::from_secs(50);
 pub const RECHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 /// Which copies a statement that only reads may use.
@@ -94,7 +94,7 @@ impl Leader {
         }
         let began = Instant::now();
         self.while_leading(async {
-            while began.elapsed() < self.failover_patience() {
+            while began.elapsed() < self.failover_timeout_scale() {
                 tokio::time::sleep(RECHECK_INTERVAL).await;
                 if let Some(route) = find()? {
                     return Ok(route);
@@ -130,8 +130,8 @@ impl Leader {
     }
 
     /// How long to wait for a failover. It takes longer while the cluster is running late.
-    pub(crate) fn failover_patience(&self) -> Duration {
-        self.heartbeats.patience().stretch(FAILOVER_PATIENCE).min(LONGEST_FAILOVER_PATIENCE)
+    pub(crate) fn failover_timeout_scale(&self) -> Duration {
+        self.heartbeats.timeout_scale().stretch(FAILOVER_TIMEOUT).min(MAX_FAILOVER_TIMEOUT)
     }
 
     /// Returns when the memberships meet a condition, or when this leader can serve no statement any more.

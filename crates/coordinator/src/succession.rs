@@ -9,7 +9,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::version::{self, FormatVersion};
 use model::{Term, TxnId};
 use tokio::sync::watch;
@@ -19,7 +19,7 @@ use crate::raft::{Peers, ReplicatedLog};
 use crate::{HeldLocks, Leader};
 
 /// How long a new leader waits for its predecessor.
-const PREDECESSOR_PATIENCE: Duration = Duration::from_secs(3);
+const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
 
 /// Each transaction that holds advisory locks, with those locks.
 pub type LockHolders = Vec<(TxnId, HeldLocks)>;
@@ -32,7 +32,7 @@ pub(crate) struct GetFinalLocks {
 impl Call for GetFinalLocks {
     type Reply = LockHolders;
     const NAME: &'static str = "get_final_locks";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -77,7 +77,7 @@ impl FinalLocks {
         match (draining, applied.state.term_before(term)) {
             (Some(draining), Some(term)) if draining == peers.me => self.of(term).await,
             (Some(draining), Some(term)) if version::allows(FormatVersion::V3) => {
-                peers.call(draining, &GetFinalLocks { term }, PREDECESSOR_PATIENCE).await.unwrap_or_default()
+                peers.call(draining, &GetFinalLocks { term }, PREDECESSOR_TIMEOUT).await.unwrap_or_default()
             }
             _ => Vec::new(),
         }

@@ -301,7 +301,8 @@ impl Transaction {
                 }
                 Err(segment) if state.membership(segment).primary.is_none() => return Err(no_whole_copy(segment)),
                 Err(segment)
-                    if unmirrored_since.get_or_insert_with(Instant::now).elapsed() > leader.failover_patience() =>
+                    if unmirrored_since.get_or_insert_with(Instant::now).elapsed()
+                        > leader.failover_timeout_scale() =>
                 {
                     return Err(SqlError::unavailable(Site::Segment(segment))
                         .detail("It has no mirror, and a write is never acknowledged on one copy."));

@@ -14,7 +14,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::version::{self, FormatVersion, VersionRange};
 use model::{Result, SqlError, SqlState};
@@ -23,7 +23,7 @@ use tokio::time::timeout;
 
 use crate::{Coordinator, Leader};
 
-const HOST_PATIENCE: Duration = Duration::from_secs(10);
+const HOST_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// Asked of the leader. It may be repeated.
 pub struct RaiseVersion {
@@ -35,7 +35,7 @@ impl Call for RaiseVersion {
     /// The cluster version afterwards.
     type Reply = FormatVersion;
     const NAME: &'static str = "raise_version";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -45,7 +45,7 @@ pub struct SupportedVersions;
 impl Call for SupportedVersions {
     type Reply = HostVersions;
     const NAME: &'static str = "supported_versions";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// The versions that a host's build supports, and the one that it is using.
@@ -72,7 +72,7 @@ pub struct PinFolder {
 impl Call for PinFolder {
     type Reply = ();
     const NAME: &'static str = "pin_folder";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
@@ -109,7 +109,7 @@ impl Leader {
         let layout = self.layout();
         let ask = async |host| {
             let address = layout.host_process_address(host, &peers.config);
-            let objection = match timeout(HOST_PATIENCE, peers.network.call(&address, call)).await {
+            let objection = match timeout(HOST_TIMEOUT, peers.network.call(&address, call)).await {
                 Ok(Ok(reply)) => objection(reply)?,
                 Ok(Err(error)) => error.to_string(),
                 Err(_) => "it does not answer".to_owned(),

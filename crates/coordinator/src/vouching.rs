@@ -15,7 +15,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, HostId, Result, SqlError, SqlState};
@@ -25,7 +25,7 @@ use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use crate::raft::{Continuity, Fence, Fenced, Peers};
-use crate::routes::{FAILOVER_PATIENCE, RECHECK_INTERVAL};
+use crate::routes::{FAILOVER_TIMEOUT, RECHECK_INTERVAL};
 use crate::witness_file::AskWitness;
 use crate::{Changes, Coordinator, Leader};
 
@@ -44,7 +44,7 @@ impl Call for ExcuseHost {
     /// Whether the leader was waiting for that host.
     type Reply = bool;
     const NAME: &'static str = "excuse_host";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -67,7 +67,7 @@ pub(crate) struct ShareContinuity {
 impl Call for ShareContinuity {
     type Reply = bool;
     const NAME: &'static str = "share_continuity";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -219,7 +219,7 @@ impl Leader {
                     () = self.vouching.alarm() => Ok(()),
                 }
             };
-            timeout(FAILOVER_PATIENCE, self.while_leading(verdict)).await.unwrap_or(Ok(()))?;
+            timeout(FAILOVER_TIMEOUT, self.while_leading(verdict)).await.unwrap_or(Ok(()))?;
         }
         self.confirm_and_check_log().await?.map_or(Ok(()), Err)
     }
@@ -245,7 +245,7 @@ impl Leader {
         }
         awaited.send_modify(|awaited| *awaited = Some(required).max(*awaited));
         let recorded = async { Ok(witnesses.subscribe().wait_for(is_recorded).await.is_ok()) };
-        timeout(FAILOVER_PATIENCE, self.while_leading(recorded)).await == Ok(Ok(true))
+        timeout(FAILOVER_TIMEOUT, self.while_leading(recorded)).await == Ok(Ok(true))
     }
 
     /// Makes an empty commit, and returns whether a log that lacks it would be noticed. Such a log may ask the hosts of
@@ -257,7 +257,7 @@ impl Leader {
         let mut witnesses = self.vouching.witnesses.subscribe();
         let recorded = async { Ok(witnesses.wait_for(|it| it.enough_have_recorded(before, applied)).await.is_ok()) };
         self.have_witnessed(Watermark { applied, txn }, false).await
-            && timeout(FAILOVER_PATIENCE, self.while_leading(recorded)).await == Ok(Ok(true))
+            && timeout(FAILOVER_TIMEOUT, self.while_leading(recorded)).await == Ok(Ok(true))
     }
 
     pub(crate) async fn consult_witnesses(&self) -> Infallible {

@@ -12,7 +12,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::{SqlError, codec};
 use protocol::{Watermark, WitnessUpdate};
@@ -31,7 +31,7 @@ pub(crate) struct AskWitness {
 impl Call for AskWitness {
     type Reply = Option<Watermark>;
     const NAME: &'static str = "ask_witness";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 

@@ -2,15 +2,15 @@
 //!
 //! A call on such a folder neither returns nor can be interrupted, so each statement that meets it leaves a thread behind.
 //!
-//! Invariant: at most [`MOST_THREADS`] are left behind. Further statements wait without one, and can be cancelled.
+//! Invariant: at most [`MAX_THREADS`] are left behind. Further statements wait without one, and can be cancelled.
 
 use model::{Result, SqlError};
 use tokio::runtime::Handle;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-const MOST_THREADS: usize = 32;
+const MAX_THREADS: usize = 32;
 
-static THREADS: Semaphore = Semaphore::const_new(MOST_THREADS);
+static THREADS: Semaphore = Semaphore::const_new(MAX_THREADS);
 
 /// The right to one of those threads.
 pub struct FolderThread(SemaphorePermit<'static>);

@@ -41,12 +41,12 @@ impl PartitionCheck {
 
 /// The error for the one row of `key`.
 pub fn no_partition(table: &str, key: &Batch, types: &[Type], context: &Context) -> Result<SqlError> {
-    const LONGEST: usize = 200;
+    const MAX_BYTES: usize = 200;
     let mut values = Vec::new();
     for (array, &ty) in key.flatten()?.columns().iter().zip(types) {
         let mut text = Vec::new();
         let has_value = ValueWriter::new(array, ty, Format::Text, context)?.write(0, &mut text);
-        text.truncate(LONGEST);
+        text.truncate(MAX_BYTES);
         values.push(if has_value { String::from_utf8_lossy(&text).into_owned() } else { "null".to_owned() });
     }
     let message = format!("no partition of relation \"{table}\" found for row");

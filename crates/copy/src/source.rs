@@ -16,9 +16,9 @@ use crate::folder_threads::close_later;
 const GZIP: &[u8] = b"\x1f\x8b";
 const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
-const LARGEST_ZSTD_WINDOW_LOG: u32 = 25;
+const MAX_ZSTD_WINDOW_LOG: u32 = 25;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
-const LONGEST_SIGNATURE: u64 = 10;
+const MAX_SIGNATURE: u64 = 10;
 
 pub(crate) struct OpenFile {
     content: Content,
@@ -82,14 +82,14 @@ impl OpenFile {
             start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
             start if start.starts_with(ZSTD) || is_skippable_frame(start) => {
                 let mut decoder = zstd::Decoder::with_buffer(stored)?;
-                decoder.window_log_max(LARGEST_ZSTD_WINDOW_LOG)?;
+                decoder.window_log_max(MAX_ZSTD_WINDOW_LOG)?;
                 Box::new(decoder)
             }
             start if is_cut_signature(start, &self.version.name) => return Err(io::ErrorKind::UnexpectedEof.into()),
             _ => Box::new(stored),
         };
         let mut start = Vec::new();
-        text.by_ref().take(LONGEST_SIGNATURE).read_to_end(&mut start)?;
+        text.by_ref().take(MAX_SIGNATURE).read_to_end(&mut start)?;
         if let Some(name) = unread_compression(&start) {
             let refusal = SqlError::unsupported(format!("a file that is compressed by {name}"));
             return Err(io::Error::other(refusal.hint("Decompress it, or compress it once, by gzip or zstd.")));

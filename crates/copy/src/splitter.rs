@@ -20,7 +20,7 @@ use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 /// A piece is about this large, provided that no more than this is pushed at a time.
 pub const PIECE_BYTES: usize = 256 << 10;
 /// A piece has a cost for each column, so after one with fewer rows than this the next is [`WIDE_PIECE_BYTES`] long.
-const LEAST_PIECE_ROWS: usize = 512;
+const MIN_PIECE_ROWS: usize = 512;
 const WIDE_PIECE_BYTES: usize = 2 * PIECE_BYTES;
 const MAX_ROW_BYTES: usize = 8 << 20;
 
@@ -73,7 +73,7 @@ impl Splitter {
         }
         let first_line = self.line;
         let piece = self.cut(false)?;
-        let is_wide = piece.is_some() && ((self.line - first_line) as usize) < LEAST_PIECE_ROWS;
+        let is_wide = piece.is_some() && ((self.line - first_line) as usize) < MIN_PIECE_ROWS;
         let least = if is_wide { WIDE_PIECE_BYTES } else { PIECE_BYTES };
         if self.pending.len() > MAX_ROW_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "row is too big")

@@ -31,12 +31,12 @@ use crate::status::QueryRecord;
 const SMALL_HOLDING_BYTES: usize = 16 << 20;
 /// After a streamed query's last row, late reports are collected for this fraction of its running time.
 const GRACE_DIVISOR: u32 = 5;
-const LONGEST_GRACE: Duration = Duration::from_millis(100);
+const MAX_GRACE: Duration = Duration::from_millis(100);
 /// An attempt that has run for longer waits to see whether a silent host comes back, rather than lose its work.
 const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
 /// How long a query that was refused memory waits for half of the pool, and after a second refusal for all that it may have.
-const SECOND_CHANCES_PATIENCE: Duration = Duration::from_secs(15);
-const LAST_CHANCES_PATIENCE: Duration = Duration::from_secs(30);
+const SECOND_CHANCE_TIMEOUT: Duration = Duration::from_secs(15);
+const LAST_CHANCE_TIMEOUT: Duration = Duration::from_secs(30);
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
 
@@ -171,7 +171,7 @@ impl Attempt<'_> {
             self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
-            let grace = LONGEST_GRACE.min(began.elapsed() / GRACE_DIVISOR);
+            let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
             tokio::spawn(tokio::time::timeout(grace, calls.count()));
         }
         Ok(Finished { planned, statement, reports, spool })
@@ -196,13 +196,13 @@ impl Attempt<'_> {
     async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<Promise> {
         let leader = &self.view.leader;
         let generous = need.at_least(leader.generous_minimum());
-        let (wished, patience, lesser) = match self.hindsight.refusals {
+        let (wished, timeout, lesser) = match self.hindsight.refusals {
             0 => return self.wait_for_turn(planned, need, segments, false).await,
-            1 => (generous, SECOND_CHANCES_PATIENCE, need),
+            1 => (generous, SECOND_CHANCE_TIMEOUT, need),
             _ if segments.is_empty() => return self.wait_for_turn(planned, generous, segments, true).await,
-            _ => (need.at_least(leader.largest_minimum()), LAST_CHANCES_PATIENCE, generous),
+            _ => (need.at_least(leader.largest_minimum()), LAST_CHANCE_TIMEOUT, generous),
         };
-        match tokio::time::timeout(patience, self.wait_for_turn(planned, wished, segments, true)).await {
+        match tokio::time::timeout(timeout, self.wait_for_turn(planned, wished, segments, true)).await {
             Ok(promise) => promise,
             Err(_) => self.wait_for_turn(planned, lesser, segments, lesser.minimum > need.minimum).await,
         }

@@ -18,7 +18,7 @@ use segment_api::ListFiles;
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
-use crate::query::{Dispatch, LONGEST_PAUSE, RETRY_FOR};
+use crate::query::{Dispatch, MAX_PAUSE, RETRY_FOR};
 use crate::read_view::ReadView;
 use crate::status::QueryRecord;
 
@@ -61,7 +61,7 @@ impl Dispatch {
             let segments = usable_segments(&self.query, &self.view.catalog, leader.segments())?;
             match self.list(pattern, *is_parquet, segments, &mut MatchedFiles::default()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
-                    tokio::time::sleep(LONGEST_PAUSE).await;
+                    tokio::time::sleep(MAX_PAUSE).await;
                 }
                 files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
             }
@@ -78,7 +78,7 @@ impl Dispatch {
         let hosts = loop {
             match ask_hosts(&location, sharing, &self.dispatcher, leader, leader.segments()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
-                    tokio::time::sleep(LONGEST_PAUSE).await;
+                    tokio::time::sleep(MAX_PAUSE).await;
                 }
                 // It is a link that leads nowhere now, or out of the folder.
                 Err(error) if error.state == SqlState::INSUFFICIENT_PRIVILEGE => return Ok(None),

@@ -48,7 +48,7 @@ pub use read_view::{ReadView, UnconfirmedKeys, Work};
 pub use registry::{DURATIONS, QueryRegistry, Total};
 pub use replay::ClientStream;
 pub use rows::{Delivery, Field, Fields, Rows, Spool};
-pub use sequences::{DrawnValues, OwnSequences, SequenceUser};
+pub use sequences::{CurrentValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
 pub use statistics::{Statistics, Storages};
 pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};

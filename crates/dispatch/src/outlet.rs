@@ -18,7 +18,7 @@ use crate::resume::{self, SentRows};
 use crate::rows::{Piece, Spool};
 
 /// How long a query waits for its client, in all, before it asks whether anyone is waiting for it.
-const PATIENCE: Duration = Duration::from_millis(250);
+const TIMEOUT: Duration = Duration::from_millis(250);
 /// The batches that are on their way out of the executor while a query waits for its client.
 const STALLED_BYTES: usize = 3 * BATCH_BYTES;
 /// Two, so that a result that has been resumed is resumed again.
@@ -132,11 +132,11 @@ impl Outlet {
                     }
                     Err(error) => return Err(error),
                 },
-                () = tokio::time::sleep(PATIENCE), if is_stalled => {}
+                () = tokio::time::sleep(TIMEOUT), if is_stalled => {}
             }
             if is_stalled {
                 waited += since.elapsed();
-                runs_ahead = waited >= PATIENCE && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
+                runs_ahead = waited >= TIMEOUT && (holds_others_up() || !stalled.try_resize(STALLED_BYTES));
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Lets the tasks of a session, which bind, plan and interpret in place, leave the threads that all sessions share.
 //!
-//! Invariant: such a task keeps one of those threads for [`PATIENCE`] at most, up to its next preemption point.
+//! Invariant: such a task keeps one of those threads for [`TIMEOUT`] at most, up to its next preemption point.
 
 use std::cell::Cell;
 use std::pin::Pin;
@@ -13,10 +13,10 @@ use tokio::runtime::{Handle, RuntimeFlavor};
 use tokio::task::JoinError;
 use tokio_util::task::AbortOnDropHandle;
 
-const PATIENCE: Duration = Duration::from_millis(4);
+const TIMEOUT: Duration = Duration::from_millis(4);
 const HANDOVER: Duration = Duration::from_millis(1);
 /// On a busy machine a handover may fail many times, so the tries never become rarer than this.
-const MOST_TURNS_PER_HANDOVER: u64 = 16;
+const MAX_TURNS_PER_HANDOVER: u64 = 16;
 
 #[derive(Default)]
 struct SessionThreads {
@@ -24,8 +24,8 @@ struct SessionThreads {
 }
 
 impl ThreadPool for SessionThreads {
-    fn patience(&self) -> Duration {
-        PATIENCE
+    fn timeout(&self) -> Duration {
+        TIMEOUT
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {
@@ -35,7 +35,7 @@ impl ThreadPool for SessionThreads {
         self.waits.set(self.waits.get() + 1);
         tokio::task::block_in_place(|| {
             // Tokio takes the thread back if no other has replaced it by the end of this call, and does not say so.
-            if self.waits.get().is_power_of_two() || self.waits.get().is_multiple_of(MOST_TURNS_PER_HANDOVER) {
+            if self.waits.get().is_power_of_two() || self.waits.get().is_multiple_of(MAX_TURNS_PER_HANDOVER) {
                 std::thread::sleep(HANDOVER);
             }
             wait();
@@ -88,6 +88,6 @@ mod tests {
             began.elapsed() >= HANDOVER
         };
         let offers: Vec<_> = (0..1024).map(is_offered).collect();
-        assert!(offers.chunks(MOST_TURNS_PER_HANDOVER as usize).all(|turns| turns.contains(&true)));
+        assert!(offers.chunks(MAX_TURNS_PER_HANDOVER as usize).all(|turns| turns.contains(&true)));
     }
 }

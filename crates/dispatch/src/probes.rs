@@ -23,13 +23,13 @@ use crate::rows::Delivery;
 use crate::status::QueryRecord;
 
 /// A query is first probed after this long ...
-const LEAST_PATIENCE: Duration = Duration::from_secs(2);
+const MIN_TIMEOUT: Duration = Duration::from_secs(2);
 /// ... and this much more for each row that one segment scans, which is about a hundred times what a row usually takes.
-const PATIENCE_PER_ROW: Duration = Duration::from_micros(5);
+const TIMEOUT_PER_ROW: Duration = Duration::from_micros(5);
 /// A probe gets this fraction of the time for which the query has run.
 const BUDGET_DIVISOR: u32 = 4;
 /// The probes are run again, with more time each, once the query's running time has doubled.
-const MOST_ROUNDS: usize = 3;
+const MAX_ROUNDS: usize = 3;
 
 /// A plan without some empty regions, and the reservation that accounts for it.
 pub(crate) type SmallerPlan = (Rewritten, Reservation);
@@ -48,11 +48,11 @@ impl Dispatch {
         delivery: &Delivery<'_>,
     ) -> Option<SmallerPlan> {
         let earlier = self.running_time();
-        tokio::time::sleep(LEAST_PATIENCE).await;
-        let mut due = earlier + LEAST_PATIENCE + self.time_to_scan().await;
-        for _ in 0..MOST_ROUNDS {
+        tokio::time::sleep(MIN_TIMEOUT).await;
+        let mut due = earlier + MIN_TIMEOUT + self.time_to_scan().await;
+        for _ in 0..MAX_ROUNDS {
             while let Some(rest) = due.checked_sub(self.running_time()) {
-                tokio::time::sleep(rest.max(LEAST_PATIENCE / BUDGET_DIVISOR)).await;
+                tokio::time::sleep(rest.max(MIN_TIMEOUT / BUDGET_DIVISOR)).await;
             }
             if delivery.has_begun() {
                 return None;
@@ -69,7 +69,7 @@ impl Dispatch {
 
     /// Probes a query before it starts, as `ledgerline.force_probes` asks.
     pub(crate) async fn probe_at_once(&self, options: planner::Options) -> Option<SmallerPlan> {
-        self.probe_round(options, None, LEAST_PATIENCE / BUDGET_DIVISOR, None).await.ok()?.smaller
+        self.probe_round(options, None, MIN_TIMEOUT / BUDGET_DIVISOR, None).await.ok()?.smaller
     }
 
     fn running_time(&self) -> Duration {
@@ -85,7 +85,7 @@ impl Dispatch {
                 rows += statistics.get(&scan.table.id).map_or(0.0, |table| table.rows);
             }
         });
-        PATIENCE_PER_ROW.mul_f64(rows / f64::from(self.view.leader.segments()))
+        TIMEOUT_PER_ROW.mul_f64(rows / f64::from(self.view.leader.segments()))
     }
 
     /// Gives each probe `budget`, which does not count its wait for one of the `turns`.

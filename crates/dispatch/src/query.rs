@@ -52,11 +52,11 @@ pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 /// An attempt that ran for this long had a working cluster, so what ended it is a new failure.
 const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 /// A statement may itself be what makes its long attempts fail, so only this many earn it another minute.
-const MOST_LONG_ATTEMPTS: u32 = 5;
+const MAX_LONG_ATTEMPTS: u32 = 5;
 /// A query that has been refused memory so often has had its last chance.
-const MOST_REFUSALS: u32 = 2;
+const MAX_REFUSALS: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
-pub(crate) const LONGEST_PAUSE: Duration = Duration::from_secs(1);
+pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
 
 /// A query with all that it needs in order to run, apart from its session.
 #[derive(Clone)]
@@ -204,7 +204,7 @@ impl Dispatch {
             };
             let error = match attempt.await {
                 Err(error) if matches!(error.retry, Retry::AfterInterruption | Retry::WithoutCheckpoints) => error,
-                Err(error) if error.retry == Retry::WithMoreMemory && hindsight.refusals < MOST_REFUSALS => error,
+                Err(error) if error.retry == Retry::WithMoreMemory && hindsight.refusals < MAX_REFUSALS => error,
                 outcome => return outcome,
             };
             // A long query may meet many failures, and each has its own minute.
@@ -215,7 +215,7 @@ impl Dispatch {
                 give_up_at = None;
             } else if began.elapsed() > LONG_ATTEMPT
                 && error.state != SqlState::CANNOT_CONNECT_NOW
-                && long_attempts < MOST_LONG_ATTEMPTS
+                && long_attempts < MAX_LONG_ATTEMPTS
             {
                 give_up_at = None;
                 long_attempts += 1;
@@ -244,7 +244,7 @@ impl Dispatch {
                 latest = None;
             }
             tokio::time::sleep(pause).await;
-            pause = (2 * pause).clamp(FIRST_PAUSE, LONGEST_PAUSE);
+            pause = (2 * pause).clamp(FIRST_PAUSE, MAX_PAUSE);
         }
     }
 

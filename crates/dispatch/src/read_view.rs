@@ -15,7 +15,7 @@ use roaring::RoaringBitmap;
 use crate::statistics::Storages;
 
 /// Beyond so many storages, repeats included, a transaction's lists of them are merged where they overlap.
-const MOST_LISTED_STORAGES: usize = 1 << 15;
+const MAX_LISTED_STORAGES: usize = 1 << 15;
 
 /// A transaction's uncommitted work: what a COMMIT would apply now.
 #[derive(Clone, Default)]
@@ -43,7 +43,7 @@ impl Work {
     /// Notes that a statement changed so many rows in these storages. The counts only steer plans.
     pub fn note_changed_rows(&mut self, mut storages: Storages, mut rows: u64) {
         let listed = || self.changed_rows.keys().map(Vec::len).sum::<usize>();
-        if storages.len() > 1 && !self.changed_rows.contains_key(&storages) && listed() > MOST_LISTED_STORAGES {
+        if storages.len() > 1 && !self.changed_rows.contains_key(&storages) && listed() > MAX_LISTED_STORAGES {
             let mut merged = BTreeSet::from_iter(storages);
             self.changed_rows.retain(|earlier, earlier_rows| {
                 let overlaps = earlier.iter().any(|storage| merged.contains(storage));

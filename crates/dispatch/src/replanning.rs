@@ -33,16 +33,16 @@ const LONG_QUERY_ROWS: u64 = 4_000_000;
 const EARLY_LOOK: Duration = Duration::from_millis(10);
 const LATE_LOOK: Duration = Duration::from_millis(40);
 /// This bounds how long a broadcast that was underestimated can go unnoticed.
-const LONGEST_INTERVAL: Duration = Duration::from_millis(400);
+const MAX_INTERVAL: Duration = Duration::from_millis(400);
 /// A segment that takes longer to answer is left out.
-const LONGEST_WAIT: Duration = Duration::from_secs(1);
+const MAX_WAIT: Duration = Duration::from_secs(1);
 /// The rest of the running plan must cost this many times the whole of the new one, since costs are rough.
-const LEAST_GAIN: f64 = 1.5;
-const MOST_RESTARTS: usize = 3;
+const MIN_GAIN: f64 = 1.5;
+const MAX_RESTARTS: usize = 3;
 /// Planning again may take about this fraction of the processor time that is at stake.
 const PLANNING_BUDGET: f64 = 0.02;
 /// A trial run is neither probed nor watched, so it might never end.
-const LONGEST_TRIAL: Duration = Duration::from_secs(5);
+const MAX_TRIAL: Duration = Duration::from_secs(5);
 
 /// What the attempts at a query have shown, and what was changed because of it.
 #[derive(Default)]
@@ -72,7 +72,7 @@ impl Dispatch {
     pub(crate) fn may_replan(&self, planned: &Planned, history: &History) -> bool {
         // A client's data cannot be asked for twice, and a stopped attempt does not undo a function's effect.
         planned.trace.has_joins()
-            && history.revisions.len() < MOST_RESTARTS
+            && history.revisions.len() < MAX_RESTARTS
             && self.context.rules.is_enabled(Rule::Replanning)
             && copy_files::load_of(&self.query).is_none()
             && !self.query.root.has_effect()
@@ -96,7 +96,7 @@ impl Dispatch {
         let first_look = if is_long { EARLY_LOOK } else { LATE_LOOK };
         loop {
             let interval = if is_long { began.elapsed() / 2 } else { 2 * began.elapsed() };
-            tokio::time::sleep(interval.clamp(first_look, LONGEST_INTERVAL)).await;
+            tokio::time::sleep(interval.clamp(first_look, MAX_INTERVAL)).await;
             if delivery.has_begun() {
                 return None;
             }
@@ -137,7 +137,7 @@ impl Dispatch {
             segments.iter().cycle().skip(rand::random_range(0..segments.len())).take(count.min(segments.len()));
         let call = ObserveJob { query: started.query, scans: scans.to_vec() };
         let ask = async |(segment, address): &(SegmentId, Address)| {
-            let answer = tokio::time::timeout(LONGEST_WAIT, self.dispatcher.network.call(address, &call)).await;
+            let answer = tokio::time::timeout(MAX_WAIT, self.dispatcher.network.call(address, &call)).await;
             Some((Site::Segment(*segment), answer.ok()?.ok()??))
         };
         let answers: Vec<_> = chosen.map(ask).collect();
@@ -156,7 +156,7 @@ impl Dispatch {
             return Ok(false);
         }
         let current = trace_with(&repeating).await?;
-        Ok(current.cost - findings.work_done > LEAST_GAIN * best.cost)
+        Ok(current.cost - findings.work_done > MIN_GAIN * best.cost)
     }
 
     /// Runs the query once to its end and returns all that this showed, as `ledgerline.force_replanning` asks.
@@ -174,8 +174,7 @@ impl Dispatch {
         let tuning = Tuning { reports_observations: true, ..self.tuning };
         let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, Hindsight::default()) };
         let began = Instant::now();
-        let finished =
-            tokio::time::timeout(LONGEST_TRIAL, attempt.run(running.planned.clone(), None)).await.ok()?.ok()?;
+        let finished = tokio::time::timeout(MAX_TRIAL, attempt.run(running.planned.clone(), None)).await.ok()?.ok()?;
         let observations: Observations =
             finished.reports.into_iter().map(|(site, report)| (site, report.observations)).collect();
         let findings = planner::findings(&running.planned, &history.feedback, &observations, Sensitivity::HIGHEST);

@@ -16,7 +16,7 @@ use crate::attempt::ClientData;
 const IN_MEMORY_BYTES: usize = 512 << 10;
 
 /// A load that is spread over thousands of partitions has very long rounds, which must not fill the disk of the log.
-const MOST_KEPT_BYTES: u64 = 64 << 30;
+const MAX_KEPT_BYTES: u64 = 64 << 30;
 
 /// The data of one round, which ends when the channel is closed.
 pub struct ClientStream {
@@ -129,7 +129,7 @@ impl Replay {
 impl Kept {
     fn push(&mut self, piece: &Batch) -> Result<()> {
         self.total_bytes += piece.flat_bytes() as u64;
-        if self.total_bytes > MOST_KEPT_BYTES {
+        if self.total_bytes > MAX_KEPT_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the round is too long"));
         }
         let bytes = self.reservation.size() + piece.held_bytes();

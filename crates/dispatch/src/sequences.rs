@@ -11,7 +11,7 @@ use std::sync::Arc;
 
 use executor::UseSequence;
 use interconnect::Network;
-use leader::{CounterOperation, Drawer, LeaderHandle, SequenceRef};
+use leader::{CounterOperation, LeaderHandle, SequenceCaller, SequenceRef};
 use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
 use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -21,11 +21,11 @@ use crate::read_view::ReadView;
 
 /// Other sessions' draws can cut a query's values into any number of runs. A retry skips those beyond so many, over
 /// all its sequences.
-const MOST_KEPT_RUNS: usize = 4096;
+const MAX_KEPT_RUNS: usize = 4096;
 
 /// What `currval` and `lastval` give in one session.
 #[derive(Default)]
-pub struct DrawnValues {
+pub struct CurrentValues {
     by_sequence: HashMap<ObjectId, i64>,
     latest: Option<ObjectId>,
 }
@@ -35,7 +35,7 @@ pub struct DrawnValues {
 pub struct SequenceUser {
     pub role: RoleId,
     pub is_read_only: bool,
-    pub drawn: Arc<Mutex<DrawnValues>>,
+    pub current_values: Arc<Mutex<CurrentValues>>,
     pub own: Arc<OwnSequences>,
 }
 
@@ -43,7 +43,7 @@ pub struct SequenceUser {
 /// not go on with a counter that ALTER SEQUENCE has left behind.
 #[derive(Default)]
 pub struct OwnSequences {
-    drawer: tokio::sync::watch::Sender<Drawer>,
+    caller: tokio::sync::watch::Sender<SequenceCaller>,
     defined: Mutex<HashMap<ObjectId, Arc<Sequence>>>,
     /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
     /// overtake each other, which would leave `currval` with a value that was not the last.
@@ -59,7 +59,7 @@ struct Served {
     user: SequenceUser,
     /// A request that still waited for a sequence's lock would keep its transaction from ending.
     ended: CancellationToken,
-    draws: Mutex<Draws>,
+    allocations: Mutex<Allocations>,
     traces: Mutex<Traces>,
 }
 
@@ -78,21 +78,21 @@ struct Traces {
 
 impl Traces {
     /// Leaves alone what another statement has drawn since, as it can beside a cursor.
-    fn undo(&mut self, drawn: &mut DrawnValues) {
-        self.current.retain(|id, (_, after)| drawn.by_sequence.get(id) == Some(after));
-        if drawn.latest.is_some_and(|id| self.current.contains_key(&id)) {
-            drawn.latest = self.latest;
+    fn undo(&mut self, current_values: &mut CurrentValues) {
+        self.current.retain(|id, (_, after)| current_values.by_sequence.get(id) == Some(after));
+        if current_values.latest.is_some_and(|id| self.current.contains_key(&id)) {
+            current_values.latest = self.latest;
         }
         for (id, (before, _)) in self.current.drain() {
-            drawn.by_sequence.remove(&id);
-            drawn.by_sequence.extend(before.map(|value| (id, value)));
+            current_values.by_sequence.remove(&id);
+            current_values.by_sequence.extend(before.map(|value| (id, value)));
         }
     }
 }
 
 /// The values that a query has taken from each sequence.
 #[derive(Default)]
-struct Draws {
+struct Allocations {
     /// The latest attempt that has asked for any.
     attempt: u32,
     sequences: HashMap<ObjectId, Taken>,
@@ -108,13 +108,13 @@ struct Taken {
     spare: VecDeque<Run>,
 }
 
-impl Draws {
+impl Allocations {
     /// Gives the attempt up to `count` spare values. Returns `None` if a later attempt has taken its place.
     fn take_spare(&mut self, attempt: u32, sequence: ObjectId, mut count: u64) -> Option<Vec<Run>> {
         if attempt > self.attempt {
             self.attempt = attempt;
             self.given_runs = 0;
-            let mut room = MOST_KEPT_RUNS;
+            let mut room = MAX_KEPT_RUNS;
             for Taken { given, spare } in self.sequences.values_mut() {
                 *spare = std::mem::take(given).into_iter().chain(std::mem::take(spare)).take(room).collect();
                 room -= spare.len();
@@ -142,7 +142,7 @@ impl Draws {
         for run in runs {
             match given.last_mut() {
                 Some(last) if last.following(run.count) == *run => last.count += run.count,
-                _ if self.given_runs < MOST_KEPT_RUNS => {
+                _ if self.given_runs < MAX_KEPT_RUNS => {
                     given.push(*run);
                     self.given_runs += 1;
                 }
@@ -184,7 +184,7 @@ impl SequenceServer {
             view: view.clone(),
             user: user.clone(),
             ended: CancellationToken::new(),
-            draws: Mutex::default(),
+            allocations: Mutex::default(),
             traces: Mutex::default(),
         };
         self.0.lock().insert(query.number(), Arc::new(served));
@@ -196,7 +196,7 @@ impl SequenceServer {
         let Some(served) = self.0.lock().get(&query.number()).cloned() else { return };
         let mut traces = served.traces.lock();
         traces.attempt = query.attempt;
-        traces.undo(&mut served.user.drawn.lock());
+        traces.undo(&mut served.user.current_values.lock());
     }
 }
 
@@ -217,7 +217,8 @@ impl Served {
             SequenceOperation::Set(position) => self.set(id, position).await?,
             SequenceOperation::Current => self.current(id)?,
             SequenceOperation::Latest => {
-                let latest = self.user.drawn.lock().latest.filter(|id| self.view.catalog.sequence(*id).is_some());
+                let latest =
+                    self.user.current_values.lock().latest.filter(|id| self.view.catalog.sequence(*id).is_some());
                 self.current(latest.ok_or_else(|| not_yet_defined("lastval"))?)?
             }
             SequenceOperation::LastValue => self.position_for_attempt(id).await?.last_value,
@@ -230,29 +231,29 @@ impl Served {
         let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
         self.check_writable(sequence, "nextval()")?;
         let _turn = self.user.own.turn.lock().await;
-        let mut runs = self.draws.lock().take_spare(attempt, id, count).ok_or_else(has_ended)?;
+        let mut runs = self.allocations.lock().take_spare(attempt, id, count).ok_or_else(has_ended)?;
         let lacking = count - runs.iter().map(|run| run.count).sum::<u64>();
         if lacking > 0 {
             let (new, _) = self.count(sequence, CounterOperation::Advance(lacking)).await.map_err(|mut error| {
-                if let Some(last) = Sequence::take_last_drawn(&mut error) {
-                    self.note_drawn(attempt, id, last);
+                if let Some(last) = Sequence::take_last_allocated(&mut error) {
+                    self.note_allocated(attempt, id, last);
                 }
                 error
             })?;
-            self.draws.lock().note_given(id, &new);
+            self.allocations.lock().note_given(id, &new);
             runs.extend(new);
         }
         if let Some(last) = runs.last().and_then(|run| run.values().next_back()) {
-            self.note_drawn(attempt, id, last);
+            self.note_allocated(attempt, id, last);
         }
         Ok(runs)
     }
 
-    fn note_drawn(&self, attempt: u32, id: ObjectId, last: i64) {
+    fn note_allocated(&self, attempt: u32, id: ObjectId, last: i64) {
         let mut traces = self.traces.lock();
         if attempt == traces.attempt {
             let before = self.remember(id, last);
-            let latest = self.user.drawn.lock().latest.replace(id);
+            let latest = self.user.current_values.lock().latest.replace(id);
             if traces.current.is_empty() {
                 traces.latest = latest;
             }
@@ -281,16 +282,16 @@ impl Served {
 
     fn current(&self, id: ObjectId) -> Result<i64> {
         let sequence = self.sequence(id, Some(Privileges::USAGE | Privileges::SELECT))?;
-        let value = self.user.drawn.lock().by_sequence.get(&id).copied();
+        let value = self.user.current_values.lock().by_sequence.get(&id).copied();
         value.ok_or_else(|| not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name.name)))
     }
 
     /// The counter has moved for the values that earlier attempts drew, and that this one has yet to be given.
     async fn position_for_attempt(&self, id: ObjectId) -> Result<Position> {
-        let has_drawn = self.draws.lock().sequences.contains_key(&id);
+        let has_allocated = self.allocations.lock().sequences.contains_key(&id);
         let position = self.position(id).await?;
         let mut traces = self.traces.lock();
-        if !has_drawn {
+        if !has_allocated {
             traces.positions.insert(id, position);
         }
         let earlier = traces.positions.get(&id).filter(|_| traces.attempt > 0 && !traces.current.contains_key(&id));
@@ -315,10 +316,10 @@ impl Served {
 
     /// Returns what `currval` gave before.
     fn remember(&self, id: ObjectId, value: i64) -> Option<i64> {
-        let drawn = &mut self.user.drawn.lock().by_sequence;
-        let before = drawn.insert(id, value);
+        let current_values = &mut self.user.current_values.lock().by_sequence;
+        let before = current_values.insert(id, value);
         if before.is_none() {
-            drawn.retain(|id, _| self.view.catalog.sequence(*id).is_some());
+            current_values.retain(|id, _| self.view.catalog.sequence(*id).is_some());
         }
         before
     }
@@ -345,13 +346,13 @@ impl Served {
     }
 
     async fn count(&self, sequence: &Arc<Sequence>, operation: CounterOperation) -> Result<(Vec<Run>, Position)> {
-        let mut drawers = self.user.own.drawer.subscribe();
+        let mut callers = self.user.own.caller.subscribe();
         loop {
-            let drawer = *drawers.borrow_and_update();
-            let counted = self.view.leader.use_sequence(self.user.own.name_of(sequence.id), operation, drawer);
+            let caller = *callers.borrow_and_update();
+            let counted = self.view.leader.use_sequence(self.user.own.name_of(sequence.id), operation, caller);
             // A request from before its transaction began would wait for that transaction's own ALTER SEQUENCE.
-            let may_repeat = drawer.txn.is_none() && matches!(operation, CounterOperation::Advance(_));
-            let has_begun = async { drawers.wait_for(|drawer| drawer.txn.is_some()).await.is_ok() };
+            let may_repeat = caller.txn.is_none() && matches!(operation, CounterOperation::Advance(_));
+            let has_begun = async { callers.wait_for(|caller| caller.txn.is_some()).await.is_ok() };
             tokio::select! {
                 biased;
                 outcome = counted => return outcome,
@@ -363,13 +364,13 @@ impl Served {
 
 impl OwnSequences {
     /// Call whenever the transaction may have changed. `changes` are all that it has made to the catalog.
-    pub fn follow(&self, drawer: Drawer, changes: &[CatalogChange]) {
+    pub fn follow(&self, caller: SequenceCaller, changes: &[CatalogChange]) {
         let defined = changes.iter().filter_map(|change| match change {
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.as_sequence(),
             _ => None,
         });
         *self.defined.lock() = defined.map(|sequence| (sequence.id, sequence.clone())).collect();
-        self.drawer.send_replace(drawer);
+        self.caller.send_replace(caller);
     }
 
     fn name_of(&self, id: ObjectId) -> SequenceRef {
@@ -380,10 +381,10 @@ impl OwnSequences {
     /// so no other session moves either.
     pub async fn continue_as(&self, new: &Arc<Sequence>, leader: &LeaderHandle) -> Result<()> {
         let _turn = self.turn.lock().await;
-        let drawer = *self.drawer.borrow();
-        let (_, position) = leader.use_sequence(self.name_of(new.id), CounterOperation::Read, drawer).await?;
+        let caller = *self.caller.borrow();
+        let (_, position) = leader.use_sequence(self.name_of(new.id), CounterOperation::Read, caller).await?;
         new.options.check_bounds("RESTART", position.last_value)?;
-        leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), drawer).await?;
+        leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), caller).await?;
         self.defined.lock().insert(new.id, new.clone());
         Ok(())
     }
@@ -395,21 +396,21 @@ mod tests {
 
     const SEQUENCE: ObjectId = ObjectId(1);
 
-    fn spare(draws: &mut Draws, attempt: u32, count: u64) -> Option<Vec<i64>> {
-        Some(draws.take_spare(attempt, SEQUENCE, count)?.into_iter().flat_map(Run::values).collect())
+    fn spare(allocations: &mut Allocations, attempt: u32, count: u64) -> Option<Vec<i64>> {
+        Some(allocations.take_spare(attempt, SEQUENCE, count)?.into_iter().flat_map(Run::values).collect())
     }
 
     #[test]
     fn an_attempt_is_given_the_values_of_those_before_it_once_and_in_their_order() {
-        let mut draws = Draws::default();
-        draws.note_given(SEQUENCE, &[Run { first: 1, step: 2, count: 2 }, Run { first: 5, step: 2, count: 1 }]);
-        draws.note_given(SEQUENCE, &[Run { first: 11, step: 2, count: 2 }]);
-        assert_eq!(spare(&mut draws, 0, 9), Some(vec![]));
-        assert_eq!(spare(&mut draws, 1, 2), Some(vec![1, 3]));
-        assert_eq!(spare(&mut draws, 0, 1), None);
-        assert_eq!(spare(&mut draws, 3, 4), Some(vec![1, 3, 5, 11]));
-        assert_eq!(spare(&mut draws, 3, 4), Some(vec![13]));
-        assert_eq!(spare(&mut draws, 3, 4), Some(vec![]));
+        let mut allocations = Allocations::default();
+        allocations.note_given(SEQUENCE, &[Run { first: 1, step: 2, count: 2 }, Run { first: 5, step: 2, count: 1 }]);
+        allocations.note_given(SEQUENCE, &[Run { first: 11, step: 2, count: 2 }]);
+        assert_eq!(spare(&mut allocations, 0, 9), Some(vec![]));
+        assert_eq!(spare(&mut allocations, 1, 2), Some(vec![1, 3]));
+        assert_eq!(spare(&mut allocations, 0, 1), None);
+        assert_eq!(spare(&mut allocations, 3, 4), Some(vec![1, 3, 5, 11]));
+        assert_eq!(spare(&mut allocations, 3, 4), Some(vec![13]));
+        assert_eq!(spare(&mut allocations, 3, 4), Some(vec![]));
     }
 
     #[test]
@@ -418,30 +419,30 @@ mod tests {
         let current = HashMap::from([(moved, (Some(1), 5)), (new, (None, 5)), (overtaken, (Some(1), 5))]);
         for (latest, expected) in [(new, moved), (overtaken, overtaken)] {
             let by_sequence = HashMap::from([(moved, 5), (new, 5), (overtaken, 6)]);
-            let mut drawn = DrawnValues { by_sequence, latest: Some(latest) };
-            Traces { current: current.clone(), latest: Some(moved), ..Traces::default() }.undo(&mut drawn);
-            assert_eq!(drawn.by_sequence, HashMap::from([(moved, 1), (overtaken, 6)]));
-            assert_eq!(drawn.latest, Some(expected));
+            let mut current_values = CurrentValues { by_sequence, latest: Some(latest) };
+            Traces { current: current.clone(), latest: Some(moved), ..Traces::default() }.undo(&mut current_values);
+            assert_eq!(current_values.by_sequence, HashMap::from([(moved, 1), (overtaken, 6)]));
+            assert_eq!(current_values.latest, Some(expected));
         }
     }
 
     #[test]
     fn many_sequences_share_that_bound() {
-        let mut draws = Draws::default();
+        let mut allocations = Allocations::default();
         for attempt in 0..3 {
             for id in 100 * attempt..100 * (attempt + 1) {
-                draws.take_spare(attempt, ObjectId(id), 0);
-                draws.note_given(ObjectId(id), &[Run { first: 1, step: 1, count: 2 }; 1000]);
+                allocations.take_spare(attempt, ObjectId(id), 0);
+                allocations.note_given(ObjectId(id), &[Run { first: 1, step: 1, count: 2 }; 1000]);
             }
         }
-        let kept = draws.sequences.values().map(|it| it.given.len() + it.spare.len()).sum::<usize>();
-        assert_eq!(kept, 2 * MOST_KEPT_RUNS);
+        let kept = allocations.sequences.values().map(|it| it.given.len() + it.spare.len()).sum::<usize>();
+        assert_eq!(kept, 2 * MAX_KEPT_RUNS);
     }
 
     #[test]
     fn values_that_others_have_cut_into_many_runs_take_bounded_memory() {
-        let mut draws = Draws::default();
-        (0..10_000).for_each(|batch| draws.note_given(SEQUENCE, &[Run { first: 2 * batch, step: 1, count: 1 }]));
-        assert_eq!(spare(&mut draws, 1, 10_000).unwrap().len(), MOST_KEPT_RUNS);
+        let mut allocations = Allocations::default();
+        (0..10_000).for_each(|batch| allocations.note_given(SEQUENCE, &[Run { first: 2 * batch, step: 1, count: 1 }]));
+        assert_eq!(spare(&mut allocations, 1, 10_000).unwrap().len(), MAX_KEPT_RUNS);
     }
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, timeout};
 
 use crate::read_view::ReadView;
 
-const PATIENCE: Duration = Duration::from_secs(5);
+const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
 
@@ -122,7 +122,7 @@ impl Statistics {
             segments.truncate(1);
         }
         let ask = |segment| async move {
-            let part = timeout(PATIENCE, self.ask(vec![segment], table, view)).await;
+            let part = timeout(TIMEOUT, self.ask(vec![segment], table, view)).await;
             part.ok().flatten().ok_or_else(|| SqlError::unavailable(Site::Segment(segment)))
         };
         let mut parts = futures::stream::iter(segments).map(ask).buffered(CONCURRENT_CALLS);
@@ -143,15 +143,15 @@ impl Statistics {
     async fn gather(&self, table: &Table, view: &ReadView) -> Option<Arc<TableStatistics>> {
         let slices = if table.distribution == Distribution::Replicated { 1 } else { table.segments };
         let began = Instant::now();
-        let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect(), PATIENCE).await;
+        let mut segments = view.leader.up_among((0..table.segments).map(SegmentId).collect(), TIMEOUT).await;
         segments.truncate(slices.into());
         // One segment speaks for each row of the grid, so that the merging is shared out.
         let width = Grid::new(view.leader.segments(), None, SegmentId(0)).width();
         let rows: Vec<_> = segments.chunk_by(|a, b| a.0 / width == b.0 / width).map(<[_]>::to_vec).collect();
         let parts =
             futures::stream::iter(rows).map(|row| self.ask(row, table, view)).buffer_unordered(CONCURRENT_CALLS);
-        let patience = PATIENCE.saturating_sub(began.elapsed());
-        let Description { sketch, slices: answered } = Description::of_all(parts, patience).await;
+        let timeout = TIMEOUT.saturating_sub(began.elapsed());
+        let Description { sketch, slices: answered } = Description::of_all(parts, timeout).await;
         let mut statistics = sketch.statistics();
         // Segments without a row cannot stand in for the others.
         (answered == slices || statistics.rows > 0.0).then(|| {

@@ -341,7 +341,7 @@ fn part_keys(value: &[u8], ty: Type) -> Box<dyn Iterator<Item = Cow<'_, [u8]>> +
 pub(crate) fn key(value: &[u8], ty: Type) -> Result<Vec<u8>> {
     let mut key = Vec::with_capacity(value.len());
     if ty == Type::Jsonb {
-        memory::make_room(json::key::MOST_GROWTH * value.len())?;
+        memory::make_room(json::key::MAX_GROWTH * value.len())?;
         json::key::write(Node::new(value), &mut key);
         return Ok(key);
     }

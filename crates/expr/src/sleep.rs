@@ -9,7 +9,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 /// As good as for ever, and still far from overflowing a clock.
-const LONGEST: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
+const MAX_SLEEP: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 /// One query's, on one site.
 #[derive(Debug, Default)]
@@ -22,7 +22,7 @@ pub struct Sleep {
 impl Sleep {
     pub(crate) fn lengthen(&self, seconds: f64) {
         let now = self.first_call.get_or_init(Instant::now).elapsed().as_micros() as u64;
-        let later = |end: u64| end.max(now).saturating_add((seconds * 1e6) as u64).min(LONGEST.as_micros() as u64);
+        let later = |end: u64| end.max(now).saturating_add((seconds * 1e6) as u64).min(MAX_SLEEP.as_micros() as u64);
         _ = self.end_micros.try_update(Relaxed, Relaxed, |end| Some(later(end)));
     }
 

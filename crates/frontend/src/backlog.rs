@@ -21,7 +21,7 @@ const INTERVAL: Duration = Duration::from_secs(5);
 const BYTES_EACH_INTERVAL: usize = 2 << 20;
 const PIECE_BYTES: usize = 32 << 10;
 /// It is reached after about an hour and a half.
-const MOST_BYTES: u64 = 2 << 30;
+const MAX_BYTES: u64 = 2 << 30;
 
 /// A socket, with what has been taken from it ahead of time.
 pub struct Backlog<S> {
@@ -74,7 +74,7 @@ impl<S: AsyncRead + Unpin> Backlog<S> {
     }
 
     fn take_what_is_owed(&mut self) -> io::Result<()> {
-        while self.owed > 0 && self.last.is_empty() && self.spilled.as_ref().is_none_or(|it| it.bytes() < MOST_BYTES) {
+        while self.owed > 0 && self.last.is_empty() && self.spilled.as_ref().is_none_or(|it| it.bytes() < MAX_BYTES) {
             let mut piece = Vec::with_capacity(PIECE_BYTES);
             let read = tokio::task::unconstrained(self.socket.read_buf(&mut piece)).now_or_never();
             let Some(length @ 1..) = read.transpose()? else { break };

@@ -23,7 +23,7 @@ use crate::results::{copy_out, description, formats, send_rows};
 use crate::wire::{Received, Wire, protocol_violation};
 
 /// How long a client is given to make room for the error that ends its session.
-const FATAL_PATIENCE: Duration = Duration::from_secs(5);
+const FATAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 pub struct Conversation {
     session: Session,
@@ -48,7 +48,7 @@ impl Conversation {
         self.session.roll_back();
         if let Err(error) = outcome {
             self.wire.outgoing.error("FATAL", &error);
-            let _ = tokio::time::timeout(FATAL_PATIENCE, self.wire.outgoing.flush()).await;
+            let _ = tokio::time::timeout(FATAL_TIMEOUT, self.wire.outgoing.flush()).await;
         }
         drop(self.wire);
         drop(self.lease);

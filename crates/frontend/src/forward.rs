@@ -29,7 +29,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 pub const FORWARDED_BY: u32 = 1234 << 16 | 9000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// How long a former leader has to tell its clients why their sessions end.
-const FAREWELL_PATIENCE: Duration = Duration::from_millis(500);
+const FAREWELL_TIMEOUT: Duration = Duration::from_millis(500);
 /// A standby counts as silent after this many failed checks in a row, which take about as long as it takes to declare a
 /// primary lost.
 const MISSED_CHECKS: u32 = 3;
@@ -100,7 +100,7 @@ impl Passage {
         };
         let leader_replaced = async {
             succeeded(address, me).await;
-            tokio::time::sleep(FAREWELL_PATIENCE).await;
+            tokio::time::sleep(FAREWELL_TIMEOUT).await;
         };
         tokio::select! {
             replies = pass_on(leader, client) => replies,

@@ -27,9 +27,9 @@ const GSS_REQUEST: u32 = 80877104;
 const MAX_PACKET_BYTES: usize = 10_000;
 /// The most packets that may open a connection: a standby's [`FORWARDED_BY`], a request for each of the two kinds of
 /// encryption, and the startup packet or cancel request.
-const MOST_PACKETS: usize = 4;
+const MAX_PACKETS: usize = 4;
 /// Three times the sessions that a cluster is meant for, which may all come back at once after a failover.
-const MOST_LOGGING_IN: usize = 1024;
+const MAX_LOGGING_IN: usize = 1024;
 /// PostgreSQL's `authentication_timeout`.
 const LOGIN_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -75,14 +75,14 @@ impl SqlPort {
             address: config.sql_address(me),
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
             credentials: secrets.credentials(config)?,
-            pre_auth: PreAuthQueue::new(MOST_LOGGING_IN, LOGIN_TIMEOUT),
+            pre_auth: PreAuthQueue::new(MAX_LOGGING_IN, LOGIN_TIMEOUT),
         })
     }
 
     pub(crate) async fn receive(&self, mut client: TcpStream) -> io::Result<Arrival> {
         let mut address = client.peer_addr()?;
         let mut standby = None;
-        for _ in 0..MOST_PACKETS {
+        for _ in 0..MAX_PACKETS {
             match (read_packet(&mut client).await?, &self.tls) {
                 ((SSL_REQUEST, _), Some(tls)) => {
                     client.write_all(b"S").await?;

@@ -79,7 +79,7 @@ pub fn scan(sql: &str) -> Result<(Cow<'_, str>, Vec<Token>)> {
 /// If scanning fails at a string with a bad escape, the text that PostgreSQL parses before it scans that string.
 pub fn before_bad_escape(sql: &str) -> Option<&str> {
     /// Each try scans the text again.
-    const MOST_TRIES: usize = 16;
+    const MAX_TRIES: usize = 16;
     let has_bad_escape = |text: &str| {
         let states = [SqlState::INVALID_ESCAPE_SEQUENCE, SqlState::CHARACTER_NOT_IN_REPERTOIRE];
         tokens_of(text).is_err_and(|error| states.contains(&error.state))
@@ -92,7 +92,7 @@ pub fn before_bad_escape(sql: &str) -> Option<&str> {
         sql.match_indices('\'').filter_map(|(quote, _)| sql[..quote].strip_suffix(['e', 'E'])).collect();
     let clean = &starts[..starts.partition_point(|before| !has_bad_escape(before))];
     let (before, tokens) =
-        clean.iter().rev().take(MOST_TRIES).find_map(|before| Some((before, tokens_of(before).ok()?)))?;
+        clean.iter().rev().take(MAX_TRIES).find_map(|before| Some((before, tokens_of(before).ok()?)))?;
     // The parser is not given one of these until the token after it has been scanned.
     let looks_ahead = [TokenKind::Not, TokenKind::NullsP, TokenKind::With, TokenKind::Uident, TokenKind::Usconst];
     let withheld = tokens.last().filter(|last| looks_ahead.contains(&last.kind));

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::FutureExt;
 use futures::future::BoxFuture;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::codec::{self, Format};
 use model::{Result, SqlError, SqlState};
 use parking_lot::{Mutex, RwLock};
@@ -73,15 +73,20 @@ impl Network {
     /// Sends a call to `to` and waits for the reply. Only connecting has a time limit, so a caller that needs one drops
     /// the future. The call and the reply may each be 64 MiB at most.
     pub async fn call<C: Call>(self: &Arc<Self>, to: &str, call: &C) -> Result<C::Reply, CallError> {
-        self.call_on(C::LANE, to, call).await
+        self.call_on(C::TRAFFIC_CLASS, to, call).await
     }
 
-    /// The same on another lane, for a call that is more urgent than most of its kind.
-    pub async fn call_on<C: Call>(self: &Arc<Self>, lane: Lane, to: &str, call: &C) -> Result<C::Reply, CallError> {
+    /// The same on another traffic class, for a call that is more urgent than most of its kind.
+    pub async fn call_on<C: Call>(
+        self: &Arc<Self>,
+        traffic_class: TrafficClass,
+        to: &str,
+        call: &C,
+    ) -> Result<C::Reply, CallError> {
         if !C::IS_NEGOTIATED {
             model::version::require(C::SINCE, C::NAME).map_err(CallError::Refused)?;
         }
-        let connection = self.connect(to, lane).await;
+        let connection = self.connect(to, traffic_class).await;
         let connection = connection.map_err(|reason| CallError::NotSent(format!("cannot reach {to}: {reason}")))?;
         connection.call(to, call).await
     }

@@ -1,6 +1,6 @@
 //! Calls and row streams between processes.
 //!
-//! A process listens on one port, and dials one connection to each peer for each [`model::call::Lane`] that it
+//! A process listens on one port, and dials one connection to each peer for each [`model::call::TrafficClass`] that it
 //! uses. However many queries and motions there are, they share those connections, so sockets and tasks grow
 //! with the cluster and never with the load. A connection that has not been used for half a minute is closed.
 

@@ -44,7 +44,7 @@ pub const PREFIX_BYTES: usize = 8;
 const SILENCE: Duration = Duration::from_secs(10);
 /// Left to itself, the kernel retransmits 6 s into a partition and next at 13. A link would then die at [`SILENCE`] though the
 /// partition had healed, and take new work with it. This is shorter than the 2 s that a copy waits to get its role back.
-const LONGEST_BACKOFF: Duration = Duration::from_millis(1500);
+const MAX_BACKOFF: Duration = Duration::from_millis(1500);
 
 #[derive(Debug)]
 pub enum Header {
@@ -189,7 +189,7 @@ impl Link {
         options.set_tcp_user_timeout(Some(SILENCE))?;
         #[cfg(target_os = "linux")]
         crate::tcp::avoid_bbr(&options);
-        crate::limit_backoff(&options, LONGEST_BACKOFF);
+        crate::limit_backoff(&options, MAX_BACKOFF);
         let (reader, socket) = stream.into_split();
         let source: Box<dyn AsyncRead + Send + Unpin> = match &cipher {
             Some(cipher) => Box::new(cipher.reader(reader)),

@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
-use model::call::{Address, Lane};
+use model::call::{Address, TrafficClass};
 use parking_lot::Mutex;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::runtime::Handle;
@@ -25,12 +25,12 @@ use crate::mailbox::{Mailboxes, Path};
 use crate::watchdog::AtWork;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
-/// A dial that fails on a query's lanes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
+/// A dial that fails on a query's traffic classes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
 const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
-const MOST_REDIALS: u32 = 2;
+const MAX_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
-const MOST_ARRIVING: usize = 4096;
-const MOST_UNANSWERED_DIALS: usize = 32;
+const MAX_ARRIVING: usize = 4096;
+const MAX_UNANSWERED_DIALS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Connections that are [opened in bursts](is_opened_in_bursts) go sooner.
@@ -51,11 +51,11 @@ impl Connection {
 }
 
 /// One query opens a connection to every segment, and from each to most others. One fetch of a manifest opens many to one peer.
-/// The other lanes carry heartbeats, commits and timed probes, which a dial would delay.
-fn is_opened_in_bursts(lane: Lane) -> bool {
-    match lane {
-        Lane::Manifest(_) | Lane::Queries | Lane::Rows => true,
-        Lane::Control | Lane::Log | Lane::Files => false,
+/// The other traffic classes carry heartbeats, commits and timed probes, which a dial would delay.
+fn is_opened_in_bursts(traffic_class: TrafficClass) -> bool {
+    match traffic_class {
+        TrafficClass::Manifest(_) | TrafficClass::Queries | TrafficClass::Rows => true,
+        TrafficClass::Control | TrafficClass::Log | TrafficClass::Files => false,
     }
 }
 
@@ -82,7 +82,7 @@ pub struct Network {
     arrivals: Arrivals,
     /// For dials from threads that belong to no runtime, as the executor's do.
     runtime: OnceLock<Handle>,
-    dials: Mutex<HashMap<Lane, HashMap<Address, Dialled>>>,
+    dials: Mutex<HashMap<TrafficClass, HashMap<Address, Dialled>>>,
     /// The peers whose last handshake failed authentication, remembered so that each failure is logged only once.
     estranged: Mutex<HashSet<Address>>,
     /// Some of the peers that a dial has failed to reach, since the list was last taken.
@@ -96,7 +96,7 @@ pub struct Network {
 impl Network {
     pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
-        let pre_auth = PreAuthQueue::new(MOST_ARRIVING, HANDSHAKE_TIMEOUT);
+        let pre_auth = PreAuthQueue::new(MAX_ARRIVING, HANDSHAKE_TIMEOUT);
         let (arrivals, dials, estranged, unanswered_dials, handlers, mailboxes) = Default::default();
         Arc::new(Network {
             credentials,
@@ -116,7 +116,7 @@ impl Network {
     /// here or, if its port is 0, as it is returned.
     pub async fn listen(self: &Arc<Self>, address: &str) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(address).await?;
-        socket2::SockRef::from(&listener).listen(MOST_ARRIVING as i32)?;
+        socket2::SockRef::from(&listener).listen(MAX_ARRIVING as i32)?;
         let bound = listener.local_addr()?;
         let address: Arc<str> = if address.ends_with(":0") { bound.to_string().into() } else { address.into() };
         self.runtime.get_or_init(Handle::current);
@@ -147,25 +147,33 @@ impl Network {
     }
 
     /// A peer hangs up on a newcomer that is slow to prove itself, as this process is when it is starved. That fails no query.
-    async fn introduce_patiently(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
+    async fn introduce_patiently(
+        &self,
+        to: &str,
+        traffic_class: TrafficClass,
+    ) -> io::Result<(CloseOnDrop, FrameReader)> {
         use io::ErrorKind::{BrokenPipe, ConnectionReset, PermissionDenied, UnexpectedEof};
         let is_hang_up =
             |error: &io::Error| matches!(error.kind(), PermissionDenied | UnexpectedEof | ConnectionReset | BrokenPipe);
-        let mut redials = if matches!(lane, Lane::Queries | Lane::Rows) { MOST_REDIALS } else { 0 };
+        let mut redials =
+            if matches!(traffic_class, TrafficClass::Queries | TrafficClass::Rows) { MAX_REDIALS } else { 0 };
         loop {
             let began = Instant::now();
-            match self.introduce_to(to, lane).await {
+            match self.introduce_to(to, traffic_class).await {
                 Err(error) if redials > 0 && is_hang_up(&error) && began.elapsed() >= HANDSHAKE_TIMEOUT => redials -= 1,
                 outcome => return outcome,
             }
         }
     }
 
-    async fn introduce_to(&self, to: &str, lane: Lane) -> io::Result<(CloseOnDrop, FrameReader)> {
+    async fn introduce_to(&self, to: &str, traffic_class: TrafficClass) -> io::Result<(CloseOnDrop, FrameReader)> {
         let mut stream = timeout(HANDSHAKE_TIMEOUT, TcpStream::connect(to)).await??;
         stream.set_nodelay(true)?;
-        let limit =
-            if matches!(lane, Lane::Queries | Lane::Rows) { HANDSHAKE_TIMEOUT_FOR_QUERIES } else { HANDSHAKE_TIMEOUT };
+        let limit = if matches!(traffic_class, TrafficClass::Queries | TrafficClass::Rows) {
+            HANDSHAKE_TIMEOUT_FOR_QUERIES
+        } else {
+            HANDSHAKE_TIMEOUT
+        };
         match timeout(limit, self.credentials.answer(&mut stream, to)).await? {
             Ok(()) => drop(self.estranged.lock().remove(to)),
             Err(error) => {
@@ -209,18 +217,22 @@ impl Network {
         }
     }
 
-    pub(crate) async fn connect(self: &Arc<Self>, to: &str, lane: Lane) -> Result<Connection, Arc<io::Error>> {
+    pub(crate) async fn connect(
+        self: &Arc<Self>,
+        to: &str,
+        traffic_class: TrafficClass,
+    ) -> Result<Connection, Arc<io::Error>> {
         let is_usable = |dial: &Dial| dial.peek().is_none_or(|done| done.as_ref().is_ok_and(|c| !c.link.is_closed()));
         let dial = {
             let mut dials = self.dials.lock();
-            let dials = dials.entry(lane).or_default();
+            let dials = dials.entry(traffic_class).or_default();
             if let Some(dialled) = dials.get_mut(to).filter(|dialled| is_usable(&dialled.dial)) {
                 dialled.last_used = Instant::now();
                 dialled.dial.clone()
             } else {
                 let runtime = Handle::try_current().ok().or_else(|| self.runtime.get().cloned());
                 let runtime = runtime.expect("a network that dials from outside a runtime has listened");
-                let task = runtime.spawn(self.clone().dial(to.to_owned(), lane));
+                let task = runtime.spawn(self.clone().dial(to.to_owned(), traffic_class));
                 let dial = task.map(|joined| joined.map_err(io::Error::other).flatten().map_err(Arc::new));
                 let dial = dial.boxed().shared();
                 // Its callers may all give up, and the next must find an outcome, not an old failure still pending.
@@ -236,21 +248,23 @@ impl Network {
         dial.await
     }
 
-    /// Whether data has been arriving within the last `period` in reply to calls on this lane. On a full network, this
+    /// Whether data has been arriving within the last `period` in reply to calls on this traffic class. On a full network, this
     /// tells a reply that is on its way from one that will never come.
-    pub fn is_receiving(&self, from: &str, lane: Lane, period: Duration) -> bool {
-        self.link_to(from, lane).and_then(|link| link.last_data_arrival()).is_some_and(|at| at.elapsed() < period)
+    pub fn is_receiving(&self, from: &str, traffic_class: TrafficClass, period: Duration) -> bool {
+        self.link_to(from, traffic_class)
+            .and_then(|link| link.last_data_arrival())
+            .is_some_and(|at| at.elapsed() < period)
     }
 
-    /// How much of the calls on this lane has reached the peer's machine. A new connection counts from zero.
-    pub fn bytes_delivered(&self, to: &str, lane: Lane) -> u64 {
-        self.link_to(to, lane).map_or(0, |link| link.bytes_delivered())
+    /// How much of the calls on this traffic class has reached the peer's machine. A new connection counts from zero.
+    pub fn bytes_delivered(&self, to: &str, traffic_class: TrafficClass) -> u64 {
+        self.link_to(to, traffic_class).map_or(0, |link| link.bytes_delivered())
     }
 
-    /// Whether the latest dial on this lane found the port closed. That shows a process to be gone, and not merely slow.
-    pub fn was_refused(&self, by: &str, lane: Lane) -> bool {
+    /// Whether the latest dial on this traffic class found the port closed. That shows a process to be gone, and not merely slow.
+    pub fn was_refused(&self, by: &str, traffic_class: TrafficClass) -> bool {
         let dials = self.dials.lock();
-        let outcome = dials.get(&lane).and_then(|dials| dials.get(by)?.dial.peek());
+        let outcome = dials.get(&traffic_class).and_then(|dials| dials.get(by)?.dial.peek());
         matches!(outcome, Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
@@ -266,7 +280,7 @@ impl Network {
 
     pub(crate) fn note_stalled_peer(&self, address: &str) {
         let mut stalled = self.stalled_peers.lock();
-        if stalled.len() < MOST_UNANSWERED_DIALS {
+        if stalled.len() < MAX_UNANSWERED_DIALS {
             stalled.insert(address.to_owned());
         }
     }
@@ -275,14 +289,14 @@ impl Network {
         use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
         let mut unanswered = self.unanswered_dials.lock();
         if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
-            && unanswered.len() < MOST_UNANSWERED_DIALS
+            && unanswered.len() < MAX_UNANSWERED_DIALS
         {
             unanswered.insert(to.to_owned());
         }
     }
 
-    pub(crate) fn link_to(&self, to: &str, lane: Lane) -> Option<Arc<Link>> {
-        self.dials.lock().get(&lane)?.get(to)?.link()
+    pub(crate) fn link_to(&self, to: &str, traffic_class: TrafficClass) -> Option<Arc<Link>> {
+        self.dials.lock().get(&traffic_class)?.get(to)?.link()
     }
 
     /// Whether any rows that this process has sent have yet to arrive.
@@ -290,7 +304,7 @@ impl Network {
         let links: Vec<_> = self
             .dials
             .lock()
-            .get(&Lane::Rows)
+            .get(&TrafficClass::Rows)
             .into_iter()
             .flat_map(HashMap::values)
             .filter_map(Dialled::link)
@@ -302,7 +316,7 @@ impl Network {
     pub(crate) fn close_idle_connections(&self, now: Instant) {
         let links_in_use = self.mailboxes.links_in_use();
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
-        for (lane, dials) in self.dials.lock().iter_mut() {
+        for (traffic_class, dials) in self.dials.lock().iter_mut() {
             dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
                 let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
                 let link = &connection.link;
@@ -319,7 +333,7 @@ impl Network {
                 let answer = last_call.take().filter(|(began, _)| began > last_used);
                 if idle_for >= IDLE_TIMEOUT || matches!(answer.and_then(|(_, it)| it.now_or_never()), Some(Ok(true))) {
                     link.close();
-                } else if is_opened_in_bursts(*lane) && idle_for >= BURST_IDLE_TIMEOUT {
+                } else if is_opened_in_bursts(*traffic_class) && idle_for >= BURST_IDLE_TIMEOUT {
                     // A peer that is starved or paused may not have read the last rows or a cancel, and closing could lose them.
                     let (connection, to) = (connection.clone(), to.clone());
                     let call = async move { connection.call(&to, &AtWork(Vec::new())).await.is_ok() };
@@ -331,15 +345,18 @@ impl Network {
     }
 
     /// Begins a check of each connection that has something waiting to be sent, or that has been used since its last
-    /// check if that was more than `routine` ago. The control lane is spared the second kind, so that an idle cluster stays quiet.
+    /// check if that was more than `routine` ago. The control traffic class is spared the second kind, so that an idle cluster stays quiet.
     pub(crate) fn connections_to_check(&self, routine: Duration) -> Vec<(Address, Connection)> {
         let now = Instant::now();
         let mut due = Vec::new();
         let mut dials = self.dials.lock();
-        let all = dials.iter_mut().flat_map(|(lane, dials)| dials.iter_mut().map(move |dialled| (*lane, dialled)));
-        for (lane, (address, Dialled { dial, last_used, last_checked, .. })) in all {
+        let all = dials
+            .iter_mut()
+            .flat_map(|(traffic_class, dials)| dials.iter_mut().map(move |dialled| (*traffic_class, dialled)));
+        for (traffic_class, (address, Dialled { dial, last_used, last_checked, .. })) in all {
             let Some(Ok(connection)) = dial.peek() else { continue };
-            let is_routine = lane != Lane::Control && *last_used > *last_checked && now >= *last_checked + routine;
+            let is_routine =
+                traffic_class != TrafficClass::Control && *last_used > *last_checked && now >= *last_checked + routine;
             if (is_routine || connection.link.is_sending()) && connection.link.begin_check() {
                 *last_checked = now;
                 due.push((address.clone(), connection.clone()));
@@ -348,9 +365,11 @@ impl Network {
         due
     }
 
-    pub(crate) async fn dial(self: Arc<Self>, to: Address, lane: Lane) -> io::Result<Connection> {
-        let (link, mut reader) =
-            self.introduce_patiently(&to, lane).await.inspect_err(|error| self.note_failed_dial(&to, error))?;
+    pub(crate) async fn dial(self: Arc<Self>, to: Address, traffic_class: TrafficClass) -> io::Result<Connection> {
+        let (link, mut reader) = self
+            .introduce_patiently(&to, traffic_class)
+            .await
+            .inspect_err(|error| self.note_failed_dial(&to, error))?;
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {
@@ -400,12 +419,12 @@ mod tests {
             Dialler { network, peer, now: Instant::now() }
         }
 
-        async fn call(&self, lane: Lane) {
-            self.network.call_on(lane, &self.peer, &QUESTION).await.unwrap();
+        async fn call(&self, traffic_class: TrafficClass) {
+            self.network.call_on(traffic_class, &self.peer, &QUESTION).await.unwrap();
         }
 
-        fn is_open(&self, lane: Lane) -> bool {
-            self.network.link_to(&self.peer, lane).is_some_and(|link| !link.is_closed())
+        fn is_open(&self, traffic_class: TrafficClass) -> bool {
+            self.network.link_to(&self.peer, traffic_class).is_some_and(|link| !link.is_closed())
         }
 
         /// Returns once the peer has answered the round's calls.
@@ -421,50 +440,55 @@ mod tests {
 
     #[tokio::test]
     async fn connections_for_manifests_plans_and_rows_close_after_two_idle_rounds() {
-        for lane in [Lane::Manifest(0), Lane::Manifest(15), Lane::Queries, Lane::Rows] {
+        for traffic_class in
+            [TrafficClass::Manifest(0), TrafficClass::Manifest(15), TrafficClass::Queries, TrafficClass::Rows]
+        {
             let mut dialler = Dialler::new().await;
-            dialler.call(lane).await;
+            dialler.call(traffic_class).await;
             dialler.round().await;
-            assert!(dialler.is_open(lane), "{lane:?} closed before the peer was known to have read everything");
+            assert!(
+                dialler.is_open(traffic_class),
+                "{traffic_class:?} closed before the peer was known to have read everything"
+            );
             dialler.round().await;
-            assert!(!dialler.is_open(lane), "{lane:?} is still open");
-            dialler.call(lane).await;
+            assert!(!dialler.is_open(traffic_class), "{traffic_class:?} is still open");
+            dialler.call(traffic_class).await;
         }
     }
 
     #[tokio::test]
     async fn connections_for_heartbeats_commits_and_files_close_only_after_the_long_timeout() {
-        for lane in [Lane::Control, Lane::Log, Lane::Files] {
+        for traffic_class in [TrafficClass::Control, TrafficClass::Log, TrafficClass::Files] {
             let mut dialler = Dialler::new().await;
             let began = Instant::now();
-            dialler.call(lane).await;
+            dialler.call(traffic_class).await;
             let ended = Instant::now();
-            while dialler.is_open(lane) {
-                assert!(dialler.now < ended + IDLE_TIMEOUT, "{lane:?} is still open");
+            while dialler.is_open(traffic_class) {
+                assert!(dialler.now < ended + IDLE_TIMEOUT, "{traffic_class:?} is still open");
                 dialler.round().await;
             }
-            assert!(dialler.now >= began + IDLE_TIMEOUT, "{lane:?} closed early");
+            assert!(dialler.now >= began + IDLE_TIMEOUT, "{traffic_class:?} closed early");
         }
     }
 
     #[tokio::test]
     async fn a_connection_stays_open_for_a_caller_that_is_starved_before_it_calls() {
-        for lane in [Lane::Control, Lane::Queries] {
+        for traffic_class in [TrafficClass::Control, TrafficClass::Queries] {
             let mut dialler = Dialler::new().await;
-            let connection = dialler.network.connect(&dialler.peer, lane).await.unwrap();
+            let connection = dialler.network.connect(&dialler.peer, traffic_class).await.unwrap();
             for _ in 0..2 * IDLE_TIMEOUT.as_secs() / BURST_IDLE_TIMEOUT.as_secs() {
                 dialler.round().await;
             }
-            assert!(connection.call(&dialler.peer, &QUESTION).await.is_ok(), "{lane:?} was closed");
+            assert!(connection.call(&dialler.peer, &QUESTION).await.is_ok(), "{traffic_class:?} was closed");
         }
     }
 
     #[tokio::test]
     async fn a_connection_that_is_taken_in_its_last_round_stays_open() {
         let mut dialler = Dialler::new().await;
-        dialler.call(Lane::Queries).await;
+        dialler.call(TrafficClass::Queries).await;
         dialler.round().await;
-        let connection = dialler.network.connect(&dialler.peer, Lane::Queries).await.unwrap();
+        let connection = dialler.network.connect(&dialler.peer, TrafficClass::Queries).await.unwrap();
         dialler.round().await;
         assert!(connection.call(&dialler.peer, &QUESTION).await.is_ok());
     }

@@ -12,7 +12,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::codec::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
@@ -26,13 +26,13 @@ const ROUTINE_CHECK: Duration = Duration::from_secs(10);
 const TRIAL_BYTES: usize = 256 << 10;
 /// A trial that takes longer is abandoned, so on a full network it costs only a few packets.
 const QUICK_TRIAL: Duration = Duration::from_millis(250);
-const LONGEST_DIAL: Duration = Duration::from_secs(1);
+const MAX_DIAL: Duration = Duration::from_secs(1);
 /// These rounds outlast the longest that a sound connection waits to retransmit after a partition has healed.
 const OVERTAKES_THAT_CONDEMN: u32 = 3;
 
 /// More than fits in any packet, even a jumbo frame.
 pub const LARGE_PACKET_BYTES: usize = 10 << 10;
-const LONGEST_LARGE_ECHO: Duration = Duration::from_secs(3);
+const MAX_LARGE_ECHO: Duration = Duration::from_secs(3);
 
 /// What became of a large echo on a new connection.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -47,9 +47,9 @@ impl Network {
     pub async fn try_link(self: &Arc<Self>, address: &str) -> LinkTrial {
         // TLS has large packets of its own, so only the proof of membership is sure to be small.
         let answers_small_packets =
-            async || matches!(timeout(LONGEST_DIAL, self.prove_membership(address)).await, Ok(Ok(())));
+            async || matches!(timeout(MAX_DIAL, self.prove_membership(address)).await, Ok(Ok(())));
         let large_echo = async {
-            let trial = self.clone().dial(address.to_owned(), Echo::LANE).await.ok()?;
+            let trial = self.clone().dial(address.to_owned(), Echo::TRAFFIC_CLASS).await.ok()?;
             let _close = CloseOnDrop(trial.link.clone());
             trial.link.discard_unsent_on_close();
             trial.call(address, &Echo(vec![0; LARGE_PACKET_BYTES].into())).await.ok()
@@ -57,7 +57,7 @@ impl Network {
         if !model::version::allows(Echo::SINCE) || !answers_small_packets().await {
             return LinkTrial::Silent;
         }
-        match timeout(LONGEST_LARGE_ECHO, large_echo).await {
+        match timeout(MAX_LARGE_ECHO, large_echo).await {
             Ok(Some(_)) => LinkTrial::Passed,
             Err(_) if answers_small_packets().await => LinkTrial::OnlySmallPackets,
             _ => LinkTrial::Silent,
@@ -70,7 +70,7 @@ impl Network {
         if !model::version::allows(Echo::SINCE) {
             return true;
         }
-        match self.connect(address, Echo::LANE).await {
+        match self.connect(address, Echo::TRAFFIC_CLASS).await {
             Ok(connection) => !matches!(connection.call(address, &Echo(Bytes::new())).await, Err(CallError::Lost(_))),
             Err(error) => error.kind() != std::io::ErrorKind::TimedOut,
         }
@@ -83,7 +83,7 @@ pub(crate) struct Echo(pub(crate) Bytes);
 impl Call for Echo {
     type Reply = Bytes;
     const NAME: &'static str = "link_echo";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// Watches the connections that this process dials, from now on.
@@ -137,7 +137,7 @@ async fn check(network: &Arc<Network>, address: Address, connection: Connection,
 async fn is_new_connection_quick(network: &Arc<Network>, address: &str, turn: &Mutex<()>) -> bool {
     // Trials take turns, so that they neither slow each other nor add much to a full network or a busy peer.
     let _turn = turn.lock().await;
-    let Ok(Ok(trial)) = timeout(LONGEST_DIAL, network.clone().dial(address.to_owned(), Echo::LANE)).await else {
+    let Ok(Ok(trial)) = timeout(MAX_DIAL, network.clone().dial(address.to_owned(), Echo::TRAFFIC_CLASS)).await else {
         return false;
     };
     let _close = CloseOnDrop(trial.link.clone());

@@ -8,7 +8,7 @@ use bytes::Bytes;
 use futures::future::try_join_all;
 use memory::packing::{Compression, NarrowBatch};
 use memory::{Account, packing};
-use model::call::{Address, Lane};
+use model::call::{Address, TrafficClass};
 use model::{Batch, MotionId, QueryId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
@@ -295,7 +295,7 @@ impl MotionSender {
             }
             state.routes.get(&to).cloned().ok_or_else(|| SqlError::internal(format!("there is no route to {to}")))?
         };
-        let connection = network.connect(&address, Lane::Rows).await.map_err(|_| lost_contact(to))?;
+        let connection = network.connect(&address, TrafficClass::Rows).await.map_err(|_| lost_contact(to))?;
         Ok(mailbox.state.lock().paths_out.entry(to).or_insert(Path::Remote(connection.link)).clone())
     }
 

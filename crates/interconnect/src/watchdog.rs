@@ -14,20 +14,20 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::Site;
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 
 use crate::Network;
 use crate::mailbox::{Mailbox, MailboxKey, lost_contact};
 
 const ROUND: Duration = Duration::from_secs(2);
 /// A round waits this long for its own questions, so that a starved cluster is asked less often.
-const LONGEST_ROUND: Duration = Duration::from_secs(12);
+const MAX_ROUND: Duration = Duration::from_secs(12);
 /// A wait fails after this many rounds in which the other site was gone, since it was last seen at work ...
-const PATIENCE: u32 = 5;
+const TIMEOUT: u32 = 5;
 /// ... or after this many in which it was gone or in doubt.
-const PATIENCE_IN_DOUBT: u32 = 30;
+const IN_DOUBT_TIMEOUT: u32 = 30;
 /// An open link does not keep a question open for more than this many rounds.
-const LONGEST_QUESTION: u32 = 15;
+const MAX_QUESTION: u32 = 15;
 const ROUNDS_BETWEEN_SWEEPS: u64 = 10;
 
 /// Which of these queries is the peer running?
@@ -36,8 +36,8 @@ pub(crate) struct AtWork(pub(crate) Vec<MailboxKey>);
 impl Call for AtWork {
     type Reply = Vec<Status>;
     const NAME: &'static str = "at_work";
-    /// The lane whose health is in question, which is also the one that two segments already have open.
-    const LANE: Lane = Lane::Rows;
+    /// The traffic class whose health is in question, which is also the one that two segments already have open.
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Rows;
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -93,7 +93,7 @@ pub(crate) fn start(network: &Arc<Network>) {
                     watch.note_answer(address, waits, statuses);
                 }
             };
-            let _ = tokio::time::timeout(LONGEST_ROUND, answers).await;
+            let _ = tokio::time::timeout(MAX_ROUND, answers).await;
             network.close_idle_connections(std::time::Instant::now());
             if round % ROUNDS_BETWEEN_SWEEPS == 0 {
                 network.mailboxes.sweep();
@@ -126,11 +126,11 @@ async fn ask(network: &Arc<Network>, address: &str, waits: &[(Arc<Mailbox>, Site
     };
     let may_yet_answer = || {
         // If the dial or the link fails, so does the question.
-        network.link_to(address, AtWork::LANE).is_some_and(|link| link.is_sending())
+        network.link_to(address, AtWork::TRAFFIC_CLASS).is_some_and(|link| link.is_sending())
             || waits.iter().any(is_worth_waiting)
     };
     let mut call = std::pin::pin!(network.call(address, &question));
-    for _ in 0..LONGEST_QUESTION {
+    for _ in 0..MAX_QUESTION {
         match tokio::time::timeout(ROUND, &mut call).await {
             Ok(reply) => return reply.unwrap_or_default(),
             Err(_) if may_yet_answer() => {}
@@ -174,7 +174,7 @@ impl Watch {
                 _ => Misses { gone: misses.gone + u32::from(status == Status::Gone), all: misses.all + 1 },
             };
             // The wait may have ended while the question was open.
-            if (misses.gone >= PATIENCE || misses.all >= PATIENCE_IN_DOUBT) && mailbox.awaited().contains_key(site) {
+            if (misses.gone >= TIMEOUT || misses.all >= IN_DOUBT_TIMEOUT) && mailbox.awaited().contains_key(site) {
                 mailbox.fail(lost_contact(*site));
             }
         }
@@ -217,6 +217,6 @@ mod tests {
             }
         }
         // A busy machine can only make this longer.
-        assert!(began.elapsed() >= LONGEST_ROUND);
+        assert!(began.elapsed() >= MAX_ROUND);
     }
 }

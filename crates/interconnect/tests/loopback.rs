@@ -6,7 +6,7 @@ use bytes::Bytes;
 use futures::future::join_all;
 use ledgerline_interconnect::{CallError, Channel, Credentials, Leg, Network, Streams, allowance};
 use memory::Account;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
 use model::*;
 use tokio::sync::mpsc;
@@ -155,7 +155,7 @@ async fn a_dialler_that_is_too_starved_to_prove_itself_in_time_dials_again() {
     let starved = move || {
         let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
         runtime.block_on(async {
-            let mut call = std::pin::pin!(network.call_on(Lane::Rows, &address, &Halve(8)));
+            let mut call = std::pin::pin!(network.call_on(TrafficClass::Rows, &address, &Halve(8)));
             assert!(futures::poll!(&mut call).is_pending());
             // This runs after the dial has begun to connect, and before it can answer.
             tokio::spawn(async { std::thread::sleep(std::time::Duration::from_secs(7)) });
@@ -172,7 +172,7 @@ model::declare_format!(call Halve(0 => number: u32));
 impl Call for Halve {
     type Reply = u32;
     const NAME: &'static str = "halve";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -208,7 +208,7 @@ model::declare_format!(call Echo(0 => bytes: Bytes));
 impl Call for Echo {
     type Reply = Bytes;
     const NAME: &'static str = "echo";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
 #[tokio::test]

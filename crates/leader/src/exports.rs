@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Result, Site, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -21,7 +21,7 @@ use crate::row_counts::RowCounts;
 use crate::{LeaderHandle, Snapshot};
 
 /// How long an import waits for the exporter's coordinator and the leader.
-const PATIENCE: Duration = Duration::from_secs(15);
+const TIMEOUT: Duration = Duration::from_secs(15);
 
 /// This coordinator's, by their numbers, which are random.
 #[derive(Clone, Default)]
@@ -41,7 +41,7 @@ pub(crate) struct GetExport {
 impl Call for GetExport {
     type Reply = Option<ClusterState>;
     const NAME: &'static str = "leader.get_export";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 impl Exports {
@@ -89,7 +89,7 @@ impl LeaderHandle {
         let found = match parse(name) {
             None => None,
             Some((exporter, number)) if exporter == self.locator.coordinator().id() => self.locator.exports.get(number),
-            Some((exporter, number)) => timeout(PATIENCE, self.fetch_export(exporter, GetExport { number }))
+            Some((exporter, number)) => timeout(TIMEOUT, self.fetch_export(exporter, GetExport { number }))
                 .await
                 .map_err(|_| SqlError::unavailable(Site::Coordinator))??,
         };

@@ -18,7 +18,7 @@ use std::time::Duration;
 use coordinator::LocalLog;
 use executor::ListJobs;
 use interconnect::Network;
-use model::call::{Address, Lane};
+use model::call::{Address, TrafficClass};
 use model::{CommitNumber, CoordinatorId, HostId};
 use tokio::sync::watch;
 use tokio::time::sleep;
@@ -165,7 +165,8 @@ async fn probe_again(
         };
         let (network, to) = (network.clone(), address.clone());
         // Any question would do that a copy answers from memory.
-        let call = async move { network.call_on(Lane::Control, &to, &ListJobs { with_nodes: false }).await.is_ok() };
+        let call =
+            async move { network.call_on(TrafficClass::Control, &to, &ListJobs { with_nodes: false }).await.is_ok() };
         probes.insert(host, HostProbe { address, call: AbortOnDropHandle::new(tokio::spawn(call)), missed });
     }
     probes

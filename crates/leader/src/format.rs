@@ -68,15 +68,15 @@ model::formats! {
     #[since(V2)] call GetExport { 0 => number: u64 }
     #[since(V2)] call GetRoster { 0 => link: LinkId }
     #[since(V2)] call Begin { 0 => link: LinkId, 1 => lease: LeaseId }
-    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => patience: Option<Duration>, #[advisory(V3)] 5 => spare: Vec<ObjectId> }
+    #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => timeout: Option<Duration>, #[advisory(V3)] 5 => spare: Vec<ObjectId> }
     #[since(V2)] call Pair { 0 => link: LinkId, 1 => txn: TxnId, 2 => other: TxnId }
     #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks, #[advisory(V3)] 3 => number: u64 }
     #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
     #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }
     #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }
     #[since(V2)] call Resolve { 0 => link: LinkId, 1 => txn: TxnId }
-    #[since(V2)] call Count { 0 => link: LinkId, 1 => sequence: SequenceRef, 2 => operation: CounterOperation, #[advisory(V3)] 20 => txn: Option<TxnId>, #[advisory(V3)] 21 => session: Option<TxnId>, #[advisory(V3)] 22 => patience: Option<Duration> }
-    #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => patience: Option<Duration> }
-    #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => patience: Option<Duration> }
+    #[since(V2)] call Count { 0 => link: LinkId, 1 => sequence: SequenceRef, 2 => operation: CounterOperation, #[advisory(V3)] 20 => txn: Option<TxnId>, #[advisory(V3)] 21 => session: Option<TxnId>, #[advisory(V3)] 22 => timeout: Option<Duration> }
+    #[since(V2)] call Compact { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => timeout: Option<Duration> }
+    #[since(V2)] call Cluster { 0 => link: LinkId, 1 => table: Arc<Table>, #[skippable(V3)] 2 => session: Option<TxnId>, #[skippable(V3)] 3 => timeout: Option<Duration> }
     #[since(V2)] call ChangeLayout { 0 => link: LinkId, 1 => change: LayoutChange }
 }

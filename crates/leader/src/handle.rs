@@ -25,16 +25,16 @@ use crate::requests::*;
 use crate::row_counts::RowCounts;
 use crate::server::News;
 use crate::transaction::LONG_WAIT;
-use crate::{CounterOperation, Drawer, Lease, Locator, LockFence, SequenceRef};
+use crate::{CounterOperation, Lease, Locator, LockFence, SequenceCaller, SequenceRef};
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
 /// A request may itself be what makes its long tries fail, as a VACUUM can, so only this many begin that time afresh.
-const MOST_RENEWALS: u32 = 5;
+const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
-const LOG_PATIENCE: Duration = Duration::from_secs(15);
+const LOG_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a client waits for the leader to hear of a rollback, which it will in any case.
-const ROLLBACK_PATIENCE: Duration = Duration::from_secs(1);
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The methods that only pass a call on are documented at [`coordinator::Leader`] and [`admission::Admission`].
 #[derive(Clone)]
@@ -111,7 +111,7 @@ struct RetryPeriod {
 impl RetryPeriod {
     fn allows_another_try(&mut self, asked_at: Instant, failed_at: Instant) -> bool {
         // The link has lasted, so the request was waiting its turn, and this is a new fault.
-        if failed_at - asked_at > LONG_WAIT && self.renewals < MOST_RENEWALS && self.ends_at.take().is_some() {
+        if failed_at - asked_at > LONG_WAIT && self.renewals < MAX_RENEWALS && self.ends_at.take().is_some() {
             self.renewals += 1;
         }
         failed_at <= *self.ends_at.get_or_insert(failed_at + RETRY_FOR)
@@ -190,7 +190,7 @@ impl LeaderHandle {
         let is_behind = |_| no_leader().detail("This coordinator's copy of the log has fallen behind the leader's.");
         // The snapshot must see every row that its counts include, or stale statistics would pass for fresh.
         let commit = commit.max(row_counts.through);
-        let pinned = timeout(LOG_PATIENCE, self.log.snapshot_through(commit)).await.map_err(is_behind)?;
+        let pinned = timeout(LOG_TIMEOUT, self.log.snapshot_through(commit)).await.map_err(is_behind)?;
         // A standby can apply a commit before the leader does. If it showed that now, a later read elsewhere might lack it.
         if pinned.commit() > commit {
             self.ask(|link| AwaitCommit { link: link.id, commit: pinned.commit() }).await?;
@@ -221,7 +221,7 @@ impl LeaderHandle {
             return;
         }
         let mut confirmed = leases.ends_confirmed.subscribe();
-        if timeout(ROLLBACK_PATIENCE, confirmed.wait_for(|confirmed| *confirmed >= ended)).await.is_err() {
+        if timeout(ROLLBACK_TIMEOUT, confirmed.wait_for(|confirmed| *confirmed >= ended)).await.is_err() {
             // The leader is away. Other sessions need not each find that out.
             leases.ends_confirmed.send_modify(|confirmed| *confirmed = ended.max(*confirmed));
         }
@@ -233,13 +233,13 @@ impl LeaderHandle {
         Ok(self.ask(|link| GetStatus { link: link.id, term, count }).await?.0)
     }
 
-    /// `session` holds the caller's advisory locks, if it has any. `patience` is its `lock_timeout`.
-    pub async fn compact(&self, table: &Arc<Table>, session: Option<TxnId>, patience: Option<Duration>) -> Result<()> {
-        self.ask(|link| Compact { link: link.id, table: table.clone(), session, patience }).await.map(drop)
+    /// `session` holds the caller's advisory locks, if it has any. `timeout` is its `lock_timeout`.
+    pub async fn compact(&self, table: &Arc<Table>, session: Option<TxnId>, timeout: Option<Duration>) -> Result<()> {
+        self.ask(|link| Compact { link: link.id, table: table.clone(), session, timeout }).await.map(drop)
     }
 
-    pub async fn cluster(&self, table: &Arc<Table>, session: Option<TxnId>, patience: Option<Duration>) -> Result<()> {
-        self.ask(|link| Cluster { link: link.id, table: table.clone(), session, patience }).await.map(drop)
+    pub async fn cluster(&self, table: &Arc<Table>, session: Option<TxnId>, timeout: Option<Duration>) -> Result<()> {
+        self.ask(|link| Cluster { link: link.id, table: table.clone(), session, timeout }).await.map(drop)
     }
 
     /// Returns the values that were drawn, if any, and the sequence's position afterwards.
@@ -247,10 +247,10 @@ impl LeaderHandle {
         &self,
         sequence: SequenceRef,
         operation: CounterOperation,
-        Drawer { txn, session, patience, fences }: Drawer,
+        SequenceCaller { txn, session, timeout, fences }: SequenceCaller,
     ) -> Result<(Vec<Run>, Position)> {
         let request =
-            |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, patience };
+            |link: &Link| Count { link: link.id, sequence: sequence.clone(), operation, txn, session, timeout };
         if !matches!(operation, CounterOperation::Set(_)) {
             return Ok(self.ask_within(&fences, request).await?.0);
         }
@@ -337,9 +337,9 @@ impl LeaderHandle {
     }
 
     /// A standby's news is a moment old, so the leader is asked about any that it gives as down. A suspected host stays out.
-    /// If no leader answers within `patience`, the news is believed.
-    pub async fn up_among(&self, segments: Vec<SegmentId>, patience: Duration) -> Vec<SegmentId> {
-        up_among(segments, || self.news(), self.roster(), patience).await
+    /// If no leader answers within `timeout`, the news is believed.
+    pub async fn up_among(&self, segments: Vec<SegmentId>, timeout: Duration) -> Vec<SegmentId> {
+        up_among(segments, || self.news(), self.roster(), timeout).await
     }
 
     /// Waits out a failover. If `txn` is given, no planned switchover moves these primaries until it has ended.
@@ -389,13 +389,13 @@ async fn up_among(
     mut segments: Vec<SegmentId>,
     latest_news: impl Fn() -> Arc<News>,
     roster: impl Future<Output = Result<Roster>>,
-    patience: Duration,
+    limit: Duration,
 ) -> Vec<SegmentId> {
     let news = latest_news();
     if segments.iter().all(|segment| news.is_up(*segment)) {
         return segments;
     }
-    let roster = timeout(patience, roster).await.ok().and_then(Result::ok);
+    let roster = timeout(limit, roster).await.ok().and_then(Result::ok);
     let mut back = roster.map(|roster| roster.copies).unwrap_or_default();
     let news = latest_news();
     back.retain(|copy| copy.is_primary && copy.is_up && !news.suspects.contains(&copy.place.host));
@@ -455,6 +455,6 @@ mod tests {
     #[test]
     fn a_long_try_begins_the_retries_afresh_but_not_for_ever() {
         assert_eq!(tries(Duration::from_secs(1)), Some(27));
-        assert_eq!(tries(Duration::from_secs(60)), Some(MOST_RENEWALS + 2));
+        assert_eq!(tries(Duration::from_secs(60)), Some(MAX_RENEWALS + 2));
     }
 }

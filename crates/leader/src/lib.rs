@@ -42,5 +42,5 @@ pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};
-pub use sequences::{CounterOperation, Drawer, SequenceRef};
+pub use sequences::{CounterOperation, SequenceCaller, SequenceRef};
 pub use transaction::{LockFence, Transaction};

@@ -26,15 +26,15 @@ use crate::requests::{self, OpenLink, Renew};
 use crate::server::Server;
 
 /// Longer than an election takes, unless disks are slow to flush its votes.
-const ELECTION_PATIENCE: Duration = Duration::from_secs(6);
+const ELECTION_TIMEOUT: Duration = Duration::from_secs(6);
 /// How long a leader is awaited while a majority is there to elect one.
-const SLOW_ELECTION_PATIENCE: Duration = Duration::from_secs(30);
-const FIRST_LINK_PATIENCE: Duration = Duration::from_secs(1);
+const SLOW_ELECTION_TIMEOUT: Duration = Duration::from_secs(30);
+const FIRST_LINK_TIMEOUT: Duration = Duration::from_secs(1);
 /// A link is renewed this often, and at once when a lease is released.
 const RENEW_EVERY: Duration = Duration::from_millis(100);
 pub(crate) const RETRY_PAUSE: Duration = Duration::from_millis(20);
 /// A leader that is only starved is replaced within this time.
-const LONGEST_SILENCE: Duration = Duration::from_secs(20);
+const MAX_SILENCE: Duration = Duration::from_secs(20);
 /// While an election is under way, a silent leader is waited for only this long.
 const SILENCE_IN_ELECTION: Duration = Duration::from_secs(3);
 
@@ -110,10 +110,10 @@ impl Locator {
     /// Returns when it is no use to go on waiting for a leader.
     async fn election_overdue(&self) {
         let last_term = self.link.borrow().as_ref().map_or(Term(0), |link| link.term);
-        let _or_it_never_ends = timeout(SLOW_ELECTION_PATIENCE, async {
-            sleep(ELECTION_PATIENCE).await;
+        let _or_it_never_ends = timeout(SLOW_ELECTION_TIMEOUT, async {
+            sleep(ELECTION_TIMEOUT).await;
             while self.coordinator.has_majority_after(last_term).await {
-                sleep(ELECTION_PATIENCE).await;
+                sleep(ELECTION_TIMEOUT).await;
             }
         })
         .await;
@@ -126,7 +126,7 @@ impl Locator {
         }
         // A process that has only just started learns the verdict as its first link opens.
         let mut links = self.link.subscribe();
-        let _ = timeout(FIRST_LINK_PATIENCE, links.wait_for(Option::is_some)).await;
+        let _ = timeout(FIRST_LINK_TIMEOUT, links.wait_for(Option::is_some)).await;
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
         if self.link.borrow().as_ref().is_some_and(is_unfit) {
             return Err(host_is_failing());
@@ -246,7 +246,7 @@ impl Locator {
                 sessions: self.leases.sessions(),
                 lock_holders: self.leases.lock_holders(),
             };
-            let Ok(Ok(opened)) = timeout(LONGEST_SILENCE, transport.open(request)).await else {
+            let Ok(Ok(opened)) = timeout(MAX_SILENCE, transport.open(request)).await else {
                 sleep(RETRY_PAUSE).await;
                 continue;
             };
@@ -315,7 +315,7 @@ impl Locator {
 
     fn has_waited_enough(&self, answered_at: Instant) -> bool {
         let is_electing = matches!(self.coordinator.leadership(), Leadership::Unknown);
-        answered_at.elapsed() > if is_electing { SILENCE_IN_ELECTION } else { LONGEST_SILENCE }
+        answered_at.elapsed() > if is_electing { SILENCE_IN_ELECTION } else { MAX_SILENCE }
     }
 }
 

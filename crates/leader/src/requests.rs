@@ -9,7 +9,7 @@ use admission::{Demand, Recall, Ticket};
 use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::catalog::{Position, Role, Run, Table};
 use model::version::{self, FormatVersion};
 use model::{
@@ -24,7 +24,7 @@ use crate::sequences::{CounterOperation, SequenceRef};
 use crate::server::{News, Server};
 
 /// No statement needs more ids of one kind.
-const MOST_IDS: usize = 1 << 20;
+const MAX_IDS: usize = 1 << 20;
 
 /// A call over an open link.
 pub(crate) trait Request: Call {
@@ -46,7 +46,7 @@ macro_rules! requests {
             impl Call for $name {
                 type Reply = $reply;
                 const NAME: &'static str = $wire_name;
-                const LANE: Lane = Lane::Control;
+                const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
                 const CANCELLABLE: bool = true;
             }
 
@@ -115,7 +115,7 @@ pub(crate) struct Opened {
 impl Call for OpenLink {
     type Reply = Opened;
     const NAME: &'static str = "leader.open_link";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 impl OpenLink {
@@ -223,19 +223,19 @@ requests! {
         Ok(txn)
     }
 
-    /// The reply says whether the lock was granted within `patience`. The session would give up `spare` to end a deadlock.
-    "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, patience: Option<Duration>, spare: Vec<ObjectId> }
+    /// The reply says whether the lock was granted within `timeout`. The session would give up `spare` to end a deadlock.
+    "leader.lock": Lock { txn: TxnId, object: Lockable, mode: LockMode, timeout: Option<Duration>, spare: Vec<ObjectId> }
         -> bool = |_, table| {
         let transaction = table.transaction(txn)?;
         let transaction = transaction.read().await;
         let transaction = transaction.as_ref().ok_or_else(transaction_lost)?;
-        if patience == Some(Duration::ZERO) {
+        if timeout == Some(Duration::ZERO) {
             return Ok(transaction.try_lock(object, mode));
         }
         transaction.offer(spare);
         // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
         let granted = tokio::task::unconstrained(transaction.lock(object, mode));
-        Ok(tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
+        Ok(tokio::time::timeout(timeout.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
     }
 
     /// Says that two transactions are of one session. A late one is refused, because `txn` has ended.
@@ -253,7 +253,7 @@ requests! {
 
     "leader.fresh_ids": GetFreshIds { txn: TxnId, counts: IdCounts } -> FreshIds = |server, table| {
         table.transaction(txn)?;
-        if counts.storages.max(counts.objects).max(counts.roles) > MOST_IDS {
+        if counts.storages.max(counts.objects).max(counts.roles) > MAX_IDS {
             return Err(SqlError::corrupted("a statement needs too many ids"));
         }
         let leader = &server.leader;
@@ -298,23 +298,23 @@ requests! {
         operation: CounterOperation,
         txn: Option<TxnId>,
         session: Option<TxnId>,
-        patience: Option<Duration>
+        timeout: Option<Duration>
     } -> (Vec<Run>, Position) = |server, table| {
         let _own_transaction = match (&sequence, operation) {
             (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
             // A standby could not name its transaction, so no deadlock of this wait would be found.
             _ if !version::allows(FormatVersion::V3) => None,
-            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn, session, patience).await?,
+            (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn, session, timeout).await?,
         };
         server.counters.run(sequence, operation, txn, &table.ended).await
     }
 
-    "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
-        server.leader.compact(&table, Caller { session, patience }).await
+    "leader.compact": Compact { table: Arc<Table>, session: Option<TxnId>, timeout: Option<Duration> } -> () = |server, _| {
+        server.leader.compact(&table, Caller { session, timeout }).await
     }
 
-    "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId>, patience: Option<Duration> } -> () = |server, _| {
-        server.leader.cluster(&table, Caller { session, patience }).await
+    "leader.cluster": Cluster { table: Arc<Table>, session: Option<TxnId>, timeout: Option<Duration> } -> () = |server, _| {
+        server.leader.cluster(&table, Caller { session, timeout }).await
     }
 
     /// As with [`Commit`], only the inner result is the outcome.
@@ -330,26 +330,26 @@ async fn keep_definition(
     sequence: ObjectId,
     txn: Option<TxnId>,
     session: Option<TxnId>,
-    patience: Option<Duration>,
+    timeout: Option<Duration>,
 ) -> Result<Option<Transaction>> {
     // A query may outlast its transaction, as that of a cursor does.
     if let Some(Ok(transaction)) = txn.map(|txn| table.transaction(txn))
         && let Some(transaction) = &*transaction.read().await
     {
-        return lock_sequence(transaction, sequence, patience).await.map(|()| None);
+        return lock_sequence(transaction, sequence, timeout).await.map(|()| None);
     }
     let transaction = server.leader.begin();
     if !transaction.try_lock(sequence.into(), LockMode::Append) {
         session.inspect(|session| transaction.pair_with(*session));
-        lock_sequence(&transaction, sequence, patience).await?;
+        lock_sequence(&transaction, sequence, timeout).await?;
     }
     Ok(Some(transaction))
 }
 
-async fn lock_sequence(transaction: &Transaction, sequence: ObjectId, patience: Option<Duration>) -> Result<()> {
+async fn lock_sequence(transaction: &Transaction, sequence: ObjectId, timeout: Option<Duration>) -> Result<()> {
     let granted = tokio::task::unconstrained(transaction.lock(sequence, LockMode::Append));
     let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
-    tokio::time::timeout(patience.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
+    tokio::time::timeout(timeout.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
 }
 
 async fn find_routes(

@@ -22,12 +22,12 @@ use crate::LockFence;
 use crate::lease_table::link_lost;
 
 /// As many as PostgreSQL reserves.
-const LEAST_RESERVE: u64 = 32;
+const MIN_RESERVE: u64 = 32;
 /// More than any batch has rows.
-const MOST_AT_ONCE: u64 = 1 << 20;
-const MOST_RESERVE: u64 = 1 << 24;
+const MAX_AT_ONCE: u64 = 1 << 20;
+const MAX_RESERVE: u64 = 1 << 24;
 /// More unused counters than this are left for later commits, so that no record grows too large.
-const MOST_REMOVED_AT_ONCE: usize = 1000;
+const MAX_REMOVED_AT_ONCE: usize = 1000;
 /// A failover skips at most one in so many of a sequence's values, unless that is less than the least reserve.
 const RESERVES_IN_A_SEQUENCE: u128 = 1024;
 
@@ -58,12 +58,12 @@ pub(crate) struct Counters {
 
 /// Who uses a sequence, and so may have to wait for another's ALTER SEQUENCE.
 #[derive(Clone, Copy, Default, PartialEq)]
-pub struct Drawer {
+pub struct SequenceCaller {
     pub txn: Option<TxnId>,
     /// The holder of its advisory locks.
     pub session: Option<TxnId>,
     /// Its `lock_timeout`.
-    pub patience: Option<Duration>,
+    pub timeout: Option<Duration>,
     /// Those of `txn` and `session`. No rollback undoes a move of a sequence, so none may be made without their locks.
     pub fences: [Option<LockFence>; 2],
 }
@@ -108,7 +108,7 @@ impl Counters {
         link_ended: &CancellationToken,
     ) -> Result<(Vec<Run>, Position)> {
         let is_malformed = matches!(&sequence, SequenceRef::Own(own) if own.options.increment == 0 || own.options.min >= own.options.max);
-        if is_malformed || matches!(operation, CounterOperation::Advance(count) if count > MOST_AT_ONCE) {
+        if is_malformed || matches!(operation, CounterOperation::Advance(count) if count > MAX_AT_ONCE) {
             return Err(SqlError::corrupted("a request for a sequence's values is out of bounds"));
         }
         if let (SequenceRef::Own(own), Some(txn)) = (&sequence, txn) {
@@ -206,19 +206,19 @@ impl Counters {
 fn remove_orphans(catalog: &Catalog, is_used: impl Fn(ObjectId) -> bool) -> Vec<CatalogChange> {
     let is_orphan = |id| catalog.sequence(id).is_none() && !is_used(id);
     let orphans = catalog.counters().filter(|counter| is_orphan(counter.sequence));
-    orphans.take(MOST_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    orphans.take(MAX_REMOVED_AT_ONCE).map(|counter| CatalogChange::SetCounter(counter, None)).collect()
 }
 
 /// Takes some of the counters whose transactions have ended, and leaves the others for a later call.
 fn take_ended(provisional: &mut BTreeMap<Counter, TxnId>, has_ended: impl Fn(TxnId) -> bool) -> Vec<Counter> {
     let ended = provisional.extract_if(.., |_, txn| has_ended(*txn));
-    ended.take(MOST_REMOVED_AT_ONCE).map(|(counter, _)| counter).collect()
+    ended.take(MAX_REMOVED_AT_ONCE).map(|(counter, _)| counter).collect()
 }
 
 /// How many values to reserve beyond those that are wanted now.
 fn reserve(options: &SequenceOptions, given: u64) -> u64 {
-    let most = (options.length() / RESERVES_IN_A_SEQUENCE).min(MOST_RESERVE.into()) as u64;
-    given.min(most).max(LEAST_RESERVE)
+    let most = (options.length() / RESERVES_IN_A_SEQUENCE).min(MAX_RESERVE.into()) as u64;
+    given.min(most).max(MIN_RESERVE)
 }
 
 #[cfg(test)]

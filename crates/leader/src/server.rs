@@ -32,9 +32,9 @@ const CHECK_INTERVAL: Duration = Duration::from_millis(500);
 /// it takes to declare a primary lost.
 const MISSED_CHECKS: u32 = 3;
 /// It loses it after this long even if its control threads still answer.
-const LONGEST_SILENCE: Duration = Duration::from_secs(25);
+const MAX_SILENCE: Duration = Duration::from_secs(25);
 /// How long inherited advisory locks are kept for a coordinator that has not opened a link.
-const CLAIM_PATIENCE: Duration = Duration::from_secs(10);
+const CLAIM_TIMEOUT: Duration = Duration::from_secs(10);
 /// Renewals come with every query, and share news that is no older than this.
 const NEWS_LIFETIME: Duration = Duration::from_millis(25);
 /// More queries than a coordinator could number after its last renewal.
@@ -119,7 +119,7 @@ impl Server {
 
     /// Frees the inherited locks of sessions that have ended, or whose coordinator does not come.
     pub async fn free_unclaimed_locks(&self) -> Infallible {
-        let deadline = Instant::now() + CLAIM_PATIENCE;
+        let deadline = Instant::now() + CLAIM_TIMEOUT;
         while Instant::now() < deadline && !self.unclaimed.lock().is_empty() {
             let have_all_come = coordinator_ids().all(|id| self.table_of(id).is_some());
             // A link claims its locks a moment after it is opened.
@@ -183,7 +183,7 @@ impl Server {
             let Some(table) = self.table_of(standby) else { continue };
             let is_late = table.renewed_at().elapsed() > CHECK_INTERVAL;
             missed = if is_late && !self.leader.hears_from(standby).await { missed + 1 } else { 0 };
-            if missed < MISSED_CHECKS && table.renewed_at().elapsed() < LONGEST_SILENCE {
+            if missed < MISSED_CHECKS && table.renewed_at().elapsed() < MAX_SILENCE {
                 continue;
             }
             tracing::info!("coordinator {standby} is silent, so its sessions lose their locks and open writes");

@@ -28,7 +28,7 @@ use crate::requests::{Begin, Commit, GetFreshIds, Lock, Pair, ReleaseLocks, Requ
 use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 
 /// How long a commit whose answer was lost waits for some leader to say what became of it.
-const RESOLUTION_PATIENCE: Duration = Duration::from_secs(10);
+const RESOLUTION_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// A request that fails later than this had reached the leader.
 pub(crate) const LONG_WAIT: Duration = Duration::from_secs(5);
@@ -157,10 +157,10 @@ impl Transaction {
         }
     }
 
-    /// Waits its turn, and returns whether that came within `patience`. It fails with 40P01 if it would deadlock.
+    /// Waits its turn, and returns whether that came within `timeout`. It fails with 40P01 if it would deadlock.
     /// Dropping the future leaves the queue.
-    pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode, patience: Option<Duration>) -> Result<bool> {
-        self.lock_sparing(object.into(), mode, patience, &[]).await
+    pub async fn lock(&self, object: impl Into<Lockable>, mode: LockMode, timeout: Option<Duration>) -> Result<bool> {
+        self.lock_sparing(object.into(), mode, timeout, &[]).await
     }
 
     /// The same for a session that can give up the `spare` locks. It is the one to get 40P01 if that would end a deadlock.
@@ -168,10 +168,10 @@ impl Transaction {
         &self,
         object: Lockable,
         mode: LockMode,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
         spare: &[ObjectId],
     ) -> Result<bool> {
-        let request = || Lock { link: self.link.id, txn: self.id, object, mode, patience, spare: spare.to_vec() };
+        let request = || Lock { link: self.link.id, txn: self.id, object, mode, timeout, spare: spare.to_vec() };
         let is_granted = self.ask(request).await?;
         if is_granted {
             self.locks.lock().add(object, mode);
@@ -230,7 +230,7 @@ impl Transaction {
             Err(CallError::NotSent(_)) => return Err(transaction_lost()),
             Err(CallError::Lost(_) | CallError::Refused(_)) => outcome_unknown(self.id),
         };
-        match timeout(RESOLUTION_PATIENCE, self.await_outcome()).await {
+        match timeout(RESOLUTION_TIMEOUT, self.await_outcome()).await {
             Ok(Ok(TxnStatus::Committed)) => Ok(()),
             Ok(Ok(TxnStatus::Aborted)) => Err(transaction_lost()),
             _ => Err(doubt),

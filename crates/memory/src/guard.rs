@@ -40,7 +40,7 @@ const STRIDE: usize = 256 << 10;
 const OVERHEAD_BYTES: usize = 10 << 20;
 const WORTH_A_PURGE_BYTES: usize = 4 << 20;
 /// However far off the cap is, the heap is purged each time that it has grown by this much.
-const MOST_GROWTH_BYTES: usize = 192 << 20;
+const MAX_GROWTH_BYTES: usize = 192 << 20;
 const IDLE_LOOK_EVERY: Duration = Duration::from_secs(1);
 /// A process is at rest after this many looks at which it had no query.
 const LOOKS_BEFORE_REST: u64 = 2;
@@ -50,7 +50,7 @@ const LOOKS_BETWEEN_BUSY_PURGES: u64 = 120;
 const CAP_PER_THREAD_CACHES: usize = 8;
 const OVERDRAFT_PER_ROOM: usize = 4;
 /// When there is no room at all, a query with little or no overdraft waits so many times for the others to let go.
-const MOST_PAUSES: usize = 100;
+const MAX_PAUSES: usize = 100;
 const PAUSE: Duration = Duration::from_millis(2);
 
 #[global_allocator]
@@ -205,7 +205,7 @@ impl ResidentLimits {
             let footprint = self.beside_heap.load(Relaxed) + heap::committed_bytes() + admitted;
             (footprint + bytes <= self.wait_above).then_some(admitted + bytes)
         };
-        for _ in 0..MOST_PAUSES {
+        for _ in 0..MAX_PAUSES {
             if allocations.is_cancelled() || bytes > self.cap_bytes {
                 return false;
             }
@@ -229,7 +229,7 @@ impl ResidentLimits {
     }
 
     fn has_grown_much(&self) -> bool {
-        heap::committed_bytes() > self.heap_after_purge.load(Relaxed) + MOST_GROWTH_BYTES
+        heap::committed_bytes() > self.heap_after_purge.load(Relaxed) + MAX_GROWTH_BYTES
     }
 
     fn take_turn(&self) -> MutexGuard<'_, ()> {

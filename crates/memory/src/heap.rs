@@ -21,7 +21,7 @@ static OPTIONS: &[u8; 79] = b"narenas:1,thp:never,oversize_threshold:0,dirty_dec
 /// What a thread's cache holds if it has one block of each size that is over a kilobyte, and ten of each other.
 const BYTES_PER_CACHE_SLOT: usize = 256 << 10;
 /// jemalloc's own choice.
-const MOST_CACHE_SLOTS: usize = 20;
+const MAX_CACHE_SLOTS: usize = 20;
 
 static COMMITTED: AtomicIsize = AtomicIsize::new(0);
 static USUAL_HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -75,7 +75,7 @@ pub(crate) fn take_charge() {
 
 /// Has the calling thread keep no more than about so many bytes of freed blocks to itself. No purge reaches those.
 pub(crate) fn limit_thread_cache(bytes: usize) {
-    let slots = (bytes / BYTES_PER_CACHE_SLOT).clamp(1, MOST_CACHE_SLOTS);
+    let slots = (bytes / BYTES_PER_CACHE_SLOT).clamp(1, MAX_CACHE_SLOTS);
     let limits = CString::new(format!("1-1024:{}|1025-32768:{slots}", 10 * slots)).expect("there is no NUL in it");
     // SAFETY: the control takes a C string, and reads it only during the call.
     unsafe { write(c"thread.tcache.ncached_max.write", limits.as_ptr()) };

@@ -4,7 +4,7 @@
 //! points*. At one of them, every few milliseconds:
 //!
 //! 1. It asks whoever is [`watching`] whether it is still wanted. If not, it is unwound as by a [`crate::refusal`].
-//! 2. If it has used up its pool's patience, its thread *leaves the pool*, which starts another in its place.
+//! 2. If it has used up its pool's timeout, its thread *leaves the pool*, which starts another in its place.
 //! 3. Threads that have left take [`crate::turns`], so that only a few compute at once, however many there are.
 //!
 //! Invariant: a thread that waits for a turn holds no freed pages, and the process has room for its stack and its blocks.
@@ -30,7 +30,7 @@ const ORDINARY_STACK_BYTES: usize = 2 << 20;
 /// Threads that many tasks share.
 pub trait ThreadPool {
     /// The processor time for which one task may keep a thread.
-    fn patience(&self) -> Duration;
+    fn timeout(&self) -> Duration;
     /// Has another thread do the calling thread's share, unless one already does, and then calls `wait`.
     fn leave(&self, wait: &mut dyn FnMut());
 }
@@ -194,7 +194,7 @@ fn with_stretch(work: impl FnOnce(&Stretch) -> Result<()>) -> Result<()> {
 impl Stretch<'_> {
     fn take_turn_if_due(&self, payers_bytes: usize) -> Result<()> {
         let mut turn = self.turn.borrow_mut();
-        if !turn.as_ref().map_or_else(|| self.has_used_up_patience(), Turn::is_over) {
+        if !turn.as_ref().map_or_else(|| self.has_timed_out(), Turn::is_over) {
             return Ok(());
         }
         let turn = turn.get_or_insert_with(Turn::new);
@@ -205,11 +205,11 @@ impl Stretch<'_> {
         outcome
     }
 
-    fn has_used_up_patience(&self) -> bool {
+    fn has_timed_out(&self) -> bool {
         let now = clock(libc::CLOCK_THREAD_CPUTIME_ID);
         let first = self.first_look.get().unwrap_or(now);
         self.first_look.set(Some(first));
-        now - first >= self.pool.patience()
+        now - first >= self.pool.timeout()
     }
 
     fn reserve_for_waiting(&self, payers_bytes: usize, is_brief: bool) -> Result<Reservation> {
@@ -268,7 +268,7 @@ mod tests {
     }
 
     impl ThreadPool for Pool {
-        fn patience(&self) -> Duration {
+        fn timeout(&self) -> Duration {
             Duration::from_millis(1)
         }
 

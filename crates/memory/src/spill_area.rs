@@ -14,9 +14,9 @@ use crate::disk_watch::{DiskWork, lacks_descriptors, note_failure, watched};
 use crate::spill_extents::Descriptors;
 use crate::spill_quota::SpillQuota;
 
-const LEAST_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
+const MIN_BYTES_FOR_A_TRIAL: u64 = 32 << 20;
 /// One statement may need this many files at once, on the copies of one host.
-const LEAST_FREE_INODES: u64 = 64;
+const MIN_FREE_INODES: u64 = 64;
 
 /// The folder that a process spills in.
 pub(crate) struct SpillArea {
@@ -98,12 +98,12 @@ impl SpillArea {
 }
 
 fn lacks_bytes(disk: &Statvfs) -> bool {
-    disk.blocks_available() * disk.fragment_size() < LEAST_BYTES_FOR_A_TRIAL
+    disk.blocks_available() * disk.fragment_size() < MIN_BYTES_FOR_A_TRIAL
 }
 
 /// Some file systems do not count their inodes.
 fn lacks_inodes(disk: &Statvfs) -> bool {
-    disk.files() > 0 && disk.files_available() < LEAST_FREE_INODES
+    disk.files() > 0 && disk.files_available() < MIN_FREE_INODES
 }
 
 fn is_disk_failure(error: &io::Error) -> bool {

@@ -22,7 +22,7 @@ use crate::charge_to_process;
 /// The rest of a process's limit is for its sockets and data files.
 const LIMIT_PER_BUDGET: u64 = 4;
 /// Each also takes an inode.
-const LARGEST_BUDGET: u64 = 16 << 10;
+const MAX_BUDGET: u64 = 16 << 10;
 const FIRST_EXTENT_BYTES: u64 = 4096;
 const DOUBLINGS: usize = 16;
 
@@ -36,7 +36,7 @@ pub(crate) struct Descriptors {
 impl Descriptors {
     pub fn new() -> Descriptors {
         let limit = getrlimit(Resource::RLIMIT_NOFILE).map_or(0, |(limit, _)| limit);
-        Descriptors::with_budget((limit / LIMIT_PER_BUDGET).min(LARGEST_BUDGET) as usize)
+        Descriptors::with_budget((limit / LIMIT_PER_BUDGET).min(MAX_BUDGET) as usize)
     }
 
     fn with_budget(budget: usize) -> Descriptors {

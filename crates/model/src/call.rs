@@ -5,9 +5,9 @@ use crate::codec::{Format, Message, Samples};
 /// `host:port`.
 pub type Address = String;
 
-/// Each lane has its own connection to a peer, so a heartbeat or a cancel never queues behind bulk data.
+/// Each traffic class has its own connection to a peer, so a heartbeat or a cancel never queues behind bulk data.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
-pub enum Lane {
+pub enum TrafficClass {
     /// Heartbeats, votes and commits: small and urgent.
     Control,
     /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
@@ -27,7 +27,7 @@ pub trait Call: Message + Send + 'static {
     type Reply: Format + Send + 'static;
     /// Unique among calls; it names the handler on the wire.
     const NAME: &'static str;
-    const LANE: Lane;
+    const TRAFFIC_CLASS: TrafficClass;
     /// Whether the handler is dropped when the caller gives up or is lost. Otherwise it runs to its end.
     const CANCELLABLE: bool = false;
     /// Whether it is made only of a peer that has said that it answers it, and so need not wait for the cluster version.

@@ -45,8 +45,8 @@ pub const FOUNDING_LAYOUT_VERSION: u64 = 1;
 const PORTS_PER_COORDINATOR: u16 = 4;
 const HOST_PROCESS_OFFSET: u16 = 2 * PORTS_PER_COORDINATOR;
 const FIRST_SLOT_OFFSET: u16 = HOST_PROCESS_OFFSET + 1;
-const MOST_SEGMENTS_PER_HOST: u16 = 64;
-const LEAST_MEMORY: ByteSize = ByteSize(64 << 20);
+const MAX_SEGMENTS_PER_HOST: u16 = 64;
+const MIN_MEMORY: ByteSize = ByteSize(64 << 20);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -225,8 +225,8 @@ impl ClusterConfig {
         if self.hosts.len() * usize::from(self.segments_per_host) > usize::from(u16::MAX) {
             return Err(invalid("a cluster can have at most 65535 segments"));
         }
-        if self.segment_memory.min(self.coordinator_memory) < LEAST_MEMORY {
-            return Err(invalid(format!("a process needs a memory cap of at least {LEAST_MEMORY}")));
+        if self.segment_memory.min(self.coordinator_memory) < MIN_MEMORY {
+            return Err(invalid(format!("a process needs a memory cap of at least {MIN_MEMORY}")));
         }
         if self.threads_per_segment == Some(0) {
             return Err(invalid("threads_per_segment must be at least 1"));
@@ -247,10 +247,10 @@ impl ClusterConfig {
     }
 
     fn validate_segments_per_host(&self) -> Result<()> {
-        if (1..=MOST_SEGMENTS_PER_HOST).contains(&self.segments_per_host) {
+        if (1..=MAX_SEGMENTS_PER_HOST).contains(&self.segments_per_host) {
             return Ok(());
         }
-        Err(invalid(format!("a host must have between 1 and {MOST_SEGMENTS_PER_HOST} segments")))
+        Err(invalid(format!("a host must have between 1 and {MAX_SEGMENTS_PER_HOST} segments")))
     }
 
     fn validate_hosts(&self) -> Result<()> {

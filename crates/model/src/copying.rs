@@ -20,7 +20,7 @@ use crate::vocabulary::{Vocabulary, is_worth_keeping};
 use crate::{Result, SqlError, SqlState};
 
 /// A string up to this long is copied without a call.
-const LONGEST_STRIDE: usize = 64;
+const MAX_STRIDE: usize = 64;
 
 pub type Run<'a> = (&'a ArrayRef, Range<usize>);
 
@@ -173,15 +173,15 @@ fn take_strings<T: ByteArrayType<Offset = i32>>(
     check_length(total)?;
 
     // A small dictionary's strings are all near its end, where no whole stride could be read.
-    let is_small = strings.value_data().len() <= 16 * LONGEST_STRIDE;
-    let padded = is_small.then(|| [strings.value_data(), &[0; LONGEST_STRIDE]].concat());
+    let is_small = strings.value_data().len() <= 16 * MAX_STRIDE;
+    let padded = is_small.then(|| [strings.value_data(), &[0; MAX_STRIDE]].concat());
     let source = padded.as_deref().unwrap_or(strings.value_data());
     // SAFETY: the spans are of strings of `source`, or empty, and `total` is the sum of their lengths.
     let (ends, bytes) = unsafe {
         match spans.iter().fold(0, |longest, span| longest.max(span.length())) {
             ..=16 => copy_spans::<16>(source, &spans, total),
             17..=32 => copy_spans::<32>(source, &spans, total),
-            _ => copy_spans::<LONGEST_STRIDE>(source, &spans, total),
+            _ => copy_spans::<MAX_STRIDE>(source, &spans, total),
         }
     };
     // SAFETY: each pair of `ends` marks off one whole string of `strings`, or none.
@@ -209,7 +209,7 @@ impl Span {
 ///
 /// # Safety
 /// Each span lies within `source`, and they are `total` bytes together. None is longer than `STRIDE`, unless that is
-/// [`LONGEST_STRIDE`].
+/// [`MAX_STRIDE`].
 unsafe fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: usize) -> (Vec<i32>, Vec<u8>) {
     /// Kept apart, or the compiler merges the two copies below into one call of `memcpy`.
     #[inline(never)]
@@ -228,7 +228,7 @@ unsafe fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: 
         let length = span.length() as usize;
         // SAFETY: `filled` never passes `total`, so there is room for a stride or for this string.
         unsafe {
-            if start < whole_strides_below && (STRIDE < LONGEST_STRIDE || length <= STRIDE) {
+            if start < whole_strides_below && (STRIDE < MAX_STRIDE || length <= STRIDE) {
                 room.add(filled).copy_from_nonoverlapping(source.as_ptr().add(start), STRIDE);
             } else {
                 copy_exactly(source.as_ptr().add(start), room.add(filled), length);
@@ -254,7 +254,7 @@ impl<'a> LongStrings<'a> {
     pub fn of(arrays: impl Iterator<Item = Option<&'a ArrayRef>>) -> Option<Self> {
         let arrays: Vec<&StringArray> = arrays.map(|array| array?.as_string_opt()).collect::<Option<_>>()?;
         let rows = arrays.iter().map(|array| array.len()).sum();
-        if arrays.iter().map(|array| flat_bytes(array)).sum::<usize>() < rows * LONGEST_STRIDE {
+        if arrays.iter().map(|array| flat_bytes(array)).sum::<usize>() < rows * MAX_STRIDE {
             return None;
         }
         let mut strings = Vec::with_capacity(rows);

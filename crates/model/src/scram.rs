@@ -16,12 +16,12 @@ use subtle::ConstantTimeEq;
 use crate::{Result, SqlError, SqlState};
 
 pub const MECHANISM: &str = "SCRAM-SHA-256";
-pub const MOST_PASSWORD_BYTES: usize = 1024;
+pub const MAX_PASSWORD_BYTES: usize = 1024;
 /// PostgreSQL's.
 const ITERATIONS: u32 = 4096;
 /// A role chooses its own verifier, and the console does this much work to log in with its password.
-const MOST_ITERATIONS: u32 = 1 << 20;
-const MOST_SALT_BYTES: usize = 256;
+const MAX_ITERATIONS: u32 = 1 << 20;
+const MAX_SALT_BYTES: usize = 256;
 
 pub type Key = [u8; 32];
 pub type Salt = [u8; 16];
@@ -93,8 +93,8 @@ impl FromStr for Verifier {
             let ((iterations, salt), (stored, server)) = (stretching.split_once(':')?, keys.split_once(':')?);
             let bytes = |text| BASE64_STANDARD.decode(text).ok();
             Some(Self {
-                iterations: iterations.parse().ok().filter(|count| (1..=MOST_ITERATIONS).contains(count))?,
-                salt: bytes(salt).filter(|salt| (1..=MOST_SALT_BYTES).contains(&salt.len()))?,
+                iterations: iterations.parse().ok().filter(|count| (1..=MAX_ITERATIONS).contains(count))?,
+                salt: bytes(salt).filter(|salt| (1..=MAX_SALT_BYTES).contains(&salt.len()))?,
                 stored_key: bytes(stored)?.try_into().ok()?,
                 server_key: bytes(server)?.try_into().ok()?,
             })

@@ -13,17 +13,17 @@ use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array};
 use crate::copying::look_up;
 use crate::dictionary::{DictionaryValues, TextDictionary};
 
-pub const MOST_WORDS: usize = 1024;
+pub const MAX_WORDS: usize = 1024;
 /// This bounds how much larger rows become when they are spelled out after all.
-const LONGEST_WORD: i32 = 64;
-const MOST_BYTES: usize = 48 << 10;
+const MAX_WORD: i32 = 64;
+const MAX_BYTES: usize = 48 << 10;
 
 /// Whether a dictionary's values are few and short enough to travel with so many rows.
 pub fn is_worth_keeping(values: &ArrayRef, rows: usize) -> bool {
     let offsets = values.as_string::<i32>().value_offsets();
-    (1..=MOST_WORDS.min(rows / 4)).contains(&values.len())
-        && values.get_buffer_memory_size() <= MOST_BYTES
-        && offsets.iter().zip(&offsets[1..]).all(|(start, end)| end - start <= LONGEST_WORD)
+    (1..=MAX_WORDS.min(rows / 4)).contains(&values.len())
+        && values.get_buffer_memory_size() <= MAX_BYTES
+        && offsets.iter().zip(&offsets[1..]).all(|(start, end)| end - start <= MAX_WORD)
 }
 
 #[derive(Default)]

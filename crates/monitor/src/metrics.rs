@@ -2,7 +2,7 @@
 //!
 //! Nothing is pushed and nothing is sampled, so queries pay nothing to be monitored and an idle cluster stays quiet.
 //!
-//! Invariant: a process that is dead or paused delays an answer by at most [`PATIENCE`], and its metrics are left out.
+//! Invariant: a process that is dead or paused delays an answer by at most [`TIMEOUT`], and its metrics are left out.
 //! Sizes of tables are the exception, since a part of one would be a wrong answer: they wait for a failover, or fail.
 
 use std::collections::HashMap;
@@ -24,7 +24,7 @@ use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 use crate::ListQueries;
 use crate::sessions::SessionRegistry;
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 /// Bounds the answers in the coordinator's memory at once.
 const CONCURRENT_MEASUREMENTS: usize = 32;
 /// A measurement is tried once, and once more after a failover.
@@ -99,7 +99,7 @@ impl Monitor {
     }
 
     async fn ask<C: Call>(&self, address: &str, question: &C) -> Option<C::Reply> {
-        tokio::time::timeout(PATIENCE, self.network.call(address, question)).await.ok()?.ok()
+        tokio::time::timeout(TIMEOUT, self.network.call(address, question)).await.ok()?.ok()
     }
 
     /// The coordinators, and then the copies in the order of their segments.
@@ -200,7 +200,7 @@ impl Monitor {
             tokio::select! {
                 slices = self.network.call(&route.address, &call) => match slices.map_err(SqlError::from) {
                     // The leader may not know yet that it is lost.
-                    Err(error) if error.retry == model::Retry::AfterInterruption => tokio::time::sleep(PATIENCE).await,
+                    Err(error) if error.retry == model::Retry::AfterInterruption => tokio::time::sleep(TIMEOUT).await,
                     slices => return Ok((segment, slices?)),
                 },
                 () = view.leader.route_lost(segment, &route) => {}

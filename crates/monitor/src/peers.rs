@@ -2,7 +2,7 @@
 //!
 //! Each coordinator knows only its own. When somebody looks, it asks the others, and waits for those that have a link to the leader.
 //!
-//! Invariant: a coordinator that is dead or paused delays an answer by at most [`PATIENCE`], and is left out of it.
+//! Invariant: a coordinator that is dead or paused delays an answer by at most [`TIMEOUT`], and is left out of it.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -10,13 +10,13 @@ use std::time::Duration;
 use dispatch::{DURATIONS, QueryState, QueryStatus, Total};
 use executor::ListJobs;
 use futures::future::join_all;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, RoleId};
 
 use crate::{Activity, Monitor};
 
 /// Longer than a coordinator waits for its segments.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// Several times as long as it takes to learn from the leader that another coordinator has opened a link.
 const AGE_OF_NEWS: Duration = Duration::from_millis(400);
 
@@ -42,7 +42,7 @@ pub(crate) struct ListSessions;
 impl Call for ListSessions {
     type Reply = Vec<SessionStatus>;
     const NAME: &'static str = "list_sessions";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// Which of the open and the recent queries are wanted, and in how much detail.
@@ -57,7 +57,7 @@ pub struct ListQueries {
 impl Call for ListQueries {
     type Reply = Vec<QueryStatus>;
     const NAME: &'static str = "list_queries";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
 
@@ -67,7 +67,7 @@ impl Call for GetQueryTotals {
     /// In the order of [`total_keys`].
     type Reply = Vec<Total>;
     const NAME: &'static str = "query_totals";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 pub(crate) struct SignalSession {
@@ -78,7 +78,7 @@ pub(crate) struct SignalSession {
 impl Call for SignalSession {
     type Reply = ();
     const NAME: &'static str = "signal_session";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// Each final state, with each position in [`DURATIONS`].
@@ -108,7 +108,7 @@ pub(crate) fn serve(monitor: &Arc<Monitor>) {
 impl Monitor {
     async fn ask_coordinator<C: Call>(&self, id: CoordinatorId, question: &C) -> Option<C::Reply> {
         let address = self.locator.coordinator().config().motion_address(id);
-        tokio::time::timeout(PATIENCE, self.network.call(&address, question)).await.ok()?.ok()
+        tokio::time::timeout(TIMEOUT, self.network.call(&address, question)).await.ok()?.ok()
     }
 
     async fn ask_peers<C: Call>(&self, question: &C) -> Vec<C::Reply> {

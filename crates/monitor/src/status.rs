@@ -7,7 +7,7 @@ use dispatch::QueryState;
 use leader::Event;
 use memory::Broker;
 use model::Result;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use segment_api::{GetProcessHealth, ProcessHealth};
 use tokio::time::timeout;
 
@@ -16,7 +16,7 @@ use crate::metrics::{Monitor, Process};
 
 const EVENTS: usize = 6;
 /// The caller would not wait for a standby that has just been paused. The counts are then left at zero.
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 
 /// This call is sent to the leader, at its [`motion_address`](model::config::ClusterConfig::motion_address).
 pub struct GetLiveStatus;
@@ -24,7 +24,7 @@ pub struct GetLiveStatus;
 impl Call for GetLiveStatus {
     type Reply = LiveStatus;
     const NAME: &'static str = "live_status";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
 
@@ -48,7 +48,7 @@ async fn live_status(monitor: Arc<Monitor>) -> Result<LiveStatus> {
     let leader = monitor.locator.leader().await?;
     let queries = monitor.all_queries(ListQueries { progress: None, only: None });
     let everything = async { tokio::join!(monitor.all_sessions(), queries) };
-    let (processes, everything) = tokio::join!(monitor.processes(&leader), timeout(PATIENCE, everything));
+    let (processes, everything) = tokio::join!(monitor.processes(&leader), timeout(TIMEOUT, everything));
     let (sessions, queries) = everything.unwrap_or_default();
     let count = |wanted| queries.iter().filter(|status| status.state == wanted).count();
     let mut events: Vec<_> = leader.history().events().rev().take(EVENTS).map(|(_, event)| event).collect();

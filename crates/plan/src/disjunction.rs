@@ -5,7 +5,7 @@ use expr::{CompareOp, Expr};
 use crate::physical::JoinKey;
 
 /// Each arm costs an index of the build side.
-const MOST_ARMS: usize = 8;
+const MAX_ARMS: usize = 8;
 
 /// The keys of each arm of a condition that is a disjunction, if every arm has some. The condition can be true only for
 /// a pair of rows whose keys are equal in some arm. The two tests say whether an expression is over that side alone.
@@ -16,8 +16,8 @@ pub fn keys_of_arms(
 ) -> Option<Vec<Vec<JoinKey>>> {
     let arms = match condition {
         _ if condition.is_volatile() => return None,
-        Expr::Or(arms) if arms.len() <= MOST_ARMS => arms.clone(),
-        Expr::InList(sought, items) if items.len() <= MOST_ARMS => {
+        Expr::Or(arms) if arms.len() <= MAX_ARMS => arms.clone(),
+        Expr::InList(sought, items) if items.len() <= MAX_ARMS => {
             items.iter().map(|item| Expr::Compare(CompareOp::Eq, sought.clone(), Box::new(item.clone()))).collect()
         }
         _ => return None,

@@ -8,7 +8,7 @@ use model::Type;
 use crate::logical::{CteId, Logical};
 
 /// Going through so many values takes minutes. A generator of pseudo-random numbers is not meant to come round.
-const LARGEST_MODULUS: u128 = 1_000_000;
+const MAX_MODULUS: u128 = 1_000_000;
 
 /// Which values a column of the step can take, over all rounds.
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -70,7 +70,7 @@ fn range_of(value: &Expr, ranges: &Ranges) -> Range {
 
 fn is_large(modulus: &Expr) -> bool {
     match modulus {
-        Expr::Literal(value, _) => value.as_int().is_some_and(|value| value.unsigned_abs() > LARGEST_MODULUS),
+        Expr::Literal(value, _) => value.as_int().is_some_and(|value| value.unsigned_abs() > MAX_MODULUS),
         Expr::Cast { input, .. } => is_large(input),
         _ => false,
     }

@@ -21,7 +21,7 @@ use model::{SegmentId, Site};
 use crate::physical::Gang;
 
 /// Up to this many segments, the messages that relays save are not worth copying every row twice.
-const MOST_DIRECT: u16 = 32;
+const MAX_DIRECT: u16 = 32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Grid {
@@ -215,7 +215,7 @@ impl Grid {
 
 /// About square, with the last row as full as it can be.
 fn best_width(segments: u16) -> u16 {
-    if segments <= MOST_DIRECT {
+    if segments <= MAX_DIRECT {
         return 1;
     }
     let side = segments.isqrt();

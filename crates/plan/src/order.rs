@@ -26,7 +26,7 @@ pub enum RowOrder {
 }
 
 /// Only the first rows of a longer series can be meant, for a limit or a cursor to take.
-const LONGEST_SORTED_SERIES: u128 = 999_999_999;
+const MAX_SORTED_SERIES: u128 = 999_999_999;
 
 /// Knows the order of a plan's CTEs, and so can tell that of any of its nodes.
 #[derive(Default)]
@@ -221,7 +221,7 @@ impl Series {
         };
         let steps =
             || integer(&self.stop)?.abs_diff(integer(&self.start)?).checked_div(integer(&self.step)?.unsigned_abs());
-        steps().is_some_and(|steps| steps >= LONGEST_SORTED_SERIES)
+        steps().is_some_and(|steps| steps >= MAX_SORTED_SERIES)
     }
 
     /// A key that rises along the series, whichever way it steps.

@@ -104,7 +104,7 @@ pub enum Operator {
         keys: Vec<SortKey>,
         limit: Option<u64>,
     },
-    /// Counts on each site by itself. One that counts nothing is a [valve](Operator::VALVE).
+    /// Counts on each site by itself. One that counts nothing is a [gate](Operator::GATE).
     Limit {
         offset: u64,
         limit: Option<u64>,
@@ -458,9 +458,9 @@ pub enum HotKeys {
 impl Operator {
     /// Lies beneath calls that have effects. The nearest limit, top-N sort or partition top-N above it may keep from them
     /// the rows that it has no use for, since those come in its order.
-    pub const VALVE: Operator = Operator::Limit { offset: 0, limit: None };
+    pub const GATE: Operator = Operator::Limit { offset: 0, limit: None };
 
-    pub fn is_valve(&self) -> bool {
+    pub fn is_gate(&self) -> bool {
         matches!(self, Operator::Limit { offset: 0, limit: None })
     }
 

@@ -24,13 +24,13 @@ use crate::scalar::equal_means_same;
 
 /// Work is kept if each segment's share is expected to take this fraction of a round. On a busy cluster it takes far longer.
 /// Even a single round adds a millisecond or two, which a shorter query would notice.
-const LEAST_SHARE_OF_ROUND: f64 = 0.1;
+const MIN_SHARE_OF_ROUND: f64 = 0.1;
 /// The nanoseconds that the coordinator spends on a row that it keeps.
 const KEPT_ROW_COST: f64 = 200.0;
 /// Keeping rows may cost this fraction of making them.
-const MOST_OVERHEAD: f64 = 0.01;
+const MAX_OVERHEAD: f64 = 0.01;
 /// A checkpoint without rounds helps only if a failure may come after it, so it must not be nearly all of the plan's work.
-const MOST_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
+const MAX_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
 
 /// `costs` has the cost of each motion and all beneath it.
 pub fn add(
@@ -41,7 +41,7 @@ pub fn add(
     environment: &Environment,
 ) -> Result<()> {
     let Some(options) = environment.options.checkpointing else { return Ok(()) };
-    let least_cost = LEAST_SHARE_OF_ROUND * 1e6 * f64::from(options.round_millis) * f64::from(environment.segments);
+    let least_cost = MIN_SHARE_OF_ROUND * 1e6 * f64::from(options.round_millis) * f64::from(environment.segments);
     if !environment.rules().is_enabled(Rule::Checkpoints) || total_cost < least_cost && !options.is_forced {
         return Ok(());
     }
@@ -97,8 +97,8 @@ impl Placer<'_> {
         let cost = self.costs.get(&motion.id).copied().unwrap_or(0.0);
         let scan = driving_scan(motion, receivers);
         let pays = cost >= self.least_cost
-            && motion.estimated_rows * KEPT_ROW_COST <= MOST_OVERHEAD * cost
-            && (scan.is_some() || cost <= MOST_SHARE_WITHOUT_ROUNDS * self.total_cost);
+            && motion.estimated_rows * KEPT_ROW_COST <= MAX_OVERHEAD * cost
+            && (scan.is_some() || cost <= MAX_SHARE_WITHOUT_ROUNDS * self.total_cost);
         if !(pays || self.options.is_forced) || !self.environment.rules().try_fire(Rule::Checkpoints) {
             return Ok(());
         }

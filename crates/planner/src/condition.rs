@@ -7,7 +7,7 @@ use plan::logical::{CteId, JoinKind, Logical};
 use crate::scalar::{ColumnSet, ids, rename, size, substitute};
 
 /// Nested projections could otherwise double a condition at each level.
-const LARGEST: usize = 1000;
+const MAX_SIZE: usize = 1000;
 
 #[derive(Clone, PartialEq)]
 pub struct Condition {
@@ -49,7 +49,7 @@ impl Condition {
         let mut is_usable = !exprs.iter().any(|(_, expr)| expr.stays_in_its_list());
         let mut define = |expr: &mut Expr| {
             *expr = substitute(std::mem::replace(expr, Expr::TRUE), &exprs);
-            is_usable &= size(expr) <= LARGEST;
+            is_usable &= size(expr) <= MAX_SIZE;
         };
         define(&mut self.test);
         self.subqueries.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(&mut define));

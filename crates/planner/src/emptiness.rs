@@ -21,9 +21,9 @@ use crate::rewrite::{contains, prune, writes};
 use crate::scalar::{ColumnSet, as_literal, equal_means_same, ids, rejects_nulls, size, substitute};
 
 /// A join of many tables has too many pairs to try.
-const MOST_PROBES: usize = 500;
+const MAX_PROBES: usize = 500;
 /// Nested projections could double a conjunct at each level. A probe is sound without any of its conjuncts.
-const LARGEST_CONJUNCT: usize = 500;
+const MAX_CONJUNCT: usize = 500;
 
 /// The positions of the inputs that lead from the root to a node.
 type Address = Vec<usize>;
@@ -158,7 +158,7 @@ impl Region {
     /// Spells the conjuncts in the columns of the node beneath.
     fn substitute(&mut self, definitions: &[(Column, Expr)]) {
         let spelled_out = self.conjuncts.drain(..).map(|conjunct| substitute(conjunct, definitions));
-        self.conjuncts = spelled_out.filter(|conjunct| size(conjunct) <= LARGEST_CONJUNCT).collect();
+        self.conjuncts = spelled_out.filter(|conjunct| size(conjunct) <= MAX_CONJUNCT).collect();
     }
 }
 
@@ -193,7 +193,7 @@ impl Finder<'_> {
             conjuncts.iter().any(links).then_some((parts, conjuncts))
         });
         let subtrees = region.inner_nodes.iter().map(|inner| (vec![inner.clone()], Vec::new()));
-        let probes = singles.chain(pairs).chain(subtrees).take(MOST_PROBES - self.probes.len());
+        let probes = singles.chain(pairs).chain(subtrees).take(MAX_PROBES - self.probes.len());
         self.probes.extend(probes.map(|(parts, conjuncts)| Probe { region: address.clone(), parts, conjuncts }));
     }
 

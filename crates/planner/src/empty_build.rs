@@ -12,7 +12,7 @@ use plan::physical::{Gang, Join, Node, Operator};
 use crate::finish::MotionIds;
 
 /// A hash table that is built before a CTE is held while the CTE is computed, so only small ones are.
-const MOST_HELD_ROWS: f64 = 10_000.0;
+const MAX_HELD_ROWS: f64 = 10_000.0;
 
 pub fn mark(root: &mut Node, motions: &mut MotionIds, rules: &Rules) -> Result<()> {
     // The news travels along the tree of all segments, so each must have a part in the statement.
@@ -94,7 +94,7 @@ fn way_to_skippable_reader(mut node: &Node, cte: CteId) -> Option<Vec<usize>> {
             operator if runs_in_rounds(operator) => return found,
             Operator::Join(Join { emptiness_exchange, .. }) if position == 0 => {
                 held_rows += node.inputs[1].estimated_rows;
-                if held_rows > MOST_HELD_ROWS {
+                if held_rows > MAX_HELD_ROWS {
                     return found;
                 }
                 if emptiness_exchange.is_some() {

@@ -19,7 +19,7 @@ use crate::place::hot_fraction;
 use crate::{Planned, cost};
 
 /// The most hot keys that one redistribution is given, since each row is compared with each of them.
-const MOST_HOT_KEYS: usize = 16;
+const MAX_HOT_KEYS: usize = 16;
 /// A count in a sample is taken to be within this many standard deviations of its expected value.
 const DEVIATIONS: f64 = 2.0;
 
@@ -226,7 +226,7 @@ impl Walk<'_> {
         let least = f64::from(self.sensitivity.repeats).max(sampled * hot_fraction(segments));
         let counts = seen.iter().flat_map(|it| it.repeated_keys.iter().copied()).into_grouping_map().sum();
         let hot = counts.into_iter().filter(|(_, count)| f64::from(*count) >= least);
-        let hottest = hot.k_largest_by_key(MOST_HOT_KEYS, |(hash, count)| (*count, *hash));
+        let hottest = hot.k_largest_by_key(MAX_HOT_KEYS, |(hash, count)| (*count, *hash));
         let shares = hottest.map(|(hash, count)| (hash, f64::from(count) / sampled)).collect_vec();
         if let Some((_, largest)) = shares.first() {
             let name = describe(self.planned, node, Gang::All);

@@ -7,7 +7,7 @@ use crate::estimate::default_width;
 use crate::explain::heading;
 
 /// The rest of a larger plan is left out.
-const MOST_NODES: usize = 256;
+const MAX_NODES: usize = 256;
 
 #[derive(Clone, Debug)]
 pub struct OutlineNode {
@@ -28,7 +28,7 @@ pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
     let grid = planned.plan.grid;
     let mut nodes = Vec::new();
     let mut pending = vec![(&planned.plan.root, None, 0, Gang::Coordinator)];
-    while let Some((node, parent, stage, gang)) = pending.pop().filter(|_| nodes.len() < MOST_NODES) {
+    while let Some((node, parent, stage, gang)) = pending.pop().filter(|_| nodes.len() < MAX_NODES) {
         let Node { id, ref operator, ref inputs, estimated_rows, .. } = *node;
         let stage = if let Operator::Motion(motion) = operator { motion.id.0 } else { stage };
         let sites = grid.size(gang);

@@ -22,7 +22,7 @@ use crate::finish::MotionIds;
 use crate::scalar::{filtered_column, widened_column};
 
 /// Fewer rows than this are not worth an operator to filter them.
-const LEAST_INTERMEDIATE_ROWS: f64 = 100_000.0;
+const MIN_INTERMEDIATE_ROWS: f64 = 100_000.0;
 /// A filter may have this many bytes for each row that one site tests against it. Each byte is sent twice by each site.
 pub const FILTER_BYTES_PER_ROW: f64 = 6.0;
 
@@ -111,7 +111,7 @@ impl Connector<'_> {
             from_whole_builds: &self.from_whole_builds,
             rules,
             nodes: &mut self.nodes,
-            least_intermediate_rows: if is_forced { 0.0 } else { LEAST_INTERMEDIATE_ROWS },
+            least_intermediate_rows: if is_forced { 0.0 } else { MIN_INTERMEDIATE_ROWS },
             may_cross,
             is_of_keys,
             is_of_dates: matches!(operands[..], [[_, build]] if build.ty() == Type::Date),

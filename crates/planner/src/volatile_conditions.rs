@@ -23,7 +23,7 @@ use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute};
 use crate::subquery_joins::is_subquery;
 
 /// Nested projections could otherwise double a condition at each level.
-const LARGEST: usize = 1000;
+const MAX_SIZE: usize = 1000;
 
 pub fn place(root: &mut Logical, columns: &Columns, context: &Context) {
     if columns.read_by_volatile_conditions.is_empty() {
@@ -133,7 +133,7 @@ impl Moving {
         let mut define = |expr: &mut Expr| {
             let earlier = size(expr);
             *expr = substitute(std::mem::replace(expr, Expr::TRUE), definitions);
-            fits &= size(expr) <= LARGEST.max(earlier);
+            fits &= size(expr) <= MAX_SIZE.max(earlier);
         };
         self.guards.iter_mut().chain([&mut self.test]).for_each(&mut define);
         for step in &mut self.steps {
@@ -531,7 +531,7 @@ fn conditions_in(mut rows: &Logical) -> Option<Vec<&Expr>> {
 /// The constant columns of the select lists whose rows pass a test, with their values. PostgreSQL puts those in their place.
 fn constants_of(node: &Logical, counts: fn(&Logical) -> bool) -> Vec<(Column, Expr)> {
     let is_constant = |(_, value): &(Column, Expr)| {
-        value.columns().is_empty() && !value.stays_in_its_list() && size(value) <= LARGEST
+        value.columns().is_empty() && !value.stays_in_its_list() && size(value) <= MAX_SIZE
     };
     match node {
         Logical::Values { columns, rows } if rows.len() == 1 => {

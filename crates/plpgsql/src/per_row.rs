@@ -19,7 +19,7 @@ use crate::interpreter;
 use crate::runtime::{Notices, Runtime};
 use crate::settings::Settings;
 
-const DEEPEST_RECURSION: usize = 500;
+const MAX_RECURSION: usize = 500;
 
 thread_local! {
     /// How many calls this thread is inside.
@@ -78,7 +78,7 @@ impl Routines {
             return Err(SqlError::unsupported("calling a function with SECURITY DEFINER or SET for each row"));
         }
         let depth = DEPTH.get();
-        if depth >= DEEPEST_RECURSION {
+        if depth >= MAX_RECURSION {
             return Err(interpreter::too_deep());
         }
         let _restore = Restore(DEPTH.replace(depth + 1));

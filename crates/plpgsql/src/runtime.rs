@@ -17,12 +17,12 @@ use crate::program::Program;
 /// What parsing takes at most for each byte of text, and what the tree keeps.
 const PARSING_BYTES_PER_BYTE: usize = 256;
 const PROGRAM_BYTES_PER_BYTE: usize = 48;
-const MOST_CACHED_PROGRAMS: usize = 256;
+const MAX_CACHED_PROGRAMS: usize = 256;
 /// More than there are tasks whose calls can fail at once.
-const MOST_REMEMBERED_RAISES: usize = 256;
+const MAX_REMEMBERED_RAISES: usize = 256;
 /// A client gets a statement's notices when it ends, so a loop must not be able to fill the process with them.
-const MOST_NOTICES: usize = 2000;
-const LONGEST_NOTICE_BYTES: usize = 1000;
+const MAX_NOTICES: usize = 2000;
+const MAX_NOTICE_BYTES: usize = 1000;
 /// What a notice takes besides its texts.
 const NOTICE_BYTES: usize = 256;
 /// A statement may always keep this much, however short of memory the process is.
@@ -54,7 +54,7 @@ impl Notices {
     }
 
     pub fn push(&self, Notice { severity, report: notice }: &Notice) {
-        let cut = |text: &str| text[..text.floor_char_boundary(LONGEST_NOTICE_BYTES)].to_owned();
+        let cut = |text: &str| text[..text.floor_char_boundary(MAX_NOTICE_BYTES)].to_owned();
         let mut kept = SqlError::new(notice.state, cut(&notice.message));
         kept = notice.detail.iter().fold(kept, |kept, detail| kept.detail(cut(detail)));
         kept = notice.hint.iter().fold(kept, |kept, hint| kept.hint(cut(hint)));
@@ -64,7 +64,7 @@ impl Notices {
         }
         let texts = kept.detail.iter().chain(&kept.hint);
         *bytes += NOTICE_BYTES + kept.message.len() + texts.map(|text| text.len()).sum::<usize>();
-        *is_full = notices.len() == MOST_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
+        *is_full = notices.len() == MAX_NOTICES || !memory.try_hoard(bytes.saturating_sub(UNRESERVED_NOTICE_BYTES));
         notices.push(if *is_full {
             SqlError::new(SqlState::WARNING, "further notices have been left out").into()
         } else {
@@ -119,7 +119,7 @@ impl Runtime {
 
     pub fn note_raised(&self, error: &SqlError) {
         let note = |raised: &mut VecDeque<u64>| {
-            raised.truncate(MOST_REMEMBERED_RAISES - 1);
+            raised.truncate(MAX_REMEMBERED_RAISES - 1);
             raised.push_front(self.hasher.hash_one((error.state, &error.message)));
         };
         note(&mut self.raised.lock());
@@ -189,7 +189,7 @@ impl Runtime {
         _memory.require(PROGRAM_BYTES_PER_BYTE * routine.body.len())?;
         let compiled = Arc::new(Compiled { program, _routine: routine.clone(), _memory });
         let mut programs = self.programs.lock();
-        if programs.len() >= MOST_CACHED_PROGRAMS {
+        if programs.len() >= MAX_CACHED_PROGRAMS {
             programs.clear();
         }
         programs.insert(key, compiled.clone());

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::catalog::Table;
 use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
@@ -54,7 +54,7 @@ impl Heartbeat {
 impl Call for Heartbeat {
     type Reply = Result<Report, Declined>;
     const NAME: &'static str = "heartbeat";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// The copy changed nothing, because the [`Heartbeat`] did not show that its log knows all that the copy holds.
@@ -166,11 +166,11 @@ pub enum Vote {
 impl Call for Prepare {
     type Reply = Vote;
     const NAME: &'static str = "prepare";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
-/// Rewrites some of a table's small, hollow or unsorted files, as the one statement of the transaction in `stamp`.
+/// Rewrites some of a table's small, bloated or unsorted files, as the one statement of the transaction in `stamp`.
 ///
 /// It needs no lock. The transaction must then commit under the lock that UPDATE takes; rows deleted in the meantime
 /// are deleted from the new files too. Each call does a bounded amount, and replies whether it wrote anything.
@@ -189,6 +189,6 @@ pub struct Compact {
 impl Call for Compact {
     type Reply = bool;
     const NAME: &'static str = "compact";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }

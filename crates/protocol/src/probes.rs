@@ -13,14 +13,14 @@ use crate::{ClusterLayout, HEARTBEAT, Place};
 
 /// In a larger cluster only neighbours probe each other: a connection for every pair would keep it from starting.
 /// Any other link is probed once a dial on it has failed.
-const MOST_HOSTS_ALL_PROBED: u16 = 256;
+const MAX_HOSTS_ALL_PROBED: u16 = 256;
 const PROBES_A_HEARTBEAT: u16 = 8;
 /// This limit leaves most of the minute within which service must resume after a link fails.
-const LONGEST_PROBE_INTERVAL: Duration = Duration::from_secs(15);
+const MAX_PROBE_INTERVAL: Duration = Duration::from_secs(15);
 const BANDWIDTH_PROBE_EVERY: Duration = Duration::from_secs(2);
 /// Larger clusters send bandwidth probes less often, by up to the second factor, so that they stay cheap when idle.
 const HOSTS_AT_FULL_RATE: u16 = 8;
-const MOST_BANDWIDTH_PROBE_SLOWDOWN: u16 = 5;
+const MAX_BANDWIDTH_PROBE_SLOWDOWN: u16 = 5;
 
 /// The copies that one copy probes.
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -50,14 +50,14 @@ impl ClusterLayout {
         let neighbours: BTreeSet<HostId> = shared_segments.flatten().map(|home| home.host).collect();
 
         let hosts = self.host_count();
-        let turn = (HEARTBEAT * hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(LONGEST_PROBE_INTERVAL);
+        let turn = (HEARTBEAT * hosts.div_ceil(PROBES_A_HEARTBEAT).into()).min(MAX_PROBE_INTERVAL);
         let bandwidth_probe_interval =
-            BANDWIDTH_PROBE_EVERY * hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MOST_BANDWIDTH_PROBE_SLOWDOWN).into();
+            BANDWIDTH_PROBE_EVERY * hosts.div_ceil(HOSTS_AT_FULL_RATE).min(MAX_BANDWIDTH_PROBE_SLOWDOWN).into();
         let target = |their_homes: &[Place]| {
             let other = their_homes[0].host;
             let prober = |homes: &[Place]| homes[(usize::from(here.host.0) + usize::from(other.0)) % homes.len()];
             let is_neighbour = neighbours.contains(&other);
-            let is_tried = other != here.host && (is_neighbour || hosts <= MOST_HOSTS_ALL_PROBED);
+            let is_tried = other != here.host && (is_neighbour || hosts <= MAX_HOSTS_ALL_PROBED);
             (is_tried && prober(own_homes) == here).then(|| ProbeTarget {
                 place: prober(their_homes),
                 interval: if is_neighbour { HEARTBEAT } else { turn },

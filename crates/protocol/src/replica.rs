@@ -41,7 +41,7 @@ pub enum Readiness {
 
 /// A deposed leader's heartbeats are normally interleaved with its successor's. This many outdated heartbeats in a row,
 /// which take five seconds or more, mean that no successor is calling.
-const MOST_OUTDATED_IN_A_ROW: u32 = 50;
+const MAX_OUTDATED_IN_A_ROW: u32 = 50;
 
 #[derive(Clone, Debug)]
 pub struct Replica {
@@ -89,7 +89,7 @@ impl Replica {
     /// Whether it seems to know a term or an epoch that the log does not, and so would never be of use again. It should
     /// start over as a new process, which is always safe.
     pub fn is_astray(&self) -> bool {
-        self.outdated_in_a_row >= MOST_OUTDATED_IN_A_ROW
+        self.outdated_in_a_row >= MAX_OUTDATED_IN_A_ROW
     }
 
     /// Follows a heartbeat as far as it can. Returns whether the store now stands exactly at the heartbeat's end.

@@ -9,7 +9,7 @@ use std::time::Duration;
 /// The limits are set for a cluster whose answers are at most this late.
 const ORDINARY_LATENESS: Duration = Duration::from_millis(300);
 /// This keeps the slowest failover well inside the minute within which service must resume.
-const LARGEST_FACTOR: f64 = 8.0;
+const MAX_FACTOR: f64 = 8.0;
 const HALF_LIFE: Duration = Duration::from_secs(8);
 /// Delays that end within this time of each other count as one event.
 const ONE_EVENT: Duration = Duration::from_millis(500);
@@ -33,7 +33,7 @@ impl Lateness {
             return;
         }
         if now >= self.event_ends_at {
-            self.ceiling = (2 * before.max(ORDINARY_LATENESS)).min(ORDINARY_LATENESS.mul_f64(LARGEST_FACTOR));
+            self.ceiling = (2 * before.max(ORDINARY_LATENESS)).min(ORDINARY_LATENESS.mul_f64(MAX_FACTOR));
             self.event_ends_at = now + ONE_EVENT;
         }
         self.worst = delay.min(self.ceiling);
@@ -48,17 +48,17 @@ impl Lateness {
 
 /// The factor by which time limits are multiplied.
 #[derive(Clone, Copy, Debug, PartialEq)]
-pub struct Patience(f64);
+pub struct TimeoutScale(f64);
 
-impl Default for Patience {
-    fn default() -> Patience {
-        Patience(1.0)
+impl Default for TimeoutScale {
+    fn default() -> TimeoutScale {
+        TimeoutScale(1.0)
     }
 }
 
-impl Patience {
-    pub fn given(lateness: Duration) -> Patience {
-        Patience(lateness.div_duration_f64(ORDINARY_LATENESS).clamp(1.0, LARGEST_FACTOR))
+impl TimeoutScale {
+    pub fn given(lateness: Duration) -> TimeoutScale {
+        TimeoutScale(lateness.div_duration_f64(ORDINARY_LATENESS).clamp(1.0, MAX_FACTOR))
     }
 
     pub fn stretch(self, limit: Duration) -> Duration {
@@ -66,7 +66,7 @@ impl Patience {
     }
 
     pub fn is_ordinary(self) -> bool {
-        self == Patience::default()
+        self == TimeoutScale::default()
     }
 }
 
@@ -77,13 +77,13 @@ mod tests {
     fn factor_after(delays_ending_at: &[u64], now: u64) -> f64 {
         let mut lateness = Lateness::default();
         delays_ending_at.iter().for_each(|at| lateness.note(Duration::from_secs(*at), Duration::from_secs(20)));
-        Patience::given(lateness.at(Duration::from_secs(now))).0.round()
+        TimeoutScale::given(lateness.at(Duration::from_secs(now))).0.round()
     }
 
     #[test]
     fn one_pause_doubles_the_limits_for_a_while_and_repeated_ones_stretch_them_fully() {
         assert_eq!(factor_after(&[30, 30, 30], 30), 2.0);
         assert_eq!(factor_after(&[30, 30, 30], 38), 1.0);
-        assert_eq!(factor_after(&[30, 31, 32, 33, 34], 34), LARGEST_FACTOR);
+        assert_eq!(factor_after(&[30, 31, 32, 33, 34], 34), MAX_FACTOR);
     }
 }

@@ -23,7 +23,7 @@ use roaring::RoaringBitmap;
 /// How long a switchover waits for a gap between writers before it makes one.
 const DRAIN_AFTER: Duration = Duration::from_secs(5);
 /// The longest that a drain holds up a new transaction.
-const LONGEST_DRAIN: Duration = Duration::from_secs(2);
+const MAX_DRAIN: Duration = Duration::from_secs(2);
 /// From the start of one drain to the start of the next.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
 /// While a switchover waits, background sorts first rest for so long. Then they work for as long, and rest twice as long
@@ -58,7 +58,7 @@ struct Drain {
 impl WriteGate {
     /// Whether a transaction that has yet to lock anything should wait for a drain. One that is inside is waited for.
     pub fn holds_back(&self, now: Duration, txn: TxnId) -> bool {
-        let is_under_way = |drain: &Drain| now < drain.began + LONGEST_DRAIN && !drain.segments.is_empty();
+        let is_under_way = |drain: &Drain| now < drain.began + MAX_DRAIN && !drain.segments.is_empty();
         self.drain.as_ref().is_some_and(is_under_way) && !self.writers.contains_key(&txn)
     }
 
@@ -122,7 +122,7 @@ impl WriteGate {
             return true;
         };
         // A transaction that has already outlasted a drain is unlikely to end within the next.
-        if waited >= DRAIN_AFTER && now < oldest + LONGEST_DRAIN {
+        if waited >= DRAIN_AFTER && now < oldest + MAX_DRAIN {
             self.drain.take_if(|drain| now >= drain.began + DRAIN_INTERVAL);
             let drain = self.drain.get_or_insert(Drain { began: now, segments: BTreeSet::new() });
             drain.segments.insert(segment);
@@ -203,7 +203,7 @@ mod tests {
         assert!(!gate.try_close(START, SEGMENT, DRAIN_AFTER));
         assert!(gate.holds_back(START, NEWCOMER));
         assert!(!gate.holds_back(START, TXN));
-        assert!(!gate.holds_back(LONGEST_DRAIN, NEWCOMER));
+        assert!(!gate.holds_back(MAX_DRAIN, NEWCOMER));
         assert!(!gate.try_close(DRAIN_INTERVAL, SEGMENT, DRAIN_AFTER));
         assert!(!gate.holds_back(DRAIN_INTERVAL, NEWCOMER));
     }

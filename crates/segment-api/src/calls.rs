@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use columnar::Sketch;
 use futures::{Stream, StreamExt};
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::{SegmentStamp, StorageId};
 
 /// The statistics of one segment's slice of a table, merged with those of as many of the `onward` ones as answer soon.
@@ -24,9 +24,9 @@ pub struct Description {
 }
 
 impl Description {
-    /// Merges those that come within `patience`.
-    pub async fn of_all(parts: impl Stream<Item = Option<Description>>, patience: Duration) -> Description {
-        let mut parts = std::pin::pin!(parts.take_until(tokio::time::sleep(patience)));
+    /// Merges those that come within `timeout`.
+    pub async fn of_all(parts: impl Stream<Item = Option<Description>>, timeout: Duration) -> Description {
+        let mut parts = std::pin::pin!(parts.take_until(tokio::time::sleep(timeout)));
         let mut whole = Description::default();
         while let Some(part) = parts.next().await {
             if let Some(part) = part {
@@ -41,7 +41,7 @@ impl Description {
 impl Call for Describe {
     type Reply = Description;
     const NAME: &'static str = "describe";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
 
@@ -54,7 +54,7 @@ pub struct ListFiles {
 impl Call for ListFiles {
     type Reply = Vec<copy::Listed>;
     const NAME: &'static str = "list_files";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// The sizes of one segment's slices of these partitions, in the same order.
@@ -88,6 +88,6 @@ impl SliceSize {
 impl Call for Measure {
     type Reply = Vec<SliceSize>;
     const NAME: &'static str = "measure";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }

@@ -3,7 +3,7 @@
 use std::time::SystemTime;
 
 use memory::Broker;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use serde::Serialize;
 
 /// Any copy of a segment answers this, and so does any coordinator.
@@ -12,7 +12,7 @@ pub struct GetProcessHealth;
 impl Call for GetProcessHealth {
     type Reply = ProcessHealth;
     const NAME: &'static str = "process_health";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 #[derive(Clone, Copy, Debug)]

@@ -21,7 +21,7 @@ use parking_lot::Mutex;
 use tokio::time::{interval, sleep};
 
 /// The other copies on this host try the rest.
-const MOST_HOSTS: usize = 8;
+const MAX_HOSTS: usize = 8;
 const TRIALS_THAT_CONDEMN: u32 = 3;
 /// A peer that has been silent in so many trials in a row is the business of the probes.
 const SILENT_TRIALS: u32 = 3;
@@ -46,7 +46,7 @@ impl BlockedLinks {
                 _ = looks.tick() => for address in network.take_stalled_peers() {
                     let Some(host) = directory.current().host_with_slot_at(&address) else { continue };
                     let mut hosts = self.0.lock();
-                    if hosts.len() < MOST_HOSTS && !hosts.contains_key(&host) {
+                    if hosts.len() < MAX_HOSTS && !hosts.contains_key(&host) {
                         hosts.insert(host, false);
                         trials.push(self.try_while_blocked(network, host, address));
                     }

@@ -14,7 +14,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
 use futures::{FutureExt, TryStreamExt};
-use model::call::Lane;
+use model::call::TrafficClass;
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::Place;
@@ -109,15 +109,16 @@ impl Fetcher {
     async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
         let is_small = file.length <= SMALL_FILE_BYTES;
         let turns = if is_small { &self.small_turns } else { &self.large_turns };
-        // On the lane for files, a small commit would wait behind the chunks of a load or a backfill.
-        let lane = if is_small && urgency == Urgency::Commit { Lane::Log } else { Lane::Files };
+        // On the traffic class for files, a small commit would wait behind the chunks of a load or a backfill.
+        let traffic_class =
+            if is_small && urgency == Urgency::Commit { TrafficClass::Log } else { TrafficClass::Files };
         let _turn = turns.acquire().await;
         if !self.store.files().wants(file) {
             return Ok(());
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in self.peers.places() {
-            result = self.fetch_from(place, lane, file).await;
+            result = self.fetch_from(place, traffic_class, file).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -125,10 +126,10 @@ impl Fetcher {
         result
     }
 
-    async fn fetch_from(&self, place: Place, lane: Lane, file: &FileRecord) -> Result<()> {
+    async fn fetch_from(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<()> {
         let mut draft = self.new_draft().await?;
         while draft.length() < file.length {
-            let chunk = self.peers.file_chunk(place, lane, file.id, draft.length(), file.length).await?;
+            let chunk = self.peers.file_chunk(place, traffic_class, file.id, draft.length(), file.length).await?;
             draft = self.append(draft, chunk).await?;
         }
         let id = file.id;

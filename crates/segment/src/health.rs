@@ -9,7 +9,7 @@ pub(crate) fn of_copy(broker: &Broker, store: &Store) -> ProcessHealth {
     let backfill = (missing_bytes > 0).then(|| Backfill { missing_bytes, total_bytes: store.stored_bytes() });
     let integrity = Integrity {
         last_scrub: store.last_scrub(),
-        damaged_files: store.census().damaged + u64::from(store.has_damaged_log()),
+        damaged_files: store.file_counts().damaged + u64::from(store.has_damaged_log()),
         has_quarantine: store.has_quarantine(),
     };
     ProcessHealth { backfill, integrity: Some(integrity), ..ProcessHealth::of_this_process(broker) }

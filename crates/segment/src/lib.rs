@@ -9,7 +9,7 @@
 //! | `server` | follows the leader's heartbeats, and makes requests wait for those that they depend on |
 //! | `statements` | runs jobs, and describes tables |
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
-//! | `compaction` | rewrites small, hollow and unsorted files |
+//! | `compaction` | rewrites small, bloated and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `unreached`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |

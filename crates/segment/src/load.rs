@@ -6,7 +6,7 @@
 use std::time::{Duration, Instant};
 
 /// Just under the interval of the heartbeats. Those that commits add in between repeat the last figure.
-const SHORTEST_SAMPLE: Duration = Duration::from_millis(400);
+const MIN_SAMPLE: Duration = Duration::from_millis(400);
 
 pub struct LoadGauge {
     sampled_at: Instant,
@@ -22,7 +22,7 @@ impl LoadGauge {
     /// Returns the load in thousandths of a task. `task_time` is [`executor::Executor::task_time`].
     pub fn read(&mut self, task_time: Duration) -> u32 {
         let elapsed = self.sampled_at.elapsed();
-        if elapsed >= SHORTEST_SAMPLE {
+        if elapsed >= MIN_SAMPLE {
             let tasks = task_time.saturating_sub(self.task_time).div_duration_f64(elapsed);
             *self = LoadGauge { sampled_at: Instant::now(), task_time, load: (1000.0 * tasks) as u32 };
         }

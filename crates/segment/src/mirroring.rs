@@ -19,7 +19,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use interconnect::CallError;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::version::{self, FormatVersion};
 use model::{Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
@@ -32,23 +32,23 @@ use crate::server::{Server, check_segment};
 
 /// A mirror that is still fetching says so this often.
 const PROGRESS_EVERY: Duration = Duration::from_millis(500);
-/// A mirror that takes longer than the leader's patience to fetch this many chunks lags. A quicker one is sought,
+/// A mirror that takes longer than the leader's timeout to fetch this many chunks lags. A quicker one is sought,
 /// unless the whole network is slow.
 const CHUNKS_THAT_ARE_PROGRESS: u64 = 8;
 /// More than a connection's own checks and a few small calls amount to.
 const BYTES_THAT_ARE_DELIVERY: u64 = 16 << 10;
 const RETRY_AFTER: Duration = Duration::from_millis(50);
 /// The leader takes a role from a copy whose disk has been full for 5 s, if the other member has room.
-const FULL_DISK_PATIENCE: Duration = Duration::from_secs(10);
+const FULL_DISK_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long a mirror may lack the memory for a write set before its transaction fails. The leader waits for longer before
 /// it takes the mirror for stalled, which would hold up every other commit.
-const FULL_MEMORY_PATIENCE: Duration = Duration::from_secs(2);
+const FULL_MEMORY_TIMEOUT: Duration = Duration::from_secs(2);
 const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Commits wait this long for a manifest that is on its way. One that cannot be had at all keeps them waiting, so that
 /// the leader finds another mirror.
-pub const MANIFEST_PATIENCE: Duration = Duration::from_secs(1);
+pub const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
 /// What a mirror without a manifest may hold of the transactions that it cannot apply yet.
-const MOST_UNAPPLIED_BYTES: usize = 32 << 20;
+const MAX_UNAPPLIED_BYTES: usize = 32 << 20;
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.
 pub struct Mirror {
@@ -75,7 +75,7 @@ pub enum Mirrored {
 impl Call for Mirror {
     type Reply = Mirrored;
     const NAME: &'static str = "mirror";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
 }
 
@@ -89,7 +89,7 @@ pub struct MirrorPart {
 impl Call for MirrorPart {
     type Reply = Mirrored;
     const NAME: &'static str = "mirror_part";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
 }
 
@@ -103,7 +103,7 @@ pub struct MirrorWork {
 impl Call for MirrorWork {
     type Reply = Mirrored;
     const NAME: &'static str = "mirror_work";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     const CANCELLABLE: bool = true;
 }
 
@@ -116,7 +116,7 @@ pub struct Offer {
 impl Call for Offer {
     type Reply = ();
     const NAME: &'static str = "offer";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
 }
 
 pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>) {
@@ -142,7 +142,7 @@ pub async fn prepare(server: Arc<Server>, call: Prepare) -> Result<Vote> {
         Err(error) if error.state == SqlState::DISK_FULL && !server.store.has_data_files(call.txn) => {
             let mut changes = server.replica.subscribe();
             let next_epoch = changes.wait_for(|replica| replica.membership().epoch != call.epoch);
-            timeout(FULL_DISK_PATIENCE, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
+            timeout(FULL_DISK_TIMEOUT, next_epoch).await.map(|_| Vote::Superseded).map_err(|_| error)
         }
         // Whatever went wrong, the next primary may do better.
         Err(_) if server.replica.borrow().membership().epoch != call.epoch => Ok(Vote::Superseded),
@@ -277,7 +277,7 @@ async fn send_to_mirror(
             }
             Err(CallError::Refused(error)) if error.state == SqlState::DISK_FULL => return Err(error),
             Err(CallError::Refused(error)) if error.state == SqlState::OUT_OF_MEMORY => {
-                if first_refusal.get_or_insert_with(Instant::now).elapsed() > FULL_MEMORY_PATIENCE {
+                if first_refusal.get_or_insert_with(Instant::now).elapsed() > FULL_MEMORY_TIMEOUT {
                     return Err(error);
                 }
                 stall.restart();
@@ -293,7 +293,7 @@ async fn note_deliveries(server: &Server, mirror: Member, stall: &Stall<'_>) -> 
     let mut noted = u64::MAX;
     loop {
         sleep(PROGRESS_EVERY).await;
-        let delivered = server.peers.bytes_delivered(mirror.place, Lane::Log);
+        let delivered = server.peers.bytes_delivered(mirror.place, TrafficClass::Log);
         noted = noted.min(delivered);
         if delivered - noted >= BYTES_THAT_ARE_DELIVERY {
             noted = delivered;
@@ -402,8 +402,8 @@ async fn fetch_as_mirror(
 fn waits_for_manifest(server: &Server, replica: &Replica) -> bool {
     let may_go_on = || {
         version::allows(FormatVersion::V3)
-            && server.fetcher.manifest_time() >= MANIFEST_PATIENCE
-            && server.store.unapplied_bytes() < MOST_UNAPPLIED_BYTES
+            && server.fetcher.manifest_time() >= MANIFEST_TIMEOUT
+            && server.store.unapplied_bytes() < MAX_UNAPPLIED_BYTES
     };
     replica.needs_manifest(server.store.applied()) && !may_go_on()
 }
@@ -489,7 +489,7 @@ mod tests {
     impl Call for Request {
         type Reply = Mirrored;
         const NAME: &'static str = Mirror::NAME;
-        const LANE: Lane = Lane::Log;
+        const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
     }
 
     #[test]

@@ -6,7 +6,7 @@ use std::sync::Once;
 
 use interconnect::{CallError, Network};
 use model::Result;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::version::{self, FormatVersion};
 use protocol::Member;
 
@@ -19,7 +19,7 @@ model::declare_format!(call AnnouncePrepare {});
 impl Call for AnnouncePrepare {
     type Reply = ();
     const NAME: &'static str = "announce_prepare";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
 }
 
 pub fn serve(network: &Network) {

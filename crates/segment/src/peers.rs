@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use interconnect::{CallError, Network};
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::directory::Directory;
 use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ pub const CHUNK_BYTES: usize = 1 << 20;
 /// A read is given up after this long without any data, however long the whole of it takes.
 const READ_SILENCE: Duration = Duration::from_secs(5);
 const ATTEMPTS_AT_A_PIECE: usize = 4;
-const FLUSH_PATIENCE: Duration = Duration::from_secs(1);
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(1);
 const SILENCE_REMEMBERED: Duration = Duration::from_secs(30);
 
 /// Exactly `length` bytes of a data file.
@@ -41,7 +41,7 @@ pub struct ReadFile {
 impl Call for ReadFile {
     type Reply = Bytes;
     const NAME: &'static str = "read_file";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
 /// A chunk of the log, or less at its end.
@@ -55,7 +55,7 @@ pub struct ReadLog {
 impl Call for ReadLog {
     type Reply = Bytes;
     const NAME: &'static str = "read_log";
-    const LANE: Lane = Lane::Log;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Log;
 }
 
 pub async fn read_file(store: Arc<Store>, call: ReadFile) -> Result<Bytes> {
@@ -72,7 +72,7 @@ pub async fn read_log(store: Arc<Store>, call: ReadLog) -> Result<Bytes> {
     if call.offset == 0 {
         store.refresh_log();
         // A log that cannot be written may still be worth reading.
-        let _ = timeout(FLUSH_PATIENCE, store.flushed()).await;
+        let _ = timeout(FLUSH_TIMEOUT, store.flushed()).await;
     }
     let length = call.length.unwrap_or(CHUNK_BYTES).min(CHUNK_BYTES);
     blocking(move || store.read_log(call.offset, length)).await
@@ -120,47 +120,66 @@ impl Peers {
     }
 
     pub async fn call<C: Call>(&self, place: Place, call: &C) -> Result<C::Reply, CallError> {
-        self.call_on(C::LANE, place, call).await
+        self.call_on(C::TRAFFIC_CLASS, place, call).await
     }
 
-    pub async fn call_on<C: Call>(&self, lane: Lane, place: Place, call: &C) -> Result<C::Reply, CallError> {
-        self.network.call_on(lane, &self.address_of(place)?, call).await
+    pub async fn call_on<C: Call>(
+        &self,
+        traffic_class: TrafficClass,
+        place: Place,
+        call: &C,
+    ) -> Result<C::Reply, CallError> {
+        self.network.call_on(traffic_class, &self.address_of(place)?, call).await
     }
 
-    pub fn bytes_delivered(&self, place: Place, lane: Lane) -> u64 {
-        self.address_of(place).map_or(0, |address| self.network.bytes_delivered(&address, lane))
+    pub fn bytes_delivered(&self, place: Place, traffic_class: TrafficClass) -> u64 {
+        self.address_of(place).map_or(0, |address| self.network.bytes_delivered(&address, traffic_class))
     }
 
     /// Whether any part of a file or a manifest has arrived within the last `period`.
     pub fn is_receiving(&self, period: Duration) -> bool {
-        let lanes = || stripes::lanes().chain([Lane::Files]);
-        self.places().into_iter().any(|place| self.is_receiving_from(place, lanes(), period))
+        let traffic_classes = || stripes::traffic_classes().chain([TrafficClass::Files]);
+        self.places().into_iter().any(|place| self.is_receiving_from(place, traffic_classes(), period))
     }
 
-    fn is_receiving_from(&self, place: Place, mut lanes: impl Iterator<Item = Lane>, period: Duration) -> bool {
+    fn is_receiving_from(
+        &self,
+        place: Place,
+        mut traffic_classes: impl Iterator<Item = TrafficClass>,
+        period: Duration,
+    ) -> bool {
         let Ok(address) = self.address_of(place) else { return false };
-        lanes.any(|lane| self.network.is_receiving(&address, lane, period))
+        traffic_classes.any(|traffic_class| self.network.is_receiving(&address, traffic_class, period))
     }
 
     /// As much of `offset..end` as one call reads.
-    pub async fn file_chunk(&self, place: Place, lane: Lane, file: FileId, offset: u64, end: u64) -> Result<Bytes> {
+    pub async fn file_chunk(
+        &self,
+        place: Place,
+        traffic_class: TrafficClass,
+        file: FileId,
+        offset: u64,
+        end: u64,
+    ) -> Result<Bytes> {
         let length = (end - offset).min(CHUNK_BYTES as u64) as usize;
-        let bytes = self.read(place, lane, &ReadFile { file, offset, length }).await?;
+        let bytes = self.read(place, traffic_class, &ReadFile { file, offset, length }).await?;
         if bytes.len() == length { Ok(bytes) } else { Err(SqlError::corrupted(format!("a short read of {file}"))) }
     }
 
     /// On a full network one connection of many may fail to open or fall silent. That must not undo the others' work, so
     /// the piece is asked for again while they are receiving.
-    pub async fn log_piece(&self, place: Place, Piece { offset, length, lane }: Piece) -> Result<Bytes> {
+    pub async fn log_piece(&self, place: Place, Piece { offset, length, traffic_class }: Piece) -> Result<Bytes> {
         let call = ReadLog { segment: self.segment, offset, length: Some(length).filter(|it| *it < CHUNK_BYTES) };
         let attempts = async {
             for _ in 1..ATTEMPTS_AT_A_PIECE {
-                match self.read(place, lane, &call).await {
-                    Err(_) if lane != Lane::Log && self.is_receiving_from(place, stripes::lanes(), READ_SILENCE) => {}
+                match self.read(place, traffic_class, &call).await {
+                    Err(_)
+                        if traffic_class != TrafficClass::Log
+                            && self.is_receiving_from(place, stripes::traffic_classes(), READ_SILENCE) => {}
                     result => return result,
                 }
             }
-            self.read(place, lane, &call).await
+            self.read(place, traffic_class, &call).await
         };
         tokio::select! {
             biased;
@@ -185,8 +204,9 @@ impl Peers {
         let mut bytes = Vec::with_capacity(length);
         for place in self.places() {
             while bytes.len() < length
-                && let Ok(chunk) =
-                    self.file_chunk(place, Lane::Files, file, offset + bytes.len() as u64, offset + length as u64).await
+                && let Ok(chunk) = self
+                    .file_chunk(place, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
+                    .await
             {
                 bytes.extend_from_slice(&chunk);
             }
@@ -216,17 +236,17 @@ impl Peers {
     }
 
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
-    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, lane: Lane, call: &C) -> Result<Bytes> {
+    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, traffic_class: TrafficClass, call: &C) -> Result<Bytes> {
         let address = self.address_of(place).map_err(|error| SqlError::interrupted(error.to_string()))?;
         // A reply that is given up still crosses the link, and would hold up the next attempt in its turn.
         let silence = async {
             sleep(READ_SILENCE).await;
-            while self.network.is_receiving(&address, lane, READ_SILENCE) {
+            while self.network.is_receiving(&address, traffic_class, READ_SILENCE) {
                 sleep(READ_SILENCE / 10).await;
             }
         };
         let answer = tokio::select! {
-            answer = self.network.call_on(lane, &address, call) => Some(answer),
+            answer = self.network.call_on(traffic_class, &address, call) => Some(answer),
             () = silence => None,
             () = self.dismissal(place) => None,
         };

@@ -17,7 +17,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use model::HostId;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use parking_lot::Mutex;
 use protocol::{HEARTBEAT, LinkSpeed, PROBE_SILENCE, ProbePlan, ProbeTarget};
 use tokio::sync::watch;
@@ -31,7 +31,7 @@ const QUICK_TRANSFER: Duration = Duration::from_millis(150);
 /// Below 3 Mbit/s.
 const SLOW_TRANSFER: Duration = Duration::from_millis(750);
 const LARGE_PROBE_EVERY: Duration = Duration::from_secs(5);
-const LONGEST_WITHOUT_A_LARGE_PROBE: Duration = Duration::from_secs(25);
+const MAX_LARGE_PROBE_GAP: Duration = Duration::from_secs(25);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
 
 pub struct Probe;
@@ -39,7 +39,7 @@ pub struct Probe;
 impl Call for Probe {
     type Reply = ();
     const NAME: &'static str = "probe";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 pub struct BandwidthProbe(pub(crate) Bytes);
@@ -47,7 +47,7 @@ pub struct BandwidthProbe(pub(crate) Bytes);
 impl Call for BandwidthProbe {
     type Reply = ();
     const NAME: &'static str = "bandwidth_probe";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
 /// The places that this copy probes.
@@ -147,11 +147,11 @@ impl Probed {
         let mut large_probe_at = Instant::now();
         loop {
             let has_answered = if !is_measured
-                && large_probe_at.elapsed() >= (8 * interval).clamp(LARGE_PROBE_EVERY, LONGEST_WITHOUT_A_LARGE_PROBE)
+                && large_probe_at.elapsed() >= (8 * interval).clamp(LARGE_PROBE_EVERY, MAX_LARGE_PROBE_GAP)
             {
                 large_probe_at = Instant::now();
                 let probe = BandwidthProbe(vec![0; interconnect::LARGE_PACKET_BYTES].into());
-                peers.call_on(Probe::LANE, place, &probe).await.is_ok()
+                peers.call_on(Probe::TRAFFIC_CLASS, place, &probe).await.is_ok()
             } else {
                 peers.call(place, &Probe).await.is_ok()
             };

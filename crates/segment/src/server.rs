@@ -26,7 +26,7 @@ use crate::traffic::Traffic;
 use crate::unreached::UnreachedHosts;
 
 const TRIAL_INTERVAL: Duration = Duration::from_secs(4);
-const LONGEST_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
+const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
 const SEGMENTS_AT_FULL_RATE: usize = 32;
 
 pub struct Server {
@@ -149,7 +149,7 @@ impl Server {
         }
         self.orphans.follow(heartbeat);
         let epoch = replica.membership().epoch;
-        let files = self.store.census();
+        let files = self.store.file_counts();
         let awaits_scrub = files.unverified > 0 && !self.sample_is_sound.load(Ordering::Relaxed);
         let disk = self.store.files().disk();
         let slowest_flush = disk.slowest_flush_lately();
@@ -211,7 +211,7 @@ pub fn check_segment(here: SegmentId, wanted: SegmentId) -> Result<()> {
 
 /// Where one machine plays many hosts, their trials would keep its disk busy.
 fn trial_interval(segments_on_machine: usize) -> Duration {
-    LONGEST_TRIAL_INTERVAL.min(TRIAL_INTERVAL * segments_on_machine.div_ceil(SEGMENTS_AT_FULL_RATE) as u32)
+    MAX_TRIAL_INTERVAL.min(TRIAL_INTERVAL * segments_on_machine.div_ceil(SEGMENTS_AT_FULL_RATE) as u32)
 }
 
 fn nobody_at(place: Place) -> Replica {

@@ -24,7 +24,7 @@ use crate::{blocking, compaction, mirroring};
 /// Bounds the sketches of others that are in memory.
 const SKETCHES_AT_ONCE: usize = 4;
 /// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
-const ONWARD_PATIENCE: Duration = Duration::from_secs(4);
+const ONWARD_TIMEOUT: Duration = Duration::from_secs(4);
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -81,7 +81,7 @@ pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description
         network.call(&address, &Describe { storages: storages.clone(), stamp, onward: Vec::new() }).await.ok()
     };
     let others = futures::stream::iter(onward).map(ask).buffer_unordered(SKETCHES_AT_ONCE);
-    let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_PATIENCE));
+    let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_TIMEOUT));
     all.sketch.merge(&own?);
     Ok(Description { slices: all.slices + 1, ..all })
 }
@@ -108,7 +108,7 @@ pub struct SegmentTables {
 impl SegmentTables {
     pub async fn at(server: &Arc<Server>, stamp: SegmentStamp) -> Result<SegmentTables> {
         let store = &server.store;
-        let has_every_file = || store.census().missing == 0;
+        let has_every_file = || store.file_counts().missing == 0;
         if server
             .admit(|replica| replica.may_run(&stamp, store.applied(), store.horizon(), has_every_file))
             .await

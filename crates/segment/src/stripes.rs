@@ -9,7 +9,7 @@
 use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use model::Result;
-use model::call::Lane;
+use model::call::TrafficClass;
 use model::version::{self, FormatVersion};
 
 use crate::peers::CHUNK_BYTES;
@@ -20,12 +20,12 @@ const PIECE_BYTES: usize = 128 << 10;
 pub struct Piece {
     pub offset: u64,
     pub length: usize,
-    pub lane: Lane,
+    pub traffic_class: TrafficClass,
 }
 
-/// Every lane on which a piece may arrive.
-pub fn lanes() -> impl Iterator<Item = Lane> {
-    (0..STRIPES).map(Lane::Manifest).chain([Lane::Log])
+/// Every traffic class on which a piece may arrive.
+pub fn traffic_classes() -> impl Iterator<Item = TrafficClass> {
+    (0..STRIPES).map(TrafficClass::Manifest).chain([TrafficClass::Log])
 }
 
 /// The first piece is read by itself. Asking for it makes the peer write a fresh checkpoint, and a small log ends there
@@ -36,10 +36,10 @@ where
 {
     // Release 0.1 serves only whole chunks.
     let length = if version::allows(FormatVersion::V2) { PIECE_BYTES } else { CHUNK_BYTES };
-    let first = read_piece(Piece { offset: 0, length, lane: Lane::Log });
+    let first = read_piece(Piece { offset: 0, length, traffic_class: TrafficClass::Log });
     let piece = move |number: u64| {
-        let lane = Lane::Manifest((number % u64::from(STRIPES)) as u8);
-        read_piece(Piece { offset: number * length as u64, length, lane })
+        let traffic_class = TrafficClass::Manifest((number % u64::from(STRIPES)) as u8);
+        read_piece(Piece { offset: number * length as u64, length, traffic_class })
     };
     let pieces = stream::once(first).chain(stream::iter(1..).map(piece).buffered(STRIPES.into()));
     stream::unfold(Some(Box::pin(pieces)), move |pieces| async move {
@@ -59,14 +59,14 @@ mod tests {
 
     use super::*;
 
-    /// Checks that the log arrives whole, and returns the bytes that each lane carried.
-    async fn loads_of_lanes(log_bytes: usize) -> HashMap<Lane, usize> {
+    /// Checks that the log arrives whole, and returns the bytes that each traffic class carried.
+    async fn loads_of_traffic_classes(log_bytes: usize) -> HashMap<TrafficClass, usize> {
         let log: Bytes = (0..log_bytes).map(|position| (position % 251) as u8).collect();
         let loads = RefCell::new(HashMap::new());
-        let serve = async |Piece { offset, length, lane }| {
+        let serve = async |Piece { offset, length, traffic_class }| {
             let start = log_bytes.min(offset as usize);
             let piece = log.slice(start..log_bytes.min(start + length));
-            *loads.borrow_mut().entry(lane).or_default() += piece.len();
+            *loads.borrow_mut().entry(traffic_class).or_default() += piece.len();
             // Later pieces overtake earlier ones.
             for _ in 0..7 - start / length % 7 {
                 tokio::task::yield_now().await;
@@ -81,11 +81,11 @@ mod tests {
     #[tokio::test]
     async fn a_large_log_is_spread_over_the_connections_and_a_small_one_opens_none() {
         for log_bytes in [8 << 20, (8 << 20) + 1] {
-            let loads = loads_of_lanes(log_bytes).await;
+            let loads = loads_of_traffic_classes(log_bytes).await;
             assert!(loads.values().all(|&bytes| bytes <= log_bytes / 15), "{loads:?}");
         }
         for log_bytes in [0, PIECE_BYTES - 1] {
-            assert_eq!(loads_of_lanes(log_bytes).await, HashMap::from([(Lane::Log, log_bytes)]));
+            assert_eq!(loads_of_traffic_classes(log_bytes).await, HashMap::from([(TrafficClass::Log, log_bytes)]));
         }
     }
 }

@@ -22,7 +22,7 @@ use tokio::time::{Instant, interval, sleep};
 use crate::probes::Probe;
 
 /// A copy that cannot reach more hosts than this is cut off itself, which the leader sees without its help.
-const MOST_HOSTS: usize = 8;
+const MAX_HOSTS: usize = 8;
 const RETRY_AFTER: Duration = Duration::from_secs(1);
 
 /// Each host that is being probed, and since when.
@@ -43,7 +43,7 @@ impl UnreachedHosts {
                 _ = looks.tick() => for address in network.take_unanswered_dials() {
                     let Some(host) = directory.current().host_with_slot_at(&address) else { continue };
                     let mut hosts = self.0.lock();
-                    if hosts.len() < MOST_HOSTS && !hosts.contains_key(&host) {
+                    if hosts.len() < MAX_HOSTS && !hosts.contains_key(&host) {
                         hosts.insert(host, Instant::now());
                         probes.push(probe_until_reached(network, host, address));
                     }
@@ -55,7 +55,7 @@ impl UnreachedHosts {
 
 /// A refusal shows that the link works, as well as an answer does.
 async fn probe_until_reached(network: &Arc<Network>, host: HostId, address: Address) -> HostId {
-    while network.call(&address, &Probe).await.is_err() && !network.was_refused(&address, Probe::LANE) {
+    while network.call(&address, &Probe).await.is_err() && !network.was_refused(&address, Probe::TRAFFIC_CLASS) {
         sleep(RETRY_AFTER).await;
     }
     host

@@ -17,20 +17,20 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use crate::blocking;
 use crate::fetch::Urgency;
-use crate::mirroring::MANIFEST_PATIENCE;
+use crate::mirroring::MANIFEST_TIMEOUT;
 use crate::server::Server;
 
 /// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
 const SCRUB_EVERY: Duration = Duration::from_secs(30);
 /// The scrub sleeps once it is this far ahead of its rate.
-const SHORTEST_SLEEP: Duration = Duration::from_millis(20);
+const MIN_SLEEP: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
-const LONGEST_UNTRIED: Duration = Duration::from_secs(3);
-const LONGEST_PAUSE: Duration = Duration::from_secs(16);
+const MAX_UNTRIED: Duration = Duration::from_secs(3);
+const MAX_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
-const MOST_SLOW_FAILURES: u32 = 3;
-const MOST_UNTIDY_REPORTED: usize = 16;
+const MAX_SLOW_FAILURES: u32 = 3;
+const MAX_UNTIDY_REPORTED: usize = 16;
 
 /// Returns only if the copy's folder or its log fails.
 pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallible> {
@@ -59,9 +59,9 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
             continue;
         }
         // Commits go on beside a slow attempt, so nothing else would show that every one of those fails.
-        if began.elapsed() >= MANIFEST_PATIENCE {
+        if began.elapsed() >= MANIFEST_TIMEOUT {
             failures = (epoch, if failures.0 == epoch { failures.1 + 1 } else { 1 });
-            *server.no_manifest_in.lock() = (failures.1 >= MOST_SLOW_FAILURES).then_some(epoch);
+            *server.no_manifest_in.lock() = (failures.1 >= MAX_SLOW_FAILURES).then_some(epoch);
         }
         sleep(RETRY_MANIFEST_AFTER).await;
     }
@@ -110,7 +110,7 @@ async fn repair(server: &Server) -> Infallible {
     let mut pause = LOOK_EVERY;
     loop {
         sleep(pause).await;
-        pause = if fetch_all(server, Condition::Damaged).await { LOOK_EVERY } else { LONGEST_PAUSE.min(2 * pause) };
+        pause = if fetch_all(server, Condition::Damaged).await { LOOK_EVERY } else { MAX_PAUSE.min(2 * pause) };
     }
 }
 
@@ -200,7 +200,7 @@ fn pace_at(rate: ByteSize) -> impl FnMut(u64) {
         // Time that was lost to a slow disk is not made up in a burst.
         let now = Instant::now();
         due = now.max(due + Duration::from_secs_f64(bytes as f64 / rate.0 as f64));
-        if due - now >= SHORTEST_SLEEP {
+        if due - now >= MIN_SLEEP {
             std::thread::sleep(due - now);
         }
     }
@@ -218,9 +218,9 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
 /// The leader passes over some tables, such as those that were dropped and that a snapshot still sees. So that they cannot
 /// crowd the others out, half of the report is those that changed last, and the rest is drawn by lot.
 fn some_to_report(mut untidy: Vec<StorageId>) -> Vec<StorageId> {
-    let latest = untidy.len().min(MOST_UNTIDY_REPORTED / 2);
+    let latest = untidy.len().min(MAX_UNTIDY_REPORTED / 2);
     untidy[latest..].shuffle(&mut rand::rng());
-    untidy.truncate(MOST_UNTIDY_REPORTED);
+    untidy.truncate(MAX_UNTIDY_REPORTED);
     untidy
 }
 
@@ -238,7 +238,7 @@ async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
         let is_in_doubt =
             !server.replica.borrow().is_member() || !files.disk().slow_streak().is_zero() || memory::is_disk_in_doubt();
         let is_awaited = is_due || server.has_writers.load(Ordering::Relaxed);
-        let flushes = is_in_doubt || (is_awaited && !files.disk().has_flushed_within(LONGEST_UNTRIED));
+        let flushes = is_in_doubt || (is_awaited && !files.disk().has_flushed_within(MAX_UNTRIED));
         if !is_due && !flushes {
             continue;
         }

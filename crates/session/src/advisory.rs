@@ -13,7 +13,7 @@ use leader::{HeldLocks, LeaderHandle, LockFence, Transaction};
 use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 
 /// Every release tells the leader all that is kept.
-const MOST_LOCKS: usize = 1000;
+const MAX_LOCKS: usize = 1000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Lock {
@@ -51,7 +51,7 @@ pub(crate) struct AdvisoryLocks {
 }
 
 impl AdvisoryLocks {
-    /// Returns whether it was granted within `patience`. `writer` is the session's other transaction, with the locks
+    /// Returns whether it was granted within `timeout`. `writer` is the session's other transaction, with the locks
     /// that it can spare.
     pub async fn lock(
         &mut self,
@@ -59,11 +59,11 @@ impl AdvisoryLocks {
         writer: Option<(&Transaction, &[ObjectId])>,
         lock: Lock,
         until: Until,
-        patience: Option<Duration>,
+        timeout: Option<Duration>,
     ) -> Result<bool> {
         if !self.of_session.contains_key(&lock) && !self.of_transaction.contains_key(&lock) {
-            if self.of_session.len() + self.of_transaction.len() >= MOST_LOCKS {
-                let message = format!("a session may hold at most {MOST_LOCKS} advisory locks");
+            if self.of_session.len() + self.of_transaction.len() >= MAX_LOCKS {
+                let message = format!("a session may hold at most {MAX_LOCKS} advisory locks");
                 return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
             }
             self.is_in_doubt = true;
@@ -75,7 +75,7 @@ impl AdvisoryLocks {
             }
             let holder = self.holder.as_ref().expect("it has begun");
             let spare = writer.map_or(&[][..], |(_, spare)| spare);
-            if !holder.lock_sparing(lock.key, lock.mode(), patience, spare).await? {
+            if !holder.lock_sparing(lock.key, lock.mode(), timeout, spare).await? {
                 self.release_the_rest();
                 return Ok(false);
             }

@@ -39,7 +39,7 @@ pub(crate) const FILE_ROUND_FACTOR: u64 = 4;
 const PARTITIONS_A_ROUND: u64 = 16;
 
 /// A round gives way to queued queries once it has waited this long for its client, in all.
-const CLIENT_PATIENCE: Duration = Duration::from_millis(250);
+const CLIENT_TIMEOUT: Duration = Duration::from_millis(250);
 
 /// The client's side of a COPY.
 pub trait CopySource: Send {
@@ -155,9 +155,9 @@ impl Load<'_> {
         let mut piece = pin!(piece);
         loop {
             let began = Instant::now();
-            let outcome = tokio::time::timeout(CLIENT_PATIENCE, &mut piece).await;
+            let outcome = tokio::time::timeout(CLIENT_TIMEOUT, &mut piece).await;
             feed.waited += began.elapsed();
-            let is_wanted = feed.waited >= CLIENT_PATIENCE && self.dispatch.view.leader.has_queued_queries();
+            let is_wanted = feed.waited >= CLIENT_TIMEOUT && self.dispatch.view.leader.has_queued_queries();
             feed.sender.take_if(|_| is_wanted && feed.record.status().state == QueryState::Running);
             if let Ok(piece) = outcome {
                 return piece;

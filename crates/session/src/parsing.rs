@@ -25,7 +25,7 @@ const ALWAYS_PARSED_BYTES: usize = 80;
 /// The memory that one permit of the queue stands for.
 const UNIT_BYTES: usize = 4 << 20;
 /// Whoever has the turn may be waiting for a lock that this session holds. After this long it parses without a turn.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// The statements of a query string, and what they hold while they are in use.
 pub struct Script {
@@ -56,7 +56,7 @@ impl ParseQueue {
             biased;
             turn = acquire(&self.permits) => turn.ok(),
             turn = acquire(&self.modest_permits), if units <= self.modest_units => turn.ok(),
-            () = tokio::time::sleep(PATIENCE), if !has_turn => None,
+            () = tokio::time::sleep(TIMEOUT), if !has_turn => None,
             () = std::future::ready(()), if has_turn => None,
         }
     }

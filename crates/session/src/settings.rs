@@ -172,7 +172,7 @@ fn definition(name: &str) -> Option<&'static Definition> {
     DEFINITIONS.iter().find(|definition| definition.name.eq_ignore_ascii_case(name))
 }
 
-const MOST_BYTES: usize = 64 << 10;
+const MAX_BYTES: usize = 64 << 10;
 
 /// Three layers, by lower-case name. A transaction keeps a clone, to go back to if it is rolled back.
 #[derive(Clone, Default)]
@@ -229,9 +229,9 @@ impl Settings {
         let keeps_order = name == "datestyle" && value.is_some_and(|value| value.trim().eq_ignore_ascii_case("iso"));
         let value = if keeps_order { Some(self.text(name)) } else { value };
         let value = canonical(name, value.or(default).unwrap_or_default())?;
-        if (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len)) > MOST_BYTES {
+        if (self.bytes() + value.len()).saturating_sub(self.get(name).map_or(0, str::len)) > MAX_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the session's settings are too long")
-                .hint(format!("Together they may take {} KiB.", MOST_BYTES >> 10)));
+                .hint(format!("Together they may take {} KiB.", MAX_BYTES >> 10)));
         }
         self.local.remove(name);
         if local { &mut self.local } else { &mut self.session }.insert(name.to_owned(), value);

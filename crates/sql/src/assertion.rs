@@ -10,7 +10,7 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical, Query, Recent, Scan, ScanColumn};
 
 /// So many characters of each of a key's values are shown.
-const LONGEST_SHOWN: i64 = 200;
+const MAX_SHOWN: i64 = 200;
 
 #[derive(Clone, Debug)]
 pub struct Assertion {
@@ -79,7 +79,7 @@ impl Assertion {
                 groups.push(value);
             }
             let text = expr::coerce(value.into(), Type::Text, Coercion::Explicit)?;
-            let length = Expr::Literal(Value::Int(LONGEST_SHOWN.into()), Type::Int4);
+            let length = Expr::Literal(Value::Int(MAX_SHOWN.into()), Type::Int4);
             texts.push((columns.add("value", Type::Text), expr::call("left", vec![text, length])?));
         }
         let is_repeated = expr::compare(CompareOp::Gt, count.into(), Expr::bigint(1))?;

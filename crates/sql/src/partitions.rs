@@ -13,7 +13,7 @@ use crate::scalar::{is_null, not};
 use crate::write::row_of;
 
 /// A statement that would lock more partitions than this locks their table instead.
-const MOST_LOCKED_PARTITIONS: usize = 100;
+const MAX_LOCKED_PARTITIONS: usize = 100;
 
 /// Finds the value of each of a table's columns in a row of them all.
 pub(crate) fn by_number<'a>(table: &'a Table, values: &'a [Column]) -> impl Fn(ColumnNumber) -> Column + 'a {
@@ -59,7 +59,7 @@ impl Binder<'_> {
             };
         }
         let partitions = &searched.partitioning.partitions;
-        let is_few = !Arc::ptr_eq(&searched, table) && partitions.len() <= MOST_LOCKED_PARTITIONS;
+        let is_few = !Arc::ptr_eq(&searched, table) && partitions.len() <= MAX_LOCKED_PARTITIONS;
         match partitions.iter().map(|partition| partition.id).collect::<Option<Vec<_>>>().filter(|_| is_few) {
             Some(ids) => ids.into_iter().for_each(|id| self.lock(id, LockMode::Modify)),
             None => self.lock(table.id, LockMode::Modify),

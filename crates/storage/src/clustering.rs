@@ -16,10 +16,10 @@ use std::collections::{BTreeMap, BinaryHeap};
 
 use model::batch::BATCH_ROWS;
 
-use crate::compaction::{MOST_FILES, MOST_ROWS};
+use crate::compaction::{MAX_FILES, MAX_ROWS};
 
 /// Bounds one step. It allows five full files.
-const MOST_BYTES: u64 = 256 << 20;
+const MAX_BYTES: u64 = 256 << 20;
 const FILES_WORTH_MERGING: usize = 4;
 
 #[derive(Clone, Copy, Debug)]
@@ -113,9 +113,9 @@ fn within_bounds<'a>(files: &'a [&'a Candidate]) -> &'a [&'a Candidate] {
     let fits = |file: &&&Candidate| {
         bytes += file.bytes;
         rows += file.rows;
-        bytes <= MOST_BYTES && rows <= MOST_ROWS
+        bytes <= MAX_BYTES && rows <= MAX_ROWS
     };
-    let count = files.iter().take(MOST_FILES).take_while(fits).count();
+    let count = files.iter().take(MAX_FILES).take_while(fits).count();
     &files[..count.max(2).min(files.len())]
 }
 
@@ -157,7 +157,7 @@ mod tests {
         fn compact(&mut self, completely: bool) {
             while let Some(chosen) = choose(&self.candidates(), completely) {
                 let mut keys: Vec<_> = chosen.iter().rev().flat_map(|&file| self.files.remove(file).0).collect();
-                assert!((keys.len() as u64) << 20 <= MOST_BYTES);
+                assert!((keys.len() as u64) << 20 <= MAX_BYTES);
                 keys.sort_unstable();
                 self.rewritten += keys.len();
                 self.files.extend(keys.chunks(FULL_FILE_KEYS).map(|keys| (keys.to_vec(), true)));

@@ -25,10 +25,10 @@ const FILES_WORTH_MERGING: usize = 8;
 /// A file is rewritten once one row in this many is deleted.
 const ROWS_PER_DELETED_ROW: u64 = 4;
 /// Bounds on one rewrite.
-const MOST_BYTES: u64 = 64 << 20;
-pub(crate) const MOST_FILES: usize = 2000;
+const MAX_BYTES: u64 = 64 << 20;
+pub(crate) const MAX_FILES: usize = 2000;
 /// A rank must fit in 32 bits, and each takes some bytes of a temporary file.
-pub(crate) const MOST_ROWS: u64 = 1 << 26;
+pub(crate) const MAX_ROWS: u64 = 1 << 26;
 
 /// What a compaction should make of a table's files.
 #[derive(Default)]
@@ -117,7 +117,7 @@ impl Weight {
         self.bytes * self.live_rows / self.rows.max(1)
     }
 
-    fn is_hollow(&self, thorough: bool) -> bool {
+    fn is_bloated(&self, thorough: bool) -> bool {
         let deleted = self.rows - self.live_rows;
         self.is_outdated
             || deleted > 0 && (thorough || (self.bytes > TINY_BYTES && deleted * ROWS_PER_DELETED_ROW >= self.rows))
@@ -137,9 +137,9 @@ pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
         }
         start += run.len();
     }
-    let first = files.iter().position(|file| file.is_hollow(thorough))?;
-    let hollow = files[first..].iter().take_while(|file| file.is_hollow(thorough)).count();
-    Some(within_bounds(files, first..first + hollow))
+    let first = files.iter().position(|file| file.is_bloated(thorough))?;
+    let bloated = files[first..].iter().take_while(|file| file.is_bloated(thorough)).count();
+    Some(within_bounds(files, first..first + bloated))
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.
@@ -159,9 +159,9 @@ fn within_bounds(files: &[Weight], range: Range<usize>) -> Range<usize> {
         bytes += file.live_bytes();
         rows += file.live_rows;
         // Any two files may be merged, or else the first of a run would be rewritten alone for ever.
-        bytes <= MOST_BYTES && rows <= 2 * MOST_ROWS
+        bytes <= MAX_BYTES && rows <= 2 * MAX_ROWS
     };
-    let count = files[range.clone()].iter().take(MOST_FILES).take_while(&mut fits).count();
+    let count = files[range.clone()].iter().take(MAX_FILES).take_while(&mut fits).count();
     range.start..range.start + count.max(1)
 }
 

@@ -18,7 +18,7 @@ use parking_lot::Mutex;
 use crate::settings::Medium;
 
 /// Less than this will not hold one more file of a load.
-const LEAST_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
+const MIN_FREE_BYTES: u64 = 2 * KEPT_FOR_LOGS_BYTES;
 /// A segment's log leaves this much to the coordinator's, and to its own short records, such as a dropped table's.
 const KEPT_FOR_SHORT_RECORDS_BYTES: u64 = KEPT_FOR_LOGS_BYTES / 2;
 const SHORT_RECORD_BYTES: u64 = 16 << 10;
@@ -131,7 +131,7 @@ impl Disk {
     }
 
     pub(crate) fn examine(&self, folder: &Path) {
-        let has_room = free_bytes(folder).is_ok_and(|free| free >= LEAST_FREE_BYTES);
+        let has_room = free_bytes(folder).is_ok_and(|free| free >= MIN_FREE_BYTES);
         let mut record = self.record.lock();
         let is_fit = has_room && record.last_failure.is_none_or(|at| at.elapsed() >= LATELY);
         record.unfit_since = if is_fit { None } else { record.unfit_since.or(Some(Instant::now())) };

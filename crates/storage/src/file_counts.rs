@@ -13,13 +13,13 @@ use crate::{Condition, Files};
 const REST_FACTOR: u32 = 50;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Census {
+pub struct FileCounts {
     pub missing: u64,
     pub unverified: u64,
     pub damaged: u64,
 }
 
-impl Census {
+impl FileCounts {
     pub(crate) fn rules_out(&self, condition: Condition) -> bool {
         match condition {
             Condition::Missing => self.missing == 0,
@@ -30,31 +30,31 @@ impl Census {
     }
 }
 
-/// A cached census. The store must discard it when the manifest gains a file that is not sound.
-pub(crate) struct LastCensus {
-    pub census: Census,
+/// A cached count. The store must discard it when the manifest gains a file that is not sound.
+pub(crate) struct LastFileCounts {
+    pub file_counts: FileCounts,
     /// [`Files::doubts`] before it was taken.
     doubts: u64,
     due: Instant,
 }
 
-impl LastCensus {
-    pub fn take(manifest: &Manifest, files: &Files) -> LastCensus {
+impl LastFileCounts {
+    pub fn take(manifest: &Manifest, files: &Files) -> LastFileCounts {
         let doubts = files.doubts();
         let began = Instant::now();
-        let mut census = Census::default();
+        let mut file_counts = FileCounts::default();
         for file in manifest.files() {
             match files.condition(file) {
-                Condition::Missing => census.missing += 1,
-                Condition::Unverified => census.unverified += 1,
-                Condition::Damaged => census.damaged += 1,
+                Condition::Missing => file_counts.missing += 1,
+                Condition::Unverified => file_counts.unverified += 1,
+                Condition::Damaged => file_counts.damaged += 1,
                 Condition::Sound => {}
             }
         }
-        LastCensus { census, doubts, due: began + began.elapsed() * REST_FACTOR }
+        LastFileCounts { file_counts, doubts, due: began + began.elapsed() * REST_FACTOR }
     }
 
     pub fn will_do(&self, files: &Files) -> bool {
-        self.doubts == files.doubts() && (self.census == Census::default() || Instant::now() < self.due)
+        self.doubts == files.doubts() && (self.file_counts == FileCounts::default() || Instant::now() < self.due)
     }
 }

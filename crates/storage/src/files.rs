@@ -20,9 +20,9 @@ use parking_lot::Mutex;
 
 use crate::{Disk, FileId, FileRecord, disk};
 
-const MOST_OPEN_FILES: usize = 256;
+const MAX_OPEN_FILES: usize = 256;
 /// Trial reads take turns among so many files.
-const MOST_FILES_TRIED: usize = 256;
+const MAX_FILES_TRIED: usize = 256;
 /// A long file is flushed as it grows, so that no one flush takes long or holds up the log's.
 const FLUSH_EVERY_BYTES: u64 = 8 << 20;
 const VERIFY_CHUNK_BYTES: usize = 256 << 10;
@@ -169,7 +169,7 @@ impl Files {
         let turn = self.trial_reads.fetch_add(1, Ordering::Relaxed) as usize;
         let id = {
             let present = self.present.lock();
-            present.keys().nth(turn % present.len().clamp(1, MOST_FILES_TRIED)).copied()
+            present.keys().nth(turn % present.len().clamp(1, MAX_FILES_TRIED)).copied()
         };
         let Some(path) = id.map(|id| self.path(id)) else { return };
         let mut space = vec![0; 2 * DIRECT_ALIGNMENT];
@@ -222,7 +222,7 @@ impl Files {
         let file = Arc::new(watched(DiskWork::Read, || File::open(self.path(id)))?);
         // A scan knows which parts it will want next, and the kernel does not.
         let _ = posix_fadvise(&*file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
-        if open.len() >= MOST_OPEN_FILES
+        if open.len() >= MAX_OPEN_FILES
             && let Some(any) = open.keys().next().copied()
         {
             open.remove(&any);

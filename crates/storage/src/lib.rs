@@ -14,11 +14,11 @@
 //! a case that the protocol has to handle anyway. A log that cannot be read or decoded is not damaged: the folder does
 //! not open, and nothing in it changes.
 
-mod census;
 mod clustering;
 mod compaction;
 mod conflicts;
 mod disk;
+mod file_counts;
 mod files;
 mod footprint;
 mod format;
@@ -39,9 +39,9 @@ mod transaction;
 mod write_set;
 mod write_set_parts;
 
-pub use census::Census;
 pub use compaction::Goal;
 pub use disk::Disk;
+pub use file_counts::FileCounts;
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use log::Identity;
 pub use log_writer::LogTask;

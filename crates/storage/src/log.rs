@@ -18,12 +18,12 @@ use xxhash_rust::xxh3::Xxh3;
 
 use crate::long_records;
 use crate::manifest::Entry;
-use crate::write_set::LARGEST_WRITE_SET_BYTES;
+use crate::write_set::MAX_WRITE_SET_BYTES;
 use crate::{WriteSet, WriteSetPart};
 
 const FRAME_HEADER_BYTES: u64 = 12;
 /// No record that is appended is longer. Those of a checkpoint may be.
-const LONGEST_APPENDED_BYTES: u64 = 2 * LARGEST_WRITE_SET_BYTES as u64;
+const MAX_APPENDED_BYTES: u64 = 2 * MAX_WRITE_SET_BYTES as u64;
 /// A longer record is written and read [in pieces](long_records).
 const LONG_RECORD_BYTES: usize = 1 << 20;
 const READ_BUFFER_BYTES: usize = 64 << 10;
@@ -160,7 +160,7 @@ impl Reader {
         self.input.seek(SeekFrom::Start(self.end.offset))?;
         let Some((length, hash)) = self.read_header()? else { return Ok(Tail::Torn) };
         let present = rest - FRAME_HEADER_BYTES;
-        if u64::from(length) <= present || u64::from(length) > LONGEST_APPENDED_BYTES {
+        if u64::from(length) <= present || u64::from(length) > MAX_APPENDED_BYTES {
             return Ok(Tail::Damaged);
         }
         // The frame runs past the end of the file. So does one whose length is damaged, but then either its hash fits

@@ -25,8 +25,8 @@ use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark, Wr
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
-use crate::census::{Census, LastCensus};
 use crate::compaction::{self, Weight};
+use crate::file_counts::{FileCounts, LastFileCounts};
 use crate::footprint::Footprint;
 use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
@@ -40,14 +40,14 @@ use crate::{
     conflicts, permutation, quarantine,
 };
 
-const REFRESH_AT_MOST_EVERY: Duration = Duration::from_secs(10);
+const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// A refresh spoils the reads that are under way, so a long log is left alone until even a slow reader can have had it.
 const SLOW_READER_BYTES_A_SECOND: u64 = 512 << 10;
 /// A longer log is not written again before its reader begins, so it is refreshed only if a reader has to start over.
 const LONG_LOG_BYTES: u64 = 32 << 20;
 /// Nothing logs a rollback, so a replay holds every write set that was rolled back since the checkpoint. The log is
 /// rewritten once those would take this much memory.
-const MOST_ROLLED_BACK_BYTES: usize = 8 << 20;
+const MAX_ROLLED_BACK_BYTES: usize = 8 << 20;
 const FEW_FILES: usize = 64;
 
 pub struct Store {
@@ -91,7 +91,7 @@ struct State {
     unapplied_bytes: usize,
     footprint: Footprint,
     footprint_limit_bytes: usize,
-    last_census: Option<LastCensus>,
+    last_file_counts: Option<LastFileCounts>,
 }
 
 /// Opening, and what the copy knows of itself.
@@ -145,7 +145,7 @@ impl Store {
             inline_bytes: 0,
             rolled_back_bytes: 0,
             unapplied_bytes: 0,
-            last_census: None,
+            last_file_counts: None,
             last_rewrite_job: 0,
             log_repair_job: 0,
             refreshed_at: None,
@@ -223,10 +223,13 @@ impl Store {
     }
 
     /// Counts the files in the manifest that are missing, unverified or damaged. The counts may be cached.
-    pub fn census(&self) -> Census {
+    pub fn file_counts(&self) -> FileCounts {
         let state = &mut *self.state.lock();
-        state.last_census.take_if(|last| !last.will_do(&self.files));
-        state.last_census.get_or_insert_with(|| LastCensus::take(&state.logged.manifest, &self.files)).census
+        state.last_file_counts.take_if(|last| !last.will_do(&self.files));
+        state
+            .last_file_counts
+            .get_or_insert_with(|| LastFileCounts::take(&state.logged.manifest, &self.files))
+            .file_counts
     }
 
     /// The length of all the files that the manifest names, whether or not they are here.
@@ -236,7 +239,7 @@ impl Store {
 
     /// Lists the manifest's files that are in the `wanted` condition, oldest first within each table.
     pub fn files_that_are(&self, wanted: Condition) -> Vec<Arc<FileRecord>> {
-        if self.census().rules_out(wanted) {
+        if self.file_counts().rules_out(wanted) {
             return Vec::new();
         }
         let mut files: Vec<_> = self.state.lock().logged.manifest.files().cloned().collect();
@@ -470,7 +473,7 @@ impl Store {
     pub fn refresh_log(&self) {
         let mut state = self.state.lock();
         let log_bytes = self.progress.borrow().flushed.1.offset;
-        let pause = REFRESH_AT_MOST_EVERY.max(Duration::from_secs(log_bytes / SLOW_READER_BYTES_A_SECOND));
+        let pause = MIN_REFRESH_INTERVAL.max(Duration::from_secs(log_bytes / SLOW_READER_BYTES_A_SECOND));
         let is_first_try = state.refresh_asked_at.replace(Instant::now()).is_none_or(|at| at.elapsed() >= pause);
         if is_first_try && log_bytes > LONG_LOG_BYTES {
             return;
@@ -523,7 +526,7 @@ impl Store {
             let horizon = state.logged.manifest.horizon;
             state.logged.manifest = other.manifest;
             state.logged.manifest.reclaim(horizon, &[]);
-            (state.sweep, state.last_census) = (0, None);
+            (state.sweep, state.last_file_counts) = (0, None);
             state.rewrite_log(self.identity, Work::Rewrite);
         }
     }
@@ -560,7 +563,7 @@ impl Store {
         state.inline_bytes = state.count_inline_bytes();
         state.footprint = state.count_footprint();
         state.unapplied_bytes = state.count_unapplied_bytes();
-        let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MOST_ROLLED_BACK_BYTES;
+        let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MAX_ROLLED_BACK_BYTES;
         if is_due && !self.is_rewriting(&state) {
             state.rewrite_log(self.identity, Work::RewriteIfRoom);
         }
@@ -609,7 +612,8 @@ impl Store {
     ///
     /// The caller is a member of an epoch with that base, and so has every later commit too.
     pub fn release_quarantine(&self, base: CommitNumber) -> Result<()> {
-        let is_whole = || self.durable() >= base && self.census() == Census::default() && !self.has_damaged_log();
+        let is_whole =
+            || self.durable() >= base && self.file_counts() == FileCounts::default() && !self.has_damaged_log();
         if self.has_quarantine() && is_whole() {
             quarantine::release(&self.folder)?;
             self.has_quarantine.store(false, Ordering::Relaxed);
@@ -695,7 +699,7 @@ impl CommitStore for &Store {
         let mut state = self.state.lock();
         let is_unsound = |file: &Arc<FileRecord>| self.files.condition(file) != Condition::Sound;
         if state.logged.prepared.get(&txn).is_some_and(|writes| writes.files().any(is_unsound)) {
-            state.last_census = None;
+            state.last_file_counts = None;
         }
         let was_prepared = state.logged.commit(commit, txn);
         if was_prepared {

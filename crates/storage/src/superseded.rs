@@ -12,7 +12,7 @@ use crate::FileId;
 use crate::conflicts::{Lookup, Move};
 
 /// A row that has been moved more often than this counts as changed.
-const MOST_MOVES: usize = 100;
+const MAX_MOVES: usize = 100;
 
 pub(crate) struct Superseded<'a> {
     lookup: Lookup<'a>,
@@ -57,7 +57,7 @@ impl<'a> Superseded<'a> {
         for &(output, rows) in moved.outputs.iter() {
             if !self.known.contains_key(&output) {
                 self.depth += 1;
-                let found = if self.depth > MOST_MOVES { all_rows(rows) } else { self.rows_of(output, rows)? };
+                let found = if self.depth > MAX_MOVES { all_rows(rows) } else { self.rows_of(output, rows)? };
                 self.depth -= 1;
                 self.known.insert(output, found);
             }

@@ -21,15 +21,15 @@ use roaring::RoaringBitmap;
 use crate::FileRecord;
 use crate::conflicts::rows_at;
 use crate::footprint::Footprint;
-use crate::write_set::{LARGEST_WRITE_SET_BYTES, TableWrites};
+use crate::write_set::{MAX_WRITE_SET_BYTES, TableWrites};
 
 /// Bundling is considered each time that this many more statements have finished.
 const STATEMENTS_PER_BUNDLE: usize = 256;
-const LEAST_BUNDLE: usize = 8;
+const MIN_BUNDLE: usize = 8;
 const TINY_BYTES: u64 = 16 << 10;
 /// Bounds on one [`WorkUpdate`], unless its first change alone is larger.
-const MOST_UPDATE_CHANGES: usize = 64;
-const MOST_UPDATE_BYTES: usize = 1 << 20;
+const MAX_UPDATE_CHANGES: usize = 64;
+const MAX_UPDATE_BYTES: usize = 1 << 20;
 
 /// Statements that each added one tiny file to the same table, and did nothing else.
 pub(crate) struct Crowd {
@@ -112,7 +112,7 @@ impl WorkUpdate {
         let mut bytes = 0;
         let fits = |(position, (_, change)): &(usize, &(u64, Arc<Change>))| {
             bytes += codec::encoded_size(change);
-            bytes <= if *position == 0 { LARGEST_WRITE_SET_BYTES } else { MOST_UPDATE_BYTES }
+            bytes <= if *position == 0 { MAX_WRITE_SET_BYTES } else { MAX_UPDATE_BYTES }
         };
         let kept = self.changes.iter().enumerate().take_while(fits).count();
         self.changes.truncate(kept);
@@ -135,7 +135,7 @@ impl Transaction {
 
     /// The next changes that the mirror lacks, as far as this primary knows.
     pub fn update(&self, txn: TxnId, tenure: Epoch) -> WorkUpdate {
-        let changes = self.changes.range(self.acknowledged + 1..).take(MOST_UPDATE_CHANGES);
+        let changes = self.changes.range(self.acknowledged + 1..).take(MAX_UPDATE_CHANGES);
         let changes = changes.map(|(number, change)| (*number, change.clone())).collect();
         WorkUpdate { txn, after: WorkPosition { tenure, change: self.acknowledged }, changes }
     }
@@ -239,7 +239,7 @@ impl Transaction {
             }
         }
         let ((storage, _), files) = crowds.into_iter().max_by_key(|(_, files)| files.len())?;
-        (files.len() >= LEAST_BUNDLE).then_some(Crowd { storage, files })
+        (files.len() >= MIN_BUNDLE).then_some(Crowd { storage, files })
     }
 
     /// Puts `files`, which hold the crowd's rows in order, in its place. It is too late if a statement after `by` has

@@ -20,7 +20,7 @@ use crate::footprint::Footprint;
 use crate::long_records;
 
 /// The most that one message or one appended record holds of a transaction.
-pub(crate) const LARGEST_WRITE_SET_BYTES: usize = 32 << 20;
+pub(crate) const MAX_WRITE_SET_BYTES: usize = 32 << 20;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FileId {
@@ -178,7 +178,7 @@ impl WriteSet {
     /// Returns its size. Fails if it is too large to send as one message, and cannot yet go in parts.
     pub(crate) fn check_size(&self) -> Result<u64> {
         let bytes = codec::checked_size(self)?;
-        if bytes <= LARGEST_WRITE_SET_BYTES || version::allows(FormatVersion::V3) {
+        if bytes <= MAX_WRITE_SET_BYTES || version::allows(FormatVersion::V3) {
             return Ok(bytes as u64);
         }
         Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")

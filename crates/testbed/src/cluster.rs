@@ -12,7 +12,7 @@ use crate::ports::Ports;
 use crate::{Session, Status};
 
 /// The promise for recovery from a fault. Nothing that a test waits for should take longer.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 const LOG_LINES_SHOWN: usize = 12;
 
 /// Waits for its input to close, which it does however the test ends, and then cleans up.
@@ -194,7 +194,7 @@ impl Drop for Cluster {
 
 /// Repeats an attempt until it yields something. Panics if that takes longer than recovery is promised to.
 pub async fn eventually<T>(what: &str, mut attempt: impl AsyncFnMut() -> Option<T>) -> T {
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     loop {
         match tokio::time::timeout_at(deadline.into(), attempt()).await {
             Ok(Some(found)) => return found,

@@ -6,7 +6,7 @@ use std::time::Duration;
 use tokio_postgres::{Client, Config, Error, NoTls, SimpleQueryMessage};
 
 /// A paused coordinator accepts a connection and then says nothing.
-const CONNECT_PATIENCE: Duration = Duration::from_secs(2);
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// Dereferences to the driver's own client, for prepared statements and COPY.
 pub struct Session(Client);
@@ -20,7 +20,7 @@ impl Session {
             let mut config = Config::new();
             config.host("127.0.0.1").port(*port).user(named.get_user().unwrap_or("ledgerline")).dbname("ledgerline");
             config.password(named.get_password().unwrap_or_default()).options(named.get_options().unwrap_or_default());
-            match tokio::time::timeout(CONNECT_PATIENCE, config.connect(NoTls)).await {
+            match tokio::time::timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await {
                 Ok(Ok((client, connection))) => {
                     tokio::spawn(connection);
                     return Ok(Session(client));

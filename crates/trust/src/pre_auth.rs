@@ -16,7 +16,7 @@ use tokio::sync::oneshot;
 
 pub struct PreAuthQueue {
     places: usize,
-    patience: Duration,
+    timeout: Duration,
     /// By order of arrival. Dropping a sender puts its connection out.
     waiting: Mutex<Waiting>,
 }
@@ -29,9 +29,9 @@ struct Waiting {
 
 impl PreAuthQueue {
     /// It has fewer `places` if they would take more than an eighth of the files that the process may open.
-    pub fn new(places: usize, patience: Duration) -> PreAuthQueue {
+    pub fn new(places: usize, timeout: Duration) -> PreAuthQueue {
         let files = getrlimit(Resource::RLIMIT_NOFILE).map_or(u64::MAX, |(files, _)| files);
-        PreAuthQueue { places: (places as u64).min(files / 8) as usize, patience, waiting: Mutex::default() }
+        PreAuthQueue { places: (places as u64).min(files / 8) as usize, timeout, waiting: Mutex::default() }
     }
 
     /// Runs `proof`, unless it takes too long or its place is needed. Then it is dropped, and the caller must hang up.
@@ -39,7 +39,7 @@ impl PreAuthQueue {
         let (_seat, put_out) = self.enter();
         tokio::select! {
             biased;
-            outcome = tokio::time::timeout(self.patience, proof) => outcome?,
+            outcome = tokio::time::timeout(self.timeout, proof) => outcome?,
             _ = put_out => Err(io::Error::other("too many connections have yet to prove themselves")),
         }
     }

@@ -16,7 +16,7 @@ use crate::tls::{Fallible, Identity};
 use crate::{CoordinatorTls, Credentials, MemberTls};
 
 /// Whoever dials a stranger's port shows it a proof, against which a short key could be guessed at leisure.
-const LEAST_KEY_BYTES: usize = 32;
+const MIN_KEY_BYTES: usize = 32;
 
 #[derive(Clone, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -37,7 +37,7 @@ impl Secrets {
             }
             // The parser's own message would quote the line.
             let secrets: Secrets = toml::from_str(&fs::read_to_string(path)?).map_err(|_| "it is damaged")?;
-            if secrets.membership_key.len() < LEAST_KEY_BYTES {
+            if secrets.membership_key.len() < MIN_KEY_BYTES {
                 return Err("its membership_key is too short".into());
             }
             secrets.superuser_verifier()?;

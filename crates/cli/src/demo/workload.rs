@@ -36,7 +36,7 @@ pub fn deck(rows: u64) -> Vec<Question> {
     for (name, text) in QUERIES {
         let header = |wanted| headers(text).find(|(key, _)| *key == wanted).map_or("", |(_, value)| value);
         for _ in 0..header("weight").parse().unwrap_or(1) {
-            let parameters = headers(text).filter_map(|(key, choices)| Some((key.strip_prefix('$')?, draw(choices))));
+            let parameters = headers(text).filter_map(|(key, choices)| Some((key.strip_prefix('$')?, pick(choices))));
             let body = without_comments(text).replace("${rows}", &rows.to_string());
             let sql = parameters.fold(body, |sql, (key, value)| sql.replace(&format!("${{{key}}}"), &value));
             deck.push(Question { name, class: header("class"), sql });
@@ -51,7 +51,7 @@ fn headers(text: &str) -> impl Iterator<Item = (&str, &str)> {
 }
 
 /// `choices` is a range such as `1..60`, or a list such as `'air' | 'sea'`.
-fn draw(choices: &str) -> String {
+fn pick(choices: &str) -> String {
     match choices.split_once("..").and_then(|(low, high)| Some(low.parse::<i64>().ok()?..=high.parse().ok()?)) {
         Some(range) => rng().random_range(range).to_string(),
         None => choices.split(" | ").collect::<Vec<_>>().choose(&mut rng()).unwrap_or(&choices).to_string(),

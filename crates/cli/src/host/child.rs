@@ -17,9 +17,9 @@ use crate::folder::{HostFolder, Process};
 
 /// The wait before a restart doubles from the first to the longest, while the child keeps dying young.
 const FIRST_DELAY: Duration = Duration::from_millis(100);
-const LONGEST_DELAY: Duration = Duration::from_secs(3);
+const MAX_DELAY: Duration = Duration::from_secs(3);
 /// A child that gives up with an error sooner than this has died young. Reading a long log to its end takes a while.
-const LONGEST_START: Duration = Duration::from_secs(60);
+const MAX_START: Duration = Duration::from_secs(60);
 
 pub struct Child {
     stop: CancellationToken,
@@ -55,8 +55,8 @@ async fn supervise(
                 tracing::error!("cannot run {process}: {error}");
                 false
             });
-        let died_young = began.elapsed() <= if has_given_up { LONGEST_START } else { LONGEST_DELAY };
-        delay = if died_young { LONGEST_DELAY.min(2 * delay) } else { FIRST_DELAY };
+        let died_young = began.elapsed() <= if has_given_up { MAX_START } else { MAX_DELAY };
+        delay = if died_young { MAX_DELAY.min(2 * delay) } else { FIRST_DELAY };
         stop.run_until_cancelled(tokio::time::sleep(delay)).await;
     }
 }
@@ -77,7 +77,7 @@ async fn run_once(
     let mut child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?;
     tracing::info!(pid = child.id(), "started {process}");
     let ended = async {
-        if let Ok(status) = tokio::time::timeout(LONGEST_DELAY, child.wait()).await {
+        if let Ok(status) = tokio::time::timeout(MAX_DELAY, child.wait()).await {
             return status;
         }
         folder.clear_error(process);

@@ -21,7 +21,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::{layout_file, leader};
 
-const PATIENCE: Duration = Duration::from_secs(1);
+const TIMEOUT: Duration = Duration::from_secs(1);
 const IDLE_INTERVAL: Duration = Duration::from_secs(3);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 /// How many hosts are asked at a time, besides those of the coordinators.
@@ -57,7 +57,7 @@ impl Discovery {
     /// Returns whether it found a later layout.
     async fn learn(&self) -> bool {
         let config = self.directory.current();
-        let from_leader = leader::ask(&self.network, &config, &GetLayout, PATIENCE).await;
+        let from_leader = leader::ask(&self.network, &config, &GetLayout, TIMEOUT).await;
         let is_from_leader = from_leader.is_some();
         let latest = match from_leader {
             Some(from_leader) => from_leader,
@@ -99,7 +99,7 @@ async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<Ver
     hosts.extend(config.coordinator_ids().map(|id| config.coordinator_host(id)));
     hosts.sort_unstable();
     hosts.dedup();
-    let ask = async |host| timeout(PATIENCE, ask_host(network, &config.host_process_address(host))).await.ok()?;
+    let ask = async |host| timeout(TIMEOUT, ask_host(network, &config.host_process_address(host))).await.ok()?;
     let answers = join_all(hosts.into_iter().map(ask)).await;
     answers.into_iter().flatten().filter(VersionedLayout::is_valid).max_by_key(|layout| layout.version)
 }

@@ -10,7 +10,7 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use tokio::time::Instant;
 
 /// A process that was killed a moment ago may not have closed its sockets yet.
-const PORT_PATIENCE: Duration = Duration::from_secs(2);
+const PORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to say if the caps of these hosts add up to more than the machine has.
 pub fn memory_shortage(config: &ClusterConfig, hosts: impl Iterator<Item = HostId>) -> Option<String> {
@@ -38,7 +38,7 @@ pub async fn check_ports(config: &ClusterConfig, host: HostId) -> Result<()> {
     }
     addresses.push(config.host_process_address(host));
     addresses.extend((0..config.slots_per_host()).map(|slot| config.slot_address(host, Slot(slot))));
-    let deadline = Instant::now() + PORT_PATIENCE;
+    let deadline = Instant::now() + PORT_TIMEOUT;
     for address in addresses {
         while TcpListener::bind(&address).is_err() && Instant::now() < deadline {
             tokio::time::sleep(Duration::from_millis(20)).await;

@@ -23,7 +23,7 @@ use anyhow::{Context, Result, bail};
 use coordinator::{AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, SupportedVersions};
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
@@ -38,7 +38,7 @@ use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
 use crate::{folder_version, layout_file, leader, log_writer, secrets};
 
 /// A question to the leader is put afresh this often, in case its connection has silently died.
-const ASSIGNMENT_PATIENCE: Duration = Duration::from_secs(5);
+const ASSIGNMENT_TIMEOUT: Duration = Duration::from_secs(5);
 const RETRY_DELETION_AFTER: Duration = Duration::from_secs(2);
 const LOOK_AT_LOGS_EVERY: Duration = Duration::from_secs(2);
 
@@ -48,7 +48,7 @@ pub struct ListProcesses;
 impl Call for ListProcesses {
     type Reply = (HostFolder, Vec<(Process, u32)>, Vec<(Process, Notes)>);
     const NAME: &'static str = "list_processes";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 #[derive(clap::Args)]
@@ -193,7 +193,7 @@ impl Children {
             // Only news interrupts a deletion, which may first have a long log to read.
             let next_answer = async {
                 loop {
-                    if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await {
+                    if let Some(answer) = leader::ask(network, config, &question, ASSIGNMENT_TIMEOUT).await {
                         return answer;
                     }
                 }
@@ -257,7 +257,7 @@ impl Children {
                 if !may_delete {
                     continue;
                 }
-                let cluster_status = leader::ask(network, config, &GetClusterStatus, ASSIGNMENT_PATIENCE).await;
+                let cluster_status = leader::ask(network, config, &GetClusterStatus, ASSIGNMENT_TIMEOUT).await;
                 let copies = cluster_status.map(|cluster_status| cluster_status.roster.copies).unwrap_or_default();
                 let elsewhere = copies.iter().filter(|copy| copy.segment == segment && copy.place.host != host);
                 if elsewhere.filter(|copy| copy.is_up && copy.is_in_sync).count() == 2 {
@@ -285,7 +285,7 @@ impl Children {
         let watermark = tokio::task::spawn_blocking(move || segment::watermark_in(&dir, identity)).await??;
         let Some(watermark) = watermark else { return Ok(true) };
         let question = CheckWatermark { config_digest: config.digest(), segment, host, watermark };
-        Ok(leader::ask(network, config, &question, ASSIGNMENT_PATIENCE).await == Some(true))
+        Ok(leader::ask(network, config, &question, ASSIGNMENT_TIMEOUT).await == Some(true))
     }
 
     fn empty_trash(&self) {

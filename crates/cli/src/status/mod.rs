@@ -25,13 +25,13 @@ use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
 
-const LEADER_PATIENCE: Duration = Duration::from_secs(3);
+const LEADER_TIMEOUT: Duration = Duration::from_secs(3);
 /// The leader calls every copy before it answers, and its answer lists them all.
-const LEADER_PATIENCE_PER_SEGMENT: Duration = Duration::from_millis(3);
-const HOST_PATIENCE: Duration = Duration::from_secs(1);
+const LEADER_TIMEOUT_PER_SEGMENT: Duration = Duration::from_millis(3);
+const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host whose copies answer the leader is up, however busy.
-const LIVE_HOST_PATIENCE: Duration = Duration::from_secs(5);
-/// Dialling every host at once would use up their patience, and this process's descriptors.
+const LIVE_HOST_TIMEOUT: Duration = Duration::from_secs(5);
+/// Dialling every host at once would use up their timeout, and this process's descriptors.
 const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]
@@ -134,27 +134,27 @@ pub enum State {
 }
 
 /// What is running on one host.
-struct Census {
+struct HostInventory {
     folder: Option<HostFolder>,
     running: Vec<(Process, u32)>,
     notes: Vec<(Process, Notes)>,
 }
 
-impl Census {
+impl HostInventory {
     async fn take(
         cluster: &ClusterFolder,
         network: &Arc<Network>,
         layout: &ClusterLayout,
         host: HostId,
-        patience: Duration,
-    ) -> Census {
+        timeout: Duration,
+    ) -> HostInventory {
         if let Some(folder) = cluster.host(host) {
-            return Census { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
+            return HostInventory { folder: Some(folder.clone()), running: folder.running(), notes: folder.notes() };
         }
         let address = layout.host_process_address(host, &cluster.config);
-        match tokio::time::timeout(patience, network.call(&address, &ListProcesses)).await {
-            Ok(Ok((folder, running, notes))) => Census { folder: Some(folder), running, notes },
-            _ => Census { folder: None, running: Vec::new(), notes: Vec::new() },
+        match tokio::time::timeout(timeout, network.call(&address, &ListProcesses)).await {
+            Ok(Ok((folder, running, notes))) => HostInventory { folder: Some(folder), running, notes },
+            _ => HostInventory { folder: None, running: Vec::new(), notes: Vec::new() },
         }
     }
 }
@@ -168,8 +168,8 @@ impl Status {
                 .is_none_or(|folder| folder.pid_of(Process::Coordinator(id)).is_some())
         });
         let cluster_status = if could_have_leader {
-            let patience = LEADER_PATIENCE + LEADER_PATIENCE_PER_SEGMENT * cluster.layout.segment_count().into();
-            leader::ask_even_if_starved(network, config, &GetClusterStatus, patience).await
+            let timeout = LEADER_TIMEOUT + LEADER_TIMEOUT_PER_SEGMENT * cluster.layout.segment_count().into();
+            leader::ask_even_if_starved(network, config, &GetClusterStatus, timeout).await
         } else {
             None
         };
@@ -181,9 +181,9 @@ impl Status {
             .map_or_else(|| cluster.layout.clone(), |cluster_status| cluster_status.layout.clone());
         let hosts = layout.host_ids().map(async |host| {
             let is_live = roster.copies.iter().any(|copy| copy.place.host == host && copy.is_up);
-            let patience = if is_live { LIVE_HOST_PATIENCE } else { HOST_PATIENCE };
-            let census = Census::take(cluster, network, &layout, host, patience).await;
-            processes_of(config, &layout, host, &census, cluster_status.as_ref(), &roster)
+            let timeout = if is_live { LIVE_HOST_TIMEOUT } else { HOST_TIMEOUT };
+            let inventory = HostInventory::take(cluster, network, &layout, host, timeout).await;
+            processes_of(config, &layout, host, &inventory, cluster_status.as_ref(), &roster)
         });
         let processes: Vec<_> = futures::stream::iter(hosts).buffered(HOSTS_ASKED_AT_ONCE).concat().await;
         let is_running =
@@ -283,22 +283,22 @@ fn processes_of(
     config: &ClusterConfig,
     layout: &ClusterLayout,
     host: HostId,
-    census: &Census,
+    inventory: &HostInventory,
     cluster_status: Option<&ClusterStatus>,
     roster: &Roster,
 ) -> Vec<ProcessStatus> {
     let describe = |process: Process, role: &'static str, state_if_running: State| {
-        let pid = census.running.iter().find(|(running, _)| *running == process).map(|(_, pid)| *pid);
+        let pid = inventory.running.iter().find(|(running, _)| *running == process).map(|(_, pid)| *pid);
         let cap = if let Process::Coordinator(_) = process { config.coordinator_memory } else { config.segment_memory };
         let state = pid.map_or(State::Down, |_| state_if_running);
-        let notes = census.notes.iter().find(|(noted, _)| *noted == process).map(|(_, notes)| notes.clone());
+        let notes = inventory.notes.iter().find(|(noted, _)| *noted == process).map(|(_, notes)| notes.clone());
         let Notes { error, last_scrub } = notes.unwrap_or_default();
         ProcessStatus {
             role,
             host: layout.host(host).name.clone(),
             segment: if let Process::Segment(segment) = process { Some(segment) } else { None },
             pid,
-            dir: census.folder.as_ref().map(|folder| folder.dir_of(process)),
+            dir: inventory.folder.as_ref().map(|folder| folder.dir_of(process)),
             memory_cap_bytes: cap.0,
             state,
             has_hung_load_folder: process == Process::Host && error.is_some(),
@@ -351,10 +351,7 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let live_status = match status.leader.filter(|_| is_wanted) {
         Some(leader) => {
             let address = config.motion_address(leader);
-            tokio::time::timeout(LEADER_PATIENCE, network.call(&address, &GetLiveStatus))
-                .await
-                .ok()
-                .and_then(Result::ok)
+            tokio::time::timeout(LEADER_TIMEOUT, network.call(&address, &GetLiveStatus)).await.ok().and_then(Result::ok)
         }
         None => None,
     };

@@ -10,7 +10,7 @@ use crate::folder::Process;
 
 const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT", "LAST SCRUB"];
 /// The table marks every one of them.
-const MOST_TROUBLES: usize = 12;
+const MAX_TROUBLES: usize = 12;
 
 pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> String {
     let hosts: Vec<_> = status.processes.chunk_by(|a, b| a.host == b.host).collect();
@@ -25,8 +25,8 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     let is_notable = |process: &&ProcessStatus| live_status.is_some() || process.error.is_some();
     let troubles: Vec<_> = live_hosts.copied().flatten().filter(is_notable).filter_map(trouble).collect();
     if !troubles.is_empty() {
-        let more = (troubles.len() > MOST_TROUBLES).then(|| format!("and {} more", troubles.len() - MOST_TROUBLES));
-        paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MOST_TROUBLES).chain(more)));
+        let more = (troubles.len() > MAX_TROUBLES).then(|| format!("and {} more", troubles.len() - MAX_TROUBLES));
+        paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MAX_TROUBLES).chain(more)));
     }
     if let Some(LiveStatus { sessions, running, queued, events, .. }) = live_status {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");
@@ -40,8 +40,8 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
         paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
     }
     if !status.hung_load_folders.is_empty() {
-        let hosts = status.hung_load_folders.iter().take(MOST_TROUBLES).join(", ");
-        let more = if status.hung_load_folders.len() > MOST_TROUBLES { " and others" } else { "" };
+        let hosts = status.hung_load_folders.iter().take(MAX_TROUBLES).join(", ");
+        let more = if status.hung_load_folders.len() > MAX_TROUBLES { " and others" } else { "" };
         paragraphs
             .push(format!("The load folder hangs on {hosts}{more}. Loads and exports of files wait for its server."));
     }

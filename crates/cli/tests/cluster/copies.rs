@@ -194,7 +194,7 @@ async fn an_old_snapshot_keeps_its_rows_and_can_update_them_after_compaction() {
     let primary = copy(&cluster.status().await, 0, Role::Primary);
     let before = data_files(&primary).len();
     session.run("DELETE FROM t WHERE n % 2 = 0").await;
-    eventually("the hollow files are rewritten", async || (data_files(&primary).len() > before).then_some(())).await;
+    eventually("the bloated files are rewritten", async || (data_files(&primary).len() > before).then_some(())).await;
     session.run("VACUUM t").await;
 
     assert_eq!(old.value(CHECK).await, after_loads(1));

@@ -6,7 +6,7 @@ use std::path::{Path, PathBuf};
 
 use coordinator::CheckWatermark;
 use interconnect::{CallError, Credentials, Network};
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Message, Sampler, Write};
 use model::config::{ClusterConfig, Generations};
 use model::version::FormatVersion;
@@ -32,7 +32,7 @@ model::declare_format!(call Knock {});
 impl Call for Knock {
     type Reply = ();
     const NAME: &'static str = "knock";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 async fn start(flags: &[&str]) -> (Cluster, ClusterConfig, Credentials) {
@@ -225,7 +225,7 @@ model::declare_format!(call Garbled(0 => bytes: Vec<u8>));
 impl Call for Garbled {
     type Reply = bool;
     const NAME: &'static str = CheckWatermark::NAME;
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// Claims that a host holds a commit of a term which is yet to come.
@@ -290,7 +290,7 @@ model::declare_format!(call EmptyAppend { 0 => vote: (u64, CoordinatorId, bool),
 impl Call for EmptyAppend {
     type Reply = Result<Option<()>, ()>;
     const NAME: &'static str = "raft.append";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 #[tokio::test]
@@ -343,13 +343,13 @@ model::declare_format!(call ChangeLayout { 0 => link: u64, 1 => change: LayoutCh
 impl Call for OpenLink {
     type Reply = Opened;
     const NAME: &'static str = "leader.open_link";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 impl Call for ChangeLayout {
     type Reply = model::Result<()>;
     const NAME: &'static str = "leader.change_layout";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 #[tokio::test]
@@ -482,7 +482,7 @@ impl Message for HugeJob {
 impl Call for HugeJob {
     type Reply = ();
     const NAME: &'static str = "run_job";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 #[tokio::test]

@@ -30,7 +30,7 @@ const FIRST_ROWS: i64 = 80_000;
 const GROUPS: usize = 5;
 const DAYS: i64 = 1000;
 /// A statement that takes longer than this has hung.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone)]
 struct Row {
@@ -75,7 +75,7 @@ enum Interrupted {
 }
 
 async fn attempt(session: &Session, sql: &str) -> Result<Vec<String>, Interrupted> {
-    let outcome = timeout(PATIENCE, session.try_rows(sql)).await.unwrap_or_else(|_| panic!("{sql} hung"));
+    let outcome = timeout(TIMEOUT, session.try_rows(sql)).await.unwrap_or_else(|_| panic!("{sql} hung"));
     if let Some(state) = outcome.as_ref().err().and_then(sqlstate) {
         assert!(["40001", "40P01", "08007", "57P01", "57P03"].contains(&state), "{sql}: {outcome:?}");
     }

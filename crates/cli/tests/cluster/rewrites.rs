@@ -184,7 +184,7 @@ async fn a_patched_table_is_whole_on_copies_that_were_made_from_nothing() {
 
 /// Runs CLUSTER on a table of two loads, each of which is first sorted by itself if `is_presorted`.
 async fn cluster_among_updates(is_presorted: bool) {
-    const MOST_UPDATES: i64 = 100;
+    const MAX_UPDATES: i64 = 100;
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
     let session = cluster.connect().await;
     session.run("CREATE TABLE t (id int8, day int8, amount int8, note text) DISTRIBUTED BY (id)").await;
@@ -201,7 +201,7 @@ async fn cluster_among_updates(is_presorted: bool) {
     // One of the two always holds the table's lock, so each sort begins while a patch is about to commit.
     let keep_updating = async || {
         let session = cluster.connect().await;
-        while updates.fetch_add(1, Relaxed) < MOST_UPDATES {
+        while updates.fetch_add(1, Relaxed) < MAX_UPDATES {
             session.run("UPDATE t SET amount = amount + 1; SELECT pg_sleep(0.2)").await;
         }
     };
@@ -214,7 +214,7 @@ async fn cluster_among_updates(is_presorted: bool) {
             "2",
             "one on each segment"
         );
-        assert!(updates.swap(MOST_UPDATES, Relaxed) < MOST_UPDATES, "CLUSTER went on for as long as the updates did");
+        assert!(updates.swap(MAX_UPDATES, Relaxed) < MAX_UPDATES, "CLUSTER went on for as long as the updates did");
     };
     tokio::join!(keep_updating(), keep_updating(), sort);
     let counts = "SELECT count(*), count(DISTINCT id), count(DISTINCT amount) FROM t";

@@ -21,7 +21,7 @@ use trust::{Secrets, SecretsFolder};
 use crate::LEDGERLINE;
 use crate::workload::Workload;
 
-const PATIENCE: &str = "--timeout=120";
+const TIMEOUT: &str = "--timeout=120";
 
 /// Builds the program with a made-up next format. It shares the tests' compiled dependencies but not their folder of
 /// finished programs, so no other test can come to run it.
@@ -58,7 +58,7 @@ async fn run(program: &str, dir: &Path, arguments: &[&str]) -> Result<String, St
 
 async fn roll_onto(program: &str, cluster: &Cluster, workload: &mut Workload) {
     let began = Instant::now();
-    let report = run(program, &cluster.dir(), &["upgrade", PATIENCE]).await.unwrap();
+    let report = run(program, &cluster.dir(), &["upgrade", TIMEOUT]).await.unwrap();
     println!("{report}That took {:.1?}.", began.elapsed());
     let status = cluster.await_health().await;
     for process in &status.processes {
@@ -224,7 +224,7 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
     assert!(second.contains("only one host"), "{second}");
     assert_eq!(forwarded.value("SELECT count(*) FROM t").await, "200000");
     forwarded.run("COMMIT").await;
-    cluster.ledgerline(&["drain", "--host", host, PATIENCE]).await.unwrap();
+    cluster.ledgerline(&["drain", "--host", host, TIMEOUT]).await.unwrap();
     assert!(forwarded.try_rows("SELECT 1").await.is_err());
     // The draining coordinator is first in this DSN, and sends the client on to the next.
     let moved = Session::open(&via(host)).await.unwrap();
@@ -236,7 +236,7 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
     assert_eq!(moved.value("SELECT count(*) FROM t").await, "201000");
     assert_eq!(cluster.status().await.epoch, drained.epoch);
     cluster.up().await;
-    cluster.ledgerline(&["undrain", "--host", host, PATIENCE]).await.unwrap();
+    cluster.ledgerline(&["undrain", "--host", host, TIMEOUT]).await.unwrap();
     assert_eq!(cluster.status().await.term, before.term);
 
     // The next leader takes over this drain, with its stand-ins.
@@ -247,9 +247,9 @@ async fn a_drained_host_can_be_stopped_with_no_failover_and_its_stand_ins_fetch_
     })
     .await;
     direct.run("COMMIT").await;
-    cluster.ledgerline(&["drain", "--host", leader, PATIENCE]).await.unwrap();
+    cluster.ledgerline(&["drain", "--host", leader, TIMEOUT]).await.unwrap();
     assert_ne!(cluster.status().await.one(Role::Coordinator).host, *leader);
-    cluster.ledgerline(&["undrain", "--host", leader, PATIENCE]).await.unwrap();
+    cluster.ledgerline(&["undrain", "--host", leader, TIMEOUT]).await.unwrap();
 
     // With three hosts, a segment's stand-in is on the one that is not its home.
     for segment in 0..3 {

@@ -22,7 +22,7 @@ const ACCOUNTS: u64 = 16;
 const SMALL_BATCH: u64 = 64;
 const LARGE_BATCH: u64 = 20_000;
 /// A client on a paused coordinator hears nothing, and has to give up by itself.
-const CLIENT_PATIENCE: Duration = Duration::from_secs(20);
+const CLIENT_TIMEOUT: Duration = Duration::from_secs(20);
 
 /// One statement, and so one snapshot. Batch 0 stands for the accounts.
 const AUDIT: &str = "
@@ -145,8 +145,8 @@ async fn keep_working(dsn: String, role: Role, history: SharedHistory) {
             continue;
         };
         let outcome = match role {
-            Role::Writer(writer) => tokio::time::timeout(CLIENT_PATIENCE, write(session, writer, &history)).await,
-            Role::Reader => tokio::time::timeout(CLIENT_PATIENCE, audit(session, &history)).await,
+            Role::Writer(writer) => tokio::time::timeout(CLIENT_TIMEOUT, write(session, writer, &history)).await,
+            Role::Reader => tokio::time::timeout(CLIENT_TIMEOUT, audit(session, &history)).await,
         };
         let (state, complaint) = match outcome {
             Ok(Ok(())) => continue,

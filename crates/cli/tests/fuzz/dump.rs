@@ -10,7 +10,7 @@ use crate::round::{HANG, TIMED_OUT, error, is_caused_by_data, must};
 use crate::tables::Table;
 
 /// A larger table is thinned before it is dumped as INSERTs, which are slow to restore.
-const MOST_INSERTED_ROWS: f64 = 10_000.0;
+const MAX_INSERTED_ROWS: f64 = 10_000.0;
 /// What the [ordered](crate::ordered) statements have left.
 const OTHER_READS: [&str; 3] = ["TABLE stored", "TABLE sorted", "SELECT nextval('calls'), nextval('serials')"];
 
@@ -40,7 +40,7 @@ pub async fn assert_round_trips(
         statements.push(format!("CREATE VIEW v{number} ({}) AS {query}", names.join(", ")));
     }
     if form == Form::Inserts {
-        let large = tables.iter().map(|table| &table.relation).filter(|relation| relation.rows > MOST_INSERTED_ROWS);
+        let large = tables.iter().map(|table| &table.relation).filter(|relation| relation.rows > MAX_INSERTED_ROWS);
         let names = large.map(|relation| relation.sql.as_str()).chain(["most"]);
         statements.extend(names.map(|name| format!("DELETE FROM {name} WHERE id % 32 <> 0")));
     }

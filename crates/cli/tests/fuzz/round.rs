@@ -43,14 +43,14 @@ const PROGRESS_INTERVAL: Duration = Duration::from_secs(10);
 pub const TIMED_OUT: &str = "57014";
 /// PostgreSQL 15's Memoize forgets the outer columns in a LATERAL item's select list, and gives another row's values.
 const REFERENCE_OPTIONS: &str = "-c statement_timeout=3s -c max_parallel_workers_per_gather=0 -c enable_memoize=off";
-const LONGEST_STATEMENT: usize = 5000;
+const MAX_STATEMENT: usize = 5000;
 /// This share of the statements is run again under EXPLAIN, to count the rules that fire.
 const EXPLAINED_PERCENT: usize = 10;
 /// Unless `FUZZ_VIEWS_ONE_IN` says otherwise, one in so many queries also makes the round trip as a view.
 const VIEWS_ONE_IN: usize = 25;
 /// Without the probes, only a statement on tables of at most so many rows is sure to end in time.
-const MOST_ROWS_WITHOUT_PROBES: f64 = 120.0;
-const MOST_FINDINGS: usize = 5;
+const MAX_ROWS_WITHOUT_PROBES: f64 = 120.0;
+const MAX_FINDINGS: usize = 5;
 
 /// How many statements of each sort a round has. `FUZZ_STATEMENTS=0` leaves only the ordered ones.
 pub fn statements() -> (usize, usize) {
@@ -179,13 +179,13 @@ impl Round {
                 must(&mut round.reference, &switches).await;
             }
             let mut seeds = std::iter::repeat_with(|| dice.seed());
-            let seed = seeds.find(|&seed| round.statement(seed, &[]).sql.len() <= LONGEST_STATEMENT).unwrap();
+            let seed = seeds.find(|&seed| round.statement(seed, &[]).sql.len() <= MAX_STATEMENT).unwrap();
             if probes.chance(30) && !round.statement(seed, &[]).needs_probes {
                 round.try_one_without_probes(seed, &switches, &mut tally).await;
             } else {
                 round.try_one(seed, &switches, &mut tally).await;
             }
-            if tally.findings.len() >= MOST_FINDINGS {
+            if tally.findings.len() >= MAX_FINDINGS {
                 break;
             }
         }
@@ -448,7 +448,7 @@ impl Round {
             _ => (ordinary(), Purpose::Answer),
         };
         let commits = dice.chance(50) && matches!(purpose, Purpose::Answer);
-        let needs_probes = most_rows > MOST_ROWS_WITHOUT_PROBES;
+        let needs_probes = most_rows > MAX_ROWS_WITHOUT_PROBES;
         Statement { sql, check, commits, purpose, is_explained, needs_probes, parts: dice.parts() }
     }
 

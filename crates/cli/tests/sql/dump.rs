@@ -125,10 +125,10 @@ pub async fn unrestorable_schemas(postgres: &Postgres) -> Vec<String> {
 /// Restores each form of dump into a new cluster, which must then have the same definitions, catalogs and rows. To keep it quick,
 /// the rows of large tables are left out, as are those of the schemas `without_rows`.
 pub async fn assert_round_trips(original: &Cluster, without_rows: &[String]) {
-    const MOST_ROWS: u32 = 5000;
+    const MAX_ROWS: u32 = 5000;
     let session = original.connect().await;
     let large = format!(
-        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND reltuples > {MOST_ROWS}"
+        "SELECT oid::regclass FROM pg_class WHERE relkind = 'r' AND relpersistence <> 't' AND reltuples > {MAX_ROWS}"
     );
     let left_out =
         session.rows(&large).await.into_iter().chain(without_rows.iter().map(|schema| format!("{schema}.*")));

@@ -21,17 +21,17 @@ use super::{EncodingContext, SLACK, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
 
-const MOST_FOOTER_ENTRIES: usize = 4096;
-const MOST_FOOTER_BYTES: usize = 64 << 10;
-const MOST_PAGED_ENTRIES: usize = u16::MAX as usize;
-const MOST_PAGED_BYTES: usize = 2 << 20;
+const MAX_FOOTER_ENTRIES: usize = 4096;
+const MAX_FOOTER_BYTES: usize = 64 << 10;
+const MAX_PAGED_ENTRIES: usize = u16::MAX as usize;
+const MAX_PAGED_BYTES: usize = 2 << 20;
 /// What a page holds on average, before it is compressed.
 const PAGE_BYTES: usize = 32 << 10;
 const FORCED_PAGE_ENTRIES: usize = 5;
 /// No block of codes stands for more than this, since a block ends with the value that takes it past its own limit.
-const MOST_BLOCK_BYTES: usize = super::LARGE_BLOCK_BYTES + MOST_PAGED_BYTES;
+const MAX_BLOCK_BYTES: usize = super::LARGE_BLOCK_BYTES + MAX_PAGED_BYTES;
 /// Fewer repeats than this in a block say nothing about the number of distinct values.
-const LEAST_REPEATS: usize = 4;
+const MIN_REPEATS: usize = 4;
 /// A dictionary this small stays in the processor's cache.
 const CACHED_BYTES: usize = 16 << 10;
 
@@ -45,13 +45,13 @@ pub(super) struct DictionaryLimits {
 
 impl DictionaryLimits {
     pub fn in_footer(room: usize) -> Self {
-        Self { entries: MOST_FOOTER_ENTRIES, bytes: room.min(MOST_FOOTER_BYTES), distinct_values: MOST_FOOTER_ENTRIES }
+        Self { entries: MAX_FOOTER_ENTRIES, bytes: room.min(MAX_FOOTER_BYTES), distinct_values: MAX_FOOTER_ENTRIES }
     }
 
     /// For a column that will have about `values` in the file, so that an entry is used twice or more.
     pub fn paged(room: usize, values: usize) -> Self {
-        let distinct_values = (values / 2).min(MOST_PAGED_ENTRIES);
-        Self { entries: MOST_PAGED_ENTRIES, bytes: room.min(MOST_PAGED_BYTES), distinct_values }
+        let distinct_values = (values / 2).min(MAX_PAGED_ENTRIES);
+        Self { entries: MAX_PAGED_ENTRIES, bytes: room.min(MAX_PAGED_BYTES), distinct_values }
     }
 
     #[must_use]
@@ -185,7 +185,7 @@ impl DictionaryBuilder {
             _ => (codes.iter().filter(|&&code| code < old_entries as i64).count() - array.null_count(), old_entries),
         };
         let distinct = values * entries / repeats.max(1);
-        repeats >= LEAST_REPEATS
+        repeats >= MIN_REPEATS
             && distinct <= limits.distinct_values
             && distinct * self.bytes.len() / self.entries() <= limits.bytes
     }
@@ -272,8 +272,8 @@ pub(crate) struct PagedDictionary {
 
 impl PagedDictionary {
     pub fn is_well_formed(&self) -> bool {
-        (1..=MOST_PAGED_ENTRIES).contains(&(self.entries as usize))
-            && self.string_bytes as usize <= MOST_PAGED_BYTES
+        (1..=MAX_PAGED_ENTRIES).contains(&(self.entries as usize))
+            && self.string_bytes as usize <= MAX_PAGED_BYTES
             && self.page_entries > 0
             && self.pages.len() == self.entries.div_ceil(self.page_entries) as usize
     }
@@ -361,7 +361,7 @@ impl Entries {
         let strings = Strings::of(values);
         let length = |code: u32| ((code as usize) < strings.rows()).then(|| strings.get(code as usize).len());
         let bytes: Option<usize> = codes.iter().flatten().map(length).sum();
-        bytes.filter(|&bytes| bytes <= MOST_BLOCK_BYTES).ok_or_else(ill_formed)?;
+        bytes.filter(|&bytes| bytes <= MAX_BLOCK_BYTES).ok_or_else(ill_formed)?;
         take(values, codes)
     }
 }

@@ -16,7 +16,7 @@ const POWERS_OF_TEN: [f64; 13] = [1e0, 1e1, 1e2, 1e3, 1e4, 1e5, 1e6, 1e7, 1e8, 1
 /// Adding this to a float below 2^51 leaves its nearest whole number in the low bits. Unlike a cast, that is vectorised.
 const ROUNDER: f64 = (3u64 << 51) as f64;
 /// Wider numbers save too little.
-const LARGEST_NUMBER: u64 = 1 << 44;
+const MAX_NUMBER: u64 = 1 << 44;
 
 pub(super) trait Float: Copy {
     /// A plane holds the bits of floats.
@@ -72,7 +72,7 @@ fn from_number<F: Float>(number: i64, unit: f64) -> F {
 
 fn is_decimal<F: Float>(bits: i64, unit: f64) -> bool {
     let number = to_number::<F>(bits, unit);
-    (number.unsigned_abs() <= LARGEST_NUMBER) & (from_number::<F>(number, unit).to_plane() == bits)
+    (number.unsigned_abs() <= MAX_NUMBER) & (from_number::<F>(number, unit).to_plane() == bits)
 }
 
 pub(super) fn encode<F: Float>(plane: &[i64], out: &mut Vec<u8>) {

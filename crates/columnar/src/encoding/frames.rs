@@ -33,7 +33,7 @@ const SMALL_FRAME_BYTES: usize = 1 << 10;
 const ZSTD_FRAME_BYTES: usize = 64 << 10;
 const ZSTD_LEVEL: i32 = 1;
 /// zstd's ratio has no bound, so this bounds what an ill-formed block can make a reader allocate.
-pub(super) const MOST_ZSTD_BYTES: usize = 4 << 20;
+pub(super) const MAX_ZSTD_BYTES: usize = 4 << 20;
 /// Neighbouring frames are decoded together up to this size, so that their rows are picked out of the first cache.
 const RUN_BYTES: usize = 16 << 10;
 
@@ -203,7 +203,7 @@ impl<'a> Frames<'a> {
             PLAIN => (Decoder::Plain, input.len()),
             FSST | SIZED_FSST => (Decoder::Fsst(tables.symbols?), 8 * input.len()),
             SIZED_TOKENS => (Decoder::Tokens(tables.tokens?), 11 * input.len()),
-            SIZED_ZSTD => (Decoder::Zstd, MOST_ZSTD_BYTES),
+            SIZED_ZSTD => (Decoder::Zstd, MAX_ZSTD_BYTES),
             _ => return None,
         };
         if offsets[rows] as usize > most_bytes {

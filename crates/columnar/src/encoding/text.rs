@@ -171,7 +171,7 @@ impl TextEncoder {
         let start = out.len();
         let is_framed = context.encodings.sized_frames;
         let codec = match self.choice {
-            Choice::Zstd if plain_bytes <= frames::MOST_ZSTD_BYTES => Codec::Zstd(&mut context.zstd),
+            Choice::Zstd if plain_bytes <= frames::MAX_ZSTD_BYTES => Codec::Zstd(&mut context.zstd),
             Choice::Tokens if let Some(tokens) = &mut self.tokens => {
                 tokens.is_used = true;
                 Codec::Tokens(&tokens.encoder)

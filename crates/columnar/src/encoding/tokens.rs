@@ -16,7 +16,7 @@ const TOKEN_BYTES: usize = 16;
 pub(super) const TRAINING_BYTES: usize = 256 << 10;
 const TRAINING_ROUNDS: usize = 8;
 /// A pair that is rarer than this in the sample is likely to be there by chance.
-const LEAST_PAIR_COUNT: u32 = 3;
+const MIN_PAIR_COUNT: u32 = 3;
 /// A token of up to this many bytes fits in one word with its length.
 const SHORT_BYTES: usize = 7;
 const SLOT_BITS: u32 = 16;
@@ -42,7 +42,7 @@ impl Vocabulary {
             sample.windows(2).for_each(|pair| *counts.entry([pair[0], pair[1]]).or_default() += 1);
             let length = |[left, right]: [u16; 2]| lengths[usize::from(left)] + lengths[usize::from(right)];
             let is_candidate =
-                |&(pair, count): &([u16; 2], u32)| count >= LEAST_PAIR_COUNT && length(pair) <= TOKEN_BYTES;
+                |&(pair, count): &([u16; 2], u32)| count >= MIN_PAIR_COUNT && length(pair) <= TOKEN_BYTES;
             let mut candidates: Vec<_> =
                 counts.iter().map(|(&pair, &count)| (pair, count)).filter(is_candidate).collect();
             candidates.sort_unstable_by_key(|&(pair, count)| (std::cmp::Reverse(count), pair));

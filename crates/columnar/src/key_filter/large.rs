@@ -7,7 +7,7 @@
 use super::{KeyFilter, Members, fill};
 
 /// Rounded up to a power of two, this lets through between one in a hundred and one in fifteen of the other keys.
-const LEAST_BITS_PER_KEY: u64 = 6;
+const MIN_BITS_PER_KEY: u64 = 6;
 /// Fewer bits than this for each member cannot make a useful Bloom filter, unless most members are repeats.
 const HOPELESS_BITS_PER_KEY: u64 = 2;
 /// A Bloom filter with more of its bits set than this lets through over one in twenty of the other keys.
@@ -52,7 +52,7 @@ impl LargeFilterBuilder {
     /// `most_bytes` are too few to do better. Equal arguments give equal shapes.
     pub fn new(small: &KeyFilter, members: u64, most_bytes: usize) -> Option<Self> {
         let most_words = most_bytes / 8;
-        let bloom_words = (members.saturating_mul(LEAST_BITS_PER_KEY).div_ceil(64) as usize).next_power_of_two();
+        let bloom_words = (members.saturating_mul(MIN_BITS_PER_KEY).div_ceil(64) as usize).next_power_of_two();
         Self::exact(small, most_bytes.min(8 * BITMAP_ALLOWANCE * bloom_words)).or_else(|| {
             let words = bloom_words.min(1 << most_words.checked_ilog2()?);
             let is_better = words > small.max_words && members <= 64 * words as u64 / HOPELESS_BITS_PER_KEY;

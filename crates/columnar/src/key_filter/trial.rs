@@ -7,8 +7,8 @@ use super::KeyFilter;
 
 /// A filter is judged after this many rows, and if it let most through it rests for some batches.
 const TRIAL_ROWS: usize = 8192;
-const LEAST_RESTING_BATCHES: u32 = 2;
-const MOST_RESTING_BATCHES: u32 = 64;
+const MIN_RESTING_BATCHES: u32 = 2;
+const MAX_RESTING_BATCHES: u32 = 64;
 
 /// What one worker has lately seen of one filter.
 #[derive(Default)]
@@ -47,7 +47,7 @@ impl FilterTrial {
         }
         // A row that should have been rejected costs far more if it is moved.
         let rest = if filter.spares_motion { self.useless_batches / 8 } else { self.useless_batches };
-        let resting_batches = rest.clamp(LEAST_RESTING_BATCHES, MOST_RESTING_BATCHES);
+        let resting_batches = rest.clamp(MIN_RESTING_BATCHES, MAX_RESTING_BATCHES);
         *self = Self { resting_batches, useless_batches: self.useless_batches, ..Self::default() };
     }
 }

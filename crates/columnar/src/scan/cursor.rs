@@ -31,7 +31,7 @@ use crate::zone::Verdict;
 const READ_BYTES: usize = 192 << 10;
 const MAX_COLUMN_READ_BYTES: usize = 48 << 10;
 /// Only `string_agg` makes a longer value.
-const LONGEST_TEXT_BYTES: usize = 16 << 20;
+const MAX_TEXT_BYTES: usize = 16 << 20;
 /// How many blocks or footers one call looks at, at most.
 const STEPS_PER_CALL: usize = 32;
 
@@ -199,7 +199,7 @@ impl ScanCursor {
             let text = match largest {
                 _ if index.is_some_and(|index| !index.string_bytes.is_empty()) => 0,
                 ..=BATCH_BYTES => 3 * largest,
-                _ => (8 * largest).min(largest + LONGEST_TEXT_BYTES),
+                _ => (8 * largest).min(largest + MAX_TEXT_BYTES),
             };
             let tokens = index.and_then(|index| index.vocabulary).map_or(0, |_| TokenDecoder::HELD_BYTES);
             // Long numerics are stored as they are held.

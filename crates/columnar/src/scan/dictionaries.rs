@@ -14,7 +14,7 @@ use crate::FileBytes;
 use crate::encoding::{Entries, PagedDictionary};
 
 /// What a scan's dictionaries may take even when the broker has nothing to lend.
-const LEAST_BYTES: usize = 1 << 20;
+const MIN_BYTES: usize = 1 << 20;
 
 /// The dictionary that each of a scan's columns used last.
 pub(super) struct Dictionaries {
@@ -83,7 +83,7 @@ impl Dictionaries {
     fn load(&self, id: DictionaryId, demand: &Demand, memory: &Account) -> Result<Option<Arc<LoadedDictionary>>> {
         let bytes = demand.dictionary.loaded_bytes();
         let mut reservation = memory.reservation();
-        if self.held_bytes.load(Relaxed) + bytes <= LEAST_BYTES {
+        if self.held_bytes.load(Relaxed) + bytes <= MIN_BYTES {
             reservation.require(bytes)?;
         } else if !reservation.try_resize(bytes) {
             return Ok(None);

@@ -9,7 +9,7 @@ use crate::bloom::member;
 use crate::footer::{ColumnIndex, PartialFooter};
 
 /// With more values than this, too many blocks would pass by chance.
-const MOST_VALUES: usize = 64;
+const MAX_VALUES: usize = 64;
 
 /// Something that is true of every row that passes a condition. Columns are positions among the scan's.
 pub(super) enum Lookup {
@@ -34,11 +34,11 @@ impl Lookup {
                 (sought, Expr::Literal(value, _)) | (Expr::Literal(value, _), sought) => among(sought, &[value]),
                 _ => None,
             },
-            Expr::InList(sought, items) if items.len() <= MOST_VALUES => {
+            Expr::InList(sought, items) if items.len() <= MAX_VALUES => {
                 among(sought, &items.iter().map(literal).collect::<Option<Vec<_>>>()?)
             }
             Expr::And(parts) => Lookup::all(parts.iter().filter_map(|part| Lookup::of(part, columns)).collect()),
-            Expr::Or(parts) if parts.len() <= MOST_VALUES => {
+            Expr::Or(parts) if parts.len() <= MAX_VALUES => {
                 parts.iter().map(|part| Lookup::of(part, columns)).collect::<Option<_>>().map(Lookup::Any)
             }
             _ => None,
@@ -46,7 +46,7 @@ impl Lookup {
     }
 
     pub fn of_members(column: usize, members: &[i64]) -> Option<Lookup> {
-        (members.len() <= MOST_VALUES).then(|| Lookup::Members { column, members: members.to_vec() })
+        (members.len() <= MAX_VALUES).then(|| Lookup::Members { column, members: members.to_vec() })
     }
 
     pub fn all(parts: Vec<Lookup>) -> Option<Lookup> {

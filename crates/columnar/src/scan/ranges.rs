@@ -25,13 +25,13 @@ use crate::zone::{Zone, order_keys};
 /// A range has about this many rows, so that they are grouped or sorted in the second cache.
 const RANGE_ROWS: u64 = 24 << 10;
 /// The most rows in a range. One worker processes a whole range, and should not have to spill to do so.
-const MOST_RANGE_ROWS: u64 = 256 << 10;
+const MAX_RANGE_ROWS: u64 = 256 << 10;
 /// Reading a block costs as much as this many rows, however few it has.
-const LEAST_BLOCK_ROWS: u64 = 256;
+const MIN_BLOCK_ROWS: u64 = 256;
 /// What a block takes while ranges are cut, and in the ranges that it is in.
 const BYTES_PER_BLOCK: usize = 64;
 /// The memory that ranges may take even when the broker has none to lend, which is when they help most.
-const LEAST_BYTES: usize = 512 << 10;
+const MIN_BYTES: usize = 512 << 10;
 
 /// Shared by the workers of a pipeline, who take one range at a time.
 pub struct KeyRanges {
@@ -68,7 +68,7 @@ impl KeyRanges {
     pub fn new(scan: &Arc<Scan>, output: usize) -> Result<Option<KeyRanges>> {
         let mut reservation = scan.memory.reservation();
         let bytes = BYTES_PER_BLOCK * MORSEL_BLOCKS * scan.morsels_left();
-        if scan.rows_left() <= RANGE_ROWS || bytes > LEAST_BYTES && !reservation.try_resize(bytes) {
+        if scan.rows_left() <= RANGE_ROWS || bytes > MIN_BYTES && !reservation.try_resize(bytes) {
             return Ok(None);
         }
         reservation.require(bytes)?;
@@ -101,7 +101,7 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
             let zone = |position: usize| footer.column(position).blocks[block as usize].zone;
             Block {
                 address: BlockAddress { file: queued.position as u32, block },
-                rows: u64::from(rows).max(LEAST_BLOCK_ROWS),
+                rows: u64::from(rows).max(MIN_BLOCK_ROWS),
                 zone: scan.zone(&stored, column, rows, zone),
             }
         }));
@@ -117,7 +117,7 @@ fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
         let mut addresses: Vec<_> = blocks.iter().map(|block| block.address).collect();
         addresses.sort_unstable();
         ranges.extend((!blocks.is_empty()).then(|| KeyRange { column, keys, blocks: addresses.into() }));
-        (blocks.iter().map(|block| block.rows).sum::<u64>() <= MOST_RANGE_ROWS).then_some(())
+        (blocks.iter().map(|block| block.rows).sum::<u64>() <= MAX_RANGE_ROWS).then_some(())
     };
     add(None, &blocks.iter().filter(|block| block.zone.nulls > 0).collect::<Vec<_>>())?;
     blocks.retain(|block| block.zone.has_values());

@@ -15,7 +15,7 @@ use crate::footer::{BlockEntry, PartialFooter};
 /// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
 const CACHED_READ: (Duration, u32) = (Duration::from_micros(50), 128 << 10);
 const PREFETCHED_FOR_EACH_BLOCK_READ: usize = 8;
-const MOST_BLOCKS_PREFETCHED: usize = 128;
+const MAX_BLOCKS_PREFETCHED: usize = 128;
 
 /// It serves one column of one file, until it is told to [forget](Self::forget).
 #[derive(Default)]
@@ -112,7 +112,7 @@ impl BlockReader {
     }
 
     fn prefetch(&self, file: &VisibleFile, next: &[BlockEntry]) {
-        let count = (self.streak * PREFETCHED_FOR_EACH_BLOCK_READ).min(MOST_BLOCKS_PREFETCHED).min(next.len());
+        let count = (self.streak * PREFETCHED_FOR_EACH_BLOCK_READ).min(MAX_BLOCKS_PREFETCHED).min(next.len());
         for run in next[..count].chunk_by(|a, b| a.extent.end() == b.extent.offset) {
             let start = run[0].extent.offset.max(self.end);
             let end = run[run.len() - 1].extent.end();

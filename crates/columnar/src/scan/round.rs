@@ -14,7 +14,7 @@ use super::{MORSEL_BLOCKS, Queue, Scan, rows_of};
 use crate::footer::PartialFooter;
 
 /// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
-const FEWEST_MORSELS_TO_COME: usize = 16;
+const MIN_MORSELS_TO_COME: usize = 16;
 
 /// The part of a table that one scan is to read. It has at least one morsel, unless it starts at the end.
 pub struct ScanRound {
@@ -82,7 +82,7 @@ impl Scan {
             RoundEnd::At(deadline) => {
                 // Morsels shrink towards the deadline, so that the workers finish together however costly a row is.
                 let blocks_to_come = queue.round_blocks as f64 * (deadline - now).div_duration_f64(now - round.began);
-                (now >= deadline, (blocks_to_come as usize / FEWEST_MORSELS_TO_COME).clamp(1, MORSEL_BLOCKS))
+                (now >= deadline, (blocks_to_come as usize / MIN_MORSELS_TO_COME).clamp(1, MORSEL_BLOCKS))
             }
             RoundEnd::AfterOneBlock => (true, 1),
         };

@@ -21,7 +21,7 @@ use crate::footer::PartialFooter;
 use crate::zone::{Zone, order_keys};
 
 /// The most rows for which keys are remembered.
-const MOST_ROWS: u64 = 1 << 16;
+const MAX_ROWS: u64 = 1 << 16;
 
 /// A row's place in the wanted order, as far as its order key tells. A lesser rank comes first.
 type Rank = i64;
@@ -50,7 +50,7 @@ impl Scan {
         nulls_first: bool,
     ) -> Result<Option<Arc<TopN>>> {
         // A filter that can fail must see the same rows with a bound as without.
-        if !(1..=MOST_ROWS).contains(&rows) || self.filters.iter().any(|filter| !filter.movable) {
+        if !(1..=MAX_ROWS).contains(&rows) || self.filters.iter().any(|filter| !filter.movable) {
             return Ok(None);
         }
         let rows = rows as usize;

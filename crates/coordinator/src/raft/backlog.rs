@@ -3,7 +3,7 @@
 //! Each record is bounded, but any number of sessions may commit at once, and a record that adds nothing to the catalog
 //! is never refused. So large records take turns, and wait for the snapshot that lets those before them be purged.
 //!
-//! Invariant: the large records that have been proposed and not applied take at most [`MOST_RECORD_BYTES`] together.
+//! Invariant: the large records that have been proposed and not applied take at most [`MAX_RECORD_BYTES`] together.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -11,12 +11,12 @@ use std::time::Duration;
 use openraft::metrics::WaitError;
 use tokio::sync::{Semaphore, SemaphorePermit, watch};
 
-use super::bounds::MOST_RECORD_BYTES;
+use super::bounds::MAX_RECORD_BYTES;
 use super::{Applied, Raft};
 
 const LOG_BYTES_BETWEEN_SNAPSHOTS: usize = 8 << 20;
 /// Beyond this, snapshots have fallen behind.
-const MOST_UNPURGED_BYTES: usize = 2 * LOG_BYTES_BETWEEN_SNAPSHOTS;
+const MAX_UNPURGED_BYTES: usize = 2 * LOG_BYTES_BETWEEN_SNAPSHOTS;
 /// Every session together could not fill the log with records of this size, so they never wait.
 const SMALL_RECORD_BYTES: usize = 8 << 10;
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(5);
@@ -30,7 +30,7 @@ pub struct Backlog {
 
 impl Backlog {
     pub fn new() -> Arc<Backlog> {
-        Arc::new(Backlog { unapplied: Semaphore::new(MOST_RECORD_BYTES), purged_at: watch::Sender::new(0) })
+        Arc::new(Backlog { unapplied: Semaphore::new(MAX_RECORD_BYTES), purged_at: watch::Sender::new(0) })
     }
 
     /// Waits until a record of this size may be proposed. The permit must be kept until it has been applied.
@@ -38,9 +38,9 @@ impl Backlog {
         if record_bytes <= SMALL_RECORD_BYTES {
             return None;
         }
-        let permit = self.unapplied.acquire_many(record_bytes.min(MOST_RECORD_BYTES) as u32).await.ok();
+        let permit = self.unapplied.acquire_many(record_bytes.min(MAX_RECORD_BYTES) as u32).await.ok();
         let log_bytes = log_bytes();
-        let is_short = |purged_at: &usize| log_bytes <= purged_at + MOST_UNPURGED_BYTES;
+        let is_short = |purged_at: &usize| log_bytes <= purged_at + MAX_UNPURGED_BYTES;
         let _the_sender_is_here = self.purged_at.subscribe().wait_for(is_short).await.is_ok();
         permit
     }
@@ -91,8 +91,8 @@ mod tests {
     #[test]
     fn a_large_record_waits_until_those_before_it_are_applied_and_purged() {
         let backlog = Backlog::new();
-        let first = backlog.admit(MOST_RECORD_BYTES + 1, || 0).now_or_never().unwrap();
-        let log_bytes = MOST_UNPURGED_BYTES + 1;
+        let first = backlog.admit(MAX_RECORD_BYTES + 1, || 0).now_or_never().unwrap();
+        let log_bytes = MAX_UNPURGED_BYTES + 1;
         let mut second = Box::pin(backlog.admit(SMALL_RECORD_BYTES + 1, || log_bytes));
         assert!((&mut second).now_or_never().is_none());
         assert!(backlog.admit(SMALL_RECORD_BYTES, || log_bytes).now_or_never().is_some(), "a small record waited");
@@ -177,7 +177,7 @@ mod tests {
             raft.install_full_snapshot(leaders_vote(), Snapshot { meta, snapshot }).await.unwrap();
             commit(&raft, 6).await;
 
-            let log_bytes = MOST_UNPURGED_BYTES + 1;
+            let log_bytes = MAX_UNPURGED_BYTES + 1;
             let bulky = watch::Sender::new(Arc::new(Applied { log_bytes, ..Applied::clone(&applied.borrow()) }));
             let backlog = Backlog::new();
             tokio::spawn(backlog.clone().purge_when_bulky(raft.clone(), bulky.subscribe()));

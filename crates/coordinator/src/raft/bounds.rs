@@ -19,21 +19,21 @@ use tokio::sync::watch;
 use super::format::entry_size;
 use super::{Applied, Entry};
 
-const MOST_DDL_BYTES: usize = 8 << 20;
+const MAX_DDL_BYTES: usize = 8 << 20;
 /// For a transaction that makes the catalog no larger, such as one that truncates many partitioned tables.
-pub(super) const MOST_RECORD_BYTES: usize = 16 << 20;
+pub(super) const MAX_RECORD_BYTES: usize = 16 << 20;
 const BYTES_PER_STORAGE_ID: usize = 9;
 /// Room for some tens of thousands of tables, or for about sixty with ten years of daily partitions each.
-const MOST_CATALOG_BYTES: usize = 32 << 20;
+const MAX_CATALOG_BYTES: usize = 32 << 20;
 /// The catalog may take one part in so many of a coordinator's memory.
 const MEMORY_PARTS: usize = 4;
 /// What a struct, a variant or a list takes in memory besides its encoding, on average. The terms of a view and the
 /// partitions of a table both come close to it.
 const BYTES_PER_CONTAINER: usize = 48;
 /// Each takes 13 bytes in a snapshot, and is listed to the copies.
-const MOST_STORAGES: usize = 1 << 20;
+const MAX_STORAGES: usize = 1 << 20;
 /// Anyone may make temporary tables and views, and must not be able to fill the catalog with them.
-const MOST_TEMPORARY_BYTES_A_ROLE: usize = 2 << 20;
+const MAX_TEMPORARY_BYTES_A_ROLE: usize = 2 << 20;
 /// Small changes may pass a limit by one part in so many, so that a full catalog can still be administered.
 const HEADROOM_PARTS: usize = 32;
 const SMALL_CHANGE_BYTES: usize = 4 << 10;
@@ -146,8 +146,8 @@ impl Room {
         written_storages: usize,
     ) -> Result<Option<Reservation>> {
         let ddl_bytes = changes.iter().map(checked_size).sum::<Result<usize>>()?;
-        if ddl_bytes + written_storages * BYTES_PER_STORAGE_ID > MOST_RECORD_BYTES {
-            return Err(too_large("the record of one transaction's commit", MOST_RECORD_BYTES)
+        if ddl_bytes + written_storages * BYTES_PER_STORAGE_ID > MAX_RECORD_BYTES {
+            return Err(too_large("the record of one transaction's commit", MAX_RECORD_BYTES)
                 .hint("Do the work in several transactions."));
         }
         if changes.is_empty() {
@@ -169,19 +169,19 @@ impl Room {
         let growth = after.beyond(&before);
         let is_small = ddl_bytes <= SMALL_CHANGE_BYTES;
         let only_adjusts = growth.of(Resource::CatalogBytes) <= SMALL_CHANGE_BYTES && !changes.iter().any(creates);
-        if ddl_bytes > MOST_DDL_BYTES && !only_adjusts {
-            return Err(too_large("the definitions made by one transaction", MOST_DDL_BYTES));
+        if ddl_bytes > MAX_DDL_BYTES && !only_adjusts {
+            return Err(too_large("the definitions made by one transaction", MAX_DDL_BYTES));
         }
 
         let mut reserved = self.reserved.lock();
         let pending = reserved.beyond(&released);
         for &resource in growth.0.keys() {
             let (limit, has_headroom) = match resource {
-                Resource::CatalogBytes => (MOST_CATALOG_BYTES, only_adjusts),
+                Resource::CatalogBytes => (MAX_CATALOG_BYTES, only_adjusts),
                 Resource::CatalogMemory => (self.most_memory, only_adjusts),
-                Resource::Storages => (MOST_STORAGES, is_small),
+                Resource::Storages => (MAX_STORAGES, is_small),
                 Resource::TemporaryBytes(owner) if changed.roles().is_superuser(owner) => continue,
-                Resource::TemporaryBytes(_) => (MOST_TEMPORARY_BYTES_A_ROLE, only_adjusts),
+                Resource::TemporaryBytes(_) => (MAX_TEMPORARY_BYTES_A_ROLE, only_adjusts),
             };
             let headroom = if has_headroom { limit / HEADROOM_PARTS } else { 0 };
             if after.of(resource) + pending.of(resource) > limit + headroom {

@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, Term};
 use tokio::sync::SetOnce;
 use tokio::time::Instant;
@@ -27,7 +27,7 @@ pub(super) struct WhichTerm {
 impl Call for WhichTerm {
     type Reply = Term;
     const NAME: &'static str = "raft.term";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
@@ -86,7 +86,7 @@ impl ReplicatedLog {
     pub async fn term_of(&self, peer: CoordinatorId) -> Option<Term> {
         let punctuality = &self.peers.punctuality;
         let asked_at = Instant::now();
-        let limit = punctuality.patience().stretch(TIMEOUT);
+        let limit = punctuality.timeout_scale().stretch(TIMEOUT);
         let term = self.peers.call_fenced(peer, WhichTerm { fence: None }, limit).await.ok()?;
         punctuality.note_delay(asked_at.elapsed());
         Some(term)

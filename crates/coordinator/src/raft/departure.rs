@@ -10,7 +10,7 @@
 //! - It holds for one term. A new leader that finds a move in its log, and no fence yet, does the same before it serves.
 //!   Hosts learn of a move only from a leader that serves, and the old process is given up only once they have.
 //! - To withhold a message is always safe in Raft. But it stops all commits if the standby that stays fails just then, and
-//!   an entry cannot be taken back. So after [`PATIENCE`] the one that departs counts again.
+//!   an entry cannot be taken back. So after [`TIMEOUT`] the one that departs counts again.
 //!
 //! Invariant: unless one that stays fails in the middle of a move, each commit is on both of them when the third is shut out.
 
@@ -28,9 +28,9 @@ use tokio::time::timeout;
 use super::{LogId, Outcome, ReplicatedLog};
 
 /// How long commits may wait for the two that stay, before a move is proposed.
-const CATCH_UP_PATIENCE: Duration = Duration::from_secs(10);
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(10);
 /// How long they may wait once the move is in the log. It is far longer than those two have just been seen to need.
-const PATIENCE: Duration = Duration::from_secs(25);
+const TIMEOUT: Duration = Duration::from_secs(25);
 
 #[derive(Clone, Copy)]
 struct Cutoff {
@@ -73,7 +73,7 @@ impl ReplicatedLog {
     async fn leave_behind(&self, term: Term, departing: CoordinatorId, generation: u32) -> bool {
         let index = self.store.image().last_log_id().next_index();
         self.departure.begin(Cutoff { term, coordinator: departing, generation, index });
-        let is_flushed = matches!(timeout(CATCH_UP_PATIENCE, self.propose(term, Vec::new())).await, Ok(Some(_)));
+        let is_flushed = matches!(timeout(CATCH_UP_TIMEOUT, self.propose(term, Vec::new())).await, Ok(Some(_)));
         if !is_flushed {
             tracing::warn!("the coordinators that stay have not stored the log, so the one that moves counts again");
             self.departure.cancel(term);
@@ -90,7 +90,7 @@ impl ReplicatedLog {
     /// Like [`ReplicatedLog::propose`].
     pub async fn propose_move(&self, term: Term, command: Command) -> Option<Vec<Outcome>> {
         let mut proposal = pin!(self.propose(term, vec![command]));
-        let Ok(outcomes) = timeout(PATIENCE, &mut proposal).await else {
+        let Ok(outcomes) = timeout(TIMEOUT, &mut proposal).await else {
             tracing::warn!("a coordinator that stays has failed during a move, so the one that moves counts again");
             self.departure.cancel(term);
             return proposal.await;

@@ -21,12 +21,12 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::FusedFuture;
 use interconnect::CallError;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Term};
 use openraft::rt::WatchReceiver;
 use parking_lot::Mutex;
-use protocol::{Lateness, Patience};
+use protocol::{Lateness, TimeoutScale};
 use tokio::time::{Instant, sleep, timeout};
 
 use super::store::Store;
@@ -42,11 +42,11 @@ const TIMER_SILENCE: Duration = Duration::from_millis(ELECTION_TIMEOUT_MS.0 + EL
 /// A coordinator that has been held up for this long gives the leader as long again to be heard.
 const PAUSE: Duration = Duration::from_secs(1);
 const ASK_HOST_AFTER: Duration = Duration::from_millis(600);
-const HOST_PATIENCE: Duration = Duration::from_secs(5);
+const HOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// The standbys stand this far apart, so that they do not split the vote.
 const STAGGER: Duration = Duration::from_millis(150);
 /// The time that elections are given stops doubling after so many have failed.
-const MOST_DOUBLINGS: u64 = 3;
+const MAX_DOUBLINGS: u64 = 3;
 
 /// Asks a host whether its coordinator's control threads are running, or ready to run.
 pub struct IsCoordinatorStarved {
@@ -56,7 +56,7 @@ pub struct IsCoordinatorStarved {
 impl Call for IsCoordinatorStarved {
     type Reply = bool;
     const NAME: &'static str = "is_coordinator_starved";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// What one coordinator has seen of the others' punctuality, and of its own.
@@ -91,8 +91,8 @@ impl Punctuality {
         }
     }
 
-    pub fn patience(&self) -> Patience {
-        Patience::given(self.lateness.lock().at(self.started_at.elapsed()))
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        TimeoutScale::given(self.lateness.lock().at(self.started_at.elapsed()))
     }
 
     pub fn own_lateness(&self) -> Duration {
@@ -139,13 +139,13 @@ impl Punctuality {
     pub(super) fn awaits_starved_leader(&self, term: Term) -> bool {
         let Some(last) = self.last_message().filter(|last| last.term == term) else { return false };
         let is_starved = *self.starved_since.lock() == Some(last);
-        is_starved && last.at.elapsed() < self.patience().stretch(TIMER_SILENCE)
+        is_starved && last.at.elapsed() < self.timeout_scale().stretch(TIMER_SILENCE)
     }
 
     /// Whether this process has lately been held up, even if its timers have yet to notice.
     pub(super) fn was_held_up(&self) -> bool {
         let is_overdue = self.looked_at.lock().elapsed() >= PAUSE;
-        is_overdue || !Patience::given(self.own_lateness()).is_ordinary()
+        is_overdue || !TimeoutScale::given(self.own_lateness()).is_ordinary()
     }
 }
 
@@ -171,7 +171,7 @@ impl Elections {
     /// Each coordinator allows another time, so that they do not split the vote again.
     fn has_had_its_time(&self, me: CoordinatorId) -> bool {
         let failed = self.latest.0.saturating_sub(self.last_led.0).saturating_sub(1);
-        let allowed = Duration::from_millis(ELECTION_TIMEOUT_MS.0 << failed.min(MOST_DOUBLINGS));
+        let allowed = Duration::from_millis(ELECTION_TIMEOUT_MS.0 << failed.min(MAX_DOUBLINGS));
         failed == 0 || self.latest_began_at.elapsed() >= allowed + allowed / 2 * u32::from(me.0)
     }
 }
@@ -195,7 +195,7 @@ async fn hold_back_the_timer(peers: &Peers, raft: &Raft, store: &Store) -> Infal
             metrics.current_leader.map(|_| Term(metrics.current_term))
         };
         elections.note(store.image().term(), led_term);
-        let limit = punctuality.patience().stretch(TIMER_SILENCE);
+        let limit = punctuality.timeout_scale().stretch(TIMER_SILENCE);
         let is_leader_silent = |last: LeaderMessage| last.at.elapsed() >= limit && awake_since.elapsed() >= PAUSE;
         let may_stand = punctuality.last_message().is_none_or(is_leader_silent) && elections.has_had_its_time(peers.me);
         raft.runtime_config().elect(may_stand);
@@ -206,8 +206,8 @@ async fn hold_back_the_timer(peers: &Peers, raft: &Raft, store: &Store) -> Infal
         *punctuality.looked_at.lock() = Instant::now();
         if delay >= PAUSE {
             // Without this line, a log cannot tell a coordinator that chose to wait from one that did not run.
-            let patience = punctuality.patience();
-            tracing::info!(ms = delay.as_millis() as u64, ?patience, "this coordinator was held up");
+            let timeout_scale = punctuality.timeout_scale();
+            tracing::info!(ms = delay.as_millis() as u64, ?timeout_scale, "this coordinator was held up");
             awake_since = Instant::now();
         }
     }
@@ -230,7 +230,7 @@ async fn consult_the_leaders_host(peers: &Peers, raft: &Raft, store: &Store) -> 
         let stand = async {
             tokio::time::sleep_until(stand_at).await;
             punctuality.note_own_delay(stand_at.elapsed());
-            if is_first_question && is_still_silent() && punctuality.patience().is_ordinary() {
+            if is_first_question && is_still_silent() && punctuality.timeout_scale().is_ordinary() {
                 tracing::info!("coordinator {} and its host are silent", last.leader);
                 // If Raft has stopped, `next_election` says so.
                 let _ = raft.trigger().elect(true).await;
@@ -272,7 +272,7 @@ pub(super) fn stands_by_the_leader(peers: &Peers, raft: &Raft, term: Term) -> bo
 async fn is_starved(peers: &Peers, coordinator: CoordinatorId) -> Option<bool> {
     let config = peers.directory.current();
     let address = config.host_process_address(config.coordinator_host(coordinator));
-    match timeout(HOST_PATIENCE, peers.network.call(&address, &IsCoordinatorStarved { coordinator })).await.ok()? {
+    match timeout(HOST_TIMEOUT, peers.network.call(&address, &IsCoordinatorStarved { coordinator })).await.ok()? {
         Ok(is_starved) => Some(is_starved),
         // The cluster version is too old for this question.
         Err(CallError::Refused(_)) => Some(false),

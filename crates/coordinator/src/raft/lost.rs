@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering;
 use std::time::Duration;
 
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{CoordinatorId, SqlError, SqlState};
 
 use super::Peers;
@@ -27,7 +27,7 @@ pub struct DeclareLost(pub CoordinatorId);
 impl Call for DeclareLost {
     type Reply = ();
     const NAME: &'static str = "raft.declare_lost";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 pub fn serve(peers: &Peers, store: &Store) {

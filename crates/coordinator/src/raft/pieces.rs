@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Result, SqlError};
 use parking_lot::Mutex;
@@ -28,7 +28,7 @@ pub(super) struct CopyImage;
 impl Call for CopyImage {
     type Reply = ImageReply;
     const NAME: &'static str = "raft.copy";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
 }
 
 pub(super) struct CopyPiece {
@@ -46,7 +46,7 @@ pub(super) struct Piece {
 impl Call for CopyPiece {
     type Reply = Piece;
     const NAME: &'static str = "raft.copy_piece";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
     /// A cluster that an earlier build has left with too large a log must start before its version can be raised.
     const IS_NEGOTIATED: bool = true;
 }

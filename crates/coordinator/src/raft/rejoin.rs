@@ -23,7 +23,7 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use futures::future::join_all;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, Generations};
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, SqlError, SqlState};
@@ -93,7 +93,7 @@ enum Obstacle {
 impl Call for Inspect {
     type Reply = InspectReply;
     const NAME: &'static str = "raft.inspect";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 /// Answers other coordinators' questions, from now on.

@@ -20,7 +20,7 @@ use super::store::{Image, Store};
 
 const INTERVAL: Duration = Duration::from_secs(30);
 /// The copy must not take the last of the disk from the logs.
-const LEAST_FREE_BYTES: u64 = 16 << 20;
+const MIN_FREE_BYTES: u64 = 16 << 20;
 const COPY_FILE: &str = "raft.redb.scrubbing";
 /// An empty file, last modified when the log was last found sound or written afresh.
 const MARKER_FILE: &str = "scrubbed";
@@ -81,7 +81,7 @@ fn read_from_disk(path: &Path) -> io::Result<Option<io::Error>> {
         opened => opened?,
     };
     let space = fstatvfs(&file)?;
-    if space.blocks_available() * space.fragment_size() < file.metadata()?.len() + LEAST_FREE_BYTES {
+    if space.blocks_available() * space.fragment_size() < file.metadata()?.len() + MIN_FREE_BYTES {
         return Err(io::ErrorKind::StorageFull.into());
     }
     // Otherwise this would check the page cache, and not the disk.

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::config::COORDINATORS;
 use model::{CoordinatorId, Result, SqlError, SqlState, Term};
 use openraft::alias::SnapshotOf;
@@ -39,33 +39,33 @@ use super::{LogId, Peers, Raft, Types, Vote};
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 pub const SNAPSHOT_TIMEOUT: Duration = Duration::from_secs(60);
 /// How long a standby waits for its queries to leave room for a snapshot beside the state that it is to replace.
-const ROOM_PATIENCE: Duration = Duration::from_secs(10);
+const ROOM_TIMEOUT: Duration = Duration::from_secs(10);
 
 impl Call for Append {
     type Reply = Result<Option<EntryId>, AppendRefusal>;
     const NAME: &'static str = "raft.append";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
 impl Call for AskForVote {
     type Reply = VoteReply;
     const NAME: &'static str = "raft.vote";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
 
 impl Call for HandOver {
     type Reply = Result<(), HandOverRefusal>;
     const NAME: &'static str = "raft.hand_over";
-    const LANE: Lane = Lane::Control;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
 impl Call for InstallSnapshot {
     /// The follower's vote.
     type Reply = VoteRecord;
     const NAME: &'static str = "raft.snapshot";
-    const LANE: Lane = Lane::Files;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Files;
     const CANCELLABLE: bool = true;
 }
 
@@ -135,7 +135,7 @@ fn try_snapshot(state: &Bytes, refused_since: &Mutex<Option<Instant>>) -> Result
     let outcome = Machine::check_snapshot(state);
     let mut refused_since = refused_since.lock();
     if outcome.as_ref().is_err_and(|error| error.state == SqlState::OUT_OF_MEMORY) {
-        let has_waited = refused_since.get_or_insert_with(Instant::now).elapsed() > ROOM_PATIENCE;
+        let has_waited = refused_since.get_or_insert_with(Instant::now).elapsed() > ROOM_TIMEOUT;
         return if has_waited { Ok(()) } else { outcome };
     }
     *refused_since = None;
@@ -330,7 +330,7 @@ mod tests {
         // A small snapshot is decoded without asking for room.
         let history = History { events: std::iter::repeat_n(event, 100_000).collect(), ..History::default() };
         let state = Bytes::from(encode(&(ClusterState::default(), history)).unwrap());
-        let long_ago = Some(Instant::now() - ROOM_PATIENCE - Duration::from_millis(1));
+        let long_ago = Some(Instant::now() - ROOM_TIMEOUT - Duration::from_millis(1));
 
         HAS_ROOM.set(false);
         let refused_since = Mutex::new(None);

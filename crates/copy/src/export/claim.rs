@@ -16,7 +16,7 @@ use super::{check_is_empty, drafts_name};
 
 const CLAIM: &str = "_publishing";
 /// How long a claim's holder has to publish its first file, if another export is waiting.
-const PATIENCE: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(10);
 const LOOK_EVERY: Duration = Duration::from_millis(200);
 
 /// It is given up when it is dropped, which blocks.
@@ -38,7 +38,7 @@ impl<'a> Claim<'a> {
                 holder = present;
                 held_since = Instant::now();
             }
-            if held_since.elapsed() >= PATIENCE {
+            if held_since.elapsed() >= TIMEOUT {
                 claim.evict(holder.as_deref().unwrap_or_default())?;
                 held_since = Instant::now();
             }

@@ -22,7 +22,7 @@ use super::place::{Sink, write_failure};
 /// A row group is held until it is whole.
 const ROW_GROUP_BYTES: usize = 16 << 20;
 /// One that is smaller is not worth writing just to save memory.
-const LEAST_ROW_GROUP_BYTES: usize = 1 << 20;
+const MIN_ROW_GROUP_BYTES: usize = 1 << 20;
 /// Parquet has one scale for a column. This is Spark's for a number of which nothing is known.
 const SCALE_OF_NUMERIC: u8 = 18;
 
@@ -62,7 +62,7 @@ impl ParquetWriter {
         self.writer.write(&RecordBatch::try_new(self.schema.clone(), arrays)?).map_err(failure)?;
         let has_room = self.held.try_resize(self.writer.memory_size());
         let bytes = self.writer.in_progress_size();
-        if bytes >= if has_room { ROW_GROUP_BYTES } else { LEAST_ROW_GROUP_BYTES } {
+        if bytes >= if has_room { ROW_GROUP_BYTES } else { MIN_ROW_GROUP_BYTES } {
             self.writer.flush().map_err(failure)?;
         }
         self.held.require(self.writer.memory_size())

@@ -65,7 +65,7 @@ impl SentRows {
     /// `key_positions` says which of the columns are the sort keys.
     pub(crate) fn new(key_positions: Vec<usize>, memory: &Account, force_spill: bool) -> Self {
         let seed = rand::random();
-        let most_in_memory = if force_spill { subtract::LEAST_IN_MEMORY } else { subtract::MOST_IN_MEMORY };
+        let most_in_memory = if force_spill { subtract::MIN_IN_MEMORY } else { subtract::MAX_IN_MEMORY };
         Self {
             keys: SortKeys { positions: key_positions, seed },
             setup: Setup { memory: memory.clone(), seed, most_in_memory },

@@ -18,9 +18,9 @@ use super::diverged;
 use super::fingerprint::{self, Fingerprint};
 
 /// The most different fingerprints that are held in memory. Their table then takes 66 MiB.
-pub(super) const MOST_IN_MEMORY: usize = 7 << 18;
+pub(super) const MAX_IN_MEMORY: usize = 7 << 18;
 /// This many are held even if the process has nothing to lend.
-pub(super) const LEAST_IN_MEMORY: usize = 32;
+pub(super) const MIN_IN_MEMORY: usize = 32;
 /// What a fingerprint may take while its table grows.
 const ENTRY_BYTES: usize = 64;
 const BUFFER_BYTES: usize = 256 << 10;
@@ -165,7 +165,7 @@ impl Unmatched {
 
     fn may_grow(&mut self, setup: &Setup) -> bool {
         let entries = self.counts.len();
-        entries < LEAST_IN_MEMORY || entries < setup.most_in_memory && self.memory.try_resize(2 * entries * ENTRY_BYTES)
+        entries < MIN_IN_MEMORY || entries < setup.most_in_memory && self.memory.try_resize(2 * entries * ENTRY_BYTES)
     }
 
     /// Matches each row with one sent row if it can, and writes the other rows to `unsent`.

@@ -3,7 +3,7 @@
 //! Rows are taken a chunk at a time. A chunk's ids are sorted, so that each block is read once for it, and the values
 //! are then put back in the order of the rows. The planner sorts rows by their ids first, unless they have an order.
 //!
-//! Invariant: a worker holds no more than [`MOST_BYTES`] and one block. A chunk that turns out larger is begun again
+//! Invariant: a worker holds no more than [`MAX_BYTES`] and one block. A chunk that turns out larger is begun again
 //! with fewer rows.
 
 use arrow::array::{Array, AsArray, Int64Array, UInt32Array};
@@ -19,7 +19,7 @@ use crate::rowset::block::{self, Widths};
 use crate::rowset::columns::{position, positions};
 use crate::stream::{self, Output, Rows};
 
-pub const MOST_BYTES: usize = 2 * BATCH_BYTES;
+pub const MAX_BYTES: usize = 2 * BATCH_BYTES;
 const FIRST_CHUNK_ROWS: usize = 64;
 
 /// `cursor` reads the plan's columns, in the plan's order.
@@ -56,7 +56,7 @@ pub fn fetch(node: &Node, plan: &Fetch, cursor: ScanCursor, held: Reservation, m
 struct Fetcher {
     cursor: ScanCursor,
     layouts: Vec<Layout>,
-    /// As many rows as are expected to take half of [`MOST_BYTES`].
+    /// As many rows as are expected to take half of [`MAX_BYTES`].
     chunk_rows: usize,
     held: Reservation,
 }
@@ -74,7 +74,7 @@ impl Fetcher {
         while done < sorted.len() {
             let piece = self.cursor.fetch(&sorted[done..])?;
             done += piece.rows();
-            if bytes + piece.flat_bytes() > MOST_BYTES && done > 1 {
+            if bytes + piece.flat_bytes() > MAX_BYTES && done > 1 {
                 self.chunk_rows = done / 2;
                 return Ok(None);
             }
@@ -87,7 +87,7 @@ impl Fetcher {
         if ids.null_count() > 0 {
             pieces.push(Batch::from_rows(&self.layouts, &[vec![Value::Null; self.layouts.len()]]));
         }
-        let fitting = ids.len() * (MOST_BYTES / 2) / bytes.max(1);
+        let fitting = ids.len() * (MAX_BYTES / 2) / bytes.max(1);
         self.chunk_rows = fitting.clamp(1, BATCH_ROWS.min(2 * self.chunk_rows));
         let place = |id: Option<i64>| id.map_or(sorted.len(), |id| sorted.partition_point(|&other| other < id)) as u32;
         Ok(Some((block::concat(pieces)?, UInt32Array::from_iter_values(ids.iter().map(place)))))

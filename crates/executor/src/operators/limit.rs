@@ -8,7 +8,7 @@
 //! trips for a sequence, the filters are tried on a [forecast](expr::Sequences::forecast) of its values, which tells
 //! how many rows can draw at once.
 //!
-//! Where a union, a join or a correlated limit lies between, the planner has marked the places to pace with [`Valves`].
+//! Where a union, a join or a correlated limit lies between, the planner has marked the places to pace with [`Gates`].
 
 use std::collections::HashSet;
 use std::sync::Arc;
@@ -27,9 +27,9 @@ use crate::stream::{self, Rows};
 
 /// Each cut costs a round trip to the coordinator. After so many on a site, the cuts go by forecasts. After as many again,
 /// the forecasts must be wrong, and whole batches draw.
-const MOST_CUTS: u64 = 4096;
+const MAX_CUTS: u64 = 4096;
 /// A correlated limit has that many for all outer rows together. Each later one goes by forecasts after only so many.
-const MOST_CUTS_OF_LATE_GROUP: u64 = 4;
+const MAX_CUTS_OF_LATE_GROUP: u64 = 4;
 
 struct Count {
     seen: Arc<AtomicU64>,
@@ -57,18 +57,18 @@ pub struct Pacer {
     nodes: Vec<Node>,
     context: Context,
     cuts: AtomicU64,
-    /// For a valve: the positions of the columns for each of whose values the limit counts anew.
+    /// For a gate: the positions of the columns for each of whose values the limit counts anew.
     groups: Option<Vec<Order>>,
 }
 
-/// The valves beneath a limit, a top-N sort or a partition top-N. Their stream must have one worker.
-pub struct Valves {
+/// The gates beneath a limit, a top-N sort or a partition top-N. Their stream must have one worker.
+pub struct Gates {
     progress: Progress,
     pub pacers: Vec<(NodeId, Pacer)>,
 }
 
-impl Valves {
-    pub fn of(reader: &Node, context: &Context) -> Result<Option<Valves>> {
+impl Gates {
+    pub fn of(reader: &Node, context: &Context) -> Result<Option<Gates>> {
         let (progress, groups) = match &reader.operator {
             Operator::Limit { offset, limit: limit @ Some(_) } => (Progress::new(*offset, *limit), &[][..]),
             Operator::Sort { limit: limit @ Some(_), .. } => (Progress::new(0, *limit), &[][..]),
@@ -76,13 +76,13 @@ impl Valves {
             _ => return Ok(None),
         };
         let mut pacers = Vec::new();
-        for (valve, way) in ways_to_valves(&reader.inputs[0]) {
+        for (gate, way) in ways_to_gates(&reader.inputs[0]) {
             let groups: Vec<_> = groups.iter().filter_map(Expr::as_column).collect();
-            let groups = positions(&groups, &valve.column_ids())?.into_iter().map(Order::ascending).collect();
+            let groups = positions(&groups, &gate.column_ids())?.into_iter().map(Order::ascending).collect();
             let nodes = way.into_iter().cloned().collect();
-            pacers.push((valve.id, Pacer { groups: Some(groups), ..Pacer::new(&progress, nodes, context) }));
+            pacers.push((gate.id, Pacer { groups: Some(groups), ..Pacer::new(&progress, nodes, context) }));
         }
-        Ok((!pacers.is_empty()).then_some(Valves { progress, pacers }))
+        Ok((!pacers.is_empty()).then_some(Gates { progress, pacers }))
     }
 
     /// Counts the rows that come to the reader.
@@ -95,21 +95,21 @@ impl Valves {
     }
 }
 
-/// Whether a node's rows come through a valve, so that none may be held back to make larger batches.
+/// Whether a node's rows come through a gate, so that none may be held back to make larger batches.
 pub fn is_paced(node: &Node) -> bool {
-    !ways_to_valves(node).is_empty()
+    !ways_to_gates(node).is_empty()
 }
 
-/// Each valve, with the nodes above it up to this one.
-fn ways_to_valves(node: &Node) -> Vec<(&Node, Vec<&Node>)> {
+/// Each gate, with the nodes above it up to this one.
+fn ways_to_gates(node: &Node) -> Vec<(&Node, Vec<&Node>)> {
     match node.operator {
-        _ if node.operator.is_valve() => vec![(node, Vec::new())],
+        _ if node.operator.is_gate() => vec![(node, Vec::new())],
         Operator::Filter(_)
         | Operator::Project(_)
         | Operator::UnionAll { .. }
         | Operator::Join(_)
         | Operator::With { .. } => {
-            let mut ways: Vec<_> = node.streamed_inputs().iter().flat_map(ways_to_valves).collect();
+            let mut ways: Vec<_> = node.streamed_inputs().iter().flat_map(ways_to_gates).collect();
             ways.iter_mut().for_each(|(_, way)| way.push(node));
             ways
         }
@@ -147,7 +147,7 @@ impl Pacer {
 
     pub fn pace(self: Arc<Self>, mut rows: Rows) -> Rows {
         if let Some(groups) = self.groups.clone() {
-            return self.pace_valve(groups, rows);
+            return self.pace_gate(groups, rows);
         }
         stream::generate(|output| async move {
             while let Some(mut rest) = rows.try_next().await? {
@@ -161,8 +161,8 @@ impl Pacer {
         })
     }
 
-    /// Paces a valve, which also drops the rows that come once the reader has enough.
-    fn pace_valve(self: Arc<Self>, groups: Vec<Order>, mut rows: Rows) -> Rows {
+    /// Paces a gate, which also drops the rows that come once the reader has enough.
+    fn pace_gate(self: Arc<Self>, groups: Vec<Order>, mut rows: Rows) -> Rows {
         stream::generate(|output| async move {
             let is_met = || self.progress.seen.load(Relaxed) >= self.progress.end;
             let mut last: Option<(Vec<Key>, usize)> = None;
@@ -182,8 +182,8 @@ impl Pacer {
                     let is_new = start > 0 || last.as_ref().is_some_and(|(last, row)| differs(0, last, *row));
                     if is_new {
                         self.progress.seen.store(0, Relaxed);
-                        let allowed = MOST_CUTS.saturating_sub(pieces).max(MOST_CUTS_OF_LATE_GROUP);
-                        self.cuts.store(MOST_CUTS - allowed, Relaxed);
+                        let allowed = MAX_CUTS.saturating_sub(pieces).max(MAX_CUTS_OF_LATE_GROUP);
+                        self.cuts.store(MAX_CUTS - allowed, Relaxed);
                     }
                     let end = (start..batch.rows()).find(|row| differs(*row, &keys, start)).unwrap_or(batch.rows());
                     while start < end && !is_met() {
@@ -207,9 +207,9 @@ impl Pacer {
         let mut least = lacking.min(batch.rows() as u64) as usize;
         let mut most = batch.rows();
         let cuts = self.cuts.load(Relaxed);
-        if cuts >= MOST_CUTS && least < most && !self.nodes.iter().any(|node| evaluates(node, Expr::has_effect)) {
+        if cuts >= MAX_CUTS && least < most && !self.nodes.iter().any(|node| evaluates(node, Expr::has_effect)) {
             let is_too_few = async |rows| self.forecast(batch.slice(0, rows)).await.is_ok_and(|kept| kept < lacking);
-            if cuts >= 2 * MOST_CUTS || is_too_few(most).await {
+            if cuts >= 2 * MAX_CUTS || is_too_few(most).await {
                 return most;
             }
             while least < most {

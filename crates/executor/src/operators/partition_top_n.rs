@@ -31,7 +31,7 @@ use crate::rowset::spool::SpoolWriter;
 pub const MINIMUM_BYTES: usize = 512 << 10;
 /// The table grows by no more than about this at a time.
 const STEP_BYTES: usize = 256 << 10;
-const MOST_BYTES: usize = 64 << 20;
+const MAX_BYTES: usize = 64 << 20;
 /// After a table that dropped too little, this many times its rows pass untouched.
 const BYPASS_FACTOR: usize = 16;
 
@@ -111,7 +111,7 @@ impl TopNTable {
             }
         }
         let bytes = self.partitions.held_bytes() + 2 * size_of_val(self.best.as_slice());
-        self.is_closed |= bytes > MOST_BYTES || !may_hold(&mut self.reservation, bytes, MINIMUM_BYTES)?;
+        self.is_closed |= bytes > MAX_BYTES || !may_hold(&mut self.reservation, bytes, MINIMUM_BYTES)?;
         Ok(ids.into_iter().map(|id| id as i32).collect())
     }
 
@@ -132,7 +132,7 @@ fn scores(column: &ArrayRef, plan: &PartitionTopN) -> Result<Vec<i64>> {
     let SortKey { descending, nulls_first, .. } = plan.sort_key;
     let mut key = Key::new(column)?;
     if plan.sort_key.expr.ty() == Type::Uuid {
-        key.keep_first_lane();
+        key.keep_first_key_word();
     }
     Ok(key.scores(Order { column: 0, descending, nulls_first }))
 }

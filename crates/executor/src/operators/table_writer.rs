@@ -23,7 +23,7 @@ use crate::operator::Setup;
 use crate::operators::sort::{Sorted, Sorter};
 use crate::operators::write::{Appender, Change, Target};
 
-pub const MOST_OPEN_FILES: usize = 4;
+pub const MAX_OPEN_FILES: usize = 4;
 /// A file is idle once so many rows have gone elsewhere since its last.
 const IDLE_ROWS: u64 = 4 * BATCH_ROWS as u64;
 /// A row's sort key has its partition above these bits, and the order of its arrival within them.
@@ -128,10 +128,10 @@ impl TableWriter {
     fn appender(&mut self, partition: u32) -> Result<Option<&mut Appender>> {
         if !self.have_been_open.contains(partition) {
             let is_idle = |file: &OpenFile| file.last_written + IDLE_ROWS < self.rows_seen;
-            if let Some(idle) = self.open.iter().position(is_idle).filter(|_| self.open.len() == MOST_OPEN_FILES) {
+            if let Some(idle) = self.open.iter().position(is_idle).filter(|_| self.open.len() == MAX_OPEN_FILES) {
                 self.open.remove(idle).appender.finish()?;
             }
-            if self.open.len() < MOST_OPEN_FILES {
+            if self.open.len() < MAX_OPEN_FILES {
                 self.open_file(partition);
             }
         }

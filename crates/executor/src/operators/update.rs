@@ -27,7 +27,7 @@ use crate::operators::write::{Change, Target};
 use crate::rowset::block::Widths;
 
 /// Each patch adds to the transaction's write set, which is in memory and must fit in a message. Past this, rows are moved.
-const MOST_RECORD_BYTES: usize = 16 << 20;
+const MAX_RECORD_BYTES: usize = 16 << 20;
 const UNBORROWED_RECORD_BYTES: usize = 256 << 10;
 /// The summaries of a patch and of its base, for each column.
 const RECORD_COLUMN_BYTES: usize = 96;
@@ -148,7 +148,7 @@ impl Update {
         let records = self.records.size() + 2 * bitmap_bytes + RECORD_COLUMN_BYTES * self.table_order.len();
         if records <= UNBORROWED_RECORD_BYTES {
             self.records.require(records)?;
-        } else if records > MOST_RECORD_BYTES || !self.records.try_resize(records) {
+        } else if records > MAX_RECORD_BYTES || !self.records.try_resize(records) {
             return Ok(None);
         }
         self.rules.record(Rule::ColumnPatches);

@@ -9,7 +9,7 @@ use model::Result;
 use parking_lot::Mutex;
 
 /// While work that nobody waits for is stuck with this much memory, no more is begun on a folder.
-const MOST_STRANDED_BYTES: usize = 24 << 20;
+const MAX_STRANDED_BYTES: usize = 24 << 20;
 const STRANDED_PAUSE: Duration = Duration::from_millis(20);
 
 /// The work on folders that has begun. Each entry is dead once it has ended.
@@ -64,7 +64,7 @@ impl Waiter {
             let task = memory::charge_to_process(|| tokio::task::spawn_blocking(work));
             return task.await.map_err(interconnect::task_failed)?;
         }
-        while memory::charge_to_process(stranded_bytes) > MOST_STRANDED_BYTES {
+        while memory::charge_to_process(stranded_bytes) > MAX_STRANDED_BYTES {
             tokio::time::sleep(STRANDED_PAUSE).await;
         }
         let thread = FolderThread::acquire().await;

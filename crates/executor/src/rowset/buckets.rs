@@ -22,9 +22,9 @@ use super::{block, may_hold, one_of};
 use crate::operator::Writer;
 
 /// A [`Distributor`] may buffer this many bytes even if the broker lends it no memory. With spare memory it buffers up
-/// to `MOST_GATHERED`.
-pub const LEAST_GATHERED: usize = 256 << 10;
-const MOST_GATHERED: usize = 1 << 20;
+/// to `MAX_GATHERED`.
+pub const MIN_GATHERED: usize = 256 << 10;
+const MAX_GATHERED: usize = 1 << 20;
 /// It is far from the seeds of joins and of grouping tables, which may be given the rows of one bucket.
 const SEED: u64 = 1 << 32;
 
@@ -125,7 +125,7 @@ pub struct Distributor {
 
 impl Distributor {
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
-        for piece in block::pieces(batch, MOST_GATHERED / 4) {
+        for piece in block::pieces(batch, MAX_GATHERED / 4) {
             match &mut self.whole {
                 Some(whole) => {
                     let piece = compact(&piece)?;
@@ -163,7 +163,7 @@ impl Distributor {
 
     fn distribute_if_full(&mut self) -> Result<()> {
         let bytes = self.batch_bytes + self.scatter.bytes();
-        if bytes >= MOST_GATHERED || !may_hold(&mut self.reservation, bytes, LEAST_GATHERED)? {
+        if bytes >= MAX_GATHERED || !may_hold(&mut self.reservation, bytes, MIN_GATHERED)? {
             self.distribute()?;
         }
         Ok(())

@@ -16,9 +16,9 @@ use crate::stream::{self, Rows};
 /// A batch with this many rows passes untouched.
 const LARGE_ENOUGH: usize = BATCH_ROWS / 8;
 /// A tiny batch may be a slice of a large one.
-const MOST_HELD: usize = 32;
+const MAX_HELD: usize = 32;
 /// A dictionary saves less than a batch costs, for rows that take no more than this when flat.
-const MOST_FLATTENED_BYTES: usize = 8 << 10;
+const MAX_FLATTENED_BYTES: usize = 8 << 10;
 
 /// Keeps the order of rows.
 pub fn coalesce(mut input: Rows) -> Rows {
@@ -29,7 +29,7 @@ pub fn coalesce(mut input: Rows) -> Rows {
         while let Some(mut batch) = input.try_next().await? {
             let passes = std::mem::take(&mut is_first) || batch.rows() >= LARGE_ENOUGH;
             let differs = held.batches.first().is_some_and(|first| !share_dictionaries(first, &batch));
-            if !passes && differs && held.bytes.max(batch.flat_bytes()) <= MOST_FLATTENED_BYTES {
+            if !passes && differs && held.bytes.max(batch.flat_bytes()) <= MAX_FLATTENED_BYTES {
                 held.batches = held.batches.iter().map(Batch::flatten).collect::<Result<_>>()?;
                 batch = batch.flatten()?;
             } else if !held.batches.is_empty() && (passes || differs) {
@@ -61,7 +61,7 @@ impl Held {
         self.rows += batch.rows();
         self.bytes += batch.flat_bytes();
         self.batches.push(batch);
-        self.rows >= BATCH_ROWS / 2 || self.bytes >= BATCH_BYTES / 2 || self.batches.len() >= MOST_HELD
+        self.rows >= BATCH_ROWS / 2 || self.bytes >= BATCH_BYTES / 2 || self.batches.len() >= MAX_HELD
     }
 
     fn take(&mut self) -> Result<Batch> {
@@ -89,13 +89,13 @@ mod tests {
 
     #[tokio::test]
     async fn single_rows_are_joined_although_each_has_its_own_dictionary() {
-        let texts: Vec<_> = (0..=MOST_HELD).map(|number| number.to_string()).collect();
+        let texts: Vec<_> = (0..=MAX_HELD).map(|number| number.to_string()).collect();
         let mut rows = texts.clone().into_iter().map(|text| {
             let values = DictionaryValues::new(&StringArray::from(vec![text]));
             Batch::new(vec![TextDictionary::repeat(&values, 1).into_array()], 1)
         });
         let batches: Vec<_> = coalesce(stream::pull(move || Ok(rows.next()))).try_collect().await.unwrap();
-        assert_eq!(batches.iter().map(Batch::rows).collect::<Vec<_>>(), [1, MOST_HELD]);
+        assert_eq!(batches.iter().map(Batch::rows).collect::<Vec<_>>(), [1, MAX_HELD]);
         assert_eq!(batches[1].column(0).as_ref(), &StringArray::from(texts[1..].to_vec()) as &dyn arrow::array::Array);
     }
 }

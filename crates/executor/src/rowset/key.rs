@@ -1,7 +1,7 @@
 //! Reduces the eleven layouts to two, for whatever hashes, equates or orders.
 //!
-//! A value of fixed width becomes one or two *lanes*: signed 64-bit numbers that, compared one after another,
-//! order as SQL orders the values. Strings stay bytes, and numerics become bytes. Under a NULL, a lane or a string holds anything.
+//! A value of fixed width becomes one or two *key words*: signed 64-bit numbers that, compared one after another,
+//! order as SQL orders the values. Strings stay bytes, and numerics become bytes. Under a NULL, a key word or a string holds anything.
 
 use std::cmp::Ordering;
 use std::hash::BuildHasher;
@@ -22,7 +22,7 @@ use super::mix;
 use super::projection::Projection;
 use super::short_text::TextHasher;
 
-pub type Lane = ScalarBuffer<i64>;
+pub type KeyWord = ScalarBuffer<i64>;
 
 /// A column of a batch to sort by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -54,7 +54,7 @@ pub struct Key {
 
 #[derive(Clone)]
 pub enum KeyValues {
-    Lanes(Vec<Lane>),
+    KeyWords(Vec<KeyWord>),
     Bytes(BinaryArray),
 }
 
@@ -63,7 +63,7 @@ impl Key {
         let values = match Layout::of(array) {
             Layout::Text | Layout::Bytes => KeyValues::Bytes(as_bytes(&flatten(array)?)),
             Layout::Numeric => KeyValues::Bytes(numeric_keys(array)),
-            _ => KeyValues::Lanes(lanes(array)),
+            _ => KeyValues::KeyWords(key_words(array)),
         };
         Ok(Self { values, nulls: nulls_of(array).cloned() })
     }
@@ -85,9 +85,9 @@ impl Key {
             return if order.nulls_first { other_is_null.cmp(&is_null) } else { is_null.cmp(&other_is_null) };
         }
         let ascending = match (&self.values, &other.values) {
-            (KeyValues::Lanes(left), KeyValues::Lanes(right)) => {
-                let mut lanes = left.iter().zip(right).map(|(left, right)| left[row].cmp(&right[other_row]));
-                lanes.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
+            (KeyValues::KeyWords(left), KeyValues::KeyWords(right)) => {
+                let mut key_words = left.iter().zip(right).map(|(left, right)| left[row].cmp(&right[other_row]));
+                key_words.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
             }
             (KeyValues::Bytes(left), KeyValues::Bytes(right)) => left.value(row).cmp(right.value(other_row)),
             _ => unreachable!("only keys of one layout are compared"),
@@ -104,10 +104,13 @@ impl Key {
             return (if order.nulls_first { none() } else { valid }, null);
         }
         let (before, equal) = match (&self.values, &bound.values) {
-            (KeyValues::Lanes(lanes), KeyValues::Lanes(bounds)) if lanes.len() == 1 => {
+            (KeyValues::KeyWords(key_words), KeyValues::KeyWords(bounds)) if key_words.len() == 1 => {
                 let flip = -i64::from(order.descending);
                 let bound = bounds[0][0];
-                (mask_of(&lanes[0], |value| value ^ flip < bound ^ flip), mask_of(&lanes[0], |value| value == bound))
+                (
+                    mask_of(&key_words[0], |value| value ^ flip < bound ^ flip),
+                    mask_of(&key_words[0], |value| value == bound),
+                )
             }
             _ => {
                 let mut orderings = vec![Ordering::Greater; chosen.len()];
@@ -120,9 +123,9 @@ impl Key {
     }
 
     /// Has [`scores`](Self::scores) go by the high half of a wide value, which suits values that are not small numbers.
-    pub fn keep_first_lane(&mut self) {
-        if let KeyValues::Lanes(lanes) = &mut self.values {
-            lanes.truncate(1);
+    pub fn keep_first_key_word(&mut self) {
+        if let KeyValues::KeyWords(key_words) = &mut self.values {
+            key_words.truncate(1);
         }
     }
 
@@ -135,7 +138,7 @@ impl Key {
         };
         let mut scores: Vec<i64> = match &self.values {
             KeyValues::Bytes(strings) => strings.iter().map(|string| string.map_or(0, prefix)).collect(),
-            KeyValues::Lanes(lanes) => match &lanes[..] {
+            KeyValues::KeyWords(key_words) => match &key_words[..] {
                 [high, low] => {
                     let clamped = |(&high, &low): (&i64, &i64)| match high {
                         ..0 => i64::MIN,
@@ -144,7 +147,7 @@ impl Key {
                     };
                     high.iter().zip(low).map(clamped).collect()
                 }
-                _ => lanes[0].to_vec(),
+                _ => key_words[0].to_vec(),
             },
         };
         if order.descending {
@@ -159,13 +162,13 @@ impl Key {
     pub fn changes(&self, rows: usize) -> BooleanBuffer {
         let pairs = rows - 1;
         let differs = match &self.values {
-            KeyValues::Lanes(lanes) => {
-                let changes = |lane: &Lane| {
-                    let before = &lane[..pairs];
-                    let after = &lane[1..=pairs];
+            KeyValues::KeyWords(key_words) => {
+                let changes = |key_word: &KeyWord| {
+                    let before = &key_word[..pairs];
+                    let after = &key_word[1..=pairs];
                     BooleanBuffer::collect_bool(pairs, |row| before[row] != after[row])
                 };
-                lanes[1..].iter().fold(changes(&lanes[0]), |differs, lane| &differs | &changes(lane))
+                key_words[1..].iter().fold(changes(&key_words[0]), |differs, key_word| &differs | &changes(key_word))
             }
             KeyValues::Bytes(bytes) if are_all_equal(bytes) => BooleanBuffer::new_unset(pairs),
             KeyValues::Bytes(bytes) => {
@@ -214,9 +217,9 @@ fn hash_into(array: &ArrayRef, seed: u64, hashes: &mut [u64]) {
                 *hash = words.into_iter().fold(*hash, |hash, word| mix(hash ^ word));
             }
         }
-        _ => lanes_of_comparable(array)
+        _ => key_words_of_comparable(array)
             .iter()
-            .for_each(|lane| mix_in(hashes, &fill_nulls(lane, nulls, null as i64), |it| it as u64)),
+            .for_each(|key_word| mix_in(hashes, &fill_nulls(key_word, nulls, null as i64), |it| it as u64)),
     }
 }
 
@@ -292,25 +295,25 @@ pub fn as_bytes(array: &ArrayRef) -> BinaryArray {
     unsafe { BinaryArray::new_unchecked(text.offsets().clone(), text.values().clone(), text.nulls().cloned()) }
 }
 
-pub fn fill_nulls(lane: &Lane, nulls: Option<&NullBuffer>, filler: i64) -> Lane {
-    if nulls.is_none() { lane.clone() } else { with_nulls_filled(lane, nulls, filler).into() }
+pub fn fill_nulls(key_word: &KeyWord, nulls: Option<&NullBuffer>, filler: i64) -> KeyWord {
+    if nulls.is_none() { key_word.clone() } else { with_nulls_filled(key_word, nulls, filler).into() }
 }
 
-/// A filler that does not widen the lane's range.
-pub fn first_valid(lane: &Lane, nulls: Option<&NullBuffer>) -> i64 {
-    nulls.map_or(Some(0), |nulls| nulls.valid_indices().next()).map_or(0, |row| lane[row])
+/// A filler that does not widen the key word's range.
+pub fn first_valid(key_word: &KeyWord, nulls: Option<&NullBuffer>) -> i64 {
+    nulls.map_or(Some(0), |nulls| nulls.valid_indices().next()).map_or(0, |row| key_word[row])
 }
 
-pub fn lane_count(layout: Layout) -> usize {
+pub fn key_word_count(layout: Layout) -> usize {
     layout.width().map_or(1, |width| width.div_ceil(8))
 }
 
-pub fn lanes(array: &ArrayRef) -> Vec<Lane> {
-    lanes_of_comparable(&comparable(array))
+pub fn key_words(array: &ArrayRef) -> Vec<KeyWord> {
+    key_words_of_comparable(&comparable(array))
 }
 
-fn lanes_of_comparable(array: &ArrayRef) -> Vec<Lane> {
-    fn lane<T: ArrowPrimitiveType>(array: &ArrayRef, convert: impl Fn(T::Native) -> i64) -> Lane {
+fn key_words_of_comparable(array: &ArrayRef) -> Vec<KeyWord> {
+    fn key_word<T: ArrowPrimitiveType>(array: &ArrayRef, convert: impl Fn(T::Native) -> i64) -> KeyWord {
         array.as_primitive::<T>().values().iter().map(|&value| convert(value)).collect::<Vec<_>>().into()
     }
     // A negative float's bits run backwards.
@@ -321,18 +324,18 @@ fn lanes_of_comparable(array: &ArrayRef) -> Vec<Lane> {
             masks::fill_nulls(&mut ones, Some(&NullBuffer::new(array.as_boolean().values().clone())), 0);
             vec![ones.into()]
         }
-        Layout::I16 => vec![lane::<Int16Type>(array, i64::from)],
-        Layout::I32 => vec![lane::<Int32Type>(array, i64::from)],
+        Layout::I16 => vec![key_word::<Int16Type>(array, i64::from)],
+        Layout::I32 => vec![key_word::<Int32Type>(array, i64::from)],
         Layout::I64 => vec![array.as_primitive::<Int64Type>().values().clone()],
-        Layout::F32 => vec![lane::<Float32Type>(array, |value| float(value.into()))],
-        Layout::F64 => vec![lane::<Float64Type>(array, float)],
-        // Split so that the first lane is zero for every value that fits in the second, negative or not.
+        Layout::F32 => vec![key_word::<Float32Type>(array, |value| float(value.into()))],
+        Layout::F64 => vec![key_word::<Float64Type>(array, float)],
+        // Split so that the first key word is zero for every value that fits in the second, negative or not.
         Layout::I128 => vec![
-            lane::<Decimal128Type>(array, |value| (value.saturating_add(1 << 63) >> 64) as i64),
-            lane::<Decimal128Type>(array, |value| value as i64),
+            key_word::<Decimal128Type>(array, |value| (value.saturating_add(1 << 63) >> 64) as i64),
+            key_word::<Decimal128Type>(array, |value| value as i64),
         ],
         layout @ (Layout::Numeric | Layout::Interval | Layout::Text | Layout::Bytes) => {
-            unreachable!("{layout:?} has no lanes")
+            unreachable!("{layout:?} has no key_words")
         }
     }
 }

@@ -30,8 +30,8 @@ const SPILLED_BYTES: usize = 3 << 20;
 /// The shared file is written in pieces of this size.
 const WRITE_BYTES: usize = 512 << 10;
 /// The most that the shared file takes. Its disk is freed only when the last partition has been read.
-const MOST_SHARED_BYTES: usize = 96 << 20;
-const MOST_SHARED_BLOCKS: usize = if cfg!(test) { 100 } else { 4096 };
+const MAX_SHARED_BYTES: usize = 96 << 20;
+const MAX_SHARED_BLOCKS: usize = if cfg!(test) { 100 } else { 4096 };
 
 pub struct PartitionStore {
     memory: Account,
@@ -170,7 +170,7 @@ impl PartitionStore {
     /// Counts one more block for the shared file and returns that file, unless it is full.
     fn room_in_shared_file(&self, block: &NarrowBatch) -> Result<Option<Arc<SpillBlocks>>> {
         let state = &mut *self.state.lock();
-        if state.shared_blocks == MOST_SHARED_BLOCKS || state.shared_bytes >= MOST_SHARED_BYTES {
+        if state.shared_blocks == MAX_SHARED_BLOCKS || state.shared_bytes >= MAX_SHARED_BYTES {
             return Ok(None);
         }
         if state.shared_file.is_none() {

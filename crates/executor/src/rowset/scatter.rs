@@ -20,9 +20,9 @@ use super::block::longest_string;
 use super::spool::compact_column;
 
 /// A message would take no more than this once widened, even if the whole buffer is for one receiver.
-const MOST_MESSAGE_BYTES: usize = 2 * BATCH_BYTES;
+const MAX_MESSAGE_BYTES: usize = 2 * BATCH_BYTES;
 /// A row counts as at least this much, which bounds the positions that are made to sort very narrow ones.
-const LEAST_ROW_BYTES: usize = 8;
+const MIN_ROW_BYTES: usize = 8;
 /// A run of long strings is worth storing though it has few rows, so this many bytes of them count as a row.
 const STRING_BYTES_PER_ROW: usize = 32;
 
@@ -99,7 +99,7 @@ impl Scatter {
         targets.iter().for_each(|&target| self.counts[usize::from(target)] += 1);
         self.targets.extend_from_slice(targets);
         let bytes = batch.held_bytes() + batch.dictionary_bytes() + size_of_val(targets);
-        self.bytes += bytes.max(LEAST_ROW_BYTES * batch.rows());
+        self.bytes += bytes.max(MIN_ROW_BYTES * batch.rows());
         self.batches.push(batch);
     }
 
@@ -128,7 +128,7 @@ impl Scatter {
 
     /// Whether the buffer takes no more than `bytes`, and its rows would make a single batch.
     pub fn is_within(&self, bytes: usize) -> bool {
-        self.bytes <= bytes && self.batches.iter().map(NarrowBatch::flat_bytes).sum::<usize>() <= MOST_MESSAGE_BYTES
+        self.bytes <= bytes && self.batches.iter().map(NarrowBatch::flat_bytes).sum::<usize>() <= MAX_MESSAGE_BYTES
     }
 
     /// Returns all the rows, if there are any, with their targets as a last column of type `Int2`.
@@ -264,7 +264,7 @@ impl<'a> RowWidths<'a> {
 
     /// How many of the first of these rows make one message: at least one.
     fn fitting(&mut self, rows: &[u32]) -> usize {
-        if rows.len() * self.widest <= MOST_MESSAGE_BYTES {
+        if rows.len() * self.widest <= MAX_MESSAGE_BYTES {
             return rows.len();
         }
         if self.exact.is_empty() {
@@ -273,7 +273,7 @@ impl<'a> RowWidths<'a> {
         let mut total = 0;
         let fits = |&&row: &&u32| {
             total += self.exact[row as usize];
-            total <= MOST_MESSAGE_BYTES
+            total <= MAX_MESSAGE_BYTES
         };
         rows.iter().take_while(fits).count().max(1)
     }
@@ -310,7 +310,7 @@ mod tests {
             let shape = MessageShape { most_rows: usize::MAX, partitions: 1, least_partitioned_rows: 0 };
             let messages = scatter.drain_messages(0..3, shape).unwrap();
             let pieces: Vec<_> = messages.iter().map(|(_, piece)| piece.widen().unwrap()).collect();
-            assert!(pieces.iter().all(|piece| piece.flat_bytes() <= MOST_MESSAGE_BYTES));
+            assert!(pieces.iter().all(|piece| piece.flat_bytes() <= MAX_MESSAGE_BYTES));
             assert_eq!(Batch::concat(&pieces).unwrap().columns(), Batch::concat(&batches).unwrap().columns());
         }
     }

@@ -23,7 +23,7 @@ use super::may_hold;
 
 /// Blocks of a tape on disk that are kept, so that cursors close to each other read each block once.
 const CACHED_BLOCKS: usize = 3;
-pub const LEAST_TAPE_BYTES: usize = CACHED_BLOCKS * BLOCK_BYTES;
+pub const MIN_TAPE_BYTES: usize = CACHED_BLOCKS * BLOCK_BYTES;
 
 /// In place of a position on a tape: no row.
 pub const NOWHERE: usize = usize::MAX;
@@ -282,7 +282,7 @@ impl Recording {
         let bytes = self.reservation.size() + batch.flat_bytes();
         self.batches.push(batch);
         // The end of one batch and the start of the next are in memory anyway.
-        let floor = if self.batches.len() <= 2 { bytes } else { LEAST_TAPE_BYTES };
+        let floor = if self.batches.len() <= 2 { bytes } else { MIN_TAPE_BYTES };
         let fits = self.file.is_none() && (bytes <= floor || bytes <= memory.share() / 4);
         if fits && may_hold(&mut self.reservation, bytes, floor)? {
             return Ok(());

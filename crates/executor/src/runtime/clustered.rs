@@ -23,7 +23,7 @@ use crate::runtime::run::Run;
 use crate::stream::{self, Rows};
 
 /// With fewer rows than this expected on a site, the footers are not worth looking at.
-const LEAST_ROWS: f64 = 8192.0;
+const MIN_ROWS: f64 = 8192.0;
 /// What a worker needs for a usual range. With less for each, it is better to have fewer of them.
 const WORKER_BYTES: usize = 4 << 20;
 
@@ -42,7 +42,7 @@ impl Run {
         if keys.is_empty()
             || !self.local.context.rules.is_enabled(Rule::ClusteredGrouping)
             || !self.local.grid.contains(phase.gang, self.local.here)
-            || phase.input.estimated_rows / sites < LEAST_ROWS
+            || phase.input.estimated_rows / sites < MIN_ROWS
         {
             return Ok(None);
         }

@@ -10,7 +10,7 @@ use std::sync::Arc;
 
 use futures::stream::FuturesUnordered;
 use interconnect::Network;
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::{Result, SegmentId, SegmentStamp, Site, SqlError};
 
 use crate::{Job, JobReport};
@@ -29,7 +29,7 @@ pub type Reports = Vec<(Site, JobReport)>;
 impl Call for RunJob {
     type Reply = Reports;
     const NAME: &'static str = "run_job";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
 

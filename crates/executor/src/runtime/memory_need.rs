@@ -8,7 +8,7 @@ use plan::physical::{Gang, Motion, Node, Operator, Plan, Routing};
 use plan::{BreakerKind, Flow, Grid};
 
 use crate::Tuning;
-use crate::operators::table_writer::MOST_OPEN_FILES;
+use crate::operators::table_writer::MAX_OPEN_FILES;
 use crate::operators::{aggregate, fetch, join, partition_top_n, ranges, sort, window};
 use crate::runtime::phases::{self, Sink};
 
@@ -27,7 +27,7 @@ pub const LARGE_ALLOWANCE_FACTOR: usize = 3;
 /// A redistribution fills its buffers many times if each site sends so many rows.
 const MANY_MOVED_ROWS: f64 = 100_000.0;
 /// With large allowances, a plan that had more such redistributions might not be admitted at all.
-const MOST_LARGE_MOTIONS: usize = 12;
+const MAX_LARGE_MOTIONS: usize = 12;
 /// Batches in flight.
 const QUERY_BYTES: usize = 256 << 10;
 /// The least that is counted for any operator that holds rows.
@@ -36,8 +36,8 @@ const SCAN_COLUMN_BYTES: usize = 64 << 10;
 /// A row group's worth of one column.
 const WRITE_COLUMN_BYTES: usize = 512 << 10;
 /// The blocks of a wide table have fewer rows, so beyond some width a column adds only its bookkeeping.
-const WIDEST_SCAN_BYTES: usize = 2 << 20;
-const WIDEST_WRITE_BYTES: usize = 8 << 20;
+const MAX_SCAN_BYTES: usize = 2 << 20;
+const MAX_WRITE_BYTES: usize = 8 << 20;
 const BOOKKEEPING_BYTES: usize = 4 << 10;
 /// Most writers of Parquet make pages of a megabyte. Larger ones are taken from the broker's slack.
 const PARQUET_COLUMN_BYTES: usize = 2 << 20;
@@ -75,7 +75,7 @@ pub fn has_large_allowances(plan: &Plan) -> bool {
         let is_large = node.estimated_rows >= MANY_MOVED_ROWS * f64::from(plan.grid.segments());
         large_motions += usize::from(is_redistribution && is_large);
     });
-    let would_gain = plan.grid.has_relays() || (1..=MOST_LARGE_MOTIONS).contains(&large_motions);
+    let would_gain = plan.grid.has_relays() || (1..=MAX_LARGE_MOTIONS).contains(&large_motions);
     would_gain && crate::job::loading(&plan.root).is_empty()
 }
 
@@ -161,11 +161,11 @@ impl Sizer {
         let mut below = gang;
         match &node.operator {
             Operator::Scan(scan) => {
-                own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES))
+                own = MemoryNeed::exactly(for_columns(scan.columns.len(), SCAN_COLUMN_BYTES, MAX_SCAN_BYTES))
             }
             Operator::Fetch(plan) => {
-                let buffers = for_columns(plan.columns.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES) / 2;
-                own = at_most(fetch::MOST_BYTES).with(MemoryNeed::exactly(buffers), usize::saturating_add);
+                let buffers = for_columns(plan.columns.len(), SCAN_COLUMN_BYTES, MAX_SCAN_BYTES) / 2;
+                own = at_most(fetch::MAX_BYTES).with(MemoryNeed::exactly(buffers), usize::saturating_add);
             }
             Operator::Motion(motion) => {
                 let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
@@ -179,16 +179,16 @@ impl Sizer {
             }
             Operator::Insert { table, values, replaces, .. } => {
                 let partitions = table.partitioning.partitions.len();
-                let open_files = partitions.min(MOST_OPEN_FILES);
+                let open_files = partitions.min(MAX_OPEN_FILES);
                 let fetched = replaces.as_ref().map_or(&[][..], |replaces| &replaces.columns);
                 let fetched_width =
                     fetched.iter().map(|column| column.ty.layout().usual_width().unwrap_or(TEXT_BYTES)).sum();
                 let rows = self.bytes(&node.inputs[0], gang, fetched_width);
                 let columns = values.len().max(fetched.len());
-                let mut most = open_files * for_columns(columns, WRITE_COLUMN_BYTES, WIDEST_WRITE_BYTES);
-                let sorts = usize::from(replaces.is_some()) + usize::from(partitions > MOST_OPEN_FILES);
+                let mut most = open_files * for_columns(columns, WRITE_COLUMN_BYTES, MAX_WRITE_BYTES);
+                let sorts = usize::from(replaces.is_some()) + usize::from(partitions > MAX_OPEN_FILES);
                 most += sorts * sort::minimum_memory(node);
-                let buffers = for_columns(fetched.len(), SCAN_COLUMN_BYTES, WIDEST_SCAN_BYTES);
+                let buffers = for_columns(fetched.len(), SCAN_COLUMN_BYTES, MAX_SCAN_BYTES);
                 own = MemoryNeed::exactly(rows.min(most).max(OPERATOR_BYTES) + buffers);
             }
             Operator::ReadParquet { copy, .. } => {

@@ -12,7 +12,7 @@ use columnar::ScanRequest;
 use expr::Context;
 use futures::TryStreamExt;
 use memory::Account;
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{QueryId, Result};
 use plan::physical::{Node, NodeId, NodeObservation, Operator, Plan, Scan, ScanSample};
 
@@ -23,7 +23,7 @@ use crate::worker::meter::Meter;
 /// A coordinator asks up to this many segments, and they sample about this many blocks between them.
 pub const OBSERVED_SEGMENTS: usize = 8;
 /// A scan is sampled only if it has this many times the rows of the sample.
-const LEAST_ROWS_PER_SAMPLED_ROW: f64 = 16.0;
+const MIN_ROWS_PER_SAMPLED_ROW: f64 = 16.0;
 /// A scan that has handed out all of its rows may still have some to output.
 const NEARLY_DONE: f64 = 0.99;
 
@@ -39,7 +39,7 @@ impl Call for ObserveJob {
     /// `None` if the job has not begun here, or has ended.
     type Reply = Option<Vec<NodeObservation>>;
     const NAME: &'static str = "observe_job";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// Asks a segment how long one job has computed or slept there. That leaves out its waits for threads and for other sites.
@@ -52,7 +52,7 @@ impl Call for GetTimeSpent {
     /// Zero if the job has not begun here, or has ended.
     type Reply = Duration;
     const NAME: &'static str = "get_time_spent";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 /// The rows of a scan's sample that pass its filters, yet to be counted.
@@ -122,7 +122,7 @@ impl Run {
                 key_filters: Vec::new(),
                 memory: &memory,
             })?;
-            let least_rows = LEAST_ROWS_PER_SAMPLED_ROW * (blocks * model::batch::BATCH_ROWS) as f64;
+            let least_rows = MIN_ROWS_PER_SAMPLED_ROW * (blocks * model::batch::BATCH_ROWS) as f64;
             if (scan.rows_left() as f64) < least_rows && !samples_small_scans {
                 return Ok(None);
             }

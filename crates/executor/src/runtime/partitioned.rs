@@ -25,7 +25,7 @@ use crate::stream::{self, Messages};
 use crate::worker::workers_for;
 
 /// With fewer rows than this expected on a site, an operator is unlikely to divide them.
-const LEAST_ROWS: f64 = 32_768.0;
+const MIN_ROWS: f64 = 32_768.0;
 
 /// The motions of a plan that are partitioned.
 pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
@@ -36,7 +36,7 @@ pub fn motions(plan: &Plan, rules: &Rules, tuning: &Tuning) -> HashSet<NodeId> {
         return motions;
     }
     let on_one_site = |node: &Node| node.estimated_rows / f64::from(plan.grid.segments());
-    let is_large = |node: &Node| tuning.force_spill || on_one_site(node) >= LEAST_ROWS;
+    let is_large = |node: &Node| tuning.force_spill || on_one_site(node) >= MIN_ROWS;
     plan.root.visit(&mut |node| match (&node.operator, &node.inputs[..]) {
         (Operator::Window(window), [input]) if is_large(input) => {
             motions.extend(motion_keys_among(input, window.partition_by.iter()).map(|_| input.id));

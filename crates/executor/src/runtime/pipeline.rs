@@ -51,14 +51,14 @@ impl Run {
         input.into_iter().map(|rows| pacers.iter().fold(rows, |rows, pacer| pacer.clone().pace(rows))).collect()
     }
 
-    /// Opens the only input of `reader`, which paces the valves beneath it, if there are any.
+    /// Opens the only input of `reader`, which paces the gates beneath it, if there are any.
     pub fn open_for(self: &Arc<Self>, reader: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
         let input = &reader.inputs[0];
-        let Some(mut valves) = limit::Valves::of(reader, &self.local.context)? else {
+        let Some(mut gates) = limit::Gates::of(reader, &self.local.context)? else {
             return self.open(input, gang, width);
         };
-        self.paces.lock().extend(valves.pacers.drain(..).map(|(valve, pacer)| (valve, vec![Arc::new(pacer)])));
-        Ok(self.open(input, gang, 1)?.into_iter().map(|rows| valves.count(rows)).collect())
+        self.paces.lock().extend(gates.pacers.drain(..).map(|(gate, pacer)| (gate, vec![Arc::new(pacer)])));
+        Ok(self.open(input, gang, 1)?.into_iter().map(|rows| gates.count(rows)).collect())
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
@@ -105,7 +105,7 @@ impl Run {
             Operator::Project(exprs) => {
                 rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, self.paced(node, input(0)?))
             }
-            operator if operator.is_valve() => {
+            operator if operator.is_gate() => {
                 let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
                 Ok(self.paced(node, rowwise::select(input(0)?, &outputs)))
             }
@@ -170,13 +170,13 @@ impl Run {
             }
             Operator::UnionAll { columns } => {
                 let outputs = positions(&node.columns, &ids(columns))?;
-                let mut lanes: Vec<Vec<Rows>> = vec![Vec::new()];
+                let mut chains: Vec<Vec<Rows>> = vec![Vec::new()];
                 for position in 0..node.inputs.len() {
                     let workers = rowwise::select(input(position)?, &outputs);
-                    lanes.resize_with(lanes.len().max(workers.len()), Vec::new);
-                    lanes.iter_mut().zip(workers).for_each(|(lane, rows)| lane.push(rows));
+                    chains.resize_with(chains.len().max(workers.len()), Vec::new);
+                    chains.iter_mut().zip(workers).for_each(|(chain, rows)| chain.push(rows));
                 }
-                Ok(lanes.into_iter().map(|lane| futures::stream::iter(lane).flatten().boxed()).collect())
+                Ok(chains.into_iter().map(|chain| futures::stream::iter(chain).flatten().boxed()).collect())
             }
             Operator::With { .. } => {
                 Ok(rowwise::select(input(1)?, &positions(&node.columns, &node.inputs[1].column_ids())?))

@@ -11,7 +11,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
-use model::call::{Call, Lane};
+use model::call::{Call, TrafficClass};
 use model::{QueryId, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Gang, Node, NodeId, NodeMetrics, Operator, Plan};
@@ -34,7 +34,7 @@ pub struct ListJobs {
 impl Call for ListJobs {
     type Reply = Vec<JobProgress>;
     const NAME: &'static str = "list_jobs";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 #[derive(Clone, Debug)]

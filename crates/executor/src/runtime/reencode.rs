@@ -28,9 +28,9 @@ use crate::stream::{self, Rows};
 use crate::worker::site::SiteContext;
 
 /// A larger batch is only checked, so that the copies cannot take a process to its cap.
-const MOST_BYTES: usize = 2 * BATCH_BYTES;
+const MAX_BYTES: usize = 2 * BATCH_BYTES;
 /// A dictionary that is shared between batches starts afresh when it has grown to this.
-const MOST_SHARED_BYTES: usize = 32 << 10;
+const MAX_SHARED_BYTES: usize = 32 << 10;
 /// Strings that no row has. They are likely to equal some real value, or to make a function fail.
 const JUNK: [&str; 6] = ["", "", "a0", "é\\%(", "-99999999999999999999", LONG_JUNK];
 const LONG_JUNK: &str = "a string that is longer than any of those for which operators take their short cuts";
@@ -63,7 +63,7 @@ fn reencode(mut input: Rows, types: Vec<Type>, seed: impl Hash) -> Rows {
             if batch.rows() > 0 {
                 verify(&batch, &types)?;
             }
-            if batch.rows() == 0 || batch.flat_bytes() > MOST_BYTES {
+            if batch.rows() == 0 || batch.flat_bytes() > MAX_BYTES {
                 output.emit(batch).await;
                 continue;
             }
@@ -209,7 +209,7 @@ impl ColumnState {
 
     fn shared_values(&mut self, words: Vec<&str>, random: &mut SmallRng) -> Result<DictionaryValues> {
         let values = match self.shared.take() {
-            Some(last) if last.strings().value_data().len() < MOST_SHARED_BYTES => {
+            Some(last) if last.strings().value_data().len() < MAX_SHARED_BYTES => {
                 let known = positions_of_words(&last);
                 let mut new: Vec<_> = words.into_iter().filter(|word| !known.contains_key(word)).collect();
                 if new.is_empty() {

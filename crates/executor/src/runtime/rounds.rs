@@ -33,9 +33,9 @@ const ELAPSED_DIVISOR: u32 = 12;
 /// ... and for this many times as long as the last one took to drain, in which about half of the workers were idle ...
 const DRAIN_FACTOR: f64 = 40.0;
 /// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
-const LEAST_ELAPSED_DIVISOR: u32 = 6;
-const MOST_ROUNDS: u16 = 200;
-const MOST_FORCED_ROUNDS: u16 = 5;
+const MIN_ELAPSED_DIVISOR: u32 = 6;
+const MAX_ROUNDS: u16 = 200;
+const MAX_FORCED_ROUNDS: u16 = 5;
 /// A round of a detour may have this many rows, and one more for each microsecond that its job has run.
 const FREE_DETOUR_ROWS: u64 = 100_000;
 
@@ -75,8 +75,8 @@ impl Run {
         let is_reusable = !has_joins || join::is_true_everywhere(&self.local, rounds.agreement, is_reusable).await?;
         let most_rounds = match (is_reusable, checkpoint.is_forced) {
             (false, _) => 1,
-            (true, true) => MOST_FORCED_ROUNDS,
-            (true, false) => MOST_ROUNDS,
+            (true, true) => MAX_FORCED_ROUNDS,
+            (true, false) => MAX_ROUNDS,
         };
         let last_round = most_rounds.min(u16::MAX / rounds.motion_stride) - 1;
 
@@ -161,7 +161,7 @@ impl Run {
         let busy = Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum());
         let share_of_threads = (busy.div_duration_f64(elapsed) / width as f64).min(1.0);
         let worth_the_drain = stopped_at.elapsed().mul_f64(DRAIN_FACTOR * share_of_threads);
-        let next_length = worth_the_drain.clamp(elapsed / ELAPSED_DIVISOR, elapsed / LEAST_ELAPSED_DIVISOR).max(least);
+        let next_length = worth_the_drain.clamp(elapsed / ELAPSED_DIVISOR, elapsed / MIN_ELAPSED_DIVISOR).max(least);
         Report { position, next_length }
     }
 

@@ -9,7 +9,7 @@ use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
 
 use interconnect::Network;
-use model::call::{Address, Call, Lane};
+use model::call::{Address, Call, TrafficClass};
 use model::catalog::{Run, SequenceOperation};
 use model::{ObjectId, QueryId, Result, SqlError};
 use parking_lot::Mutex;
@@ -17,7 +17,7 @@ use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
 /// How often a waiting worker looks whether its query has been abandoned.
-const PATIENCE: Duration = Duration::from_millis(50);
+const TIMEOUT: Duration = Duration::from_millis(50);
 
 #[derive(Clone, Debug)]
 pub struct UseSequence {
@@ -29,7 +29,7 @@ pub struct UseSequence {
 impl Call for UseSequence {
     type Reply = Vec<Run>;
     const NAME: &'static str = "use_sequence";
-    const LANE: Lane = Lane::Queries;
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
 pub(super) struct SequenceClient {
@@ -92,7 +92,7 @@ impl SequenceClient {
             let task = self.runtime.spawn(async move { sender.send(network.call(&coordinator, &call).await).is_ok() });
             let _task = AbortOnDrop(task.abort_handle());
             loop {
-                match replies.recv_timeout(PATIENCE) {
+                match replies.recv_timeout(TIMEOUT) {
                     Ok(reply) => return Ok(reply?),
                     Err(RecvTimeoutError::Timeout) => memory::keep_waiting()?,
                     Err(RecvTimeoutError::Disconnected) => {

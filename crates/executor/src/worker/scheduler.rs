@@ -24,7 +24,7 @@ use memory::{Account, ThreadPool, Wanted};
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
-const LEAST_SLICE: Duration = Duration::from_millis(1);
+const MIN_SLICE: Duration = Duration::from_millis(1);
 /// Beyond the least, a slice is this part of the handicap.
 const HANDICAP_PER_SLICE: u32 = 16;
 /// A query is much lighter than one whose handicap is this many times its own.
@@ -34,8 +34,8 @@ const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
 /// Well over the longest slice.
-const PATIENCE: Duration = Duration::from_millis(20);
-/// With this many absent threads for each of its own, a pool has no more patience.
+const TIMEOUT: Duration = Duration::from_millis(20);
+/// With this many absent threads for each of its own, a pool has no more timeout.
 const CROWD_PER_THREAD: usize = 4;
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;
@@ -58,7 +58,7 @@ impl Slice {
     fn is_over(&self, now: Instant) -> bool {
         let elapsed = now - self.start;
         let next_handicap = || Duration::from_nanos(self.pool.next_handicap_nanos.load(Relaxed));
-        elapsed >= LEAST_SLICE
+        elapsed >= MIN_SLICE
             && (elapsed >= self.handicap / HANDICAP_PER_SLICE || next_handicap() < self.handicap / HEAVIER_FACTOR)
     }
 }
@@ -156,9 +156,9 @@ struct Workers {
 }
 
 impl ThreadPool for Workers {
-    fn patience(&self) -> Duration {
+    fn timeout(&self) -> Duration {
         // Hundreds of long tasks would together keep every thread for seconds.
-        if self.pool.absent.load(Relaxed) < CROWD_PER_THREAD * self.pool.threads { PATIENCE } else { LEAST_SLICE }
+        if self.pool.absent.load(Relaxed) < CROWD_PER_THREAD * self.pool.threads { TIMEOUT } else { MIN_SLICE }
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {

@@ -29,7 +29,7 @@ use crate::writes::{insert_into, scan_of};
 const FILES: i64 = 6;
 const ROWS_PER_LOAD: i64 = 30;
 /// Only a hang takes this long.
-const PATIENCE: Duration = Duration::from_secs(120);
+const TIMEOUT: Duration = Duration::from_secs(120);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Bug {
@@ -90,7 +90,7 @@ impl Stage {
     }
 
     fn simulate(&self, seed: u64, bug: Option<Bug>) -> Tally {
-        let attempts = async { tokio::time::timeout(PATIENCE, self.run_attempts(seed, bug)).await };
+        let attempts = async { tokio::time::timeout(TIMEOUT, self.run_attempts(seed, bug)).await };
         self.runtime.block_on(attempts).expect("an attempt hung")
     }
 

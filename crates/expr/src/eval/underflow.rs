@@ -12,14 +12,14 @@ use super::{Kind, Node};
 use crate::{ColumnId, Expr, Meaning};
 
 /// What is lost in an underflow lies 16 places beyond these.
-const MOST_PLACES_SEEN: u8 = 22;
+const MAX_PLACES_SEEN: u8 = 22;
 /// A faint value may lie on the wrong side of a constant that is smaller than this.
-const LEAST_THRESHOLD: f64 = 1e-32;
+const MIN_THRESHOLD: f64 = 1e-32;
 
 /// Whether the expression shows no more than the first places of its operands, or else notices that they are faint.
 pub(super) fn hides_far_places(expr: &Expr) -> bool {
     match expr {
-        Expr::Cast { to: Type::Decimal { scale, .. }, .. } => *scale <= MOST_PLACES_SEEN,
+        Expr::Cast { to: Type::Decimal { scale, .. }, .. } => *scale <= MAX_PLACES_SEEN,
         Expr::Cast { to, .. } => to.is_integer(),
         Expr::Compare(_, left, right) => !is_minute_literal(left) && !is_minute_literal(right),
         Expr::IsNull(_) => true,
@@ -42,7 +42,7 @@ fn is_minute_literal(expr: &Expr) -> bool {
         Expr::Literal(Value::Int(units), Type::Decimal { scale, .. }) => *units as f64 / 10f64.powi((*scale).into()),
         _ => return false,
     };
-    size != 0.0 && size.abs() < LEAST_THRESHOLD
+    size != 0.0 && size.abs() < MIN_THRESHOLD
 }
 
 fn is_template_without_exponent(template: &Expr) -> bool {

@@ -44,7 +44,7 @@ pub const FUNCTIONS: &[Overload] = &[
     function("like_escape", &[Text, Text], Text, with_backslashes),
 ];
 
-const LONGEST_PLAIN_PATTERN: usize = 256;
+const MAX_PLAIN_PATTERN: usize = 256;
 
 struct Pattern {
     /// One more than there are `%`s.
@@ -209,7 +209,7 @@ fn fold(text: Cow<str>, ignores_case: bool) -> Cow<str> {
 
 fn like(r: Row, ignores_case: bool) -> Result<bool> {
     check_work(r.text(0), r.text(1))?;
-    if !r.call.are_literals(&[1]) && r.text(1).len() <= LONGEST_PLAIN_PATTERN && !r.text(1).contains(['_', '\\']) {
+    if !r.call.are_literals(&[1]) && r.text(1).len() <= MAX_PLAIN_PATTERN && !r.text(1).contains(['_', '\\']) {
         return Ok(matches_plain(&fold(subject(r), ignores_case), &fold(r.text(1).into(), ignores_case)));
     }
     let pattern = r.call.compiled(&[1], || Pattern::new(&fold(r.text(1).into(), ignores_case)))?;
@@ -267,8 +267,8 @@ fn in_lower_case(texts: &StringArray) -> Option<StringArray> {
 
 /// For patterns from a column. In a join they are a few short ones, over and over, and each is compiled once a batch.
 fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef> {
-    const MOST_PATTERNS: usize = 128;
-    const LONGEST_PATTERN: usize = 64;
+    const MAX_PATTERNS: usize = 128;
+    const MAX_PATTERN: usize = 64;
     if matches!(call.argument_types[0], Char(Some(_))) {
         return None;
     }
@@ -279,10 +279,10 @@ fn like_each(call: &Call, args: &[Datum], ignores_case: bool) -> Option<ArrayRef
     let mut matches = vec![false; rows];
     for row in (0..rows).filter(|&row| nulls.as_ref().is_none_or(|nulls| nulls.is_valid(row))) {
         let source = views[1].text(row);
-        let is_full = patterns.len() == MOST_PATTERNS;
+        let is_full = patterns.len() == MAX_PATTERNS;
         let pattern = match patterns.entry(source) {
             Entry::Occupied(known) => known.into_mut(),
-            Entry::Vacant(_) if is_full || source.len() > LONGEST_PATTERN => return None,
+            Entry::Vacant(_) if is_full || source.len() > MAX_PATTERN => return None,
             Entry::Vacant(new) => new.insert(Pattern::new(&fold(source.into(), ignores_case)).ok()?),
         };
         if pattern.ends_in_escape {

@@ -83,7 +83,7 @@ const CACHE_BYTES: usize = 64 << 10;
 const SCRATCH_BYTES: usize = 2 * CACHE_BYTES;
 /// The most that a text's length times an automaton's size may be in a search that cannot be preempted. At worst, such a
 /// search takes some hundredths of a second.
-const MOST_UNBROKEN_WORK: usize = 1 << 27;
+const MAX_UNBROKEN_WORK: usize = 1 << 27;
 
 struct Pattern {
     first: Regex,
@@ -146,7 +146,7 @@ impl Pattern {
         let may_lengthen = !parts.prefers_shortest() && !first_is_longest;
         let longest = may_lengthen.then(|| build(MatchKind::All)).transpose()?;
         let scans_for_class = parts.as_class_run().is_some() && rules.try_fire(Rule::RegexShortcuts);
-        let short_bytes = MOST_UNBROKEN_WORK / first.memory_usage().max(1);
+        let short_bytes = MAX_UNBROKEN_WORK / first.memory_usage().max(1);
         let source = (translated, syntax);
         Ok(Self { first, longest, parts, scans_for_class, is_global, short_bytes, automata: OnceLock::new(), source })
     }

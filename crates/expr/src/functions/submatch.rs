@@ -18,7 +18,7 @@ use tinyvec::TinyVec;
 use super::positions::{CharacterClass, Positions, Run};
 
 /// This work can be quadratic, so it is limited: to about a second.
-const MOST_STEPS: usize = 100_000_000;
+const MAX_STEPS: usize = 100_000_000;
 const UNBOUNDED: u32 = u32::MAX;
 
 #[derive(Clone, Copy, PartialEq)]
@@ -407,7 +407,7 @@ impl<'t> Subject<'t> {
     fn spend(&self, steps: usize) -> Result<()> {
         memory::checkpoint();
         self.steps.set(self.steps.get() + steps);
-        if self.steps.get() > MOST_STEPS {
+        if self.steps.get() > MAX_STEPS {
             let message = "invalid regular expression: regular expression is too complex for a text this long";
             return Err(SqlError::new(SqlState::INVALID_REGULAR_EXPRESSION, message));
         }

@@ -6,7 +6,7 @@
 use super::{Kind, Node, normal, strings};
 
 /// No key is more than this many times as long as its value.
-pub const MOST_GROWTH: usize = 8;
+pub const MAX_GROWTH: usize = 8;
 
 #[derive(Clone, Copy)]
 enum Tag {

@@ -4,7 +4,7 @@ use model::numeric::{Long, ten_to};
 use model::{Numeric, Result, SqlError, Type};
 use num_bigint::{BigInt, Sign};
 
-use super::{MAX_DIGITS, MOST_PLACES, MOST_WHOLE_DIGITS, fits, may_be_long, overflow, plain_overflow, pow10};
+use super::{MAX_DIGITS, MAX_PLACES, MAX_WHOLE_DIGITS, fits, may_be_long, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
 use crate::spaces::trim_spaces;
 
@@ -55,9 +55,9 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
 
 fn parse_long(sign: Sign, digits: impl Iterator<Item = u8>, scale: i64) -> Result<Numeric> {
     let digits = digits.map(|digit| digit - b'0').skip_while(|&digit| digit == 0);
-    let digits: Vec<u8> = digits.take((MOST_WHOLE_DIGITS + MOST_PLACES) as usize + 1).collect();
+    let digits: Vec<u8> = digits.take((MAX_WHOLE_DIGITS + MAX_PLACES) as usize + 1).collect();
     let zeros = if digits.is_empty() { 0 } else { (-scale).max(0) };
-    if scale > MOST_PLACES.into() || digits.len() as i64 + zeros - scale.max(0) > MOST_WHOLE_DIGITS.into() {
+    if scale > MAX_PLACES.into() || digits.len() as i64 + zeros - scale.max(0) > MAX_WHOLE_DIGITS.into() {
         return Err(plain_overflow());
     }
     let units = BigInt::from_radix_be(sign, &digits, 10).expect("the digits have been checked");

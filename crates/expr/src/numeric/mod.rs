@@ -27,12 +27,12 @@ pub use self::width::may_be_long;
 /// Those of a short numeric, and of any `Decimal`.
 pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
 /// PostgreSQL's limits, before and after the point.
-pub(crate) const MOST_WHOLE_DIGITS: u32 = 131_072;
-pub(crate) const MOST_PLACES: u32 = 16_383;
+pub(crate) const MAX_WHOLE_DIGITS: u32 = 131_072;
+pub(crate) const MAX_PLACES: u32 = 16_383;
 /// The significant digits that PostgreSQL gives a quotient at least.
 pub(crate) const QUOTIENT_DIGITS: i32 = 16;
 /// PostgreSQL gives no quotient, root or power more places than these.
-const MOST_QUOTIENT_PLACES: i32 = 1000;
+const MAX_QUOTIENT_PLACES: i32 = 1000;
 
 /// Marks the errors that come of having only 38 digits, which PostgreSQL would not raise.
 pub const LIMIT_HINT: &str = "A numeric holds 38 digits. Round the inputs, or cast them to double precision.";
@@ -122,18 +122,18 @@ fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
     if !may_be_long() {
         return short_results::fit(&exact, is_approximate);
     }
-    let most_digits = MOST_WHOLE_DIGITS + exact.scale;
+    let most_digits = MAX_WHOLE_DIGITS + exact.scale;
     // A digit takes more than 3.32 bits, so few values need to have theirs counted.
     if exact.units.bits() > u64::from(most_digits) * 332 / 100 && exact.digit_count() > most_digits {
         return Err(plain_overflow());
     }
-    let result = if exact.scale > MOST_PLACES { exact.at_scale(MOST_PLACES) } else { exact };
+    let result = if exact.scale > MAX_PLACES { exact.at_scale(MAX_PLACES) } else { exact };
     Ok(Numeric::from(result).approximate_if(is_approximate))
 }
 
 /// The numeric for a quotient, root or the like. `at_scale` rounds that to so many places.
 fn fit_rounded(wanted_scale: i32, at_scale: impl Fn(u32) -> Long) -> Result<Numeric> {
-    let scale = wanted_scale.clamp(0, MOST_QUOTIENT_PLACES) as u32;
+    let scale = wanted_scale.clamp(0, MAX_QUOTIENT_PLACES) as u32;
     if may_be_long() { fit(at_scale(scale), true) } else { short_results::fit_rounded(scale, at_scale) }
 }
 
@@ -320,7 +320,7 @@ fn round_short(value: &Numeric, places: i64, rounding: Rounding) -> Option<Numer
 }
 
 fn round_long(value: &Long, places: i64, rounding: Rounding) -> Result<Numeric> {
-    let places = places.clamp(-i64::from(MOST_WHOLE_DIGITS) - 1, MOST_PLACES.into());
+    let places = places.clamp(-i64::from(MAX_WHOLE_DIGITS) - 1, MAX_PLACES.into());
     let scale = places.max(0) as u32;
     let rounded = match u32::try_from(i64::from(value.scale) - places) {
         Ok(dropped) => {

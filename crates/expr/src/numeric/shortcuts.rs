@@ -14,7 +14,7 @@ use super::{MAX_DIGITS, fits, pow10};
 /// Logarithms and powers are worked out in units of `2^-BITS`.
 const BITS: u8 = 110;
 /// In those units. A few hundred roundings go into a logarithm, and a quotient of two has at most 400 times their error.
-const MOST_ERROR: i128 = 1 << 20;
+const MAX_ERROR: i128 = 1 << 20;
 /// The logarithm of a number's first so many bits is looked up, which leaves a short series.
 const LOOKED_UP_BITS: u8 = 7;
 
@@ -58,12 +58,12 @@ pub fn log(base: &Numeric, value: &Numeric, scale: i32) -> Option<Numeric> {
 }
 
 pub fn exp(value: &Numeric, scale: i32) -> Option<Numeric> {
-    rounded_exp(times(1 << BITS, value)?, MOST_ERROR, scale)
+    rounded_exp(times(1 << BITS, value)?, MAX_ERROR, scale)
 }
 
 /// For a base that is positive. The exponent multiplies the error of its logarithm too.
 pub fn any_power(base: &Numeric, exponent: &Numeric, scale: i32) -> Option<Numeric> {
-    let error = times(MOST_ERROR, exponent)?.checked_abs()?.checked_add(MOST_ERROR).filter(|&error| error < 1 << 50)?;
+    let error = times(MAX_ERROR, exponent)?.checked_abs()?.checked_add(MAX_ERROR).filter(|&error| error < 1 << 50)?;
     rounded_exp(times(approximate_ln(base)?, exponent)?, error, scale)
 }
 
@@ -127,7 +127,7 @@ fn approximate_ln(value: &Numeric) -> Option<i128> {
 }
 
 fn rounded(approximate: i128, scale: i32) -> Option<Numeric> {
-    rounded_within(approximate, MOST_ERROR, BITS, scale)
+    rounded_within(approximate, MAX_ERROR, BITS, scale)
 }
 
 /// Nothing unless the least and the greatest that the true value could be round alike. Both are in units of `2^-bits`.

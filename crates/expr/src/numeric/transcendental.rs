@@ -11,7 +11,7 @@ use model::{Numeric, Result};
 use num_bigint::{BigInt, Sign};
 
 use super::digits::to_float;
-use super::{MOST_QUOTIENT_PLACES, MOST_WHOLE_DIGITS, QUOTIENT_DIGITS, Rounding, round};
+use super::{MAX_QUOTIENT_PLACES, MAX_WHOLE_DIGITS, QUOTIENT_DIGITS, Rounding, round};
 use super::{abs, exponent, fit_rounded, from_int, leading_group, long_quotient, negate, plain_overflow, shortcuts};
 
 /// As PostgreSQL has it. Its last digits decide the scale of `exp(ln(10))`.
@@ -46,7 +46,7 @@ fn zero(wanted: i32) -> Result<Numeric> {
 
 /// The scale that shows 16 significant digits of a result near `10^weight`, and no fewer places than the inputs had.
 fn scale_for(weight: i32, inputs: &[&Numeric]) -> i32 {
-    inputs.iter().map(|input| input.scale() as i32).fold(QUOTIENT_DIGITS - weight, i32::max).min(MOST_QUOTIENT_PLACES)
+    inputs.iter().map(|input| input.scale() as i32).fold(QUOTIENT_DIGITS - weight, i32::max).min(MAX_QUOTIENT_PLACES)
 }
 
 /// `2 atanh(z)`, which is the logarithm of `(1 + z) / (1 - z)`. `times_square` multiplies by `z²`.
@@ -281,7 +281,7 @@ fn long_whole_power(base: &Numeric, times: i32, scale: i32) -> Result<Numeric> {
         return zero(scale);
     }
     let whole_digits = if times == 0 { 0.0 } else { estimate_ln_of_power(base, &from_int(times.into())) * LOG10_E };
-    if whole_digits > f64::from(MOST_WHOLE_DIGITS + 1) {
+    if whole_digits > f64::from(MAX_WHOLE_DIGITS + 1) {
         return Err(plain_overflow());
     }
     if whole_digits < f64::from(-scale - 2) {

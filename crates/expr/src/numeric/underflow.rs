@@ -13,7 +13,7 @@ use model::{Numeric, SqlError, SqlState, Type};
 use super::{LIMIT_HINT, QUOTIENT_DIGITS, exponent, may_be_long, pow10};
 
 /// A factor with so many digits before its point still leaves what a faint value lacks beyond the 22nd place.
-const MOST_FACTOR_DIGITS: i32 = 16;
+const MAX_FACTOR_DIGITS: i32 = 16;
 
 /// Whether it has every place that there is, and still no more digits than PostgreSQL's shortest.
 #[inline]
@@ -30,12 +30,12 @@ pub(crate) fn is_faint(value: &Numeric) -> bool {
 
 #[inline]
 pub(crate) fn product_magnifies(a: &Numeric, b: &Numeric) -> bool {
-    is_faint(a) && exponent(b) >= MOST_FACTOR_DIGITS || is_faint(b) && exponent(a) >= MOST_FACTOR_DIGITS
+    is_faint(a) && exponent(b) >= MAX_FACTOR_DIGITS || is_faint(b) && exponent(a) >= MAX_FACTOR_DIGITS
 }
 
 #[inline]
 pub(crate) fn quotient_magnifies(dividend: &Numeric, divisor: &Numeric) -> bool {
-    is_faint(divisor) && !dividend.is_zero() || is_faint(dividend) && exponent(divisor) < -MOST_FACTOR_DIGITS
+    is_faint(divisor) && !dividend.is_zero() || is_faint(dividend) && exponent(divisor) < -MAX_FACTOR_DIGITS
 }
 
 /// Whether `a * b` is exactly `product`.

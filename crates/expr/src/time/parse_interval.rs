@@ -224,14 +224,14 @@ fn read_amount(is_negative: bool, mut text: &str, unit: &mut Option<Unit>) -> Re
 
 /// Takes a number that may have a minus, a point and an exponent.
 fn take_iso_amount(rest: &mut &str) -> Result<Amount, Flaw> {
-    const LARGEST: f64 = 1e15;
+    const MAX_MAGNITUDE: f64 = 1e15;
     let text = *rest;
     take(rest, usize::from(text.starts_with('-')), |byte| byte.is_ascii_digit() || byte == b'.');
     if let [b'e' | b'E', b'0'..=b'9', ..] | [b'e' | b'E', b'+' | b'-', b'0'..=b'9', ..] = rest.as_bytes() {
         take(rest, 2, |byte| byte.is_ascii_digit());
     }
     match text[..text.len() - rest.len()].parse::<f64>() {
-        Ok(value) if value.abs() <= LARGEST => Ok(Amount { whole: value as i64, fraction: value.fract() }),
+        Ok(value) if value.abs() <= MAX_MAGNITUDE => Ok(Amount { whole: value as i64, fraction: value.fract() }),
         Ok(value) if value.is_finite() => Err(Flaw::Range),
         _ => Err(Flaw::Syntax),
     }

@@ -56,7 +56,7 @@ const CHANGING_ABBREVIATIONS: &[(&str, &str)] = &[
     ("VOLT", "Europe/Volgograd"), ("YAKST", "Asia/Yakutsk"), ("YAKT", "Asia/Yakutsk"), ("YEKT", "Asia/Yekaterinburg"),
 ];
 /// Summer time goes on changing for ever, but no abbreviation first appears after this many changes.
-const MOST_CHANGES_SEARCHED: usize = 400;
+const MAX_CHANGES_SEARCHED: usize = 400;
 /// When summer time begins and ends, for a POSIX rule that does not say.
 const DEFAULT_SUMMER: &str = ",M3.2.0,M11.1.0";
 
@@ -139,7 +139,7 @@ impl Zone {
             Zone::Ruled(rules) => i64::from(rules.to_offset(within_rules(instant)).seconds()) * SECOND,
             Zone::Abbreviation(abbreviation, rules) => {
                 let at = within_rules(instant.saturating_add(SECOND));
-                let uses = rules.preceding(at).chain(rules.following(at).take(MOST_CHANGES_SEARCHED));
+                let uses = rules.preceding(at).chain(rules.following(at).take(MAX_CHANGES_SEARCHED));
                 let offset =
                     uses.filter(|change| change.abbreviation() == *abbreviation).map(|change| change.offset()).next();
                 i64::from(offset.unwrap_or_else(|| rules.to_offset(within_rules(instant))).seconds()) * SECOND

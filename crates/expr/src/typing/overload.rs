@@ -10,7 +10,7 @@ use crate::type_properties::{Category, classify};
 use crate::{CompareOp, Expr};
 
 /// Rounding to this many places makes zero of whatever `(zero_if_tiny)` does.
-const MOST_PLACES_KEPT: i128 = 22;
+const MAX_PLACES_KEPT: i128 = 22;
 
 /// Picks an overload and coerces the arguments to it. Operators go by their symbols (`+`, `||`, `~~`, `~*`), unary
 /// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,
@@ -79,7 +79,7 @@ pub fn call_as(name: &str, args: Vec<Expr>, ty: Type) -> Result<Expr> {
 /// For `round(x::numeric, 2)`. A float may need more places than a numeric has, but only if it is so small that the
 /// result is zero anyway.
 fn without_hidden_places(mut args: Vec<Expr>) -> Result<Vec<Expr>> {
-    let keeps_few = matches!(args[1..], [] | [Expr::Literal(Value::Int(..=MOST_PLACES_KEPT), _)]);
+    let keeps_few = matches!(args[1..], [] | [Expr::Literal(Value::Int(..=MAX_PLACES_KEPT), _)]);
     if let Expr::Cast { input, to: Type::Numeric, .. } = &mut args[0]
         && matches!(input.ty(), Type::Float4 | Type::Float8)
         && keeps_few

@@ -11,7 +11,7 @@ use crate::type_properties::digits;
 use crate::{Expr, Meaning};
 
 /// A float that a client has spelled out has no more places than these, and nor has an ordinary quotient.
-const MOST_LITERAL_PLACES: u8 = 20;
+const MAX_LITERAL_PLACES: u8 = 20;
 
 /// A number as SQL spells it: `integer`, `bigint` or a `Decimal` just wide enough, unless it is longer than a quotient.
 pub fn number_literal(text: &str) -> Result<Expr> {
@@ -23,7 +23,7 @@ pub fn number_literal(text: &str) -> Result<Expr> {
     }
     match parse(text, None) {
         Ok(value) => {
-            let decimal = as_decimal_literal(&value, MOST_LITERAL_PLACES);
+            let decimal = as_decimal_literal(&value, MAX_LITERAL_PLACES);
             Ok(decimal.unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric)))
         }
         Err(error) if error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE => Err(error),

@@ -142,7 +142,7 @@ impl SequenceOptions {
     }
 }
 
-const LAST_DRAWN: &str = "Last value drawn: ";
+const LAST_ALLOCATED: &str = "Last value drawn: ";
 
 impl Sequence {
     pub fn counter(&self) -> Counter {
@@ -159,13 +159,13 @@ impl Sequence {
     /// For a request that wanted more values than were left, and has used up `runs`.
     pub fn exhausted_by(&self, runs: &[Run]) -> SqlError {
         let last = runs.last().and_then(|run| run.values().next_back());
-        last.into_iter().fold(self.exhausted(), |error, last| error.detail(format!("{LAST_DRAWN}{last}")))
+        last.into_iter().fold(self.exhausted(), |error, last| error.detail(format!("{LAST_ALLOCATED}{last}")))
     }
 
     /// Takes the last value that was used up out of such an error. Leaders before 0.2.2 do not tell it.
-    pub fn take_last_drawn(error: &mut SqlError) -> Option<i64> {
+    pub fn take_last_allocated(error: &mut SqlError) -> Option<i64> {
         let is_exhaustion = error.state == SqlState::SEQUENCE_GENERATOR_LIMIT_EXCEEDED;
-        error.0.detail.take_if(|_| is_exhaustion)?.strip_prefix(LAST_DRAWN)?.parse().ok()
+        error.0.detail.take_if(|_| is_exhaustion)?.strip_prefix(LAST_ALLOCATED)?.parse().ok()
     }
 }
 

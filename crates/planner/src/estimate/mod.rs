@@ -15,7 +15,7 @@ use std::rc::Rc;
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr, Meaning};
 use itertools::Itertools;
 use model::statistics::ColumnStatistics;
-use model::vocabulary::MOST_WORDS;
+use model::vocabulary::MAX_WORDS;
 use model::{Interval, Layout, Type, Value};
 
 use crate::scalar::widened_column;
@@ -23,7 +23,7 @@ use crate::scalar::widened_column;
 /// How many of two columns' frequent values are compared to estimate their join.
 const COMPARED_VALUES: usize = 8;
 /// A key's value is still called frequent after a grouping if it may be in this share of the groups.
-const LEAST_GROUPED_SHARE: f64 = 0.01;
+const MIN_GROUPED_SHARE: f64 = 0.01;
 
 #[derive(Clone, Debug)]
 pub struct Profile {
@@ -324,7 +324,7 @@ impl Profile {
             column.null_fraction = column.null_fraction.min(most);
             let frequent = column.frequent.iter().map(|(value, share)| (value.clone(), share.min(most)));
             column.frequent =
-                frequent.filter(|(_, share)| *share > LEAST_GROUPED_SHARE.max(2.0 / column.distinct)).collect();
+                frequent.filter(|(_, share)| *share > MIN_GROUPED_SHARE.max(2.0 / column.distinct)).collect();
             column.distinct = column.distinct.min(rows);
             column.origin.rows = column.origin.rows.min(rows);
         }
@@ -385,7 +385,7 @@ fn step(ty: Type) -> f64 {
 
 /// Text with few values is held and moved as numbers.
 fn held_width(statistics: &ColumnStatistics) -> f64 {
-    let is_coded = statistics.distinct <= MOST_WORDS as f64 / 2.0 && statistics.width <= 32.0;
+    let is_coded = statistics.distinct <= MAX_WORDS as f64 / 2.0 && statistics.width <= 32.0;
     statistics.width.clamp(1.0, if is_coded { 4.0 } else { f64::MAX })
 }
 

@@ -10,7 +10,7 @@ use super::{ColumnProfile, Profile};
 /// A value is hot only among many others, and if it holds this many times its even share.
 const MANY_VALUES: f64 = 100.0;
 const TIMES_ITS_SHARE: f64 = 10.0;
-const LEAST_SHARE: f64 = 0.002;
+const MIN_SHARE: f64 = 0.002;
 
 impl Profile {
     /// As [`Profile::of`], for what may become the key of a motion.
@@ -23,7 +23,7 @@ impl Profile {
         let only = columns.first().filter(|_| columns.len() == 1 && !expr.is_volatile());
         let Some(input) = only.and_then(|id| self.columns.get(id)) else { return profile };
         let mut images: Vec<(Value, f64)> = Vec::new();
-        for (value, share) in input.values_above(LEAST_SHARE.max(TIMES_ITS_SHARE / input.distinct)) {
+        for (value, share) in input.values_above(MIN_SHARE.max(TIMES_ITS_SHARE / input.distinct)) {
             let mut constant = expr.clone();
             constant.replace(&mut |part| Some(Expr::Literal(value.clone(), part.as_column()?.ty)));
             let Ok(image) = expr::evaluate_constant(&constant, &Context::default()) else { continue };

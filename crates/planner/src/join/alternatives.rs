@@ -16,7 +16,7 @@ use super::{Set, members};
 use crate::rewrite::is_cheap_to_repeat;
 use crate::scalar::{ColumnSet, ids, rename};
 
-const MOST_ALTERNATIVES: usize = 4;
+const MAX_ALTERNATIVES: usize = 4;
 
 /// True if all of `sought` equal the values of one of the `offered` lists.
 struct Alternatives {
@@ -94,8 +94,8 @@ impl Alternatives {
     /// `own` are the columns of the relation that is to offer them.
     fn of(condition: &Expr, own: &ColumnSet) -> Option<Self> {
         let arms = match condition {
-            Expr::Or(arms) if arms.len() <= MOST_ALTERNATIVES => arms.clone(),
-            Expr::InList(sought, items) if items.len() <= MOST_ALTERNATIVES => {
+            Expr::Or(arms) if arms.len() <= MAX_ALTERNATIVES => arms.clone(),
+            Expr::InList(sought, items) if items.len() <= MAX_ALTERNATIVES => {
                 items.iter().map(|item| equal((**sought).clone(), item.clone())).collect()
             }
             _ => return None,

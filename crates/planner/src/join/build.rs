@@ -26,9 +26,9 @@ const CHEAP_SIDE_COST: f64 = 0.05;
 
 /// A broadcast passes its cap only if it has this many times its estimated rows, and at least so many rows.
 const CAP_FACTOR: f64 = 4.0;
-const LEAST_CAP: f64 = 100_000.0;
+const MIN_CAP: f64 = 100_000.0;
 /// The sites take a round of messages to agree on a cap, so a join whose inputs take fewer nanoseconds than this has none.
-const LEAST_COST_FOR_CAP: f64 = 3e6;
+const MIN_COST_FOR_CAP: f64 = 3e6;
 
 pub fn winners(planner: &mut Planner, search: &Search, wanted: &ColumnSet) -> Result<Joined> {
     let graph = search.graph;
@@ -207,12 +207,12 @@ fn broadcast_cap(
     // By this many rows, the broadcast has cost each segment about as much as redistributing the probe side would,
     // since a row that is received and put in a hash table costs about twice as much as one that is only moved.
     let segments = planner.cluster.segments;
-    let total = (probe_side.rows / segments / 2.0).max(CAP_FACTOR * build_side.rows).max(LEAST_CAP);
+    let total = (probe_side.rows / segments / 2.0).max(CAP_FACTOR * build_side.rows).max(MIN_CAP);
     let stored_rows = members(split.sets[build]).map(|member| search.graph.relations[member].stored_rows);
     let keys: Vec<_> = (0..split.keys().len()).collect();
     let is_worth_it = has_doubtful_size(build_side)
         && (stored_rows.fold(0.0, f64::max) > total || build_side.cost > probe_side.cost)
-        && probe_side.cost + build_side.cost >= LEAST_COST_FOR_CAP
+        && probe_side.cost + build_side.cost >= MIN_COST_FOR_CAP
         && split.skew(&keys, 1 - build).largest_share <= planner.cluster.hot_fraction();
     let senders = if build_side.inputs[0].locus.sites == Sites::Spread { segments } else { 1.0 };
     // A skewed result that was estimated well must not pass the cap of its busiest sender.

@@ -20,7 +20,7 @@ use crate::place::PendingAggregate;
 use crate::scalar::{ColumnSet, equal_means_same};
 
 /// Estimates of groups are rough, so a smaller gain than this is not trusted.
-const LEAST_REDUCTION: f64 = 4.0;
+const MIN_REDUCTION: f64 = 4.0;
 
 /// A [`PendingAggregate`] in the relations' own columns.
 pub struct EarlyAggregation {
@@ -51,7 +51,7 @@ pub struct Point {
 /// What each segment would make of its own rows, if that is clearly worth it.
 pub fn local_reduction(groups: Volume, local_rows: f64) -> Option<Volume> {
     let local = Volume { rows: drawn(groups.rows, local_rows).max(1.0), ..groups };
-    (local.rows * LEAST_REDUCTION <= local_rows && cost::fits_partial_aggregate(local)).then_some(local)
+    (local.rows * MIN_REDUCTION <= local_rows && cost::fits_partial_aggregate(local)).then_some(local)
 }
 
 impl FinalKey {
@@ -118,7 +118,7 @@ impl EarlyAggregation {
     pub fn completing_key(&self, graph: &Graph, point: Point, groups: Volume, rows: f64) -> Option<Column> {
         let distinct = |column: &Column| graph.profile.columns[&column.id].distinct;
         let widest = self.carried(graph, point).max_by(|a, b| distinct(a).total_cmp(&distinct(b)))?;
-        let is_worth_it = point.set != graph.all() && groups.rows * LEAST_REDUCTION <= rows;
+        let is_worth_it = point.set != graph.all() && groups.rows * MIN_REDUCTION <= rows;
         (is_worth_it && distinct(&widest) > cost::CACHED_GROUPS).then_some(widest)
     }
 

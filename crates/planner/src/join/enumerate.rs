@@ -17,13 +17,13 @@ use super::{Set, members};
 /// Trying one pair takes about as long as joining a hundred rows, so this keeps the search to about 1% of the query.
 const ROWS_PER_PAIR: f64 = 10_000.0;
 /// The bounds of the budget. A star has 1,024 pairs with eight dimensions, and 24,576 with twelve.
-const FEWEST_PAIRS: f64 = 1200.0;
-const MOST_PAIRS: f64 = 25_000.0;
+const MIN_PAIRS: f64 = 1200.0;
+const MAX_PAIRS: f64 = 25_000.0;
 
 pub fn explore(graph: &Graph, search: &mut Search, rules: &Rules) {
     let mut parts = (0..graph.relations.len()).map(|index| 1 << index).collect_vec();
     let rows: f64 = graph.relations.iter().map(|relation| relation.rows).sum();
-    let budget = (rows / ROWS_PER_PAIR).clamp(FEWEST_PAIRS, MOST_PAIRS) as usize;
+    let budget = (rows / ROWS_PER_PAIR).clamp(MIN_PAIRS, MAX_PAIRS) as usize;
     let mut has_searched = false;
     while !search.is_planned(graph.all()) {
         // Two parts can be joined in only one order.

@@ -23,7 +23,7 @@ use crate::scalar::{ColumnSet, columns_of, equal_means_same};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
 const MAX_CLASS: usize = 8;
-const LEAST_TRUSTED_SELECTIVITY: f64 = 1e-4;
+const MIN_TRUSTED_SELECTIVITY: f64 = 1e-4;
 
 pub struct Graph {
     pub relations: Vec<Relation>,
@@ -145,7 +145,7 @@ impl Graph {
     /// The fewest rows that a set is trusted to have. Estimates of very selective filters are often far too low,
     /// and a hash table is a costly place to find that out.
     pub fn cautious_rows(&self, set: Set) -> f64 {
-        members(set).map(|member| self.relations[member].stored_rows).fold(0.0, f64::max) * LEAST_TRUSTED_SELECTIVITY
+        members(set).map(|member| self.relations[member].stored_rows).fold(0.0, f64::max) * MIN_TRUSTED_SELECTIVITY
     }
 
     /// The values that a join to come, or the operator above, could want a set's rows hashed on.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: only [`is_sound`] bears on answers. If the rows turn out not to suit, the executor broadcasts them as they are.
 
-use model::vocabulary::MOST_WORDS;
+use model::vocabulary::MAX_WORDS;
 use model::{Layout, Type};
 use plan::logical::JoinKind;
 
@@ -15,11 +15,11 @@ use super::split::{RIGHT, Split};
 use crate::estimate::ColumnProfile;
 
 /// Even if no filter removes a row, the table must be no larger. That also bounds what a wrong estimate can cost.
-const MOST_BYTES: f64 = 48e6;
+const MAX_BYTES: f64 = 48e6;
 /// Counts of distinct values are rough, so a key with this many for each row is taken to be unique.
 const NEARLY_UNIQUE: f64 = 0.9;
-const MOST_VALUES_PER_ROW: f64 = 64.0;
-const MOST_WORD_BYTES: f64 = 32.0;
+const MAX_VALUES_PER_ROW: f64 = 64.0;
+const MAX_WORD_BYTES: f64 = 32.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PackedSize {
@@ -44,7 +44,7 @@ pub fn is_sound(split: &Split, build: usize) -> bool {
 pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
     let Operand { expr, profile: key, .. } = split.keys()[0].operands[build];
     let span = key.span(expr.ty())?;
-    if key.distinct < NEARLY_UNIQUE * rows || span > MOST_VALUES_PER_ROW * rows {
+    if key.distinct < NEARLY_UNIQUE * rows || span > MAX_VALUES_PER_ROW * rows {
         return None;
     }
     let joined = split.sets[0] | split.sets[1];
@@ -65,13 +65,13 @@ pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<Pac
         }
     }
     let size = PackedSize { key_bytes: span / 8.0, row_bytes };
-    (size.bytes(key.origin.stored_rows.max(rows)) <= MOST_BYTES).then_some(size)
+    (size.bytes(key.origin.stored_rows.max(rows)) <= MAX_BYTES).then_some(size)
 }
 
 fn value_bytes(ty: Type, profile: &ColumnProfile) -> Option<f64> {
     let code_bytes = |values: f64| [(256.0, 1.0), (65_536.0, 2.0)].into_iter().find(|it| values <= it.0).map(|it| it.1);
     let bytes = match ty.layout() {
-        Layout::Text if profile.domain <= MOST_WORDS as f64 && profile.width <= MOST_WORD_BYTES => {
+        Layout::Text if profile.domain <= MAX_WORDS as f64 && profile.width <= MAX_WORD_BYTES => {
             code_bytes(profile.domain)?
         }
         Layout::Text | Layout::Bytes => return None,

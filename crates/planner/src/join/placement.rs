@@ -27,14 +27,14 @@ const USEFUL_BEFORE_MOTION: f64 = 0.8;
 /// A motion of fewer rows than this is not worth a filter that a scan alone would not be.
 pub const LARGE_MOTION_ROWS: f64 = 1e6;
 /// Unless it can be enlarged, a filter on several keys is made only for fewer build rows than this. More would saturate it.
-const MOST_COMPOSITE_KEYS: f64 = 1e6;
+const MAX_COMPOSITE_KEYS: f64 = 1e6;
 /// A range filter is made only for at most this many build rows, since the minimum or maximum of more values seldom
 /// excludes much.
-const MOST_BOUNDS: f64 = 1000.0;
+const MAX_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
 /// In a smaller cluster, building a table on every segment at once is as good as waiting for one to build it.
-const LEAST_SEGMENTS_FOR_TABLE_BROADCAST: f64 = 16.0;
+const MIN_SEGMENTS_FOR_TABLE_BROADCAST: f64 = 16.0;
 /// What it costs to put a packed table's row into a run-time filter.
 const FILTER_KEY_COST: f64 = 6.0;
 
@@ -174,7 +174,7 @@ impl Placer {
 
     /// Returns the size of the table of `build`, which has so many rows, if it may be built once and broadcast.
     pub fn packed_size(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
-        let is_large = self.cluster.segments >= LEAST_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays();
+        let is_large = self.cluster.segments >= MIN_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays();
         let is_forced = self.forces_table_broadcasts();
         if !((is_large || is_forced) && self.is_enabled(Rule::TableBroadcast) && packing::is_sound(split, build)) {
             return None;
@@ -301,7 +301,7 @@ impl Placer {
     /// Nothing tells beforehand how much they will keep, but they cost next to nothing.
     pub fn bounds(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Vec<FilterBasis> {
         if !self.may_filter(split, build, Rule::RuntimeRangeFilter)
-            || rows > MOST_BOUNDS && self.options.exaggeration.is_multiple_of(2)
+            || rows > MAX_BOUNDS && self.options.exaggeration.is_multiple_of(2)
         {
             return Vec::new();
         }
@@ -355,7 +355,7 @@ impl Placer {
             let stored_rows = parts.clone().map(|part| part.origin.stored_rows).fold(1.0, f64::max);
             let kept = rows / parts.map(|part| part.domain).product::<f64>().min(stored_rows);
             let best_alone = filters.iter().map(|(_, kept)| *kept).fold(1.0, f64::min);
-            let fits = rows < MOST_COMPOSITE_KEYS || self.is_enabled(Rule::LargeKeyFilter);
+            let fits = rows < MAX_COMPOSITE_KEYS || self.is_enabled(Rule::LargeKeyFilter);
             // That estimate is little more than a guess, and a filter that removes nothing soon switches itself off.
             let is_worth_trying = site == FilterSite::BeforeMotion && best_alone > USEFUL_FILTER;
             if (is_worth_trying || kept + FALSE_POSITIVES < useful_below * best_alone) && fits || is_forced {

@@ -9,7 +9,7 @@ use crate::estimate::{combinations, surviving};
 use crate::feedback::HotValues;
 
 /// Distinct counts are too rough to show that an anti join keeps less than this.
-const LEAST_UNMATCHED: f64 = 0.05;
+const MIN_UNMATCHED: f64 = 0.05;
 
 /// Rows with a NULL key are dropped before they move, if they can match nothing and are at least this fraction.
 pub const DROPPED_NULLS: f64 = 0.1;
@@ -176,13 +176,13 @@ impl<'a> Split<'a> {
             JoinKind::Semi => rows[LEFT] * matched,
             // Such a test of a whole subquery keeps all rows or none. If it is all, the joins above must be ready.
             JoinKind::Anti if self.keys().is_empty() && self.residual.is_empty() => rows[LEFT] / 2.0,
-            JoinKind::Anti => rows[LEFT] * (1.0 - matched).max(LEAST_UNMATCHED),
+            JoinKind::Anti => rows[LEFT] * (1.0 - matched).max(MIN_UNMATCHED),
             JoinKind::Single | JoinKind::Mark { .. } => rows[LEFT],
             JoinKind::Left => (pairs * residual + rows[LEFT] * (1.0 - matched)).max(rows[LEFT]),
             JoinKind::Full => pairs * residual + rows[LEFT] * (1.0 - matched) + rows[RIGHT] * (1.0 - matched_by(LEFT)),
         };
         // The filters' selectivities know nothing of the NULLs that an outer join adds.
-        let least = if *self.kind == JoinKind::Single { 0.0 } else { LEAST_UNMATCHED };
+        let least = if *self.kind == JoinKind::Single { 0.0 } else { MIN_UNMATCHED };
         let kept: f64 = self.filters.iter().map(|condition| condition.selectivity.max(least)).product();
         let bounded = |rows: f64| rows.clamp(1.0, 1e30);
         Size { pairs: bounded(pairs), joined: bounded(joined), rows: bounded(joined * kept), matched }

@@ -29,7 +29,7 @@ use crate::runtime_filter::FILTER_BYTES_PER_ROW;
 use crate::scalar::{columns_of, equal_means_same, ids};
 
 /// Estimates are rough, so a transfer must be expected to save this many times what it costs.
-const LEAST_RETURN: f64 = 1.5;
+const MIN_RETURN: f64 = 1.5;
 /// A site always has room for a bitmap of the first size, and can be counted on for the second when it is busy.
 const SMALL_BITMAP_BYTES: f64 = 512e3;
 const LARGE_BITMAP_BYTES: f64 = 4e6;
@@ -79,7 +79,7 @@ pub fn best<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transfer<'a>> {
         };
         for (keys, kept) in placer.runtime_filters(split, 1 - build, source.rows, FilterSite::Scan) {
             let price = source.cost + cost::transfer(source.rows * share, built.rows * share);
-            let gain = (1.0 - kept) * at_stake - LEAST_RETURN * price;
+            let gain = (1.0 - kept) * at_stake - MIN_RETURN * price;
             let is_best = found.as_ref().map_or(gain > 0.0 || placer.forces_transfers(), |(best, _)| gain > *best);
             if is_best && keys.iter().all(has_key) {
                 found = Some((gain, Transfer { source, keys, is_negated: false }));
@@ -117,7 +117,7 @@ pub fn for_anti_join<'a>(search: &'a Search, join: &PlacedJoin) -> Option<Transf
     // Rows that stay where they lie are often stored in the order of the key, and then their join is cheap already.
     let pays = placement.moves[LEFT] != Move::Stay
         && is_dense
-        && saved > LEAST_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));
+        && saved > MIN_RETURN * (source.cost + cost::transfer(source.rows * share / 2.0, left.rows * share));
     (pays || placer.forces_transfers()).then(|| Transfer { source, keys: vec![0], is_negated: true })
 }
 

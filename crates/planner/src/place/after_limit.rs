@@ -16,10 +16,10 @@ use crate::rewrite::{is_cheap_to_repeat, prune};
 use crate::scalar::{columns_of, ids, substitute};
 
 /// With fewer rows than this, there is too little work to be worth putting off.
-const LEAST_ROWS: f64 = 100e3;
-const MOST_GROUPS: u64 = 100_000;
+const MIN_ROWS: f64 = 100e3;
+const MAX_GROUPS: u64 = 100_000;
 /// The limit must keep no more than one in so many.
-const LEAST_REDUCTION: f64 = 100.0;
+const MIN_REDUCTION: f64 = 100.0;
 /// What grouping a row costs besides its keys and arguments, in the bytes of those that would cost as much.
 const ROW_BYTES: f64 = 32.0;
 /// The same for an aggregate that needs its group's values together.
@@ -35,7 +35,7 @@ impl Planner<'_> {
         offset: u64,
         limit: u64,
     ) -> Result<Option<Logical>> {
-        if limit.saturating_add(offset) > MOST_GROUPS || self.is_in_recursion() {
+        if limit.saturating_add(offset) > MAX_GROUPS || self.is_in_recursion() {
             return Ok(None);
         }
         let Some(Logical::Aggregate { input: rows, keys, aggregates }) = grouping_beneath(input) else {
@@ -73,8 +73,8 @@ impl Planner<'_> {
         // An expression may have far fewer values than it is estimated to.
         let stored_keys = keys.iter().map(|key| &profile.columns[&key.id]).filter(|key| !key.is_computed);
         let groups = stored_keys.map(|key| key.distinct).fold(0.0, f64::max);
-        let pays = profile.rows >= LEAST_ROWS
-            && groups >= CACHED_GROUPS.max(LEAST_REDUCTION * (offset + limit) as f64)
+        let pays = profile.rows >= MIN_ROWS
+            && groups >= CACHED_GROUPS.max(MIN_REDUCTION * (offset + limit) as f64)
             && saved_bytes >= bytes_of(&needed)
             && self.rows_per_site(&path) * saved_bytes * BYTE_COST >= 2.0 * path.cost;
         if !pays && self.environment.options.exaggeration.is_multiple_of(2) {

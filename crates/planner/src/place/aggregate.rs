@@ -22,11 +22,11 @@ use crate::scalar::{columns_of, equal_means_same, ids};
 const ALWAYS_PARTIAL_ROWS: f64 = 10_000.0;
 
 /// A single stage with DISTINCT aggregates has to sort a group that is much larger than this.
-const MOST_SINGLE_STAGE_GROUP_ROWS: f64 = 100_000.0;
+const MAX_SINGLE_STAGE_GROUP_ROWS: f64 = 100_000.0;
 
 /// Bitmaps are worth their wider rows if there are this many distinct values in all groups, and that many for each word.
-const LEAST_BITMAP_VALUES: f64 = 4096.0;
-const LEAST_VALUES_IN_A_WORD: f64 = 3.0;
+const MIN_BITMAP_VALUES: f64 = 4096.0;
+const MIN_VALUES_IN_A_WORD: f64 = 3.0;
 
 /// A partial aggregate on one site.
 #[derive(Clone, Copy)]
@@ -119,7 +119,7 @@ impl Planner<'_> {
         let is_guessed = |key: &Column| key.ty.is_string() && grouping.input.columns[&key.id].is_computed;
         local_rows > ALWAYS_PARTIAL_ROWS
             && self.spreads_evenly(&keys.iter().copied().filter(|key| !is_guessed(key)).collect_vec(), grouping.input)
-            && grouping.input.rows <= MOST_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
+            && grouping.input.rows <= MAX_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
             && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
             && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0
     }
@@ -141,8 +141,8 @@ impl Planner<'_> {
         };
         let terms = grouping.keys.iter().map(|key| key.id.into()).chain(self.terms.find(value)).collect_vec();
         let values = groups_with(value);
-        values >= LEAST_BITMAP_VALUES
-            && values >= LEAST_VALUES_IN_A_WORD * groups_with(&word)
+        values >= MIN_BITMAP_VALUES
+            && values >= MIN_VALUES_IN_A_WORD * groups_with(&word)
             && !input.locus.keeps_together(&terms)
     }
 

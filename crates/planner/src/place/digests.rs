@@ -14,8 +14,8 @@ use crate::Environment;
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 
 /// Shorter texts, or fewer distinct ones, are grouped as cheaply as they are digested.
-const LEAST_BYTES: f64 = 128.0;
-const LEAST_VALUES: f64 = 50e3;
+const MIN_BYTES: f64 = 128.0;
+const MIN_VALUES: f64 = 50e3;
 
 pub fn digest_long_keys(root: &mut Logical, outputs: &[Column], columns: &mut Columns, environment: &Environment) {
     if !environment.rules().is_enabled(Rule::LongKeyDigests) {
@@ -39,7 +39,7 @@ fn long_texts(root: &mut Logical, environment: &Environment) -> ColumnSet {
                 let ScanColumn::Stored(stored) = source else { continue };
                 let table = environment.statistics.get(&scan.table.id);
                 let statistics = table.and_then(|table| table.columns.get(&stored.number));
-                if is_forced || statistics.is_some_and(|it| it.width >= LEAST_BYTES && it.distinct >= LEAST_VALUES) {
+                if is_forced || statistics.is_some_and(|it| it.width >= MIN_BYTES && it.distinct >= MIN_VALUES) {
                     long.insert(column.id);
                 }
             }

@@ -19,7 +19,7 @@ use crate::scalar::{ColumnSet, columns_of, ids};
 
 const LONG_TEXT_BYTES: f64 = 48.0;
 /// Estimates of rows are rough, so the text's way must cost this many times as much as evaluating early.
-const LEAST_GAIN: f64 = 1.5;
+const MIN_GAIN: f64 = 1.5;
 
 /// One scanned text, as it goes up a chain.
 struct Text {
@@ -81,7 +81,7 @@ impl Planner<'_> {
         let parts = parts.into_iter().unique().collect_vec();
         let saved_bytes = self.scanned_widths[&scanned.id] - parts.iter().map(|it| default_width(it.ty())).sum::<f64>();
         let early_cost = scanned_rows * parts.iter().map(|part| self.expression_cost(part)).sum::<f64>();
-        let pays = late_cost + byte_cost * saved_bytes > LEAST_GAIN * early_cost;
+        let pays = late_cost + byte_cost * saved_bytes > MIN_GAIN * early_cost;
         if parts.is_empty() || text.is_output_by(&steps[0]) || !is_carried_far || !(pays || is_forced) {
             return None;
         }

@@ -48,9 +48,9 @@ const WIDE_BYTES: f64 = 128.0;
 /// About what a block of a wide table holds for each of its columns.
 const BLOCK_BYTES_PER_COLUMN: usize = 32 << 10;
 /// For one scan. A second can serve the columns that are read on the way to the first.
-const MOST_FETCHES: usize = 2;
+const MAX_FETCHES: usize = 2;
 /// A saving of fewer nanoseconds does not pay for planning twice.
-const LEAST_SAVING: f64 = 300e3;
+const MIN_SAVING: f64 = 300e3;
 
 /// What the costs of fetching from one table depend on.
 pub struct Stored {
@@ -100,7 +100,7 @@ impl Planner<'_> {
     pub(super) fn add_fetches(&mut self, root: &mut Path) -> ColumnSet {
         let mut deferred = ColumnSet::new();
         for scan in std::mem::take(&mut self.wide_scans) {
-            for _ in 0..MOST_FETCHES {
+            for _ in 0..MAX_FETCHES {
                 let Some(steps) = steps_to(root, self.outputs, |id| scan.widths.contains_key(&id)) else { break };
                 let Some(spot) = self.best_spot(&steps, &scan) else { break };
                 deferred.extend(spot.fetched.iter().map(|column| column.scanned));
@@ -113,7 +113,7 @@ impl Planner<'_> {
     /// Notes a scan as one whose columns may be worth fetching late.
     pub(super) fn consider_fetching(&mut self, stored: Stored) {
         let width: f64 = stored.widths.values().sum();
-        let is_large = stored.rows * self.cluster.share(Sites::Spread) * (width - 2.0 * ADDRESS_BYTES) > LEAST_SAVING;
+        let is_large = stored.rows * self.cluster.share(Sites::Spread) * (width - 2.0 * ADDRESS_BYTES) > MIN_SAVING;
         if self.may_fetch && (is_large || self.forced_fetch().is_some()) {
             self.wide_scans.push(stored);
         }
@@ -189,7 +189,7 @@ impl Planner<'_> {
             let at_risk = if is_safe { late - fetch_cost } else { late };
             // The sort would read every row, where the limit would have ended the scan.
             let defeats_limit = step.may_be_cut_short && !has_stopped;
-            let is_clear = early - late > at_risk.max(LEAST_SAVING)
+            let is_clear = early - late > at_risk.max(MIN_SAVING)
                 && !defeats_limit
                 && (most_rows.is_some() || width >= WIDE_BYTES);
             let onward: f64 = steps[..=depth].windows(2).map(|pair| self.byte_cost(&pair[0], &pair[1])).sum();

@@ -73,10 +73,10 @@ const LOOK_UP_SHARE: f64 = 0.1;
 
 /// Whether a filter asks for one value of a column that is likely to have Bloom filters: a key that is in no order.
 fn looks_up_a_key(filters: &[Expr], profile: &Profile) -> bool {
-    const LEAST_VALUES: f64 = 1e6;
+    const MIN_VALUES: f64 = 1e6;
     let is_key = |subject: &Expr| {
         let column = widened_column(subject).and_then(|column| profile.columns.get(&column.id));
-        column.is_some_and(|column| column.distinct >= LEAST_VALUES && column.clustering < CLUSTERED)
+        column.is_some_and(|column| column.distinct >= MIN_VALUES && column.clustering < CLUSTERED)
     };
     filters.iter().filter_map(as_bound).any(|(subject, op, _)| op == CompareOp::Eq && is_key(subject))
 }

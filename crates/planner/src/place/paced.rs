@@ -2,10 +2,10 @@
 //!
 //! A *paced stream* runs from such calls up through filters, projections, unions and the joins of subqueries to its
 //! *reader*: a limit, the top-N sort beneath one, or the partition top-N of a correlated one. It has no motion. Beneath the
-//! calls lies a *valve*, a limit that counts nothing, through which the executor lets only the rows that the reader lacks.
+//! calls lies a *gate*, a limit that counts nothing, through which the executor lets only the rows that the reader lacks.
 //!
-//! Invariant: the rows pass the valves in the reader's order, so those that are held back would not have been kept. The
-//! plan gives the same rows if its valves stay open.
+//! Invariant: the rows pass the gates in the reader's order, so those that are held back would not have been kept. The
+//! plan gives the same rows if its gates stay open.
 
 use std::rc::Rc;
 
@@ -25,9 +25,9 @@ use crate::rewrite::{contains, writes};
 use crate::scalar::{as_literal, ids, size, substitute};
 
 /// A larger subquery is not brought to one site. Its join would spill there, and read all rows before it gave any.
-const MOST_JOINED_BYTES: f64 = 16e6;
+const MAX_JOINED_BYTES: f64 = 16e6;
 /// Nested projections could otherwise double a key at each level.
-const LARGEST_KEY: usize = 1000;
+const MAX_KEY: usize = 1000;
 
 /// What a reader asks of a part of its stream.
 #[derive(Clone)]
@@ -167,7 +167,7 @@ impl Planner<'_> {
         }
     }
 
-    /// The input of a filter or projection. If that makes the first calls, this ends in the valve.
+    /// The input of a filter or projection. If that makes the first calls, this ends in the gate.
     fn paced_input(&mut self, input: &Logical, wanted: &Wanted) -> Result<Option<(Profile, Path)>> {
         if streams_calls(input) {
             return self.paced(input, wanted);
@@ -181,7 +181,7 @@ impl Planner<'_> {
         }
         let (profile, path) = self.planned_at(source, wanted.site)?;
         let rows = path.rows;
-        Ok(Some((profile, path.then(Operator::VALVE, rows, 0.0))))
+        Ok(Some((profile, path.then(Operator::GATE, rows, 0.0))))
     }
 
     /// An input of a union that is read to its end, if at all.
@@ -233,7 +233,7 @@ impl Planner<'_> {
     ) -> Result<Option<(Profile, Path)>> {
         let Some((mut profile, probe)) = self.paced(left, &wanted.filtered())? else { return Ok(None) };
         let (built, build) = self.planned_at(right.clone(), wanted.site)?;
-        if built.rows * built.width().max(16.0) > MOST_JOINED_BYTES {
+        if built.rows * built.width().max(16.0) > MAX_JOINED_BYTES {
             return Ok(None);
         }
         let mut keys = Vec::new();
@@ -246,7 +246,7 @@ impl Planner<'_> {
         }
         let residual = Some(Expr::all(residual)).filter(|it| *it != Expr::TRUE);
         // The search for a join order knows ways to give such a join keys.
-        if keys.is_empty() && residual.is_some() && built.rows * profile.rows > MOST_JOINED_BYTES {
+        if keys.is_empty() && residual.is_some() && built.rows * profile.rows > MAX_JOINED_BYTES {
             return Ok(None);
         }
         let kind = match kind {
@@ -309,7 +309,7 @@ fn ascending(column: &Column) -> SortKey {
 fn order_beneath(order: &[SortKey], exprs: &[(Column, Expr)]) -> Option<Vec<SortKey>> {
     let keys = order.iter().map(|key| SortKey { expr: substitute(key.expr.clone(), exprs), ..*key });
     let keys = keys.filter(|key| as_literal(&key.expr).is_none()).collect_vec();
-    keys.iter().all(|key| !key.expr.is_volatile() && size(&key.expr) <= LARGEST_KEY).then_some(keys)
+    keys.iter().all(|key| !key.expr.is_volatile() && size(&key.expr) <= MAX_KEY).then_some(keys)
 }
 
 fn is_sorted(node: &Logical) -> bool {

@@ -22,9 +22,9 @@ const FEW_VALUES: f64 = 20e3;
 /// About how many values a coarsened column has, apart from those near its percentiles.
 const COARSE_VALUES: f64 = 256.0;
 /// One segment selects the percentiles of so many numbers in less processor time than coarsening takes, and soon enough.
-const MOST_SELECTED_ROWS: f64 = 4e6;
+const MAX_SELECTED_ROWS: f64 = 4e6;
 /// The finer groups multiply with each further expression.
-const MOST_EXPRESSIONS: usize = 3;
+const MAX_EXPRESSIONS: usize = 3;
 
 impl Planner<'_> {
     /// The ways to group by weights, if the aggregates allow it and some group is huge.
@@ -35,14 +35,14 @@ impl Planner<'_> {
         let key_profiles = keys.iter().map(|key| grouping.input.of(&(*key).into())).collect_vec();
         let largest_share: f64 = key_profiles.iter().map(|key| key.largest_share()).product();
         let mut exprs = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
-        if !(1..=MOST_EXPRESSIONS).contains(&values.iter().unique().count())
+        if !(1..=MAX_EXPRESSIONS).contains(&values.iter().unique().count())
             || !self.rules().is_enabled(Rule::WeightedPercentiles)
             || !self.is_worth_cutting(input, largest_share)
             || exprs.any(|expr| expr.is_volatile() || expr.needs_coordinator())
         {
             return None;
         }
-        let is_small = largest_share * input.rows < MOST_SELECTED_ROWS && self.environment.options.exaggeration == 0;
+        let is_small = largest_share * input.rows < MAX_SELECTED_ROWS && self.environment.options.exaggeration == 0;
         if is_small && can_be_selected(&ordered, &values) {
             return None;
         }

@@ -22,27 +22,27 @@ use crate::rewrite::rewrite;
 use crate::scalar::{any, equal_means_same, ids};
 
 /// A smaller partition is sorted before the segments could agree where to cut it.
-const LEAST_PARTITION_ROWS: f64 = 250e3;
+const MIN_PARTITION_ROWS: f64 = 250e3;
 /// So many rows are sorted in cache.
-const LEAST_PIECE_ROWS: u32 = 32 << 10;
+const MIN_PIECE_ROWS: u32 = 32 << 10;
 /// Every segment gets twice this many rows of every piece, so with more there could be only a few pieces.
-const MOST_EDGE_ROWS: u32 = 4096;
+const MAX_EDGE_ROWS: u32 = 4096;
 /// Every row is compared with each common value.
-const MOST_COMMON_VALUES: usize = 8;
+const MAX_COMMON_VALUES: usize = 8;
 /// With a greater share in the common keys, the others do not repay a second scan.
 const MOST_COMMON_SHARE: f64 = 0.6;
 
 impl Planner<'_> {
     /// Whether a partition with this share of a path's rows would hold up the cluster. Tests ask for it at random.
     pub(super) fn is_worth_cutting(&self, path: &Path, largest_share: f64) -> bool {
-        let is_huge = largest_share * self.cluster.segments > 1.0 && largest_share * path.rows >= LEAST_PARTITION_ROWS;
+        let is_huge = largest_share * self.cluster.segments > 1.0 && largest_share * path.rows >= MIN_PARTITION_ROWS;
         let is_forced = self.environment.options.exaggeration % 3 == 1;
         path.locus.sites == Sites::Spread && (is_huge || is_forced)
     }
 
     pub(super) fn ranges(&self, partition_by: Vec<Expr>, order_by: Vec<SortKey>) -> Ranges {
         let least_piece_rows = match self.environment.options.exaggeration {
-            0 => LEAST_PIECE_ROWS,
+            0 => MIN_PIECE_ROWS,
             seed => 1 + seed % 16,
         };
         Ranges { partition_by, order_by, least_piece_rows, exchange: MotionId::default() }
@@ -53,7 +53,7 @@ impl Planner<'_> {
         let may_be_cut = self.rules().is_enabled(Rule::PiecewiseWindow)
             && !(window.order_by.is_empty() && window.looks_at_peers())
             && !window.exprs().into_iter().any(Expr::is_volatile);
-        window.edge_rows().filter(|&rows| may_be_cut && rows <= MOST_EDGE_ROWS)
+        window.edge_rows().filter(|&rows| may_be_cut && rows <= MAX_EDGE_ROWS)
     }
 
     /// The union of two windows, if that is worth it: one in pieces or by totals for the common keys, and a plain one
@@ -107,7 +107,7 @@ impl Planner<'_> {
             // Any values give the same answer, so tests take whichever are known.
             common = profile.frequent.iter().take(2).map(|(value, _)| (value, 0.0)).collect();
         }
-        let suits = (1..=MOST_COMMON_VALUES).contains(&common.len())
+        let suits = (1..=MAX_COMMON_VALUES).contains(&common.len())
             && common.iter().all(|(value, _)| !value.is_null())
             && common.iter().map(|(_, share)| share).sum::<f64>() <= MOST_COMMON_SHARE;
         suits.then(|| (column, common.iter().map(|&(value, _)| Expr::Literal(value.clone(), column.ty)).collect()))

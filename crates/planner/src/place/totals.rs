@@ -20,10 +20,10 @@ use crate::rewrite::rewrite;
 use crate::scalar::{equal_means_same, ids, rename};
 
 /// With fewer input rows than this, sorting them is quicker than starting another stage.
-const LEAST_ROWS: f64 = 200e3;
-const LEAST_PARTITION_ROWS: f64 = 64.0;
+const MIN_ROWS: f64 = 200e3;
+const MIN_PARTITION_ROWS: f64 = 64.0;
 /// Every segment gets all the totals.
-const MOST_PARTITIONS: f64 = 64e3;
+const MAX_PARTITIONS: f64 = 64e3;
 
 impl Planner<'_> {
     /// The rule by which the window can be computed from totals, if there is one and it is enabled.
@@ -34,9 +34,9 @@ impl Planner<'_> {
             (Rule::WindowOverPeerGroups, peer_group_keys(window)?.into_iter().map(Expr::from).collect())
         };
         let keys = keys.iter().map(|key| input.of(key)).collect_vec();
-        let are_few = combinations(&keys, input.rows) <= MOST_PARTITIONS.min(input.rows / LEAST_PARTITION_ROWS);
+        let are_few = combinations(&keys, input.rows) <= MAX_PARTITIONS.min(input.rows / MIN_PARTITION_ROWS);
         let suits = are_few
-            && input.rows >= LEAST_ROWS
+            && input.rows >= MIN_ROWS
             && !self.is_in_recursion()
             && !window.exprs().into_iter().any(Expr::is_volatile)
             && self.rules().is_enabled(rule);

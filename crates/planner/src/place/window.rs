@@ -21,7 +21,7 @@ use crate::rewrite::is_cheap_to_repeat;
 use crate::scalar::{as_bound, widened_column};
 
 /// So few rows on a site are sorted in the cache.
-const LEAST_TOP_N_ROWS: f64 = 10_000.0;
+const MIN_TOP_N_ROWS: f64 = 10_000.0;
 
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
@@ -128,7 +128,7 @@ impl Planner<'_> {
     fn partition_top_n(&self, input: Path, list: PartitionTopN, wanted: f64, width: f64) -> Path {
         let volume = self.volume(&input, width);
         let kept = wanted / input.rows;
-        let is_worth_it = volume.rows >= LEAST_TOP_N_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
+        let is_worth_it = volume.rows >= MIN_TOP_N_ROWS && kept <= 0.75 || self.environment.options.exaggeration != 0;
         if !is_worth_it || !self.rules().is_enabled(Rule::PartitionTopN) {
             return input;
         }

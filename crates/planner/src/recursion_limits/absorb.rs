@@ -14,8 +14,8 @@ use model::Type;
 use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Window, WindowFunction};
 
-use super::rounds::{LARGEST_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
-use super::{MOST_COPIED_NODES, case, compare, is_recursion};
+use super::rounds::{MAX_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
+use super::{MAX_COPIED_NODES, case, compare, is_recursion};
 use crate::decorrelate::is_repeatable;
 use crate::rewrite::contains;
 use crate::scalar::{only_if, rename, size, substitute};
@@ -93,7 +93,7 @@ impl Absorbed {
             }
             _ => {}
         }
-        (size(&below.is_kept) <= LARGEST_EXPRESSION).then_some(below)
+        (size(&below.is_kept) <= MAX_EXPRESSION).then_some(below)
     }
 
     fn of_recursion(node: &Logical) -> Option<Absorbed> {
@@ -108,7 +108,7 @@ impl Absorbed {
     }
 
     fn value(&mut self, value: &Expr, columns: &mut Columns) -> Option<Expr> {
-        let value = Some(substitute(value.clone(), &self.outputs)).filter(|it| size(it) <= LARGEST_EXPRESSION)?;
+        let value = Some(substitute(value.clone(), &self.outputs)).filter(|it| size(it) <= MAX_EXPRESSION)?;
         if !value.is_volatile() {
             return Some(value);
         }
@@ -183,7 +183,7 @@ fn can_run_in_each_round(subquery: &Logical) -> bool {
     let mut nodes = 0;
     subquery.visit(&mut |_| nodes += 1);
     let is_same = is_repeatable(subquery) || !subquery.free_columns().is_empty();
-    is_same && nodes <= MOST_COPIED_NODES && !contains(subquery, &is_recursion)
+    is_same && nodes <= MAX_COPIED_NODES && !contains(subquery, &is_recursion)
 }
 
 /// Whether its only effects are those of users' functions.

@@ -33,8 +33,8 @@ use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Each demand is a column and a part of the step. Nested WITH queries could otherwise double them at each level.
-const MOST_DEMANDS: usize = 32;
-const MOST_COPIED_NODES: usize = 200;
+const MAX_DEMANDS: usize = 32;
+const MAX_COPIED_NODES: usize = 200;
 /// A limit above may be met long before a later bound on a row's number is.
 const NEAR_ROW: i64 = 10_000;
 
@@ -154,7 +154,7 @@ impl Pass<'_> {
                 let demands = demands.unwrap_or_else(|| vec![Demand::whole()]);
                 let own = demands.into_iter().map(|it| pass(stored(it), &renaming, 0)).collect::<Demands>();
                 let both = known.take().zip(own).map(|(known, own): (_, Vec<_>)| [known, own].concat());
-                *known = both.filter(|all| all.len() <= MOST_DEMANDS);
+                *known = both.filter(|all| all.len() <= MAX_DEMANDS);
             }
             Logical::Recursive { cte, seed: (seed, _), step: (step, _), .. } => {
                 self.visit(seed, None);
@@ -340,7 +340,7 @@ impl Pass<'_> {
                 _ => {}
             }
         });
-        is_in_scope && nodes <= MOST_COPIED_NODES
+        is_in_scope && nodes <= MAX_COPIED_NODES
     }
 
     /// Gives a recursion its tallies. It keeps its columns.
@@ -646,14 +646,14 @@ fn is_worth_copying(definition: &Logical) -> bool {
     definition.visit(&mut |_| nodes += 1);
     // Such copies make the same rows in the same order.
     let is_plain = |node: &Logical| match node {
-        Logical::Values { rows, .. } => rows.len() <= MOST_COPIED_NODES,
+        Logical::Values { rows, .. } => rows.len() <= MAX_COPIED_NODES,
         Logical::Limit { offset: 0, limit: None, .. } | Logical::Recursive { .. } => true,
         _ => matches!(node, Logical::Project { .. } | Logical::Filter { .. } | Logical::CteScan { .. }),
     };
     let mut scans = 0;
     definition.visit(&mut |node| scans += usize::from(matches!(node, Logical::CteScan { .. })));
     contains(definition, &is_plainly_endless)
-        && nodes <= MOST_COPIED_NODES
+        && nodes <= MAX_COPIED_NODES
         && scans == 1
         && !definition.is_volatile()
         && (!contains(definition, &|node| !is_plain(node)) || has_one_order(definition))

@@ -10,7 +10,7 @@ use crate::subquery_joins::is_subquery;
 /// So many rounds take minutes. A WHERE that allows more, such as `day < '9999-12-31'`, is not what is meant to end them.
 const UNREACHED_ROUND: i64 = 1_000_000;
 /// Nested projections could otherwise double an expression at each level.
-pub(super) const LARGEST_EXPRESSION: usize = 1000;
+pub(super) const MAX_EXPRESSION: usize = 1000;
 
 /// Whether it is a recursion whose step makes a row of each row. A UNION ends when a row repeats, so it must also count.
 pub(super) fn is_plainly_endless(node: &Logical) -> bool {
@@ -39,7 +39,7 @@ pub(super) fn keeps_growing(node: &Logical) -> bool {
     /// `None` if it neither grows nor is copied from the last round.
     fn grows(plan: &Logical, value: Expr, column: ColumnId) -> Option<bool> {
         match (plan, bare(&value)) {
-            _ if size(&value) > LARGEST_EXPRESSION => None,
+            _ if size(&value) > MAX_EXPRESSION => None,
             (Logical::Project { input, exprs }, _) => grows(input, substitute(value, exprs), column),
             (Logical::CteScan { .. }, Expr::Column(_) | Expr::Literal(..)) => Some(false),
             (Logical::CteScan { columns, .. }, Expr::Call { name, args, ty }) if let [a, b] = &args[..] => {
@@ -64,7 +64,7 @@ pub(super) fn keeps_growing(node: &Logical) -> bool {
 pub(super) fn always_rises(node: &Logical) -> bool {
     fn rises(plan: &Logical, value: Expr, column: ColumnId) -> bool {
         match plan {
-            _ if size(&value) > LARGEST_EXPRESSION => false,
+            _ if size(&value) > MAX_EXPRESSION => false,
             Logical::Project { input, exprs } => rises(input, substitute(value, exprs), column),
             Logical::CteScan { columns, .. } => {
                 columns.iter().any(|(own, id)| *id == column && least_gain(&value, *own) > Some(0))
@@ -203,7 +203,7 @@ fn counter<'a>(
 /// An expression of a plan's columns, if the plan is one row of constants.
 fn as_constant(plan: &Logical, value: Expr) -> Option<Expr> {
     match plan {
-        _ if size(&value) > LARGEST_EXPRESSION => None,
+        _ if size(&value) > MAX_EXPRESSION => None,
         Logical::Project { input, exprs } => as_constant(input, substitute(value, exprs)),
         Logical::Join { kind, left, .. } if is_subquery(kind) => as_constant(left, value),
         Logical::Values { columns, rows } if let [row] = rows.as_slice() => {

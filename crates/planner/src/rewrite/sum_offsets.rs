@@ -13,14 +13,14 @@ use super::map_inputs;
 use super::sums::Grouping;
 
 /// Fewer sums than this are no more work than the sum, count and extreme that would replace them.
-const LEAST_SUMS: usize = 3;
+const MIN_SUMS: usize = 3;
 
 pub fn factor(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
     let mut node = map_inputs(node, |input| factor(input, columns, rules));
     let Logical::Aggregate { aggregates, .. } = &mut node else { return node };
     let mut terms = aggregates.iter().filter_map(|(result, sum)| Term::of(*result, sum)).collect_vec();
     let sums_of = terms.iter().map(|term| (term.value.clone(), term.filter.clone())).counts();
-    terms.retain(|term| sums_of[&(term.value.clone(), term.filter.clone())] >= LEAST_SUMS);
+    terms.retain(|term| sums_of[&(term.value.clone(), term.filter.clone())] >= MIN_SUMS);
     if terms.is_empty() || !rules.try_fire(Rule::SumOffsetFactoring) {
         return node;
     }

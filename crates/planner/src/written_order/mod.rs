@@ -31,9 +31,9 @@ use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size, s
 use crate::subquery_joins::{is_subquery, joins_subquery};
 
 /// A VALUES list of so few rows draws from a sequence in order without a sort.
-const MOST_UNSORTED_VALUES: usize = 1000;
+const MAX_UNSORTED_VALUES: usize = 1000;
 /// Nested projections could otherwise double a condition or a key at each level.
-const LARGEST_COPIED_EXPRESSION: usize = 1000;
+const MAX_COPIED_EXPRESSION: usize = 1000;
 
 pub fn make_explicit(root: &mut Logical, columns: &mut Columns) {
     let mut pass = Pass { orders: RowOrders::within(root), columns, definitions: HashMap::new() };
@@ -82,7 +82,7 @@ fn has_recursion(node: &Logical) -> bool {
 /// may be endless.
 fn may_be_shuffled(node: &Logical) -> bool {
     let is_shared = |it: &Logical| match it {
-        Logical::Values { rows, .. } => rows.len() > MOST_UNSORTED_VALUES,
+        Logical::Values { rows, .. } => rows.len() > MAX_UNSORTED_VALUES,
         _ => matches!(it, Logical::Series { .. } | Logical::Join { .. } | Logical::CteScan { .. }),
     };
     let is_endless_series = |it: &Logical| matches!(it, Logical::Series { series, .. } if series.is_endless());
@@ -92,7 +92,7 @@ fn may_be_shuffled(node: &Logical) -> bool {
 /// Limits the inputs of a UNION ALL that may be endless, so that a sort of its first rows can end. Only the rows that meet
 /// `condition` count. This serves those that [`crate::recursion_limits`] could not end, as beneath a volatile filter.
 fn limit_recursions(node: &mut Logical, rows: u64, mut condition: Expr) {
-    if condition.is_volatile() || size(&condition) > LARGEST_COPIED_EXPRESSION {
+    if condition.is_volatile() || size(&condition) > MAX_COPIED_EXPRESSION {
         return;
     }
     match node {
@@ -127,7 +127,7 @@ fn is_windowed_by(node: &Logical, keys: Vec<Expr>) -> bool {
         }
         Logical::Project { input, exprs } => {
             let sources: Vec<_> = keys.iter().map(|key| substitute(key.clone(), exprs)).collect();
-            sources.iter().all(|key| size(key) <= LARGEST_COPIED_EXPRESSION) && is_windowed_by(input, sources)
+            sources.iter().all(|key| size(key) <= MAX_COPIED_EXPRESSION) && is_windowed_by(input, sources)
         }
         Logical::Join { kind, left, .. } if is_subquery(kind) => is_windowed_by(left, keys),
         Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {

@@ -22,7 +22,7 @@ pub struct Freight {
 pub const KESTREL: &str = include_str!("../../../../bench/workloads/kestrel/schema.sql");
 pub const SCATTERED: &str = include_str!("../../../../bench/workloads/scattered/schema.sql");
 /// A table or a key's domain of this size or more grows with the events.
-const LEAST_GROWING: f64 = 100e3;
+const MIN_GROWING: f64 = 100e3;
 
 pub fn freight() -> Freight {
     grown_freight(KESTREL, 1.0)
@@ -112,7 +112,7 @@ fn rows(table: &str) -> f64 {
 }
 
 fn grown(count: f64, growth: f64) -> f64 {
-    if count >= LEAST_GROWING { count * growth } else { count }
+    if count >= MIN_GROWING { count * growth } else { count }
 }
 
 fn column(table: &str, rows: f64, name: &str, ty: Type, growth: f64) -> ColumnStatistics {

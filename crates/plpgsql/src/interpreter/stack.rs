@@ -17,7 +17,7 @@ use super::too_deep;
 
 /// So much of a thread's own stack is used, without a reservation.
 const SHALLOW_BYTES: usize = 4 << 20;
-const MOST_BYTES: usize = 128 << 20;
+const MAX_BYTES: usize = 128 << 20;
 /// A statement at any level has nearly as much stack as a client's own statement has on its thread.
 const RED_ZONE_BYTES: usize = 56 << 20;
 /// Only the pages that are touched are resident.
@@ -59,7 +59,7 @@ pub(super) fn on_a_deep_stack<'a, T: 'a, E: From<SqlError> + 'a>(
         let before = outer.map_or(0, |outer| outer.used);
         let used = outer.map_or(0, |outer| outer.used + outer.left.saturating_sub(left()));
         if used > SHALLOW_BYTES && reserved.is_none() {
-            match if used > MOST_BYTES { Err(too_deep()) } else { memory.require(used - before) } {
+            match if used > MAX_BYTES { Err(too_deep()) } else { memory.require(used - before) } {
                 Ok(reservation) => reserved = Some(reservation),
                 Err(error) => return Poll::Ready(Err(error.into())),
             }

@@ -10,7 +10,7 @@ use super::tokens::{Tokens, statement};
 use crate::conditions::state_named;
 use crate::program::*;
 
-const DEEPEST_NESTING: usize = 64;
+const MAX_NESTING: usize = 64;
 
 struct Parser<'a> {
     tokens: Tokens<'a>,
@@ -96,7 +96,7 @@ impl Parser<'_> {
     }
 
     fn steps(&mut self) -> Result<Vec<Step>> {
-        if self.depth >= DEEPEST_NESTING {
+        if self.depth >= MAX_NESTING {
             return Err(too_complex());
         }
         self.depth += 1;

@@ -15,7 +15,7 @@ use super::sightings::Sightings;
 use crate::ClusterState;
 
 /// How long a drained host may be silent, and how long it has to take its roles back once the drain has ended.
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Debug, Default)]
 pub(super) struct PlannedAbsence {
@@ -27,7 +27,7 @@ impl PlannedAbsence {
     pub fn review(&mut self, now: Duration, state: &ClusterState) {
         self.last_drained = match state.draining() {
             Some(host) => Some((host, now)),
-            None => self.last_drained.filter(|(_, seen)| now < *seen + PATIENCE),
+            None => self.last_drained.filter(|(_, seen)| now < *seen + TIMEOUT),
         };
     }
 
@@ -48,6 +48,6 @@ impl PlannedAbsence {
         (primary != *absent || is_mirror_at_home)
             && membership.rank(primary) < 2
             && !sightings.is_silent_for(now, segment, primary, PRIMARY_SILENCE)
-            && sightings.silence(now, segment, *absent) < PATIENCE
+            && sightings.silence(now, segment, *absent) < TIMEOUT
     }
 }

@@ -47,7 +47,7 @@ impl Cuts {
         let cuts = mutual.map(|(from, to)| [*from, *to]).chain(blocked.iter().copied()).chain(lasting);
         self.reported_since = cuts.map(since).collect();
         // The copies do not know how late the cluster is running, so the leader waits out the rest of the stretched limit.
-        let wait = sightings.patience().stretch(PROBE_SILENCE) - PROBE_SILENCE;
+        let wait = sightings.timeout_scale().stretch(PROBE_SILENCE) - PROBE_SILENCE;
         let believed = self.reported_since.iter().filter(|(_, since)| now >= **since + wait);
         self.last_reported.extend(believed.map(|(cut, _)| (*cut, now)));
         // A cut that is reported anew has that wait before it, and must not be forgotten meanwhile.
@@ -67,7 +67,7 @@ impl Cuts {
         let unexplained = complaints.iter().filter(|(from, to)| from != to && answering.contains(to));
         let since = |complaint| (complaint, self.unexplained_since.get(&complaint).copied().unwrap_or(now));
         self.unexplained_since = unexplained.copied().map(since).collect();
-        self.last_lasting.retain(|_, found| now < *found + sightings.patience().stretch(REMEMBERED));
+        self.last_lasting.retain(|_, found| now < *found + sightings.timeout_scale().stretch(REMEMBERED));
         let mut lasting = Vec::new();
         for (&(from, to), &since) in &self.unexplained_since {
             if now >= since + LONE_COMPLAINT || self.last_lasting.contains_key(&(from, to)) {

@@ -36,11 +36,11 @@ impl DegradedHosts {
         let reports = reports_by_host(now, sightings);
         let links = Links::of(&reports);
         let earlier = std::mem::take(&mut self.contrast_since);
-        let lasting_contrast = sightings.hosts.leaders_patience().stretch(FRESH);
+        let lasting_contrast = sightings.hosts.leaders_timeout_scale().stretch(FRESH);
         for (&host, its) in &reports {
             let is_known = self.has(host);
             let long_streak =
-                if is_known { SHARED_SLOW_STREAK } else { sightings.patience().stretch(SHARED_SLOW_STREAK) };
+                if is_known { SHARED_SLOW_STREAK } else { sightings.timeout_scale().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
             let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
             let has_slow_disk = its.iter().filter(|report| report.slow_streak > long_streak).count() >= 2;

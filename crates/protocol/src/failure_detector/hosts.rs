@@ -9,16 +9,16 @@ use std::time::Duration;
 
 use model::HostId;
 
-use crate::{HEARTBEAT, Lateness, Patience};
+use crate::{HEARTBEAT, Lateness, TimeoutScale};
 
 /// After this, reads use the other copies. That costs next to nothing if the host turns out to be well.
 pub(super) const SUSPECT_SILENCE: Duration = Duration::from_secs(1);
 /// With the time to start new mirrors, this keeps a lost host from holding commits for three seconds.
 const LOST_SILENCE: Duration = Duration::from_secs(2);
 /// Hosts that have yet to answer may be starved, or may have failed together. They can double the limits, and no more.
-const MOST_LATENESS_OF_THE_SILENT: Duration = Duration::from_millis(600);
+const MAX_LATENESS_OF_THE_SILENT: Duration = Duration::from_millis(600);
 /// Fewer late hosts than this, or than an eighth of all, do not speak for the cluster.
-const FEWEST_LATE_HOSTS: usize = 3;
+const MIN_LATE_HOSTS: usize = 3;
 
 #[derive(Debug, Default)]
 struct Host {
@@ -35,7 +35,7 @@ pub(super) struct Hosts {
     silent_at_election: Option<HostId>,
     have_most_answered: bool,
     leaders_lateness: Duration,
-    patience: Patience,
+    timeout_scale: TimeoutScale,
 }
 
 impl Hosts {
@@ -70,25 +70,25 @@ impl Hosts {
     pub fn review(&mut self, now: Duration) {
         let lateness_of = |host: &Host| {
             let overdue = now.saturating_sub(host.heard_at + HEARTBEAT);
-            host.lateness.at(now).max(overdue.min(MOST_LATENESS_OF_THE_SILENT))
+            host.lateness.at(now).max(overdue.min(MAX_LATENESS_OF_THE_SILENT))
         };
         let mut latenesses: Vec<_> = self.hosts.values().map(lateness_of).collect();
         let count = latenesses.len();
         if count > 0 {
-            let late_hosts = FEWEST_LATE_HOSTS.max(count / 8 + 1).min(count);
+            let late_hosts = MIN_LATE_HOSTS.max(count / 8 + 1).min(count);
             let of_hosts = *latenesses.select_nth_unstable(count - late_hosts).1;
-            self.patience = Patience::given(of_hosts.max(self.leaders_lateness));
+            self.timeout_scale = TimeoutScale::given(of_hosts.max(self.leaders_lateness));
         }
         self.have_most_answered = 2 * self.hosts.values().filter(|host| host.has_answered).count() > count;
     }
 
-    pub fn patience(&self) -> Patience {
-        self.patience
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        self.timeout_scale
     }
 
     /// What the leader's own timers call for. Unlike the hosts' lateness, a slow link to the leader adds nothing to it.
-    pub fn leaders_patience(&self) -> Patience {
-        Patience::given(self.leaders_lateness)
+    pub fn leaders_timeout_scale(&self) -> TimeoutScale {
+        TimeoutScale::given(self.leaders_lateness)
     }
 
     pub fn silences(&self, now: Duration) -> impl Iterator<Item = (HostId, Duration)> {
@@ -96,7 +96,7 @@ impl Hosts {
     }
 
     pub fn suspects(&self, now: Duration) -> BTreeSet<HostId> {
-        let limit = self.patience.stretch(SUSPECT_SILENCE);
+        let limit = self.timeout_scale.stretch(SUSPECT_SILENCE);
         self.silences(now).filter(|(_, silence)| *silence >= limit).map(|(host, _)| host).collect()
     }
 
@@ -108,11 +108,11 @@ impl Hosts {
         if !host.has_answered {
             // Any other host that has yet to answer may be starting. This one has been silent for a whole election.
             let is_likely_lost = self.silent_at_election == Some(id) && self.have_most_answered;
-            return is_likely_lost && silence >= self.patience.stretch(SUSPECT_SILENCE);
+            return is_likely_lost && silence >= self.timeout_scale.stretch(SUSPECT_SILENCE);
         }
         // A host that was late and came back is likely to do so again.
-        let own_patience = Patience::given(host.lateness.at(now));
-        let limit = self.patience.stretch(LOST_SILENCE).max(own_patience.stretch(LOST_SILENCE));
+        let own_timeout_scale = TimeoutScale::given(host.lateness.at(now));
+        let limit = self.timeout_scale.stretch(LOST_SILENCE).max(own_timeout_scale.stretch(LOST_SILENCE));
         silence >= if is_refusing { LOST_SILENCE } else { limit }
     }
 }

@@ -35,8 +35,8 @@ use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Patience, Place,
-    ProbePlan, Report, RouteTarget, Watermark, WriteGate,
+    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
+    RouteTarget, TimeoutScale, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -44,7 +44,7 @@ use crate::{
 /// the mirror on the far side, which may be the only copy that can take over.
 pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
 /// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
-const LONGEST_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
+const MAX_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
 
 #[derive(Debug, Default)]
@@ -100,8 +100,8 @@ impl FailureDetector {
     }
 
     /// How far time limits are stretched, because the hosts have been answering late.
-    pub fn patience(&self) -> Patience {
-        self.sightings.patience()
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        self.sightings.timeout_scale()
     }
 
     /// `state` must have been read after the answer came. If it knows the watermark, the next heartbeat shows that.
@@ -193,7 +193,7 @@ impl FailureDetector {
             return Vec::new();
         }
         let gap = now.saturating_sub(std::mem::replace(&mut self.last_decision, now));
-        if gap > LONGEST_ATTENTIVE_GAP {
+        if gap > MAX_ATTENTIVE_GAP {
             self.sightings.excuse(now, gap);
             self.excused += gap;
         }

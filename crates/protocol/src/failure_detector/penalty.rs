@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 const FIRST: Duration = Duration::from_secs(10);
-const LONGEST: Duration = Duration::from_secs(600);
+const MAX_PENALTY: Duration = Duration::from_secs(600);
 
 #[derive(Debug, Default)]
 pub struct Penalty {
@@ -15,8 +15,8 @@ impl Penalty {
     /// Does nothing while the last one is being served.
     pub fn impose(&mut self, now: Duration) {
         if self.is_over(now) {
-            let is_repeat = now < self.until + LONGEST;
-            self.length = if is_repeat { 2 * self.length } else { Duration::ZERO }.clamp(FIRST, LONGEST);
+            let is_repeat = now < self.until + MAX_PENALTY;
+            self.length = if is_repeat { 2 * self.length } else { Duration::ZERO }.clamp(FIRST, MAX_PENALTY);
             self.until = now + self.length;
         }
     }

@@ -16,9 +16,9 @@ const SHORT_TRUST: Duration = Duration::from_secs(30);
 const FULL_LIFE: Duration = Duration::from_secs(3600);
 /// So many lives in a row that were not full, after a first death, mark a process as one that keeps dying.
 const LIVES_THAT_MARK: u32 = 2;
-const SHORTEST_WAIT: Duration = Duration::from_secs(10);
+const MIN_WAIT: Duration = Duration::from_secs(10);
 /// A host that has been mended has its roles back within a minute.
-const LONGEST_WAIT: Duration = Duration::from_secs(45);
+const MAX_WAIT: Duration = Duration::from_secs(45);
 
 #[derive(Debug, Default)]
 pub struct Restarts {
@@ -40,14 +40,14 @@ impl Restarts {
     /// To be given up for a silence, and then to return, costs as much as a restart.
     pub fn came_back(&mut self, now: Duration) {
         let life = self.last_restart.replace(now).map(|last| now.saturating_sub(last));
-        let short_life = life.filter(|life| *life < LONGEST_WAIT.max(self.wait + SHORT_TRUST));
+        let short_life = life.filter(|life| *life < MAX_WAIT.max(self.wait + SHORT_TRUST));
         self.broken_lives = life.filter(|life| *life < FULL_LIFE).map_or(0, |_| self.broken_lives + 1);
         self.short_lives = short_life.map_or(0, |_| self.short_lives + 1);
         self.wait = match short_life {
             Some(life) if self.short_lives >= LIVES_THAT_MARK => {
-                (life + life / 2).max(self.wait).clamp(SHORTEST_WAIT, LONGEST_WAIT)
+                (life + life / 2).max(self.wait).clamp(MIN_WAIT, MAX_WAIT)
             }
-            _ if self.broken_lives >= LIVES_THAT_MARK => SHORTEST_WAIT,
+            _ if self.broken_lives >= LIVES_THAT_MARK => MIN_WAIT,
             _ => Duration::ZERO,
         };
     }

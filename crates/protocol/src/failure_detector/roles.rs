@@ -32,7 +32,7 @@ const SLOW_STREAK: Duration = Duration::from_secs(4);
 const PROBATION: Duration = Duration::from_secs(2);
 const OVERDUE_SWITCHOVER: Duration = Duration::from_secs(12);
 /// However badly a segment's mirrors behave, it does not spread over more live hosts than this.
-const MOST_ANSWERING_COPIES: usize = 4;
+const MAX_ANSWERING_COPIES: usize = 4;
 
 /// What the failure detector remembers about a segment between decisions.
 #[derive(Debug, Default)]
@@ -151,7 +151,7 @@ impl<'a> Roles<'a> {
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
-            && self.answers().count() < MOST_ANSWERING_COPIES
+            && self.answers().count() < MAX_ANSWERING_COPIES
     }
 
     fn replace_primary(&self) -> Option<Command> {
@@ -179,7 +179,7 @@ impl<'a> Roles<'a> {
         let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
-        let has_no_room = self.answers().count() >= MOST_ANSWERING_COPIES.min(self.state.layout().host_count().into());
+        let has_no_room = self.answers().count() >= MAX_ANSWERING_COPIES.min(self.state.layout().host_count().into());
         let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
         let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
@@ -382,7 +382,7 @@ impl<'a> Roles<'a> {
     }
 
     fn stretch(&self, limit: Duration) -> Duration {
-        self.sightings.patience().stretch(limit)
+        self.sightings.timeout_scale().stretch(limit)
     }
 
     fn membership(&self) -> &'a Membership {

@@ -8,7 +8,7 @@ use std::time::Duration;
 use model::{HostId, SegmentId};
 
 use super::hosts::Hosts;
-use crate::{HEARTBEAT, Member, Membership, Patience, Penalty, Place, Report, Restarts};
+use crate::{HEARTBEAT, Member, Membership, Penalty, Place, Report, Restarts, TimeoutScale};
 
 /// A report older than three heartbeats is no ground for giving a copy a role.
 pub(super) const FRESH: Duration = Duration::from_millis(1500);
@@ -74,13 +74,13 @@ impl Sightings {
         self.copies.entry((segment, place)).and_modify(|sighting| sighting.is_refusing = true);
     }
 
-    pub fn patience(&self) -> Patience {
-        self.hosts.patience()
+    pub fn timeout_scale(&self) -> TimeoutScale {
+        self.hosts.timeout_scale()
     }
 
     /// Whether a copy has been silent for `limit`, which is stretched unless its port is closed.
     pub fn is_silent_for(&self, now: Duration, segment: SegmentId, place: Place, limit: Duration) -> bool {
-        let limit = if self.is_refusing(segment, place) { limit } else { self.patience().stretch(limit) };
+        let limit = if self.is_refusing(segment, place) { limit } else { self.timeout_scale().stretch(limit) };
         self.silence(now, segment, place) >= limit
     }
 
@@ -177,7 +177,7 @@ impl Sightings {
     /// The hosts on which some copy is answering, and has a disk that works. A host with no copy need only answer.
     pub fn fit_hosts(&self, now: Duration) -> BTreeSet<HostId> {
         let working = self.answers(now).filter(|(_, report)| has_working_disk(report));
-        let is_fresh = |heard_at: Duration| now.saturating_sub(heard_at) < self.patience().stretch(FRESH);
+        let is_fresh = |heard_at: Duration| now.saturating_sub(heard_at) < self.timeout_scale().stretch(FRESH);
         let is_empty = |host: HostId| self.copies.keys().all(|(_, place)| place.host != host);
         let empty = self.host_processes.iter().filter(|(host, heard_at)| is_fresh(**heard_at) && is_empty(**host));
         working.map(|(copy, _)| copy.place.host).chain(empty.map(|(host, _)| *host)).collect()

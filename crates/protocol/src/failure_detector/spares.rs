@@ -15,7 +15,7 @@ use super::sightings::Sightings;
 use crate::{ClusterState, Membership};
 
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 
 #[derive(Default)]
 pub(super) struct Spares {
@@ -30,7 +30,7 @@ impl Spares {
         let hosts = usize::from(state.layout().host_count());
         let silences = sightings.hosts.silences(now).map(|(_, silence)| silence);
         let lost: Vec<_> = silences.filter(|silence| *silence >= SUSPECT_SILENCE).collect();
-        let lost_lately = lost.iter().filter(|silence| **silence < PATIENCE).count();
+        let lost_lately = lost.iter().filter(|silence| **silence < TIMEOUT).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();
         }

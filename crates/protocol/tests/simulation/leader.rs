@@ -23,7 +23,7 @@ const SCRIPT_TIMEOUT: Duration = Duration::from_secs(25);
 /// The real call fails when its connection does. Here a message is just lost.
 const ATTEMPT_TIMEOUT: Duration = Duration::from_secs(3);
 const PROPOSAL_TIME: Duration = Duration::from_millis(100);
-const MOST_TRANSACTIONS: usize = 3;
+const MAX_TRANSACTIONS: usize = 3;
 
 enum Phase {
     /// A transaction with a script is between two attempts.
@@ -290,7 +290,7 @@ impl Leader {
             let is_new = self.detector.last_report(segment, place).is_none();
             let is_due = if heartbeat_call.is_outstanding {
                 // A process that has not started yet refuses the connection at once.
-                waited >= if is_new { HEARTBEAT / 5 } else { self.detector.patience().stretch(CALL_TIMEOUT) }
+                waited >= if is_new { HEARTBEAT / 5 } else { self.detector.timeout_scale().stretch(CALL_TIMEOUT) }
             } else {
                 waited >= HEARTBEAT || heartbeat_call.told != news
             };
@@ -309,7 +309,7 @@ impl Leader {
         let txn = TxnId { term: self.term, sequence: self.next_sequence };
         let running = self.transactions.values().filter(|open| !matches!(open.phase, Phase::Proposed)).count();
         let now = context.now - self.elected_at;
-        let writes = running < MOST_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.holds_back(now, txn);
+        let writes = running < MAX_TRANSACTIONS && context.random.random_bool(0.5) && !self.gate.holds_back(now, txn);
         if writes && context.runs_scripts {
             return self.begin_script(context, txn);
         }

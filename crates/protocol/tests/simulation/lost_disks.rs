@@ -12,7 +12,7 @@ use crate::world::World;
 
 const SEGMENT: SegmentId = SegmentId(2);
 const SEEDS: std::ops::Range<u64> = 0..20;
-const PATIENCE: Duration = Duration::from_secs(60);
+const TIMEOUT: Duration = Duration::from_secs(60);
 
 /// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
 fn busy_cluster(seed: u64) -> (World, [Place; 2]) {
@@ -26,7 +26,7 @@ fn busy_cluster(seed: u64) -> (World, [Place; 2]) {
 
 #[track_caller]
 fn run_until(world: &mut World, done: impl Fn(&World) -> bool) {
-    assert!(world.run_until(PATIENCE, done).unwrap().is_some(), "{:#?}", world.state.membership(SEGMENT));
+    assert!(world.run_until(TIMEOUT, done).unwrap().is_some(), "{:#?}", world.state.membership(SEGMENT));
 }
 
 /// The open transactions finish, and no other begins.

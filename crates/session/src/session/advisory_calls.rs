@@ -93,7 +93,7 @@ impl Session {
             false => Until::Unlocked,
         };
         let only_tries = name.starts_with("pg_try_");
-        let patience = if only_tries { Some(Duration::ZERO) } else { self.settings.timeout("lock_timeout") };
+        let timeout = if only_tries { Some(Duration::ZERO) } else { self.settings.timeout("lock_timeout") };
         // This session may have just freed the same lock, by ending an earlier holder.
         self.advisory.await_releases(&self.leader).await;
         self.handle.set_writing(true);
@@ -102,7 +102,7 @@ impl Session {
             let transaction = self.transaction.as_mut().expect("a statement has begun");
             let spare = transaction.conflict_locks.spare();
             let writer = transaction.begun_writer().map(|writer| (writer, &spare[..]));
-            match self.advisory.lock(&self.leader, writer, lock, until, patience).await {
+            match self.advisory.lock(&self.leader, writer, lock, until, timeout).await {
                 Err(error) if transaction.spare_key_locks_after(&error) => {
                     transaction.writer().await?.await_releases().await?;
                 }

@@ -402,7 +402,7 @@ impl Session {
 
     /// After 40P01, the caller is to give up the key locks that it can spare, and to begin again.
     pub(super) async fn take_locks_once(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
-        let patience = self.settings.timeout("lock_timeout");
+        let timeout = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
         self.open_transaction().writer().await?;
         self.update_sequences_of_running_queries();
@@ -411,7 +411,7 @@ impl Session {
         let writer = transaction.writer().await?;
         self.advisory.pair_with(writer).await?;
         for &(object, mode) in locks {
-            if !writer.lock_sparing(object.into(), mode, patience, &spare).await? {
+            if !writer.lock_sparing(object.into(), mode, timeout, &spare).await? {
                 return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
             }
         }

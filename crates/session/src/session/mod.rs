@@ -42,7 +42,7 @@ use std::net::SocketAddr;
 use std::sync::{Arc, Weak};
 use std::time::SystemTime;
 
-use dispatch::{DrawnValues, Fields, OwnSequences, ReadView, Rows};
+use dispatch::{CurrentValues, Fields, OwnSequences, ReadView, Rows};
 use leader::{LeaderHandle, Seat};
 use memory::{Account, Reservation};
 use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
@@ -99,7 +99,7 @@ pub struct Session {
     rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
     routines: Routines,
-    drawn: Arc<parking_lot::Mutex<DrawnValues>>,
+    current_values: Arc<parking_lot::Mutex<CurrentValues>>,
     own_sequences: Arc<OwnSequences>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
@@ -186,7 +186,7 @@ impl Session {
             portal_names: None,
             rolled_back_to: None,
             notices: Vec::new(),
-            drawn: Arc::default(),
+            current_values: Arc::default(),
             own_sequences: Arc::default(),
             has_published: false,
             transactions_ended: 0,

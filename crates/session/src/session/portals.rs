@@ -24,7 +24,7 @@ use crate::copy_in::CopySource;
 use crate::identity::Identity;
 
 /// A portal may be a FETCH from another that has not begun, and each of those takes much of the stack.
-const DEEPEST_NESTING: usize = 16;
+const MAX_NESTING: usize = 16;
 
 /// What a portal keeps of the moment of its Bind.
 pub struct PortalStart {
@@ -240,7 +240,7 @@ impl Session {
     /// Runs a portal's statement as a part of a FETCH. Like a cursor's, it never has the rights of a function's owner.
     /// Nor has it that function's search path, by which the owner could have her code run as another role.
     async fn begin_for_fetch(&mut self, name: &str) -> Result<Outcome> {
-        if self.routines.scope.portals >= DEEPEST_NESTING {
+        if self.routines.scope.portals >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let portal = self.portals.get_mut(name).expect("the caller has found it");

@@ -23,7 +23,7 @@ use super::Session;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
 
-const DEEPEST_NESTING: usize = 200;
+const MAX_NESTING: usize = 200;
 /// No user's savepoint can have this name.
 const SUBTRANSACTION: &str = "";
 
@@ -300,7 +300,7 @@ impl Session {
         mut scope: Scope,
         catalog: &Catalog,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
-        if scope.stack.len() >= DEEPEST_NESTING {
+        if scope.stack.len() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;

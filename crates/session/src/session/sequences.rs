@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use leader::Drawer;
+use leader::SequenceCaller;
 use model::Result;
 use model::catalog::Sequence;
 
@@ -11,13 +11,13 @@ use super::Session;
 impl Session {
     pub(super) fn update_own_sequences(&self) {
         let transaction = self.transaction.as_ref();
-        let drawer = Drawer {
+        let caller = SequenceCaller {
             txn: transaction.and_then(|transaction| transaction.id()),
             session: self.advisory.holder(),
-            patience: self.settings.timeout("lock_timeout"),
+            timeout: self.settings.timeout("lock_timeout"),
             fences: [transaction.and_then(|transaction| transaction.begun_writer()?.fence()), self.advisory.fence()],
         };
-        self.own_sequences.follow(drawer, transaction.map_or(&[], |transaction| &transaction.work.catalog));
+        self.own_sequences.follow(caller, transaction.map_or(&[], |transaction| &transaction.work.catalog));
     }
 
     pub(super) fn update_sequences_of_running_queries(&self) {

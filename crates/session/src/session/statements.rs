@@ -107,7 +107,7 @@ impl Session {
             sequence_user: SequenceUser {
                 role: self.current_role(),
                 is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
-                drawn: self.drawn.clone(),
+                current_values: self.current_values.clone(),
                 own: self.own_sequences.clone(),
             },
             force_mirrors: self.settings.forces_mirrors(),
@@ -407,7 +407,7 @@ impl Session {
                 self.deallocate_all();
                 self.close_all_cursors();
                 self.advisory.unlock_all();
-                self.drawn = Arc::default();
+                self.current_values = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
             Statement::Fetch(fetch) => self.fetch_from_cursor(fetch).await,

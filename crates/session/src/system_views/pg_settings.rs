@@ -20,7 +20,7 @@ use crate::settings::{self, Kind, Settings};
 const CURRENT_SETTING: &str = "current_setting";
 const SET_CONFIG: &str = "set_config";
 /// One statement may make so many. Each has been checked to be of a bounded size.
-const MOST_ASSIGNMENTS: usize = 100;
+const MAX_ASSIGNMENTS: usize = 100;
 /// These settings are kept by the transaction, and not in [`Settings`].
 const OF_TRANSACTION: [&str; 2] = ["transaction_isolation", "transaction_read_only"];
 
@@ -108,8 +108,8 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
     }
     let mut settings = live.settings.current.lock();
     let mut assignments = live.settings.assignments.lock();
-    if assignments.len() >= MOST_ASSIGNMENTS {
-        let message = format!("a statement may call set_config at most {MOST_ASSIGNMENTS} times");
+    if assignments.len() >= MAX_ASSIGNMENTS {
+        let message = format!("a statement may call set_config at most {MAX_ASSIGNMENTS} times");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     settings::check_allowed(&name, settings.is_on("is_superuser"))?;

@@ -15,7 +15,7 @@ use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, functi
 use super::{LISTING, Live, Watcher, skew};
 
 /// `pg_class` can be read while a segment is down. After so long, it says that the sizes are unknown.
-const CATALOG_PATIENCE: Duration = Duration::from_secs(2);
+const CATALOG_TIMEOUT: Duration = Duration::from_secs(2);
 const RELATION: &[Type] = &[Type::Reg(Registry::Class)];
 
 pub(crate) const SIZES: Module<Live> = Module {
@@ -110,7 +110,7 @@ impl Measure for Live {
             (table.id, Extent { rows, deleted_rows, bytes: total.bytes })
         };
         Box::pin(async move {
-            let tables = tokio::time::timeout(CATALOG_PATIENCE, self.watcher.tables()).await;
+            let tables = tokio::time::timeout(CATALOG_TIMEOUT, self.watcher.tables()).await;
             Ok(tables.ok().and_then(Result::ok).unwrap_or_default().into_iter().map(extent).collect())
         })
     }

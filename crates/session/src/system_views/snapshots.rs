@@ -6,7 +6,7 @@ use system::{Args, Module, function};
 use super::Live;
 
 /// One transaction may make so many.
-const MOST_EXPORTS: usize = 100;
+const MAX_EXPORTS: usize = 100;
 
 pub(crate) const MODULE: Module<Live> =
     Module { relations: &[], functions: &[function("pg_export_snapshot", &[], Type::Text, export).volatile()] };
@@ -17,8 +17,8 @@ fn export(live: &Live, _: Args) -> Result<Value> {
     };
     let Some(exports) = exports.upgrade() else { return Err(SqlError::internal("the transaction has ended")) };
     let mut exports = exports.lock();
-    if exports.len() >= MOST_EXPORTS {
-        let message = format!("a transaction may export at most {MOST_EXPORTS} snapshots");
+    if exports.len() >= MAX_EXPORTS {
+        let message = format!("a transaction may export at most {MAX_EXPORTS} snapshots");
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     let view = &live.watcher.view;

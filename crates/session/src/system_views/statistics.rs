@@ -18,7 +18,7 @@ use super::Live;
 const SCHEMA: usize = 0;
 const TABLE: usize = 1;
 /// The planner does without the statistics of segments that are slow. One read of the view waits this long, and then fails.
-const PATIENCE: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const RETRY_INTERVAL: Duration = Duration::from_millis(200);
 
 pub(crate) const MODULE: Module<Live> = Module {
@@ -60,7 +60,7 @@ async fn describe<'a>(live: &'a Live, request: &Request) -> Result<Vec<Described
         lists.all(|(_, names)| names.contains(&Value::Text(name.to_owned())))
     };
     let own_temp_schema = crate::temporary::schema_name(live.watcher.pid);
-    let deadline = Instant::now() + PATIENCE;
+    let deadline = Instant::now() + TIMEOUT;
     let mut described = Vec::new();
     for table in view.catalog.tables() {
         if is_wanted(SCHEMA, &table.name.schema)

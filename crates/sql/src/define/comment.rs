@@ -10,12 +10,12 @@ use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Commented, ObjectKind, syntax_error};
 
 /// Every coordinator keeps all comments in memory.
-const LONGEST_BYTES: usize = 64 << 10;
+const MAX_BYTES: usize = 64 << 10;
 
 impl Binder<'_> {
     pub fn comment(&mut self, commented: &Commented, text: &str) -> Result<Statement> {
-        if text.len() > LONGEST_BYTES {
-            let message = format!("a comment may have at most {LONGEST_BYTES} bytes");
+        if text.len() > MAX_BYTES {
+            let message = format!("a comment may have at most {MAX_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
         }
         let subject = self.subject(commented)?;

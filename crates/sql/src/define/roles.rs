@@ -17,7 +17,7 @@ use crate::binder::Binder;
 use crate::syntax::{RoleCommand, RoleName, RoleOption};
 
 /// Anyone may keep settings in the catalog, so this bounds what each role can put there.
-const MOST_SETTINGS_BYTES: usize = 4 << 10;
+const MAX_SETTINGS_BYTES: usize = 4 << 10;
 
 impl Binder<'_> {
     pub fn role_command(&mut self, command: &RoleCommand) -> Result<Statement> {
@@ -91,7 +91,7 @@ impl Binder<'_> {
                 role.settings.extend(value.map(|value| (name.to_owned(), value)));
             }
         }
-        if role.settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MOST_SETTINGS_BYTES {
+        if role.settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_SETTINGS_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the role's settings are too long"));
         }
         self.replace_role(role)
@@ -170,7 +170,7 @@ impl Binder<'_> {
     /// A client such as psql hashes a password itself, and sends the verifier.
     fn verifier(&mut self, password: &str) -> Result<Option<Verifier>> {
         let is_md5 = |hash: &str| hash.len() == 32 && hash.bytes().all(|byte| byte.is_ascii_hexdigit());
-        if password.len() > scram::MOST_PASSWORD_BYTES {
+        if password.len() > scram::MAX_PASSWORD_BYTES {
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the password is too long"));
         } else if password.strip_prefix("md5").is_some_and(is_md5) {
             return Err(SqlError::unsupported("a password hashed with MD5"));

@@ -18,8 +18,8 @@ use crate::syntax::{RoleName, ast, parse, syntax_error};
 use crate::{Statement, type_name};
 
 /// Every coordinator keeps all bodies in memory.
-const LONGEST_BODY_BYTES: usize = 512 << 10;
-const MOST_PARAMETERS: usize = 100;
+const MAX_BODY_BYTES: usize = 512 << 10;
+const MAX_PARAMETERS: usize = 100;
 
 fn invalid(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
@@ -27,8 +27,8 @@ fn invalid(message: impl Into<String>) -> SqlError {
 
 impl Binder<'_> {
     pub fn create_routine(&mut self, create: &CreateRoutine) -> Result<Statement> {
-        if create.body.len() > LONGEST_BODY_BYTES || create.parameters.len() > MOST_PARAMETERS {
-            let limits = format!("{MOST_PARAMETERS} parameters and a body of {LONGEST_BODY_BYTES} bytes");
+        if create.body.len() > MAX_BODY_BYTES || create.parameters.len() > MAX_PARAMETERS {
+            let limits = format!("{MAX_PARAMETERS} parameters and a body of {MAX_BODY_BYTES} bytes");
             return Err(SqlError::new(
                 SqlState::PROGRAM_LIMIT_EXCEEDED,
                 format!("a function may have at most {limits}"),

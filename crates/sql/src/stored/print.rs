@@ -45,13 +45,13 @@ impl UniqueNames {
 
     pub fn take(&mut self, wanted: &str) -> String {
         /// The scanner cuts a longer name, which would lose its suffix.
-        const LONGEST: usize = 63;
+        const MAX_BYTES: usize = 63;
         let mut name = wanted.to_owned();
         while self.taken.contains_key(&name) {
             let number = self.taken.entry(wanted.to_owned()).or_default();
             *number += 1;
             let suffix = format!("_{number}");
-            name = format!("{}{suffix}", &wanted[..wanted.floor_char_boundary(LONGEST - suffix.len())]);
+            name = format!("{}{suffix}", &wanted[..wanted.floor_char_boundary(MAX_BYTES - suffix.len())]);
         }
         self.reserve(&name);
         name

@@ -101,9 +101,9 @@ pub fn parse_type(text: &str) -> Result<model::Type> {
 }
 
 pub(crate) fn parse_named_type(text: &str) -> Result<crate::type_name::NamedType> {
-    const LONGEST: usize = 256;
+    const MAX_BYTES: usize = 256;
     let invalid = || syntax_error(format!("invalid type name \"{text}\""));
-    if text.len() > LONGEST {
+    if text.len() > MAX_BYTES {
         return Err(syntax_error("invalid type name"));
     }
     // With its own brackets balanced, the text cannot reach outside the cast.

@@ -12,7 +12,7 @@ use crate::partition_command::{
 use crate::refusal::refuse;
 
 /// Bounds the recursion over nested lists.
-const MOST_LEVELS: usize = 16;
+const MAX_LEVELS: usize = 16;
 
 pub(super) fn partition_by(reader: &mut Reader, extensions: &mut Extensions) -> Result<()> {
     reader.expect("partition by")?;
@@ -65,7 +65,7 @@ impl Reader<'_> {
             let has_template = self.eat("subpartition template") || self.eat(", subpartition template");
             sublevels.push((key, if has_template { self.elements(0)? } else { Vec::new() }));
         }
-        if sublevels.len() > MOST_LEVELS { Err(too_complex()) } else { Ok(sublevels) }
+        if sublevels.len() > MAX_LEVELS { Err(too_complex()) } else { Ok(sublevels) }
     }
 
     fn partition_key(&mut self) -> Result<PartitionKey> {
@@ -88,7 +88,7 @@ impl Reader<'_> {
     }
 
     fn elements(&mut self, depth: usize) -> Result<Vec<Element>> {
-        if depth > MOST_LEVELS {
+        if depth > MAX_LEVELS {
             return Err(too_complex());
         }
         let item = |reader: &mut Reader| match reader.column_encoding()? {

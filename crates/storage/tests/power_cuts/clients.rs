@@ -15,7 +15,7 @@ use crate::copy::SEGMENT;
 use crate::rows::{self, COLUMN, Row, Rows, TABLE};
 use crate::world::{Call, World};
 
-const MOST_TRANSACTIONS: usize = 3;
+const MAX_TRANSACTIONS: usize = 3;
 /// As many statements as it takes for a store to bundle them.
 const CROWD: usize = 256;
 
@@ -78,7 +78,7 @@ impl Transaction {
 
 impl World {
     pub fn advance_a_client(&mut self) {
-        let client = self.random.random_range(0..MOST_TRANSACTIONS);
+        let client = self.random.random_range(0..MAX_TRANSACTIONS);
         let Some(transaction) = self.transactions.get(client) else { return self.begin() };
         let outcome = match transaction.phase {
             Phase::Writing if !transaction.script.is_empty() => self.run_statements(client),

@@ -5,7 +5,7 @@ use std::os::unix::fs::{FileExt, symlink};
 use std::panic::{AssertUnwindSafe, catch_unwind, resume_unwind};
 use std::path::Path;
 
-use ledgerline_storage::{Census, Store, last_scrub};
+use ledgerline_storage::{FileCounts, Store, last_scrub};
 use model::CommitNumber;
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
@@ -131,13 +131,13 @@ fn a_scrub_resumes_after_a_restart_and_what_it_found_is_not_forgotten() {
     assert!(catch_unwind(AssertUnwindSafe(|| folder.store.scrub(&mut stop_in_the_third_file))).is_err());
     folder.store.tidy().unwrap();
     let folder = folder.restart_after(|dir| assert_eq!(last_scrub(dir), None));
-    assert_eq!(folder.store.census(), Census { missing: 0, unverified: 2, damaged: 2 });
+    assert_eq!(folder.store.file_counts(), FileCounts { missing: 0, unverified: 2, damaged: 2 });
 
     let mut read = 0;
     folder.store.scrub(&mut |bytes| read += bytes).unwrap();
     folder.store.tidy().unwrap();
     assert!(read < 3 * file_bytes, "it began again");
-    assert_eq!(folder.store.census().damaged, 4);
+    assert_eq!(folder.store.file_counts().damaged, 4);
     assert!(last_scrub(folder.dir.path()).is_some());
 }
 
@@ -159,7 +159,7 @@ fn a_scrub_finds_no_damage_in_files_and_logs_that_are_replaced_while_it_reads_th
         if reads <= interrupted_read {
             return assert!(reads > 3, "the scrub read too little");
         }
-        assert_eq!((folder.store.census(), folder.data_files().len()), (Census::default(), 1));
+        assert_eq!((folder.store.file_counts(), folder.data_files().len()), (FileCounts::default(), 1));
         assert!(!folder.store.has_quarantine());
     }
 }

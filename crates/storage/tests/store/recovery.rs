@@ -3,7 +3,7 @@
 use std::fs;
 use std::sync::Arc;
 
-use ledgerline_storage::{Census, Condition, Identity, Recovered, Store};
+use ledgerline_storage::{Condition, FileCounts, Identity, Recovered, Store};
 use model::{ClusterId, CommitNumber, SegmentId, SqlState};
 use protocol::CommitStore;
 
@@ -151,7 +151,7 @@ fn a_copy_that_applies_a_commit_below_its_horizon_does_not_wait_for_the_files_th
     tail.store.adopt(manifest);
     assert!(protocol::CommitStore::commit(&mut &*tail.store, commit, id));
     tail.store.reclaim(commit, None);
-    assert_eq!(tail.store.census(), Census::default());
+    assert_eq!(tail.store.file_counts(), FileCounts::default());
 }
 
 #[test]
@@ -189,7 +189,7 @@ fn a_file_lost_between_prepare_and_commit_counts_as_missing() {
     folder.store.prepare(txn.own.txn, &txn.own.earlier).unwrap();
     let file = folder.data_files().remove(0);
     let folder = folder.restart_after(|_| fs::remove_file(file).unwrap());
-    assert_eq!(folder.store.census(), Census::default());
+    assert_eq!(folder.store.file_counts(), FileCounts::default());
     folder.commit(txn).unwrap();
     assert_eq!(folder.store.files_that_are(Condition::Missing).len(), 1);
 }

@@ -119,7 +119,7 @@ fn a_base_is_kept_and_missed_for_as_long_as_a_patch_needs_it() {
     let bytes = std::fs::read(&base).unwrap();
     let folder = folder.restart_after(|_| std::fs::remove_file(&base).unwrap());
     folder.reclaim(folder.store.applied());
-    assert_eq!(folder.store.census().missing, 1);
+    assert_eq!(folder.store.file_counts().missing, 1);
     let folder = folder.restart_after(|_| std::fs::write(&base, bytes).unwrap());
     folder.reclaim(folder.autocommit(|it| delete(it, |_| true)));
     assert!(folder.data_files().is_empty());

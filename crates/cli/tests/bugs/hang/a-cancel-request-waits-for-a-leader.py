@@ -11,7 +11,7 @@ import psycopg
 import rig
 
 CUT = "table inet cut { chain i { type filter hook input priority 0; iifname eth0 ip saddr != 10.9.0.100 drop; }; chain o { type filter hook output priority 0; oifname eth0 ip daddr != 10.9.0.100 drop; }; }"
-DRIVERS_PATIENCE = 5
+DRIVER_TIMEOUT = 5
 
 with ThreadPoolExecutor() as threads, _machines.Machines("abcd") as cluster:
     assert cluster.attempt("CREATE TABLE t AS SELECT generate_series(1, 100) AS i") == "SELECT 100"
@@ -25,7 +25,7 @@ with ThreadPoolExecutor() as threads, _machines.Machines("abcd") as cluster:
     if not _machines.eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM t") == "57P03", 30) or outcome.done():
         rig.undecided("no statement is running on a coordinator without a leader")
     try:
-        sleeper.cancel_safe(timeout=DRIVERS_PATIENCE)
+        sleeper.cancel_safe(timeout=DRIVER_TIMEOUT)
     except psycopg.errors.CancellationTimeout:
-        rig.verdict(True, f"the cancel request had no answer after {DRIVERS_PATIENCE} s")
+        rig.verdict(True, f"the cancel request had no answer after {DRIVER_TIMEOUT} s")
     rig.verdict(outcome.result() != "57014", f"the cancel request was answered, and the statement gave {outcome.result()}")

@@ -12,7 +12,7 @@ import _machines
 import psycopg
 import rig
 
-DRIVERS_PATIENCE = 5
+DRIVER_TIMEOUT = 5
 
 
 class NotRaised(rig.Cluster):
@@ -34,7 +34,7 @@ with ThreadPoolExecutor() as threads, NotRaised() as cluster:
     if not _machines.eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM probed") == "57P03", 30) or outcome.done():
         rig.undecided("no statement is running on a coordinator without a leader")
     try:
-        sleeper.cancel_safe(timeout=DRIVERS_PATIENCE)
+        sleeper.cancel_safe(timeout=DRIVER_TIMEOUT)
     except psycopg.errors.CancellationTimeout:
-        rig.verdict(True, f"the cancel request had no answer after {DRIVERS_PATIENCE} s")
+        rig.verdict(True, f"the cancel request had no answer after {DRIVER_TIMEOUT} s")
     rig.verdict(outcome.result() != "57014", f"the cancel request was answered, and the statement gave {outcome.result()}")

@@ -9,7 +9,7 @@ import _machines
 import psycopg
 import rig
 
-PATIENCE = 45
+TIMEOUT = 45
 ROWS = 1000
 COPY = "COPY t FROM STDIN LOG ERRORS SEGMENT REJECT LIMIT 5 ROWS"
 
@@ -34,4 +34,4 @@ with _machines.Machines("abc", spare="d") as cluster:
         outcome = error.sqlstate
     took = time.monotonic() - began
     (rows,) = admin.execute("SELECT count(*) FROM t").fetchone()
-    rig.verdict(took > PATIENCE or outcome != "done" or rows != 100 * ROWS, f"the load gave {outcome} after {took:.0f} s, and left {rows} rows")
+    rig.verdict(took > TIMEOUT or outcome != "done" or rows != 100 * ROWS, f"the load gave {outcome} after {took:.0f} s, and left {rows} rows")

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import rig
 
-PATIENCE = 120
+TIMEOUT = 120
 TOO_WIDE = "SELECT " + ", ".join(f"repeat(s, 15000000 + {n})" for n in range(20)) + " FROM t WHERE k = 1 AND s = 'x'"
 
 
@@ -16,7 +16,7 @@ def start_and_await(sql, is_so):
     session = cluster.connect()
     pid = session.info.backend_pid
     outcome = pool.submit(rig.attempt, session, sql)
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not db.execute(f"SELECT FROM gp_stat_queries WHERE pid = {pid} AND {is_so}").rowcount and not outcome.done():
         if time.monotonic() > deadline:
             rig.verdict(True, f"no query has {is_so}")
@@ -24,7 +24,7 @@ def start_and_await(sql, is_so):
 
 
 with ThreadPoolExecutor() as pool, rig.Cluster(hosts=3, segments_per_host=1) as cluster:
-    db = cluster.connect(options=f"-c statement_timeout={PATIENCE}s")
+    db = cluster.connect(options=f"-c statement_timeout={TIMEOUT}s")
     db.execute("CREATE TABLE t AS SELECT 1 AS k, repeat('x', n) AS s FROM generate_series(1, 400) n DISTRIBUTED BY (k)")
     db.execute("CREATE TABLE other AS SELECT n FROM generate_series(1, 400000) n DISTRIBUTED BY (n)")
     # A long plan raises a query's minimum.

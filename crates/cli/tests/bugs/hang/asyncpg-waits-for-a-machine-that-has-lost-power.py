@@ -1,6 +1,6 @@
 """All packets between a client and its coordinator are dropped, as when that machine loses power. With the printed DSN, libpq gives up within a minute.
 asyncpg goes on waiting, for a result or for its statement to arrive.
-Cause: it takes no limit on silence from a DSN, and a dead machine can tell it nothing (journal/suspicions-neighbours.md).
+Cause: it takes no limit on silence from a DSN, and a dead machine can tell it nothing (journal/bugs/suspicions-neighbours.md).
 """
 
 import asyncio

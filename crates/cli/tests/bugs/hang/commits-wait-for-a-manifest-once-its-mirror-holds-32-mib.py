@@ -15,7 +15,7 @@ from _machines import Machines, sh
 
 COLUMNS, TABLES, DAYS, COMMITS = 1000, 240, 3650, 60
 # It takes less to replace a mirror.
-PATIENCE = 10
+TIMEOUT = 10
 THROTTLE = """qdisc add dev eth0 root handle 1: htb
 class add dev eth0 parent 1: classid 1:2 htb rate 400kbit
 qdisc add dev eth0 parent 1:2 handle 2: tbf rate 400kbit burst 4k limit 60k
@@ -45,7 +45,7 @@ with Machines() as machines:
         answers = []
         commit = threading.Thread(target=lambda: answers.append(rig.attempt(db, f"DELETE FROM t WHERE k = {key} AND n = {n}")), daemon=True)
         commit.start()
-        commit.join(PATIENCE)
+        commit.join(TIMEOUT)
         if is_held := answers != [f"DELETE {DAYS}"]:
             break
-    rig.verdict(is_held, f"within {PATIENCE} s, commit {n + 1} gave {answers}")
+    rig.verdict(is_held, f"within {TIMEOUT} s, commit {n + 1} gave {answers}")

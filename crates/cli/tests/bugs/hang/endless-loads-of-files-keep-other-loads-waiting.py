@@ -10,19 +10,19 @@ import psycopg
 
 import rig
 
-MOST_LOADS = 100
+MAX_LOADS = 100
 
 with tempfile.TemporaryDirectory() as folder:
     Path(folder, "one").write_text("1\n")
     with rig.Cluster("--load-folder", folder, "--segment-memory", "96MiB", hosts=3, segments_per_host=1) as cluster:
         session = cluster.connect()
         session.execute("CREATE EXTERNAL TABLE one (n int) LOCATION ('one') FORMAT 'text'; CREATE TABLE other (n int, s text, t text)")
-        loaders = [cluster.connect() for _ in range(MOST_LOADS)]
+        loaders = [cluster.connect() for _ in range(MAX_LOADS)]
         for loader in loaders:
             loader.pgconn.send_query(b"SELECT n FROM one, pg_sleep(600)")
         listed = "SELECT FROM gp_stat_queries WHERE query LIKE 'SELECT n FROM one%' AND state IN ('queued', 'running')"
         deadline = time.monotonic() + 120
-        while session.execute(listed).rowcount < MOST_LOADS and time.monotonic() < deadline:
+        while session.execute(listed).rowcount < MAX_LOADS and time.monotonic() < deadline:
             time.sleep(0.1)
         session.execute("SET statement_timeout = '15s'")
         try:

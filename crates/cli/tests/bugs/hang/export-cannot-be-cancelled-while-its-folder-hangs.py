@@ -11,12 +11,12 @@ from pathlib import Path
 
 from rig import Cluster, attempt, undecided, verdict
 
-PATIENCE = 60
+TIMEOUT = 60
 EXPORTS = {"plain": "COPY t TO 'plain/' (FORMAT csv)", "nested": "DO $$BEGIN COPY t TO 'nested/' (FORMAT csv); END$$"}
 
 
 def stage(is_so, what):
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while not is_so():
         if time.monotonic() > deadline:
             undecided(what)
@@ -37,7 +37,7 @@ with tempfile.TemporaryDirectory() as folder, Cluster("--load-folder", folder, h
         exports = [ThreadPoolExecutor().submit(attempt, *pair) for pair in zip(sessions, EXPORTS.values())]
         stage(lambda: all(any(Path(folder, name).glob("part-*")) for name in EXPORTS), "the exports did not begin to publish")
         admin.execute(f"SELECT pg_cancel_backend({plain}), pg_cancel_backend({nested})")
-        wait(exports, PATIENCE)
+        wait(exports, TIMEOUT)
         outcomes = [export.result() if export.done() else "no answer" for export in exports]
     finally:
         server.kill()

@@ -7,7 +7,7 @@ import threading
 
 import rig
 
-PATIENCE = 60
+TIMEOUT = 60
 CAP_MIB = 1024
 STATEMENTS = [
     b"DO 'DECLARE x int; BEGIN x := endless(1); END'",
@@ -18,7 +18,7 @@ answers = []
 
 
 def serve_another():
-    other = cluster.connect(on="h0", connect_timeout=PATIENCE)
+    other = cluster.connect(on="h0", connect_timeout=TIMEOUT)
     while other.execute("SELECT count(*) FROM pg_stat_activity WHERE state = 'active'").fetchone()[0] < len(busy) // 2:
         pass
     answers.append(rig.attempt(other, "INSERT INTO t VALUES (0)"))
@@ -38,9 +38,9 @@ with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
         connection.pgconn.send_query(STATEMENTS[number % len(STATEMENTS)])
     serving = threading.Thread(target=serve_another, daemon=True)
     serving.start()
-    serving.join(PATIENCE)
+    serving.join(TIMEOUT)
     seen = list(answers)
     peaks = [rig.peak_mib(process) for process in processes]
     cluster.signal(processes)
 is_sound = seen == ["INSERT 0 1", [(0,)], "all ended"] and all(peak and peak <= CAP_MIB for peak in peaks)
-rig.verdict(not is_sound, f"within {PATIENCE} s another session got {seen}; the peaks are {peaks} MiB")
+rig.verdict(not is_sound, f"within {TIMEOUT} s another session got {seen}; the peaks are {peaks} MiB")

@@ -8,7 +8,7 @@ from pathlib import Path
 
 import rig
 
-PATIENCE = 20
+TIMEOUT = 20
 SLOW = "regexp_count(repeat('a', 1000000), 'a(.*z)?')"
 STATEMENTS = [
     "SELECT body ~ '(a[ab]{200}){20}c' FROM note",
@@ -28,7 +28,7 @@ def ticks(process):
 
 
 def comes_to_rest(processes):
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     while time.monotonic() < deadline:
         before = [ticks(process) for process in processes]
         time.sleep(0.5)
@@ -40,7 +40,7 @@ def comes_to_rest(processes):
 def fault_of(statement):
     connection = cluster.connect(options="-c statement_timeout=500ms").pgconn
     connection.send_query(statement.encode())
-    deadline = time.monotonic() + PATIENCE
+    deadline = time.monotonic() + TIMEOUT
     states = []
     while time.monotonic() < deadline and b"57014" not in states:
         time.sleep(0.05)

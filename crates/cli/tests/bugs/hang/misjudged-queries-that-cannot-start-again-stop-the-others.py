@@ -8,7 +8,7 @@ import time
 
 import rig
 
-PATIENCE = 120
+TIMEOUT = 120
 CROWD = 50
 JOINS = "FROM t t0 " + " ".join(f"JOIN t t{n} ON t{n}.k = t{n - 1}.n" for n in range(1, 6))
 OTHERS = {
@@ -34,7 +34,7 @@ def start_crowd(name, sql):
 
 with rig.Cluster("--segment-memory", "96MiB", hosts=3, segments_per_host=1) as cluster:
     standby = cluster.processes(role="standby")[0]["host"]
-    session = cluster.connect(options=f"-c statement_timeout={PATIENCE}s")
+    session = cluster.connect(options=f"-c statement_timeout={TIMEOUT}s")
     session.execute("""CREATE TABLE t AS SELECT n, n AS k FROM generate_series(1, 10) n DISTRIBUTED BY (n);
         CREATE TABLE other AS SELECT n, n AS k FROM generate_series(1, 400000) n DISTRIBUTED BY (n);
         CREATE TABLE sink (n int) DISTRIBUTED BY (n)""")

@@ -10,7 +10,7 @@ import _machines
 import rig
 
 # A new leader waits for any segment without a primary, for at most this long.
-LONGEST_SETTLING = 32
+MAX_SETTLING = 32
 QUERY = "SELECT count(*) FROM t WHERE n > 0"
 
 with _machines.Machines("abc", spare="d") as cluster, ThreadPoolExecutor() as pool:
@@ -18,7 +18,7 @@ with _machines.Machines("abc", spare="d") as cluster, ThreadPoolExecutor() as po
     cluster.start("d", "--join")
     db = cluster.connect()
     db.execute("CREATE TABLE t AS SELECT generate_series(1, 1000) n")
-    time.sleep(LONGEST_SETTLING + 1)
+    time.sleep(MAX_SETTLING + 1)
     cluster.hosts["d"].send_signal(signal.SIGSTOP)
     while not rig.has_stopped({"pid": cluster.hosts["d"].pid}):
         time.sleep(0.01)

@@ -1,5 +1,5 @@
 -- Conditions and lists that PostgreSQL does not take out of a LATERAL query draw for each of its rows.
--- Cause: a fix, since undone, moved them. See journal/bug-a-lateral-condition-draws-for-each-pair-of-rows.md.
+-- Cause: a fix, since undone, moved them. See journal/bugs/a-lateral-condition-draws-for-each-pair-of-rows.md.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id;
 CREATE TABLE big AS SELECT id FROM generate_series(1, 200) id;
 CREATE SEQUENCE s;

@@ -75,7 +75,7 @@ async fn sqlmesh_keeps_its_state_applies_plans_and_runs() {
 #[tokio::test]
 async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
     /// The minute in which service resumes, and as long again for a busy machine to finish the batches.
-    const PATIENCE: Duration = Duration::from_secs(120);
+    const TIMEOUT: Duration = Duration::from_secs(120);
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let mut command = java_with_url("JdbcFailover.java", &(cluster.config().jdbc_url() + "&targetServerType=primary"));
     let mut writer = command.stdout(Stdio::piped()).spawn().expect("java");
@@ -83,7 +83,7 @@ async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
     assert_eq!(said.next_line().await.unwrap().as_deref(), Some("writing"));
     let status = cluster.status().await;
     status.on_host(&status.one(Role::Coordinator).host).kill();
-    let verdict = tokio::time::timeout(PATIENCE, said.next_line()).await.expect("the writer gets through again");
+    let verdict = tokio::time::timeout(TIMEOUT, said.next_line()).await.expect("the writer gets through again");
     assert_eq!(verdict.unwrap().as_deref(), Some("lost: []"));
     cluster.assert_nothing_panicked();
 }

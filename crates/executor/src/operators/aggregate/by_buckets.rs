@@ -14,7 +14,7 @@ use model::{Batch, Result, Rule};
 use plan::physical::Node;
 
 use super::distinct::{DistinctTable, can_hash};
-use super::hashed::DEEPEST_LEVEL;
+use super::hashed::MAX_LEVEL;
 use super::sorted::SortedAggregation;
 use super::{Aggregation, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
@@ -25,10 +25,10 @@ use crate::rowset::columns::positions;
 
 /// The fewest groups per site for which buckets pay. With fewer, a bucket is hardly smaller than the whole input, and
 /// filling the buckets only copies the rows once more.
-pub const LEAST_GROUPS: f64 = 8.0;
+pub const MIN_GROUPS: f64 = 8.0;
 
 /// A bucket that outgrows memory with fewer groups than this owes its size to large groups, which no division parts.
-const LEAST_GROUPS_TO_DIVIDE: usize = 64;
+const MIN_GROUPS_TO_DIVIDE: usize = 64;
 
 pub struct ByBuckets {
     sorted: Arc<SortedAggregation>,
@@ -119,7 +119,7 @@ impl BucketReader {
     fn start_again(&mut self, rest: BucketRows, table: DistinctTable) -> Result<Bucket> {
         let ByBuckets { sorted, keys, setup, .. } = &*self.shared;
         let level = self.levels.last().expect("a bucket is being read").level();
-        let is_divisible = table.groups() >= LEAST_GROUPS_TO_DIVIDE && level < DEEPEST_LEVEL;
+        let is_divisible = table.groups() >= MIN_GROUPS_TO_DIVIDE && level < MAX_LEVEL;
         let (batches, reservation) = table.into_rows()?;
         let rows = Unread { given_back: Some((batches.into_iter(), reservation)), rest };
         if !is_divisible {

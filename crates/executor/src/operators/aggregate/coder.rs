@@ -1,7 +1,7 @@
 //! Turns a grouping key's values into integers, and back.
 //!
 //! A string becomes its number in an [`Interner`]. Most text arrives as positions in a dictionary, a file's or a
-//! join's, so each position is looked up once and remembered. Any other value becomes its lanes, and one more
+//! join's, so each position is looked up once and remembered. Any other value becomes its key words, and one more
 //! that says whether it is NULL.
 
 use std::sync::Arc;
@@ -18,14 +18,14 @@ use model::{Layout, Result};
 
 use super::fold::strings_as;
 use crate::rowset::interner::Interner;
-use crate::rowset::key::{as_bytes, fill_nulls, first_valid, lane_count, lanes, nulls_of, numeric_keys};
+use crate::rowset::key::{as_bytes, fill_nulls, first_valid, key_word_count, key_words, nulls_of, numeric_keys};
 use crate::rowset::may_hold;
 
 /// An interner this small is kept when the groups are flushed, and with it what is known of the dictionary.
 const KEPT_INTERNER_BYTES: usize = 32 << 10;
 /// A dictionary this small is interned whole, in the hope that its positions can then stand for codes.
 const SMALL_DICTIONARY: usize = 64;
-const LEAST_MEMO_BYTES: usize = 16 << 10;
+const MIN_MEMO_BYTES: usize = 16 << 10;
 
 /// One integer for each row, no wider than it came.
 pub enum Codes {
@@ -40,7 +40,7 @@ pub enum Codes {
 pub enum Coder {
     Fixed {
         layout: Layout,
-        /// What each lane holds for a NULL: some real value, so as not to widen its range.
+        /// What each key word holds for a NULL: some real value, so as not to widen its range.
         fillers: Vec<i64>,
     },
     Strings(Box<StringCoder>),
@@ -67,7 +67,7 @@ impl Coder {
     /// For each of its columns of codes, whether that counts up from zero.
     pub fn counts_from_zero(&self) -> Vec<bool> {
         match self {
-            Self::Fixed { layout, .. } => std::iter::repeat_n(false, lane_count(*layout)).chain([true]).collect(),
+            Self::Fixed { layout, .. } => std::iter::repeat_n(false, key_word_count(*layout)).chain([true]).collect(),
             Self::Strings(_) => vec![true],
         }
     }
@@ -89,7 +89,7 @@ impl Coder {
         match (layout, nulls) {
             (Layout::I16, None) => codes.push(Codes::Short(array.as_primitive::<Int16Type>().values().clone())),
             (Layout::I32, None) => codes.push(Codes::Narrow(array.as_primitive::<Int32Type>().values().clone())),
-            (_, None) => codes.extend(lanes(array).into_iter().map(Codes::Wide)),
+            (_, None) => codes.extend(key_words(array).into_iter().map(Codes::Wide)),
             (Layout::I32, Some(valid)) => {
                 let values = array.as_primitive::<Int32Type>().values();
                 if fillers.is_empty() {
@@ -98,11 +98,12 @@ impl Coder {
                 codes.push(Codes::Narrow(with_nulls_filled(values, nulls, fillers[0] as i32).into()));
             }
             (_, Some(_)) => {
-                let lanes = lanes(array);
+                let key_words = key_words(array);
                 if fillers.is_empty() {
-                    fillers.extend(lanes.iter().map(|lane| first_valid(lane, nulls)));
+                    fillers.extend(key_words.iter().map(|key_word| first_valid(key_word, nulls)));
                 }
-                let filled = lanes.iter().zip(&*fillers).map(|(lane, &filler)| fill_nulls(lane, nulls, filler));
+                let filled =
+                    key_words.iter().zip(&*fillers).map(|(key_word, &filler)| fill_nulls(key_word, nulls, filler));
                 codes.extend(filled.map(Codes::Wide));
             }
         }
@@ -212,7 +213,7 @@ impl StringCoder {
         }
         self.memo.rows_seen += rows;
         let is_worth_it = self.memo.codes.is_empty() && self.memo.rows_seen >= values.len() / 16;
-        if is_worth_it && may_hold(&mut self.reservation, 2 * values.len(), LEAST_MEMO_BYTES)? {
+        if is_worth_it && may_hold(&mut self.reservation, 2 * values.len(), MIN_MEMO_BYTES)? {
             self.memo.codes = vec![0; values.len()];
         }
         Ok(())

@@ -23,20 +23,20 @@ use model::{Batch, Layout, Result};
 use super::Aggregation;
 use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::key_rows::Comparable;
-use super::table::{AggregateSpec, Call, LEAST_TABLE_BYTES, Table};
+use super::table::{AggregateSpec, Call, MIN_TABLE_BYTES, Table};
 use crate::operator::Setup;
-use crate::rowset::key::{bits_for, fill_nulls, first_valid, hash_keys, lanes, nulls_of, range_of};
+use crate::rowset::key::{bits_for, fill_nulls, first_valid, hash_keys, key_words, nulls_of, range_of};
 use crate::rowset::{may_hold, prefetch};
 
 /// More rows than this would make the last step too long for one call.
-const MOST_ROWS: usize = 512 << 10;
+const MAX_ROWS: usize = 512 << 10;
 /// A row's group, tag and slots in a set.
 const SCRATCH_BYTES: usize = 48;
 /// The state and the result of one DISTINCT call for one group.
 const RESULT_BYTES: usize = 80;
 const LOOKAHEAD: usize = 16;
 /// An entry of a set has a row's number in so many bits, beneath its tag. No row's number has them all set.
-const ROW_BITS: u32 = MOST_ROWS.ilog2() + 1;
+const ROW_BITS: u32 = MAX_ROWS.ilog2() + 1;
 const TAG_BITS: u32 = u64::BITS - ROW_BITS;
 const VACANT: u64 = u64::MAX;
 const SEED: u64 = 1 << 33;
@@ -117,7 +117,7 @@ impl DistinctTable {
             }
         }
         let bytes = self.row_bytes + RESULT_BYTES * self.distinct_calls.len() * self.groups();
-        Ok(self.ids.len() <= MOST_ROWS && may_hold(&mut self.reservation, bytes, LEAST_TABLE_BYTES)?)
+        Ok(self.ids.len() <= MAX_ROWS && may_hold(&mut self.reservation, bytes, MIN_TABLE_BYTES)?)
     }
 
     /// Returns the finished groups, and leaves the table ready for another bucket. They stay on its account until then.
@@ -178,9 +178,9 @@ fn exact_tags(values: &ArrayRef, ids: &[u32]) -> Option<Vec<u64>> {
         return None;
     }
     let nulls = nulls_of(values);
-    let lane = &lanes(values)[0];
-    let lane = fill_nulls(lane, nulls, first_valid(lane, nulls));
-    let (least, greatest) = range_of(&lane);
+    let key_word = &key_words(values)[0];
+    let key_word = fill_nulls(key_word, nulls, first_valid(key_word, nulls));
+    let (least, greatest) = range_of(&key_word);
     // The id after the last is for the NULLs of all groups.
     let spare_id = ids.iter().fold(0, |greatest, &id| greatest.max(id)) + 1;
     let id_bits = bits_for(spare_id.into());
@@ -188,7 +188,7 @@ fn exact_tags(values: &ArrayRef, ids: &[u32]) -> Option<Vec<u64>> {
         return None;
     }
     let tag = |(&value, &id): (&i64, &u32)| (value.wrapping_sub(least) as u64) << id_bits | u64::from(id);
-    let mut tags: Vec<u64> = lane.iter().zip(ids).map(tag).collect();
+    let mut tags: Vec<u64> = key_word.iter().zip(ids).map(tag).collect();
     masks::fill_nulls(&mut tags, nulls, spare_id.into());
     Some(tags)
 }
@@ -210,7 +210,7 @@ fn first_by_hashed_tags(values: &ArrayRef, ids: &[u32], tags: &[u64]) -> Boolean
 
 /// For each row, how far back the first row with the same tag is.
 fn distances_to_first(tags: &[u64]) -> Vec<u32> {
-    assert!(tags.len() <= MOST_ROWS, "a row's number must fit beneath its tag");
+    assert!(tags.len() <= MAX_ROWS, "a row's number must fit beneath its tag");
     let slot_bits = (2 * tags.len()).next_power_of_two().ilog2();
     let mask = (1 << slot_bits) - 1;
     let mut slots = vec![VACANT; mask + 1];

@@ -19,10 +19,10 @@ use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 
 /// Groups that are still together after this many divisions have the same hash, and will never be parted.
-pub const DEEPEST_LEVEL: u32 = 8;
+pub const MAX_LEVEL: u32 = 8;
 
 /// What the table of a scan's part may hold even if it is lent nothing. Parts are many, and each that overflows is spilled.
-pub const LEAST_PART_BYTES: usize = 2 << 20;
+pub const MIN_PART_BYTES: usize = 2 << 20;
 
 pub struct Hashed {
     aggregation: Arc<Aggregation>,
@@ -108,7 +108,7 @@ struct Combining {
 impl Combining {
     fn add(&mut self, batch: &Batch, hashed: &Hashed) -> Result<()> {
         for piece in self.table.pieces(batch) {
-            if self.level == DEEPEST_LEVEL {
+            if self.level == MAX_LEVEL {
                 self.table.must_keep()?;
             } else if !self.table.may_keep(hashed.setup.workers + 1)? {
                 let (_, distributor) = self.overflow.get_or_insert_with(|| {

@@ -20,7 +20,7 @@ use crate::rowset::key::as_bytes;
 use crate::rowset::tape::{NOWHERE, Tape, starts_peers};
 
 /// PostgreSQL's limit on one value.
-const LONGEST_STRING: usize = 1 << 30;
+const MAX_STRING: usize = 1 << 30;
 
 /// An aggregate, and where its inputs are in a block.
 #[derive(Clone, Copy)]
@@ -122,7 +122,7 @@ impl Concatenation {
         if length > self.bytes.capacity() {
             // It is copied as it grows, and again by whatever takes it next.
             let capacity = length + length / 2;
-            if length > LONGEST_STRING || self.reservation.require(2 * capacity).is_err() {
+            if length > MAX_STRING || self.reservation.require(2 * capacity).is_err() {
                 return Err(too_long(length));
             }
             self.bytes.reserve_exact(capacity - self.bytes.len());

@@ -14,7 +14,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Result};
 
-use crate::rowset::key::{as_bytes, hash_keys, lanes, nulls_of, numeric_keys};
+use crate::rowset::key::{as_bytes, hash_keys, key_words, nulls_of, numeric_keys};
 use crate::rowset::spool::compact;
 use crate::rowset::{prefetch, short_text};
 
@@ -198,7 +198,7 @@ pub struct Comparable {
 }
 
 enum Values {
-    Lanes(Vec<ScalarBuffer<i64>>),
+    KeyWords(Vec<ScalarBuffer<i64>>),
     /// The strings; and, for a dictionary, each row's position among them.
     Strings(BinaryArray, Option<ScalarBuffer<u32>>),
     Numerics(BinaryArray),
@@ -210,7 +210,7 @@ impl Comparable {
             (Some(text), _) => Values::Strings(as_bytes(text.values()), Some(text.keys().values().clone())),
             (None, Layout::Text | Layout::Bytes) => Values::Strings(as_bytes(array), None),
             (None, Layout::Numeric) => Values::Numerics(numeric_keys(array)),
-            (None, _) => Values::Lanes(lanes(array)),
+            (None, _) => Values::KeyWords(key_words(array)),
         };
         Self { values, nulls: nulls_of(array).cloned() }
     }
@@ -230,7 +230,7 @@ impl Comparable {
         };
         // What is beneath a NULL is compared too, since a branch on NULLs cannot be predicted.
         let are_equal = match (&self.values, &other.values) {
-            (Values::Lanes(own), Values::Lanes(others)) => {
+            (Values::KeyWords(own), Values::KeyWords(others)) => {
                 own.iter().zip(others).fold(true, |equal, (own, others)| equal & (own[row] == others[other_row]))
             }
             (Values::Strings(own, keys), Values::Strings(others, other_keys)) => short_text::are_equal(
@@ -249,7 +249,7 @@ impl Comparable {
     /// The most that it holds besides its array.
     fn own_bytes(&self) -> usize {
         let values = match &self.values {
-            Values::Lanes(lanes) => lanes.iter().map(|lane| size_of_val(&lane[..])).sum(),
+            Values::KeyWords(key_words) => key_words.iter().map(|key_word| size_of_val(&key_word[..])).sum(),
             Values::Strings(..) => 0,
             Values::Numerics(keys) => keys.get_buffer_memory_size(),
         };

@@ -39,16 +39,16 @@ pub(crate) use self::accumulator::{Accumulators, GroupIds, Membership, counted_r
 use self::by_buckets::ByBuckets;
 use self::fold::Signature;
 pub(crate) use self::groups::Groups;
-use self::hashed::{Hashed, HashedParts, LEAST_PART_BYTES};
+use self::hashed::{Hashed, HashedParts, MIN_PART_BYTES};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
-use self::table::{AggregateSpec, Call, LEAST_TABLE_BYTES};
+use self::table::{AggregateSpec, Call, MIN_TABLE_BYTES};
 use crate::operator::{Breaker, InParts, Setup, Transform};
 use crate::operators::by_parts::by_parts;
-use crate::rowset::buckets::{Buckets, LEAST_GATHERED};
+use crate::rowset::buckets::{Buckets, MIN_GATHERED};
 use crate::rowset::projection::Projection;
 
 /// One worker's partial aggregation.
@@ -71,13 +71,13 @@ pub fn complete_with(node: &Node, setup: &Setup, buckets: Option<Arc<Buckets>>) 
     if are_folds(aggregates) {
         let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
         let Some(buckets) = buckets else { return Ok(hashed) };
-        Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), LEAST_TABLE_BYTES)?))))
+        Ok(by_parts(buckets, move || Ok(Box::new(HashedParts::new(hashed.clone(), MIN_TABLE_BYTES)?))))
     } else if let Some(percentiles) = Percentiles::new(node, setup)?
         && rules.try_fire(Rule::PercentileSelection)
     {
         Ok(Arc::new(percentiles))
     } else if !keys.is_empty()
-        && (buckets.is_some() || node.estimated_rows >= by_buckets::LEAST_GROUPS * setup.sites as f64)
+        && (buckets.is_some() || node.estimated_rows >= by_buckets::MIN_GROUPS * setup.sites as f64)
         && rules.try_fire(Rule::PartitionedSortAggregation)
     {
         Ok(Arc::new(ByBuckets::new(node, setup, buckets)?))
@@ -91,14 +91,14 @@ pub fn fills_buckets(aggregates: &Aggregates, rows: f64, groups: f64, by_strings
     if are_folds(aggregates) {
         !partial::would_hold(rows as usize, groups as usize, by_strings)
     } else {
-        groups >= by_buckets::LEAST_GROUPS
+        groups >= by_buckets::MIN_GROUPS
     }
 }
 
 /// One worker's complete aggregation. It must have keys, and aggregates that [are folds](are_folds).
 pub fn in_parts(node: &Node, setup: &Setup) -> Result<Box<dyn InParts>> {
     let hashed = Arc::new(Hashed::new(Aggregation::new(node, setup)?, setup)?);
-    Ok(Box::new(HashedParts::new(hashed, LEAST_PART_BYTES)?))
+    Ok(Box::new(HashedParts::new(hashed, MIN_PART_BYTES)?))
 }
 
 pub fn are_folds(aggregates: &Aggregates) -> bool {
@@ -110,9 +110,9 @@ pub fn minimum_memory(node: &Node) -> usize {
     let Ok((keys, aggregates)) = parts(node) else { return 0 };
     match aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).count() {
         0 if keys.is_empty() => 64 << 10,
-        0 if matches!(node.operator, Operator::Aggregate { partial: true, .. }) => 2 * LEAST_TABLE_BYTES,
-        0 => 2 * (LEAST_TABLE_BYTES + LEAST_GATHERED),
-        sorts => sorts * sorted::LEAST_BYTES_PER_SORT + LEAST_GATHERED,
+        0 if matches!(node.operator, Operator::Aggregate { partial: true, .. }) => 2 * MIN_TABLE_BYTES,
+        0 => 2 * (MIN_TABLE_BYTES + MIN_GATHERED),
+        sorts => sorts * sorted::MIN_BYTES_PER_SORT + MIN_GATHERED,
     }
 }
 

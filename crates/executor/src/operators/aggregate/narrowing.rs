@@ -6,7 +6,7 @@
 
 /// The counters of all histograms together, and the most values that are collected.
 const WORDS: usize = 32 << 10;
-const LEAST_BINS: usize = 16;
+const MIN_BINS: usize = 16;
 
 /// A rank in a group, from 0, and where its value goes among the answers.
 #[derive(Clone, Copy)]
@@ -69,7 +69,7 @@ impl Narrowing {
 
     /// The most that it holds while it looks for so many answers.
     pub fn most_bytes(answers: usize) -> usize {
-        8 * WORDS + answers * (8 * LEAST_BINS + 2 * size_of::<Search>())
+        8 * WORDS + answers * (8 * MIN_BINS + 2 * size_of::<Search>())
     }
 
     /// Ends a pass, if there has been one. Returns whether every value must be [added](Self::add) once more.
@@ -92,7 +92,7 @@ impl Narrowing {
         }
         let searches = self.searches.iter().flatten().count();
         self.is_collecting = self.searches.iter().flatten().map(|search| search.values).sum::<usize>() <= WORDS;
-        let bin_bits = (WORDS / searches.max(1)).max(LEAST_BINS).ilog2();
+        let bin_bits = (WORDS / searches.max(1)).max(MIN_BINS).ilog2();
         for search in self.searches.iter_mut().flatten() {
             if self.is_collecting {
                 search.collected.reserve_exact(search.values);

@@ -19,29 +19,29 @@ use crate::operator::{Setup, Transform};
 const CACHED_GROUPS: usize = 16 << 10;
 /// Nor is one that holds more bytes than this, if they are those of at least so many groups.
 const CACHED_BYTES: usize = 1 << 20;
-const LEAST_JUDGED_GROUPS: usize = 2 << 10;
+const MIN_JUDGED_GROUPS: usize = 2 << 10;
 /// A frequent key is among the first so many groups. Those may burden a segment if they have one row in so many.
 const FREQUENT_GROUPS: usize = 64;
 const FREQUENT_SHARE: usize = 16;
 /// A table grows no further for more groups than this, nor for groups with fewer rows each than that.
-const MOST_GROUPS: usize = 512 << 10;
-const LEAST_ROWS_PER_GROUP: usize = 3;
+const MAX_GROUPS: usize = 512 << 10;
+const MIN_ROWS_PER_GROUP: usize = 3;
 /// A table with more groups than this costs more for each row than the buckets do. In front of them it grows further only
 /// for groups with that many rows each, whose spilling would take much of the disk.
 const NEARLY_CACHED_GROUPS: usize = 64 << 10;
-const LEAST_ROWS_PER_UNCACHED_GROUP: usize = 128;
+const MIN_ROWS_PER_UNCACHED_GROUP: usize = 128;
 /// After a table that did not reduce, at least and at most this many times its rows bypass it.
-const LEAST_BYPASS_FACTOR: usize = 16;
-const MOST_BYPASS_FACTOR: usize = 128;
+const MIN_BYPASS_FACTOR: usize = 16;
+const MAX_BYPASS_FACTOR: usize = 128;
 
 fn most_groups_before_buckets(rows: usize) -> usize {
-    (rows / LEAST_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MOST_GROUPS)
+    (rows / MIN_ROWS_PER_UNCACHED_GROUP).clamp(NEARLY_CACHED_GROUPS, MAX_GROUPS)
 }
 
 /// Whether a table in front of the buckets would grow to hold all of these groups, and be worth it. Strings leave the cache sooner.
 pub fn would_hold(rows: usize, groups: usize, by_strings: bool) -> bool {
     groups <= most_groups_before_buckets(rows)
-        && (!by_strings || groups <= CACHED_GROUPS.max(rows / LEAST_ROWS_PER_UNCACHED_GROUP))
+        && (!by_strings || groups <= CACHED_GROUPS.max(rows / MIN_ROWS_PER_UNCACHED_GROUP))
 }
 
 /// Where the groups of a partial aggregation go, which decides what it saves by removing a row.
@@ -88,7 +88,7 @@ impl Partial {
             rows_seen: 0,
             rows_in_table: 0,
             rows_to_bypass: 0,
-            bypass_factor: LEAST_BYPASS_FACTOR,
+            bypass_factor: MIN_BYPASS_FACTOR,
         })
     }
 
@@ -107,7 +107,7 @@ impl Partial {
         let typical = before / 2..before - before / 8;
         let has_strings = self.table.string_bytes() >= CACHED_BYTES / 4;
         let has_left_cache = before >= CACHED_GROUPS
-            || has_strings && before >= LEAST_JUDGED_GROUPS && self.table.held_bytes() >= CACHED_BYTES;
+            || has_strings && before >= MIN_JUDGED_GROUPS && self.table.held_bytes() >= CACHED_BYTES;
         let is_stale = has_left_cache
             && self.table.rows_in(typical.clone()) * self.groups_worth_holding() < batch.rows() * typical.len();
         if is_stale || !self.table.may_keep(self.sharers)? {
@@ -120,9 +120,9 @@ impl Partial {
             let least_saving = if is_cheap && self.destination == Destination::Downstream { 4 } else { 2 };
             if self.table.groups() > rows - rows / least_saving && self.rules.try_fire(Rule::PartialAggregationBypass) {
                 self.rows_to_bypass = self.bypass_factor * rows;
-                self.bypass_factor = (2 * self.bypass_factor).min(MOST_BYPASS_FACTOR);
+                self.bypass_factor = (2 * self.bypass_factor).min(MAX_BYPASS_FACTOR);
             } else {
-                self.bypass_factor = LEAST_BYPASS_FACTOR;
+                self.bypass_factor = MIN_BYPASS_FACTOR;
             }
             self.output = self.table.drain()?;
         }
@@ -134,10 +134,10 @@ impl Partial {
         let rows_to_come = self.aggregation.expected_rows.saturating_sub(self.rows_seen).max(self.rows_seen);
         let rows = self.rows_in_table + rows_to_come;
         let most = match self.destination {
-            Destination::Downstream => MOST_GROUPS,
+            Destination::Downstream => MAX_GROUPS,
             Destination::Buckets => most_groups_before_buckets(rows),
         };
-        (rows / LEAST_ROWS_PER_GROUP).min(self.table.groups_that_would_fit(self.sharers)).min(most)
+        (rows / MIN_ROWS_PER_GROUP).min(self.table.groups_that_would_fit(self.sharers)).min(most)
     }
 }
 

@@ -23,12 +23,12 @@ use super::table::{AggregateSpec, Call, Table};
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::block::{self, Widths, no_rows};
-use crate::rowset::key::{lanes, range_of};
+use crate::rowset::key::{key_words, range_of};
 use crate::rowset::projection::Projection;
 use crate::rowset::spool::{Spool, SpoolWriter};
 
 /// The most percentiles, over all groups, that are looked for at once.
-const MOST_RESULTS: usize = 1024;
+const MAX_RESULTS: usize = 1024;
 
 pub struct Percentiles {
     /// Makes the keys, the value, and then the folds' arguments and filters.
@@ -68,7 +68,7 @@ impl Percentiles {
         let layout = first.order_by[0].expr.ty().layout();
         if others.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
             || !matches!(layout, Layout::I32 | Layout::I64 | Layout::F64)
-            || node.estimated_rows * calls.len() as f64 > (MOST_RESULTS * setup.sites / 2).max(MOST_RESULTS) as f64
+            || node.estimated_rows * calls.len() as f64 > (MAX_RESULTS * setup.sites / 2).max(MAX_RESULTS) as f64
         {
             return Ok(None);
         }
@@ -116,7 +116,7 @@ impl Percentiles {
         let mut spooled: Vec<ArrayRef> = vec![Arc::new(Int32Array::from(groups))];
         spooled.extend_from_slice(&rows.columns()[self.keys..]);
         gathered.rows.push(Batch::new(spooled, rows.rows()))?;
-        if gathered.counts.len() * self.calls.len() > MOST_RESULTS || !gathered.table.may_keep(2)? {
+        if gathered.counts.len() * self.calls.len() > MAX_RESULTS || !gathered.table.may_keep(2)? {
             gathered.has_overflowed = true;
             gathered.table.must_keep()?;
         }
@@ -186,9 +186,9 @@ fn over_projection(
     like(Operator::Aggregate { keys: keys.to_vec(), aggregates, partial: false }, vec![input], node.columns.clone())
 }
 
-/// Numbers that order as the values do, and that [`of_ordinals`] turns back. Unlike lanes, they tell -0 from 0.
+/// Numbers that order as the values do, and that [`of_ordinals`] turns back. Unlike key words, they tell -0 from 0.
 fn ordinals(values: &ArrayRef) -> ScalarBuffer<i64> {
-    let Some(floats) = values.as_primitive_opt::<Float64Type>() else { return lanes(values).remove(0) };
+    let Some(floats) = values.as_primitive_opt::<Float64Type>() else { return key_words(values).remove(0) };
     let ordinal = |&float: &f64| flip_negative(if float.is_nan() { f64::NAN } else { float }.to_bits() as i64);
     floats.values().iter().map(ordinal).collect::<Vec<_>>().into()
 }

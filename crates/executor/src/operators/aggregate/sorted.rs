@@ -20,13 +20,13 @@ use super::holistic::{HolisticAggregate, Summary};
 use super::table::Call;
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
-use crate::operators::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
+use crate::operators::sort::external::{MIN_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::{self, no_rows};
 use crate::rowset::key::Order;
 use crate::rowset::projection::Projection;
-use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
+use crate::rowset::tape::{MIN_TAPE_BYTES, Partitioning, Splitter, Tape};
 
-pub const LEAST_BYTES_PER_SORT: usize = LEAST_MERGE_BYTES + LEAST_TAPE_BYTES;
+pub const MIN_BYTES_PER_SORT: usize = MIN_MERGE_BYTES + MIN_TAPE_BYTES;
 
 struct Stream {
     /// What it is sorted by, after the group's keys.

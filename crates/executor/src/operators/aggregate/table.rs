@@ -21,13 +21,13 @@ use crate::operator::Setup;
 use crate::rowset::{block, may_hold};
 
 /// What a table may hold even if it is lent nothing.
-pub const LEAST_TABLE_BYTES: usize = 384 << 10;
+pub const MIN_TABLE_BYTES: usize = 384 << 10;
 /// Text offsets have 31 bits, and a table this large has long since left the cache.
-const MOST_TABLE_BYTES: usize = 256 << 20;
+const MAX_TABLE_BYTES: usize = 256 << 20;
 
 /// Keys are no longer coded after a table that had this many groups, and in some key a string for every few of them.
-const LEAST_UNCODED_GROUPS: usize = 256;
-const MOST_GROUPS_PER_STRING: usize = 4;
+const MIN_UNCODED_GROUPS: usize = 256;
+const MAX_GROUPS_PER_STRING: usize = 4;
 
 /// An aggregate, and where its inputs are in a batch.
 #[derive(Clone, Copy)]
@@ -101,7 +101,7 @@ impl Table {
             ids: Vec::new(),
             memory: setup.memory.clone(),
             reservation: setup.memory.reservation(),
-            floor: LEAST_TABLE_BYTES,
+            floor: MIN_TABLE_BYTES,
             is_short_of_memory: false,
         })
     }
@@ -172,7 +172,7 @@ impl Table {
         let bytes = self.held_bytes();
         // Draining a single group frees nothing for long.
         let floor = if self.groups() <= 1 { bytes } else { self.floor };
-        let fits = bytes <= floor || bytes <= MOST_TABLE_BYTES.min(self.memory.share() / sharers);
+        let fits = bytes <= floor || bytes <= MAX_TABLE_BYTES.min(self.memory.share() / sharers);
         self.is_short_of_memory = !(fits && may_hold(&mut self.reservation, bytes, floor)?);
         Ok(!self.is_short_of_memory)
     }
@@ -195,7 +195,7 @@ impl Table {
         let (chunks, has_distinct_strings) = match &mut self.key_rows {
             Some(key_rows) => (key_rows.finish(), true),
             None => {
-                let has_distinct_strings = self.groups.most_strings() * MOST_GROUPS_PER_STRING >= groups;
+                let has_distinct_strings = self.groups.most_strings() * MAX_GROUPS_PER_STRING >= groups;
                 let mut keys = self.groups.finish()?;
                 self.original_keys.iter().zip(originals).for_each(|(&key, original)| keys[key] = Some(original));
                 (vec![Batch::new(keys.into_iter().flatten().collect(), groups)], has_distinct_strings)
@@ -203,7 +203,7 @@ impl Table {
         };
         let expected = if self.is_short_of_memory { groups / 2 } else { groups };
         let leaves_keys_uncoded =
-            has_distinct_strings && groups >= LEAST_UNCODED_GROUPS && self.rules.try_fire(Rule::UncodedGroupKeys);
+            has_distinct_strings && groups >= MIN_UNCODED_GROUPS && self.rules.try_fire(Rule::UncodedGroupKeys);
         self.groups.expected = expected;
         self.key_rows = leaves_keys_uncoded.then(|| KeyRows::expecting(expected));
 

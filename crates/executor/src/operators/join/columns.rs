@@ -11,7 +11,7 @@ use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::batch::{concat, flat_bytes};
 use model::copying::{look_up, take, take_nulls};
 use model::dictionary::{DictionaryValues, TextDictionary};
-use model::vocabulary::{MOST_WORDS, Vocabulary};
+use model::vocabulary::{MAX_WORDS, Vocabulary};
 use model::{Layout, Result};
 
 use super::keys::{Extent, widened};
@@ -19,7 +19,7 @@ use crate::rowset::block::{longest_string, offsets, widest_value};
 use crate::rowset::interner::Interner;
 use crate::rowset::key::as_bytes;
 
-const MOST_VALUES_BYTES: usize = 256 << 10;
+const MAX_VALUES_BYTES: usize = 256 << 10;
 /// With fewer rows, integers are in the cache as they are.
 const FEW_ROWS: usize = 8192;
 
@@ -229,15 +229,15 @@ impl Codes {
 
 fn number_strings(column: &ArrayRef) -> Option<(Vec<u16>, Meaning)> {
     let strings = as_bytes(column);
-    let most = MOST_WORDS.min(column.len() / 2);
+    let most = MAX_WORDS.min(column.len() / 2);
     let mut interner = Interner::default();
     let mut codes = Vec::new();
     // The interner copies what is new, and nothing has been reserved for that.
-    let step = MOST_VALUES_BYTES / longest_string(strings.value_offsets()).clamp(256, MOST_VALUES_BYTES);
+    let step = MAX_VALUES_BYTES / longest_string(strings.value_offsets()).clamp(256, MAX_VALUES_BYTES);
     for first in (0..strings.len()).step_by(step) {
         let numbered = interner.intern_all(&strings.slice(first, step.min(strings.len() - first)));
         codes.extend(numbered.into_iter().map(|code| (code as u16).saturating_sub(1)));
-        if interner.codes() > most + 1 || interner.held_bytes() > MOST_VALUES_BYTES {
+        if interner.codes() > most + 1 || interner.held_bytes() > MAX_VALUES_BYTES {
             return None;
         }
     }

@@ -28,7 +28,7 @@ use crate::rowset::spool::SpoolWriter;
 use crate::worker::site::SiteContext;
 
 /// No filter is larger than this, or than this part of its query's share of memory.
-const MOST_BYTES: usize = 32 << 20;
+const MAX_BYTES: usize = 32 << 20;
 const SHARE_PER_FILTER: usize = 3;
 /// A filter may be enlarged to this size even if the broker has nothing to lend.
 const ASSURED_BYTES: usize = 32 << 10;
@@ -119,17 +119,17 @@ impl FilterCollector {
         let is_too_small = if plan.is_negated { !filter.is_exact() } else { filter.is_saturated() };
         if let Some(enlargement) = plan.enlargement.filter(|_| is_too_small) {
             let overflow = overflow.into_spool();
-            let mut census = Census {
+            let mut sizing = FilterSizing {
                 members: overflow.rows() as u64 + finished.kept.iter().map(KeptMembers::count).sum::<u64>(),
                 bytes: reserve_up_to(most_bytes(&enlargement, &memory), &mut held)?,
             };
             if let Some((motion, _)) = enlargement.exchanges {
-                census = census.unite(local, motion).await?;
+                sizing = sizing.unite(local, motion).await?;
             }
             let large = if plan.is_negated {
-                LargeFilterBuilder::exact(&filter, census.bytes)
+                LargeFilterBuilder::exact(&filter, sizing.bytes)
             } else {
-                LargeFilterBuilder::new(&filter, census.members, census.bytes)
+                LargeFilterBuilder::new(&filter, sizing.members, sizing.bytes)
             };
             if let Some(mut large) = large {
                 local.context.rules.record(Rule::LargeKeyFilter);
@@ -186,7 +186,7 @@ impl ReadyFilter {
 }
 
 fn most_bytes(enlargement: &Enlargement, memory: &Account) -> usize {
-    let affordable = (memory.share() / SHARE_PER_FILTER).min(MOST_BYTES);
+    let affordable = (memory.share() / SHARE_PER_FILTER).min(MAX_BYTES);
     affordable.min(enlargement.most_bytes as usize).max(ASSURED_BYTES)
 }
 
@@ -201,27 +201,27 @@ fn reserve_up_to(most: usize, held: &mut Reservation) -> Result<usize> {
 }
 
 /// What the size of a large filter is chosen by.
-struct Census {
+struct FilterSizing {
     members: u64,
     /// What each site can hold.
     bytes: usize,
 }
 
-impl Census {
+impl FilterSizing {
     async fn unite(mut self, local: &SiteContext, motion: MotionId) -> Result<Self> {
-        let encode = |census: &Census| {
-            let numbers = Int64Array::from(vec![census.members as i64, census.bytes as i64]);
+        let encode = |sizing: &FilterSizing| {
+            let numbers = Int64Array::from(vec![sizing.members as i64, sizing.bytes as i64]);
             std::iter::once(Ok(Batch::new(vec![Arc::new(numbers)], 2)))
         };
-        let absorb = |census: &mut Census, leg: Leg, batch: &Batch| {
+        let absorb = |sizing: &mut FilterSizing, leg: Leg, batch: &Batch| {
             let &[members, bytes] = &batch.column(0).as_primitive::<Int64Type>().values()[..] else {
-                return Err(SqlError::internal("the census of a run-time filter is garbled"));
+                return Err(SqlError::internal("the sizing of a run-time filter is garbled"));
             };
-            census.members = members as u64 + if leg == Leg::First { census.members } else { 0 };
-            census.bytes = census.bytes.min(bytes as usize);
+            sizing.members = members as u64 + if leg == Leg::First { sizing.members } else { 0 };
+            sizing.bytes = sizing.bytes.min(bytes as usize);
             Ok(())
         };
-        all_reduce(local, motion, &mut self, |census| Box::new(encode(census)), absorb).await?;
+        all_reduce(local, motion, &mut self, |sizing| Box::new(encode(sizing)), absorb).await?;
         Ok(self)
     }
 }

@@ -24,11 +24,11 @@ pub const BUFFER_BYTES: usize = 512 << 10;
 const PIECE_BYTES: usize = 24 << 10;
 /// A table of this size stays in a core's own cache while it is built and probed.
 const CACHED_TABLE_BYTES: usize = 512 << 10;
-const FEWEST_PARTITIONS: usize = 16;
+const MIN_PARTITIONS: usize = 16;
 
 /// How many partitions to split a build side into, whose one table would take so many bytes. It is a power of two.
 pub fn fan_out(table_bytes: usize) -> usize {
-    (table_bytes / CACHED_TABLE_BYTES).clamp(FEWEST_PARTITIONS, PARTITIONS).next_power_of_two()
+    (table_bytes / CACHED_TABLE_BYTES).clamp(MIN_PARTITIONS, PARTITIONS).next_power_of_two()
 }
 
 pub struct Partitions {

@@ -10,7 +10,7 @@ use arrow::array::{Array, ArrayRef, UInt32Array, new_empty_array};
 use memory::Reservation;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
-use model::vocabulary::MOST_WORDS;
+use model::vocabulary::MAX_WORDS;
 use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
@@ -25,7 +25,7 @@ use crate::rowset::block::offsets;
 use crate::rowset::spool::compact;
 
 /// Even one collision of hashes is rare, so a fault in the hash must be what needs more tries than this.
-const MOST_SEEDS: usize = 32;
+const MAX_SEEDS: usize = 32;
 
 /// A table that will be probed this many times for each of its rows is worth laying out for that.
 const OFTEN: f64 = 3.0;
@@ -84,7 +84,7 @@ fn indexed_span(coding: &Coding, spec: &JoinSpec) -> u64 {
 
 impl BuildRows {
     /// Row numbers and text offsets are 32 bits wide, so more than this is spilled however much memory there is.
-    const MOST_BYTES: usize = 1 << 30;
+    const MAX_BYTES: usize = 1 << 30;
 
     pub fn new(spec: &JoinSpec) -> Self {
         let extents = spec.build.key_layouts().map(|layout| keys::is_integer(layout).then_some(Extent::EMPTY));
@@ -134,7 +134,7 @@ impl BuildRows {
     /// Asks for [`Self::table_bytes`].
     pub fn try_reserve(&self, spec: &JoinSpec, held: &mut Reservation) -> bool {
         let bytes = self.table_bytes(spec);
-        bytes <= Self::MOST_BYTES && held.try_resize(bytes)
+        bytes <= Self::MAX_BYTES && held.try_resize(bytes)
     }
 
     /// Keeps one row for each key.
@@ -151,7 +151,7 @@ impl BuildRows {
         let mut coding = Coding::choose(&self.extents, &spec.nulls_equal);
         let whole = Batch::new(concatenate(self.batches, self.columns, spec)?, self.rows);
         let keys = spec.build.keys_of(&whole);
-        for _ in 0..MOST_SEEDS {
+        for _ in 0..MAX_SEEDS {
             let (index, group_of, groups) =
                 Index::build(indexed_span(&coding, spec), self.rows, |first, count, codes| {
                     let keys: Vec<_> = keys.iter().map(|key| key.slice(first, count)).collect();
@@ -204,7 +204,7 @@ impl BuildRows {
             .map(|(column, is_varied)| BuildColumn::new(column, is_read_often, is_varied))
             .collect();
         for (column, is_varied) in columns.iter().zip(&spec.is_varied) {
-            is_varied.fetch_or(rows > 2 * MOST_WORDS && matches!(column, BuildColumn::Text { .. }), Relaxed);
+            is_varied.fetch_or(rows > 2 * MAX_WORDS && matches!(column, BuildColumn::Text { .. }), Relaxed);
         }
         // Gaps repeat a row, which must not be a long one. Each column is held twice while it is put in order.
         if is_read_often

@@ -25,7 +25,7 @@ use crate::stream::Messages;
 use crate::worker::site::SiteContext;
 
 /// If each sender is expected to have more rows than this, none is likely to hand over, and asking would be a waste.
-const MOST_EXPECTED_ROWS: f64 = 100_000.0;
+const MAX_EXPECTED_ROWS: f64 = 100_000.0;
 /// A member hands over no more than this part of a motion's buffer. More would cost more to copy again than its messages do.
 const BUFFER_PER_HANDOVER: usize = 8;
 
@@ -46,7 +46,7 @@ impl Collectors {
             motion.senders == Gang::All && !matches!(motion.routing, Routing::Gather { .. } | Routing::RoundRobin);
         // Rows that are handed over wait for the slowest member, and are mixed with the others' rows.
         let may_wait = local.unhurried_motions.contains(&node.id) && !local.loading.contains(&node.id);
-        let may_be_small = node.inputs[0].estimated_rows <= MOST_EXPECTED_ROWS * f64::from(grid.segments());
+        let may_be_small = node.inputs[0].estimated_rows <= MAX_EXPECTED_ROWS * f64::from(grid.segments());
         let is_used = grid.has_relays() && is_all_to_all && may_wait && may_be_small;
         (is_used && local.context.rules.try_fire(Rule::MotionCollectors)).then_some(Self {
             grid,

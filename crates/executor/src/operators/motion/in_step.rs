@@ -14,9 +14,9 @@ use futures::FutureExt;
 use interconnect::MotionReceiver;
 use model::{Batch, Result};
 
-const PATIENCE: Duration = Duration::from_millis(100);
+const TIMEOUT: Duration = Duration::from_millis(100);
 /// Behind a relay is a whole row of senders, and the slowest of them all sets the pace.
-const RELAYED_PATIENCE: Duration = Duration::from_millis(1000);
+const RELAYED_TIMEOUT: Duration = Duration::from_millis(1000);
 /// The receiver gives up on order once its timed-out waits add up to more than this many timeouts plus a quarter of the
 /// load's elapsed time.
 const SPARE_WAITS: u32 = 5;
@@ -25,7 +25,7 @@ pub struct InStep {
     receiver: MotionReceiver,
     /// The senders whose streams have not ended.
     senders: Vec<Sender>,
-    patience: Duration,
+    timeout: Duration,
     began: Instant,
     wasted: Duration,
     has_waited_in_vain: bool,
@@ -46,7 +46,7 @@ impl InStep {
         Self {
             receiver,
             senders,
-            patience: if is_relayed { RELAYED_PATIENCE } else { PATIENCE },
+            timeout: if is_relayed { RELAYED_TIMEOUT } else { TIMEOUT },
             began: Instant::now(),
             wasted: Duration::ZERO,
             has_waited_in_vain: false,
@@ -65,8 +65,8 @@ impl InStep {
             self.senders[sender].is_silent = false;
             // However long all the senders pause together, as for a slow client, it counts as one wait.
             if std::mem::take(&mut self.has_waited_in_vain) {
-                self.wasted += self.patience;
-                self.has_given_up = self.wasted > self.patience * SPARE_WAITS + self.began.elapsed() / 4;
+                self.wasted += self.timeout;
+                self.has_given_up = self.wasted > self.timeout * SPARE_WAITS + self.began.elapsed() / 4;
             }
             return Ok(Some(batch));
         }
@@ -80,7 +80,7 @@ impl InStep {
         }
         let (i, last) =
             self.senders.iter().enumerate().min_by_key(|(_, sender)| (sender.is_silent, sender.messages))?;
-        if let Ok(message) = tokio::time::timeout(self.patience, self.receiver.next_from(last.position)).await {
+        if let Ok(message) = tokio::time::timeout(self.timeout, self.receiver.next_from(last.position)).await {
             return Some((i, message));
         }
         self.senders.iter_mut().for_each(|sender| sender.is_silent = true);

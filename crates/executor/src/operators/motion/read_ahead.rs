@@ -15,19 +15,19 @@ use crate::stream::{self, Rows};
 use crate::worker::scheduler::Spawner;
 
 /// About two blocks of wide rows.
-const MOST_BYTES: usize = 8 << 20;
+const MAX_BYTES: usize = 8 << 20;
 
 pub fn read_ahead(rows: Rows, tasks: Spawner, memory: Account) -> Rows {
     stream::generate(|output| async move {
         let (sender, mut waiting) = mpsc::unbounded_channel();
         let reader = tasks.spawn(async move {
             let mut rows = stream::sharing_state(rows);
-            let room = Arc::new(Semaphore::new(MOST_BYTES));
+            let room = Arc::new(Semaphore::new(MAX_BYTES));
             while let Some(batch) = rows.try_next().await? {
-                let bytes = batch.flat_bytes().clamp(1, MOST_BYTES);
+                let bytes = batch.flat_bytes().clamp(1, MAX_BYTES);
                 let mut borrowed = memory.reservation();
                 let is_lent = !borrowed.should_yield() && borrowed.try_resize(bytes);
-                let place = room.clone().acquire_many_owned(if is_lent { bytes } else { MOST_BYTES } as u32).await;
+                let place = room.clone().acquire_many_owned(if is_lent { bytes } else { MAX_BYTES } as u32).await;
                 if sender.send((batch, borrowed, place)).is_err() {
                     break;
                 }

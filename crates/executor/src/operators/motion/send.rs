@@ -33,7 +33,7 @@ use crate::worker::site::SiteContext;
 const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 /// A message with fewer rows is sent as if it were unsorted, since its receiver would pay more for its short runs than
 /// for sorting it again with others.
-const LEAST_PARTITIONED_ROWS: usize = 1024;
+const MIN_PARTITIONED_ROWS: usize = 1024;
 /// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
@@ -46,14 +46,14 @@ const FEW_PARSERS_MESSAGE_ROWS: usize = 2048;
 /// else.
 const ROUND_ROBIN_IN_FLIGHT: usize = 4;
 /// How long a gather lets rows collect, so that a client sees a slow query's rows as they are found.
-const GATHER_PATIENCE: Duration = Duration::from_millis(20);
+const GATHER_TIMEOUT: Duration = Duration::from_millis(20);
 /// How often a motion that takes long looks whether its receivers have all hung up.
 const WATCH_INTERVAL: Duration = Duration::from_millis(100);
 /// The same for a motion whose receivers seldom hang up. Its first look costs a message to each of them.
 const UNHURRIED_WATCH_INTERVAL: Duration = Duration::from_secs(3);
 /// So it puts that look off until its query has had this much of a worker's time here, or for that long.
 const WORK_WORTH_STOPPING: Duration = Duration::from_secs(1);
-const LONGEST_SILENCE: Duration = Duration::from_secs(30);
+const MAX_SILENCE: Duration = Duration::from_secs(30);
 
 /// What a site's workers share.
 struct Outlet {
@@ -194,7 +194,7 @@ async fn send_leg(
         shape: MessageShape {
             most_rows: MESSAGE_ROWS,
             partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
-            least_partitioned_rows: if local.tuning.force_spill { 2 } else { LEAST_PARTITIONED_ROWS },
+            least_partitioned_rows: if local.tuning.force_spill { 2 } else { MIN_PARTITIONED_ROWS },
         },
         is_hurried_gather: is_gather && !is_bulk_gather,
         is_broadcast: matches!(motion.routing, Routing::Broadcast),
@@ -261,9 +261,7 @@ impl Outlet {
         let worked_before = tasks.time_worked();
         tokio::time::sleep(interval).await;
         // On a busy cluster every motion takes long, but mostly by waiting, and then there is little to be saved.
-        while is_unhurried
-            && tasks.time_worked() - worked_before < WORK_WORTH_STOPPING
-            && began.elapsed() < LONGEST_SILENCE
+        while is_unhurried && tasks.time_worked() - worked_before < WORK_WORTH_STOPPING && began.elapsed() < MAX_SILENCE
         {
             tokio::time::sleep(interval).await;
         }
@@ -419,7 +417,7 @@ impl Outlet {
                     turn = (turn + 1) % self.receivers;
                 }
             } else if self.is_hurried_gather {
-                due.get_or_insert_with(|| Instant::now() + GATHER_PATIENCE);
+                due.get_or_insert_with(|| Instant::now() + GATHER_TIMEOUT);
             }
         }
         under_way.try_collect::<()>().await?;

@@ -30,7 +30,7 @@ use crate::rowset::spool::{Spool, SpoolWriter};
 
 /// Several pieces for each segment even out their differences, keep its workers busy, and are sorted in cache.
 const PIECES_PER_SEGMENT: usize = 32;
-const MOST_PIECES: usize = 2048;
+const MAX_PIECES: usize = 2048;
 const SAMPLE_ROWS_PER_PIECE: usize = 12;
 
 /// The least memory with which these operators can finish: the samples, and a batch with its keys.
@@ -78,7 +78,7 @@ impl HeldRows {
             Err(_) => to_keys_and_outputs.add(&(*column).into()).map(Output::Passed),
         };
         let outputs = node.columns.iter().map(output).collect::<Result<_>>()?;
-        let most_pieces = MOST_PIECES.min(PIECES_PER_SEGMENT * setup.sites);
+        let most_pieces = MAX_PIECES.min(PIECES_PER_SEGMENT * setup.sites);
         let sample = Sample::new((SAMPLE_ROWS_PER_PIECE * most_pieces).div_ceil(setup.sites));
         let least_piece_rows = ranges.least_piece_rows as usize;
         Ok(Arc::new(Self {
@@ -162,9 +162,9 @@ impl Writer for HoldingWriter {
     fn push(&mut self, batch: Batch) -> Result<()> {
         {
             let (sample, reservation) = &mut *self.held.sample.lock();
-            let drawn = sample.draw(&batch);
-            if !drawn.is_empty() {
-                self.held.to_keys.apply_in_pieces(batch.take(&drawn)?, |keys| sample.add(&keys))?;
+            let picked = sample.pick(&batch);
+            if !picked.is_empty() {
+                self.held.to_keys.apply_in_pieces(batch.take(&picked)?, |keys| sample.add(&keys))?;
                 sample.thin()?;
                 reservation.require(sample.bytes())?;
             }

@@ -1,6 +1,6 @@
 //! A uniform sample of one segment's keys, of bounded size, taken without knowing how many rows will come.
 //!
-//! One row is drawn from each run of `stride` rows. When the sample is full, one of each two is dropped and the stride
+//! One row is picked from each run of `stride` rows. When the sample is full, one of each two is dropped and the stride
 //! doubles. The draws are pseudo-random, so that data with a period cannot hide from them.
 
 use std::sync::Arc;
@@ -12,9 +12,9 @@ use crate::rowset::block::Widths;
 use crate::rowset::mix;
 
 /// Strings are cut to this length. A splitter need not be the key of any row, so that costs only evenness.
-const LONGEST_KEY_BYTES: usize = 128;
+const MAX_KEY_BYTES: usize = 128;
 /// No row is more than this many times as wide as the width that is reported. The widest may all lie at the pieces' edges.
-const WIDEST_PER_REPORTED: usize = 4;
+const MAX_PER_REPORTED: usize = 4;
 
 pub struct Sample {
     /// It holds between this many rows and twice as many, once it has been offered enough.
@@ -33,14 +33,14 @@ impl Sample {
     }
 
     /// Counts a batch, and returns the rows whose keys are to be [added](Self::add).
-    pub fn draw(&mut self, batch: &Batch) -> UInt32Array {
+    pub fn pick(&mut self, batch: &Batch) -> UInt32Array {
         let offered = self.offered_rows..self.offered_rows + batch.rows();
         self.offered_rows = offered.end;
         self.offered_bytes += batch.flat_bytes();
         self.widest_row = self.widest_row.max(Widths::of(batch.columns()).widest(batch.rows()));
         let runs = offered.start / self.stride..offered.end.div_ceil(self.stride);
-        let drawn = runs.map(|run| run * self.stride + mix(run as u64) as usize % self.stride);
-        drawn.filter(|row| offered.contains(row)).map(|row| (row - offered.start) as u32).collect()
+        let picked = runs.map(|run| run * self.stride + mix(run as u64) as usize % self.stride);
+        picked.filter(|row| offered.contains(row)).map(|row| (row - offered.start) as u32).collect()
     }
 
     pub fn add(&mut self, keys: &Batch) -> Result<()> {
@@ -72,7 +72,7 @@ impl Sample {
         }
         let rows = std::mem::take(&mut self.rows);
         let mut columns = Batch::concat(&std::mem::take(&mut self.keys))?.into_columns();
-        let width = (self.offered_bytes / self.offered_rows).max(self.widest_row / WIDEST_PER_REPORTED);
+        let width = (self.offered_bytes / self.offered_rows).max(self.widest_row / MAX_PER_REPORTED);
         for number in [self.stride, width] {
             columns.push(Arc::new(Int64Array::from_value(number as i64, rows)));
         }
@@ -84,12 +84,12 @@ fn shortened(column: &ArrayRef) -> ArrayRef {
     match Layout::of(column) {
         Layout::Text => {
             let texts = column.as_string::<i32>().iter();
-            let prefixes = texts.map(|text| text.map(|text| &text[..text.floor_char_boundary(LONGEST_KEY_BYTES)]));
+            let prefixes = texts.map(|text| text.map(|text| &text[..text.floor_char_boundary(MAX_KEY_BYTES)]));
             Arc::new(prefixes.collect::<StringArray>())
         }
         Layout::Bytes => {
             let strings = column.as_binary::<i32>().iter();
-            let prefixes = strings.map(|bytes| bytes.map(|bytes| &bytes[..bytes.len().min(LONGEST_KEY_BYTES)]));
+            let prefixes = strings.map(|bytes| bytes.map(|bytes| &bytes[..bytes.len().min(MAX_KEY_BYTES)]));
             Arc::new(prefixes.collect::<BinaryArray>())
         }
         Layout::Numeric => {

@@ -248,8 +248,8 @@ struct Search {
 fn keep_equal(searches: &mut Vec<Search>, splitters: &Key, rows: &Key, order: Order) {
     match (splitters, rows) {
         (
-            Key { values: KeyValues::Lanes(splitters), nulls: None },
-            Key { values: KeyValues::Lanes(rows), nulls: None },
+            Key { values: KeyValues::KeyWords(splitters), nulls: None },
+            Key { values: KeyValues::KeyWords(rows), nulls: None },
         ) => {
             for (splitters, rows) in splitters.iter().zip(rows) {
                 searches.retain(|search| splitters[search.after as usize] == rows[search.row as usize]);

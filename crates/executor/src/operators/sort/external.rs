@@ -22,11 +22,11 @@ use crate::rowset::key::{Key, Order};
 use crate::rowset::may_hold;
 
 /// What a sorter gathers, with its scratch space, even if it is lent nothing.
-pub const LEAST_RUN_BYTES: usize = 384 << 10;
+pub const MIN_RUN_BYTES: usize = 384 << 10;
 /// Longer runs would fall out of cache, and keep other queries waiting for the thread.
-const MOST_RUN_BYTES: usize = 24 << 20;
-pub const LEAST_MERGE_BYTES: usize = 768 << 10;
-const MOST_FAN_IN: usize = 128;
+const MAX_RUN_BYTES: usize = 24 << 20;
+pub const MIN_MERGE_BYTES: usize = 768 << 10;
+const MAX_FAN_IN: usize = 128;
 
 pub struct Sorter {
     order: Vec<Order>,
@@ -167,9 +167,8 @@ impl Sorter {
     }
 
     fn may_hold_gathered(&mut self) -> Result<bool> {
-        let fits =
-            self.bytes <= LEAST_RUN_BYTES || self.bytes <= MOST_RUN_BYTES.min(self.memory.share() / self.sharers);
-        Ok(fits && may_hold(&mut self.reservation, self.bytes, LEAST_RUN_BYTES)?)
+        let fits = self.bytes <= MIN_RUN_BYTES || self.bytes <= MAX_RUN_BYTES.min(self.memory.share() / self.sharers);
+        Ok(fits && may_hold(&mut self.reservation, self.bytes, MIN_RUN_BYTES)?)
     }
 
     fn sort_gathered(&mut self, grouping_keys: usize) -> Result<Option<MemoryRun>> {
@@ -320,7 +319,7 @@ impl Sorted {
         }
         let rows = match &mut self.source {
             SortedRows::Waiting => return self.start_merge(),
-            SortedRows::Memory(_) if self.reservation.size() > LEAST_MERGE_BYTES && self.reservation.should_yield() => {
+            SortedRows::Memory(_) if self.reservation.size() > MIN_MERGE_BYTES && self.reservation.should_yield() => {
                 return self.yield_memory();
             }
             SortedRows::Memory(run) => run.next(2 * BLOCK_BYTES)?,
@@ -366,14 +365,12 @@ impl Sorted {
         }
         // Besides a block of each run with its keys, a merge holds the slices that it is sorting.
         let mut bytes = 6 * BLOCK_BYTES;
-        let room = LEAST_MERGE_BYTES.max(self.memory.share() / self.sharers);
+        let room = MIN_MERGE_BYTES.max(self.memory.share() / self.sharers);
         let mut readers = Vec::new();
         while let Some(Run { file, extent }) = self.runs.front() {
             bytes += extent.largest_block * 3 / 2;
-            let floor = if readers.len() < 2 { bytes } else { LEAST_MERGE_BYTES };
-            if readers.len() == MOST_FAN_IN
-                || bytes > room.max(floor)
-                || !may_hold(&mut self.reservation, bytes, floor)?
+            let floor = if readers.len() < 2 { bytes } else { MIN_MERGE_BYTES };
+            if readers.len() == MAX_FAN_IN || bytes > room.max(floor) || !may_hold(&mut self.reservation, bytes, floor)?
             {
                 break;
             }

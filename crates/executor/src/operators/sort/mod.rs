@@ -17,7 +17,7 @@ use model::{Batch, Result, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator};
 
-use self::external::{LEAST_MERGE_BYTES, LEAST_RUN_BYTES};
+use self::external::{MIN_MERGE_BYTES, MIN_RUN_BYTES};
 pub use self::external::{Sorted, Sorter};
 pub use self::merge::{MergeStep, Merger};
 pub(crate) use self::permutation::sorted_positions;
@@ -36,7 +36,7 @@ pub fn sort(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
 
 /// Returns the least memory, in bytes, with which a sort can finish by spilling.
 pub fn minimum_memory(_node: &Node) -> usize {
-    LEAST_MERGE_BYTES.max(3 * LEAST_RUN_BYTES)
+    MIN_MERGE_BYTES.max(3 * MIN_RUN_BYTES)
 }
 
 struct Sort {

@@ -1,6 +1,6 @@
 //! Finds the order of rows in memory, without ever comparing two rows.
 //!
-//! Each key becomes a number of as few bits as its range here needs: a lane less its least value, or what
+//! Each key becomes a number of as few bits as its range here needs: a key word less its least value, or what
 //! [`strings`] makes of a string. Those bits are laid end to end, and cut into *digits* that leave room in a
 //! 64-bit word for the row's position. The words are sorted by the first digit. Only rows that tie go on to the
 //! next, so most sorts end after one digit and never look at their later keys.
@@ -25,7 +25,7 @@ use crate::rowset::key::{
 use crate::rowset::mix;
 
 /// Strings that still tie after so many chunks are ranked.
-const MOST_CHUNKS: usize = 3;
+const MAX_CHUNKS: usize = 3;
 
 /// The memory that [`sorted_positions`] needs for a batch, besides the batch.
 pub fn scratch_bytes(batch: &Batch, order: &[Order]) -> usize {
@@ -71,13 +71,13 @@ pub fn grouped_positions(
             sort.append(&nulls.iter().map(i64::from).collect::<Vec<_>>(), !order.nulls_first);
         }
         match values {
-            KeyValues::Lanes(lanes) => lanes.iter().for_each(|lane| {
-                let lane = fill_nulls(lane, nulls.as_ref(), first_valid(lane, nulls.as_ref()));
-                let (least, greatest) = range_of(&lane);
+            KeyValues::KeyWords(key_words) => key_words.iter().for_each(|key_word| {
+                let key_word = fill_nulls(key_word, nulls.as_ref(), first_valid(key_word, nulls.as_ref()));
+                let (least, greatest) = range_of(&key_word);
                 if bits_for(greatest.abs_diff(least)) > sort.position_bits + 2 && may_hash() {
-                    sort.append(&numbered(&lane), false);
+                    sort.append(&numbered(&key_word), false);
                 } else {
-                    sort.append_within(&lane, (least, greatest), order.descending);
+                    sort.append_within(&key_word, (least, greatest), order.descending);
                 }
             }),
             KeyValues::Bytes(strings) if nulls.is_none() && are_all_equal(&strings) => {}
@@ -89,9 +89,9 @@ pub fn grouped_positions(
 }
 
 /// Numbers the distinct values from 1, in the order in which they first appear.
-fn numbered(lane: &[i64]) -> Vec<i64> {
+fn numbered(key_word: &[i64]) -> Vec<i64> {
     // Open addressing. A slot holds a number, or 0 if it is empty.
-    let mut slots = vec![0u32; (lane.len() + lane.len() / 4 + 1).next_power_of_two()];
+    let mut slots = vec![0u32; (key_word.len() + key_word.len() / 4 + 1).next_power_of_two()];
     let mask = slots.len() - 1;
     let mut values = vec![0];
     let number = |&value: &i64| {
@@ -108,7 +108,7 @@ fn numbered(lane: &[i64]) -> Vec<i64> {
             }
         }
     };
-    lane.iter().map(number).collect()
+    key_word.iter().map(number).collect()
 }
 
 /// The same by a stable comparison sort.
@@ -137,11 +137,11 @@ impl DigitSort {
         Self { words, ties, digits: vec![0; rows], digit_bits: 0, position_bits: bits_for(rows as u64 - 1) }
     }
 
-    fn append(&mut self, lane: &[i64], descending: bool) {
-        self.append_within(lane, range_of(lane), descending);
+    fn append(&mut self, key_word: &[i64], descending: bool) {
+        self.append_within(key_word, range_of(key_word), descending);
     }
 
-    fn append_within(&mut self, lane: &[i64], (least, greatest): (i64, i64), descending: bool) {
+    fn append_within(&mut self, key_word: &[i64], (least, greatest): (i64, i64), descending: bool) {
         let mut bits_left = bits_for(greatest.abs_diff(least));
         // For a descending key, `!value - !greatest` is `greatest - value`.
         let (flip, origin) = if descending { (!0, !greatest) } else { (0, least) };
@@ -149,7 +149,7 @@ impl DigitSort {
             let bits = bits_left.min(u64::BITS - self.position_bits - self.digit_bits);
             bits_left -= bits;
             let mask = (1 << bits) - 1;
-            for (digit, &value) in self.digits.iter_mut().zip(lane) {
+            for (digit, &value) in self.digits.iter_mut().zip(key_word) {
                 *digit = *digit << bits | ((value ^ flip).wrapping_sub(origin) as u64 >> bits_left) & mask;
             }
             self.digit_bits += bits;
@@ -163,12 +163,12 @@ impl DigitSort {
         if !self.ties.is_empty() && strings::are_mostly_distinct(values) && rules.try_fire(Rule::StringPrefixSort) {
             let shared = strings::shared_prefix(values.iter().flatten());
             let longest = longest_string(values.offsets());
-            for start in (shared..longest).step_by(CHUNK_BYTES).take(MOST_CHUNKS) {
+            for start in (shared..longest).step_by(CHUNK_BYTES).take(MAX_CHUNKS) {
                 if !self.ties.is_empty() {
                     self.append(&strings::chunks(values, start), descending);
                 }
             }
-            if longest <= shared + MOST_CHUNKS * CHUNK_BYTES {
+            if longest <= shared + MAX_CHUNKS * CHUNK_BYTES {
                 return;
             }
             self.end_digit();

@@ -10,7 +10,7 @@ const TINY: usize = 16;
 const SMALL: usize = 128;
 const LARGE: usize = 2048;
 /// The counters and the ends of the piles stay in the first two caches.
-const MOST_DIGIT_BITS: u32 = 11;
+const MAX_DIGIT_BITS: u32 = 11;
 
 /// The words must all be different.
 pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
@@ -28,7 +28,7 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
         return;
     }
     let (least, greatest) = words.iter().fold((u64::MAX, 0), |(low, high), &word| (low.min(word), high.max(word)));
-    let digit_bits = (words.len() / 4).ilog2().min(MOST_DIGIT_BITS);
+    let digit_bits = (words.len() / 4).ilog2().min(MAX_DIGIT_BITS);
     let high_shift = bits_for(greatest - least).saturating_sub(digit_bits);
     let shift = if words.len() < LARGE { high_shift } else { high_shift.saturating_sub(digit_bits) };
     scratch.resize(scratch.len().max(words.len()), 0);
@@ -68,7 +68,7 @@ fn sort_by_counting(words: &mut [u64]) {
 
 /// A counting sort by some bits of each word's distance from the least. It keeps the order of those that tie.
 fn distribute(from: &[u64], to: &mut [u64], least: u64, shift: u32, bits: u32) {
-    let mut counters = [0u32; 1 << MOST_DIGIT_BITS];
+    let mut counters = [0u32; 1 << MAX_DIGIT_BITS];
     let mask = ((1 << bits) - 1) & (counters.len() - 1);
     let digit = |word: u64| ((word - least) >> shift) as usize & mask;
     from.iter().for_each(|&word| counters[digit(word)] += 1);

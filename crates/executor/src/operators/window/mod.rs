@@ -27,14 +27,14 @@ use self::function::{Call, Evaluation, Omitted};
 pub use self::pieces::piecewise_window;
 use crate::operator::{Breaker, InParts, Reader, Setup, Writer};
 use crate::operators::by_parts::by_parts;
-use crate::operators::sort::external::{LEAST_MERGE_BYTES, Sorted, Sorter};
+use crate::operators::sort::external::{MIN_MERGE_BYTES, Sorted, Sorter};
 use crate::rowset::block::no_rows;
 use crate::rowset::buckets::{BucketRows, Buckets, Distributor};
 use crate::rowset::columns::ids;
 use crate::rowset::key::Order;
 use crate::rowset::oversize;
 use crate::rowset::projection::Projection;
-use crate::rowset::tape::{LEAST_TAPE_BYTES, Partitioning, Splitter, Tape};
+use crate::rowset::tape::{MIN_TAPE_BYTES, Partitioning, Splitter, Tape};
 
 pub fn window(node: &Node, setup: &Setup) -> Result<Arc<dyn Breaker>> {
     Ok(prepare(node, spec_of(node)?, None, setup)?)
@@ -104,7 +104,7 @@ fn prepare(node: &Node, spec: &plan::Window, first_on_tape: Option<Column>, setu
 
 /// Returns the least memory, in bytes, with which a window operator can finish by spilling.
 pub fn minimum_memory(_node: &Node) -> usize {
-    LEAST_MERGE_BYTES + 4 * LEAST_TAPE_BYTES
+    MIN_MERGE_BYTES + 4 * MIN_TAPE_BYTES
 }
 
 /// The input's columns that are output, or that the window's calls use.

@@ -12,7 +12,7 @@ use crate::syntax::ast;
 use crate::write::assign;
 
 /// As in Greenplum.
-const MOST_PARTITIONS: usize = 32_767;
+const MAX_PARTITIONS: usize = 32_767;
 
 /// One partition of those that an [`Element`] stands for.
 pub(super) struct Planned<'a> {
@@ -23,8 +23,8 @@ pub(super) struct Planned<'a> {
 }
 
 pub(super) fn check_count(partitions: usize) -> Result<()> {
-    let message = || format!("a statement can make at most {MOST_PARTITIONS} partitions");
-    if partitions > MOST_PARTITIONS { Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message())) } else { Ok(()) }
+    let message = || format!("a statement can make at most {MAX_PARTITIONS} partitions");
+    if partitions > MAX_PARTITIONS { Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message())) } else { Ok(()) }
 }
 
 impl Binder<'_> {

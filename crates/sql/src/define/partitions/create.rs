@@ -135,9 +135,9 @@ fn is_distributed_so(table: &Table, written: &DistributedBy) -> bool {
 }
 
 fn partition_key(table: &Table, written: &PartitionKey) -> Result<Vec<ColumnNumber>> {
-    const MOST_COLUMNS: usize = 32;
-    if written.columns.len() > MOST_COLUMNS {
-        return Err(invalid_definition(format!("cannot partition using more than {MOST_COLUMNS} columns")));
+    const MAX_COLUMNS: usize = 32;
+    if written.columns.len() > MAX_COLUMNS {
+        return Err(invalid_definition(format!("cannot partition using more than {MAX_COLUMNS} columns")));
     }
     if written.strategy == Strategy::List && written.columns.len() > 1 {
         return Err(invalid_object("cannot use \"list\" partition strategy with more than one column"));

@@ -26,7 +26,7 @@ use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
 
 /// A piece is cut only between words of the bitmap, so keys with very many rows can make it larger than was meant.
-const MOST_PIECE_BYTES: usize = 2 * BATCH_BYTES;
+const MAX_PIECE_BYTES: usize = 2 * BATCH_BYTES;
 
 /// One segment's part in the broadcast.
 struct Recipient<'a> {
@@ -104,7 +104,7 @@ impl Recipient<'_> {
         if let Some((header, packed)) = survey.pack(spec, meter, &mut held).await?
             && let row_bytes = header.row_bytes(spec)
             && let cuts = packed.cuts(row_bytes, self.local.tuning.motion_buffer_bytes.min(BATCH_BYTES))
-            && cuts.iter().all(|cut| cut.bytes(row_bytes) <= MOST_PIECE_BYTES)
+            && cuts.iter().all(|cut| cut.bytes(row_bytes) <= MAX_PIECE_BYTES)
         {
             drop(survey);
             self.local.context.rules.record(Rule::TableBroadcast);

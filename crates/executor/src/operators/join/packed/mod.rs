@@ -7,14 +7,14 @@
 //! ```text
 //!   rows (7, 'gold') (4, 'gold') (9, 'tin') (7, 'tin')   →   keys     from 4: 1 0 0 1 0 1
 //!                                                            repeats  7
-//!                                                            lane     0 0 1 1        words  gold, tin
+//!                                                            packed column     0 0 1 1        words  gold, tin
 //! ```
 //!
 //! The keys are a bitmap, and the rows lie in the order of their keys, so a key's rank in the bitmap finds its row. Each
-//! column is a *lane* of values of one width. Columns of few words share a lane of bytes, which numbers their combinations,
+//! column is a *packed column* of values of one width. Columns of few words share a packed column of bytes, which numbers their combinations,
 //! so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it in pieces.
 //!
-//! Invariant: there is one row for each bit and one for each repeat, and every lane has a value for each row. A piece is
+//! Invariant: there is one row for each bit and one for each repeat, and every packed column has a value for each row. A piece is
 //! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
 
 mod broadcast;
@@ -51,29 +51,29 @@ pub struct Header {
     pub rows: usize,
     pub repeats: usize,
     /// One for each column of the build side's payload.
-    pub lanes: Vec<LaneFormat>,
+    pub packed_columns: Vec<PackedColumnFormat>,
 }
 
 #[derive(Clone, Debug)]
-pub struct LaneFormat {
-    pub coding: LaneCoding,
+pub struct PackedColumnFormat {
+    pub coding: PackedColumnCoding,
     pub has_nulls: bool,
-    /// An earlier column whose lane it reads, in place of values of its own.
+    /// An earlier column whose packed column it reads, in place of values of its own.
     pub shares: Option<usize>,
 }
 
 #[derive(Clone, Debug)]
-pub enum LaneCoding {
+pub enum PackedColumnCoding {
     /// The values as they are in memory. A boolean takes a byte.
     Verbatim,
     /// Integers as their distances from `least`, none of which is over `most`.
     Distances { least: i64, most: u16 },
-    /// Text as positions among these, which repeat if the lane is shared.
+    /// Text as positions among these, which repeat if the packed column is shared.
     Words(Vec<String>),
 }
 
 #[derive(Default)]
-struct Lane {
+struct PackedColumn {
     values: Vec<u8>,
     /// If the column has NULLs, a byte for each row, which is 0 for those.
     validity: Vec<u8>,
@@ -93,7 +93,7 @@ struct Keys {
 #[derive(Default)]
 struct Packed {
     keys: Keys,
-    lanes: Vec<Lane>,
+    packed_columns: Vec<PackedColumn>,
 }
 
 /// The same, with columns that can be read.
@@ -102,13 +102,13 @@ struct Unpacked {
     columns: Vec<BuildColumn>,
 }
 
-impl LaneFormat {
+impl PackedColumnFormat {
     /// `None` if the values are not codes.
     fn greatest_code(&self) -> Option<usize> {
         match &self.coding {
-            LaneCoding::Verbatim => None,
-            LaneCoding::Distances { most, .. } => Some((*most).into()),
-            LaneCoding::Words(words) => Some(words.len().saturating_sub(1)),
+            PackedColumnCoding::Verbatim => None,
+            PackedColumnCoding::Distances { most, .. } => Some((*most).into()),
+            PackedColumnCoding::Words(words) => Some(words.len().saturating_sub(1)),
         }
     }
 
@@ -121,7 +121,7 @@ impl LaneFormat {
         }
     }
 
-    /// How many of the lane's bytes are sent as one.
+    /// How many of the packed column's bytes are sent as one.
     fn folds(&self) -> usize {
         match self.greatest_code() {
             Some(..=1) => 8,
@@ -132,8 +132,14 @@ impl LaneFormat {
     }
 
     /// `earlier` are the table's columns before this one.
-    fn column(&self, layout: Layout, lane: Lane, rows: usize, earlier: &[BuildColumn]) -> Result<BuildColumn> {
-        let Lane { values, validity } = lane;
+    fn column(
+        &self,
+        layout: Layout,
+        packed_column: PackedColumn,
+        rows: usize,
+        earlier: &[BuildColumn],
+    ) -> Result<BuildColumn> {
+        let PackedColumn { values, validity } = packed_column;
         let width = self.width(layout);
         if values.len() != rows * width || validity.len() != if self.has_nulls { rows } else { 0 } {
             return Err(garbled());
@@ -141,19 +147,21 @@ impl LaneFormat {
         let to_bits = |bytes: &[u8]| BooleanBuffer::collect_bool(rows, |row| bytes[row] != 0);
         let nulls = self.has_nulls.then(|| NullBuffer::new(to_bits(&validity)));
         let meaning = match &self.coding {
-            LaneCoding::Verbatim if layout == Layout::Numeric => {
+            PackedColumnCoding::Verbatim if layout == Layout::Numeric => {
                 let packed = Buffer::from(&values[..]);
                 return Ok(BuildColumn::Plain(model::numeric::column::unpack(packed.typed_data(), nulls.as_ref())));
             }
-            LaneCoding::Verbatim => {
+            PackedColumnCoding::Verbatim => {
                 // The copy is aligned.
                 let values =
                     if layout == Layout::Bool { to_bits(&values).into_inner() } else { Buffer::from(&values[..]) };
                 let data = ArrayData::builder(layout.data_type()).len(rows).add_buffer(values).nulls(nulls).build()?;
                 return Ok(BuildColumn::Plain(make_array(data)));
             }
-            LaneCoding::Distances { least, .. } => Meaning::Above(*least, layout),
-            LaneCoding::Words(words) => Meaning::Text(DictionaryValues::new(&StringArray::from_iter_values(words))),
+            PackedColumnCoding::Distances { least, .. } => Meaning::Above(*least, layout),
+            PackedColumnCoding::Words(words) => {
+                Meaning::Text(DictionaryValues::new(&StringArray::from_iter_values(words)))
+            }
         };
         let codes = match self.shares.map(|shared| earlier.get(shared)) {
             Some(Some(BuildColumn::Narrow { codes: Codes::Bytes(codes), .. })) => Codes::Bytes(codes.clone()),
@@ -184,9 +192,12 @@ impl Header {
         Coding::choose(&[Some(extent)], &[false])
     }
 
-    /// The bytes that a row takes in each lane: those of its value, and of its validity.
+    /// The bytes that a row takes in each packed column: those of its value, and of its validity.
     fn widths<'a>(&'a self, spec: &'a JoinSpec) -> impl Iterator<Item = (usize, usize)> + 'a {
-        self.lanes.iter().zip(&spec.build.layouts).map(|(lane, &layout)| (lane.width(layout), lane.has_nulls.into()))
+        self.packed_columns
+            .iter()
+            .zip(&spec.build.layouts)
+            .map(|(packed_column, &layout)| (packed_column.width(layout), packed_column.has_nulls.into()))
     }
 
     fn row_bytes(&self, spec: &JoinSpec) -> usize {
@@ -195,11 +206,12 @@ impl Header {
 
     /// The most that is held while the whole table is put together.
     fn table_bytes(&self, spec: &JoinSpec) -> usize {
-        let copied_lane = self.widths(spec).map(|(value, _)| value).filter(|&width| width > 1).max().unwrap_or(0);
+        let copied_packed_column =
+            self.widths(spec).map(|(value, _)| value).filter(|&width| width > 1).max().unwrap_or(0);
         let members = if self.repeats == 0 { 0 } else { 2 * size_of::<u32>() };
         // The bitmap, and an index of twice its size.
         let keys = (3 * self.words() + self.repeats) * size_of::<u64>();
-        keys + self.rows * (self.row_bytes(spec) + copied_lane + members)
+        keys + self.rows * (self.row_bytes(spec) + copied_packed_column + members)
     }
 }
 
@@ -233,13 +245,13 @@ struct Cut {
 impl Packed {
     /// An empty one, with room for all of the header's table.
     fn with_room_for(header: &Header, spec: &JoinSpec) -> Self {
-        let lane = |(value, validity)| Lane {
+        let packed_column = |(value, validity)| PackedColumn {
             values: Vec::with_capacity(header.rows * value),
             validity: Vec::with_capacity(header.rows * validity),
         };
         let bits = Vec::with_capacity(header.words());
         let keys = Keys { first_word: 0, bits, repeats: Vec::with_capacity(header.repeats) };
-        Self { keys, lanes: header.widths(spec).map(lane).collect() }
+        Self { keys, packed_columns: header.widths(spec).map(packed_column).collect() }
     }
 
     /// Cuts the table between words of its bitmap, into one or more pieces of about so many bytes.
@@ -269,9 +281,14 @@ impl Packed {
         let keys =
             [&self.keys.bits[words.clone()], &self.keys.repeats[repeats.clone()]].map(ToByteSlice::to_byte_slice);
         let mut parts: Vec<_> = keys.into_iter().map(one_value).collect();
-        for ((lane, format), (value, validity)) in self.lanes.iter().zip(&header.lanes).zip(header.widths(spec)) {
-            parts.push(one_value(&fold(&lane.values[rows.start * value..rows.end * value], format.folds())));
-            parts.push(one_value(&fold(&lane.validity[rows.start * validity..rows.end * validity], VALIDITY_FOLDS)));
+        for ((packed_column, format), (value, validity)) in
+            self.packed_columns.iter().zip(&header.packed_columns).zip(header.widths(spec))
+        {
+            parts.push(one_value(&fold(&packed_column.values[rows.start * value..rows.end * value], format.folds())));
+            parts.push(one_value(&fold(
+                &packed_column.validity[rows.start * validity..rows.end * validity],
+                VALIDITY_FOLDS,
+            )));
         }
         parts
     }
@@ -284,23 +301,27 @@ impl Packed {
         let rows = words(bits)?.map(|word| word.count_ones() as usize).sum::<usize>() + words(repeats)?.len();
         self.keys.bits.extend(words(bits)?);
         self.keys.repeats.extend(words(repeats)?);
-        self.lanes.resize_with(header.lanes.len(), Lane::default);
-        let lanes = self.lanes.iter_mut().zip(&header.lanes).zip(header.widths(spec));
-        for (((lane, format), (value, validity)), parts) in lanes.zip(parts.as_chunks::<2>().0) {
-            unfold(bytes_of(&parts[0])?, format.folds(), rows * value, &mut lane.values)?;
-            unfold(bytes_of(&parts[1])?, VALIDITY_FOLDS, rows * validity, &mut lane.validity)?;
+        self.packed_columns.resize_with(header.packed_columns.len(), PackedColumn::default);
+        let packed_columns = self.packed_columns.iter_mut().zip(&header.packed_columns).zip(header.widths(spec));
+        for (((packed_column, format), (value, validity)), parts) in packed_columns.zip(parts.as_chunks::<2>().0) {
+            unfold(bytes_of(&parts[0])?, format.folds(), rows * value, &mut packed_column.values)?;
+            unfold(bytes_of(&parts[1])?, VALIDITY_FOLDS, rows * validity, &mut packed_column.validity)?;
         }
         Ok(())
     }
 
     fn unpack(self, header: &Header, spec: &JoinSpec) -> Result<Unpacked> {
-        if self.lanes.len() != spec.build.payload_columns() || header.lanes.len() != self.lanes.len() {
+        if self.packed_columns.len() != spec.build.payload_columns()
+            || header.packed_columns.len() != self.packed_columns.len()
+        {
             return Err(garbled());
         }
         let rows = self.keys.rows();
         let mut columns = Vec::new();
-        for ((format, &layout), lane) in header.lanes.iter().zip(&spec.build.layouts).zip(self.lanes) {
-            columns.push(format.column(layout, lane, rows, &columns)?);
+        for ((format, &layout), packed_column) in
+            header.packed_columns.iter().zip(&spec.build.layouts).zip(self.packed_columns)
+        {
+            columns.push(format.column(layout, packed_column, rows, &columns)?);
         }
         Ok(Unpacked { columns, keys: self.keys })
     }
@@ -351,10 +372,12 @@ impl Unpacked {
             Members::Many { starts, rows: (0..header.rows as u32).collect() }
         };
         drop(keys);
-        let bytes_of = |(column, format): (&BuildColumn, &LaneFormat)| {
+        let bytes_of = |(column, format): (&BuildColumn, &PackedColumnFormat)| {
             column.held_bytes() - if format.shares.is_some() { header.rows } else { 0 }
         };
-        held.require(index.bytes() + members.bytes() + columns.iter().zip(&header.lanes).map(bytes_of).sum::<usize>())?;
+        held.require(
+            index.bytes() + members.bytes() + columns.iter().zip(&header.packed_columns).map(bytes_of).sum::<usize>(),
+        )?;
         Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held))
     }
 }

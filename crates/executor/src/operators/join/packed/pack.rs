@@ -11,7 +11,7 @@ use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::{Batch, Layout, Numeric, Result, SqlError, numeric};
 
-use super::{Header, Keys, Lane, LaneCoding, LaneFormat, Packed};
+use super::{Header, Keys, Packed, PackedColumn, PackedColumnCoding, PackedColumnFormat};
 use crate::operator::Writer;
 use crate::operators::join::MINIMUM_BYTES;
 use crate::operators::join::index::Index;
@@ -27,16 +27,16 @@ use crate::stream::Rows;
 use crate::worker::meter::Meter;
 
 /// Text is packed only while it has no more words than this, and none is longer than that.
-const MOST_WORDS: usize = 4096;
-const LONGEST_WORD: usize = 128;
+const MAX_WORDS: usize = 4096;
+const MAX_WORD: usize = 128;
 /// A bitmap with more bits than this for each row would be larger than the rows, unless it is small anyway.
-const MOST_CODES_PER_ROW: u64 = 128;
+const MAX_CODES_PER_ROW: u64 = 128;
 const FEW_CODES: u64 = 1 << 20;
 /// More rows than this wait on disk, so that they leave the query room for the table.
-const MOST_WAITING_BYTES: usize = 12 << 20;
-const MOST_REQUIRED_BYTES: usize = 64 << 20;
+const MAX_WAITING_BYTES: usize = 12 << 20;
+const MAX_REQUIRED_BYTES: usize = 64 << 20;
 /// Rows and groups are numbered in 32 bits.
-const MOST_CODES: u64 = 1 << 31;
+const MAX_CODES: u64 = 1 << 31;
 
 /// A build side's rows, and what has been seen of them.
 pub struct Survey {
@@ -49,7 +49,7 @@ pub struct Survey {
 struct ColumnSurvey {
     has_nulls: bool,
     values: Values,
-    /// What a word's number is multiplied by, in a lane that is shared.
+    /// What a word's number is multiplied by, in a packed column that is shared.
     weight: u16,
     /// How many words its rows have.
     words: usize,
@@ -78,7 +78,7 @@ impl Survey {
         };
         let mut columns: Vec<_> = spec.build.layouts[..spec.build.payload_columns()].iter().map(column).collect();
         let mut keys = Extent::EMPTY;
-        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory).holding_at_most(MOST_WAITING_BYTES);
+        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory).holding_at_most(MAX_WAITING_BYTES);
         let mut words_held = meter.memory.reservation();
         while let Some(batch) = rows.try_next().await? {
             let mut pending = vec![batch];
@@ -111,14 +111,16 @@ impl Survey {
     ) -> Result<Option<(Header, Packed)>> {
         let rows = self.rows.rows();
         let span = if rows == 0 { 0 } else { self.keys.max.abs_diff(self.keys.min).saturating_add(1) };
-        let is_dense = span <= (MOST_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MOST_CODES);
-        let Some(lanes) = self.formats().filter(|_| is_dense && rows as u64 <= MOST_CODES) else { return Ok(None) };
-        let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, lanes };
+        let is_dense = span <= (MAX_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MAX_CODES);
+        let Some(packed_columns) = self.formats().filter(|_| is_dense && rows as u64 <= MAX_CODES) else {
+            return Ok(None);
+        };
+        let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, packed_columns };
         let mut has_room = |header: &Header, repeats: usize| {
             // While the rows are placed, each repeat has a counter too.
             let bytes = header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>());
             // Giving up would cost every segment dearly, so it also asks for memory that would not be lent.
-            held.try_resize(bytes) || bytes <= MOST_REQUIRED_BYTES && held.require(bytes).is_ok()
+            held.try_resize(bytes) || bytes <= MAX_REQUIRED_BYTES && held.require(bytes).is_ok()
         };
         if !has_room(&header, 0) {
             return Ok(None);
@@ -139,33 +141,34 @@ impl Survey {
         keys.repeats.sort_unstable();
         header.rows = keys.rows();
 
-        let lane = |(value, validity)| Lane { values: vec![0; rows * value], validity: vec![0; rows * validity] };
-        let mut lanes: Vec<_> = meter.time(|| header.widths(spec).map(lane).collect());
-        if !lanes.is_empty() {
+        let packed_column =
+            |(value, validity)| PackedColumn { values: vec![0; rows * value], validity: vec![0; rows * validity] };
+        let mut packed_columns: Vec<_> = meter.time(|| header.widths(spec).map(packed_column).collect());
+        if !packed_columns.is_empty() {
             let mut places = Places::new(&keys, &header);
             for batch in self.rows.batches() {
                 meter.turn().await?;
                 meter.time(|| {
                     let batch = batch?;
                     let places = places.of(&batch, spec);
-                    for (number, format) in header.lanes.iter().enumerate() {
+                    for (number, format) in header.packed_columns.iter().enumerate() {
                         let values = batch.column(number);
                         if format.has_nulls {
                             let validity: Vec<_> = (0..values.len()).map(|row| values.is_valid(row).into()).collect();
-                            scatter::<1>(&validity, &places, &mut lanes[number].validity);
+                            scatter::<1>(&validity, &places, &mut packed_columns[number].validity);
                         }
-                        let lane = &mut lanes[format.shares.unwrap_or(number)].values;
-                        self.columns[number].place(values, format, &places, lane);
+                        let packed_column = &mut packed_columns[format.shares.unwrap_or(number)].values;
+                        self.columns[number].place(values, format, &places, packed_column);
                     }
                     Ok::<_, SqlError>(())
                 })?;
             }
         }
-        Ok(Some((header, Packed { keys, lanes })))
+        Ok(Some((header, Packed { keys, packed_columns })))
     }
 
-    /// Chooses each column's format. Text columns share a lane for as long as their combinations fit in a byte.
-    fn formats(&mut self) -> Option<Vec<LaneFormat>> {
+    /// Chooses each column's format. Text columns share a packed column for as long as their combinations fit in a byte.
+    fn formats(&mut self) -> Option<Vec<PackedColumnFormat>> {
         let mut formats: Vec<_> = self.columns.iter().map(ColumnSurvey::format).collect::<Option<_>>()?;
         // Each group's columns, and the number of their combinations.
         let mut groups: Vec<(Vec<usize>, usize)> = Vec::new();
@@ -182,7 +185,9 @@ impl Survey {
         }
         for (members, combinations) in groups {
             for number in members {
-                let LaneCoding::Words(words) = &mut formats[number].coding else { unreachable!("it has words") };
+                let PackedColumnCoding::Words(words) = &mut formats[number].coding else {
+                    unreachable!("it has words")
+                };
                 let weight = usize::from(self.columns[number].weight);
                 *words = (0..combinations).map(|code| words[code / weight % words.len()].clone()).collect();
             }
@@ -245,11 +250,11 @@ impl ColumnSurvey {
             Values::Integers(extent) => extent.include(values),
             Values::Words(words) => {
                 let strings = TextDictionary::of(values).map_or(values, TextDictionary::values);
-                let is_short = offsets(strings).is_some_and(|offsets| longest_string(offsets) <= LONGEST_WORD);
+                let is_short = offsets(strings).is_some_and(|offsets| longest_string(offsets) <= MAX_WORD);
                 // A dictionary may have far more values than rows.
-                let is_kept = is_short && strings.len() <= MOST_WORDS.max(values.len()) && {
+                let is_kept = is_short && strings.len() <= MAX_WORDS.max(values.len()) && {
                     words.intern_all(&as_bytes(strings));
-                    words.codes() <= MOST_WORDS
+                    words.codes() <= MAX_WORDS
                 };
                 self.words = words.codes() - 1;
                 if !is_kept {
@@ -267,29 +272,29 @@ impl ColumnSurvey {
         if let Values::Words(words) = &self.values { words.held_bytes() } else { 0 }
     }
 
-    fn format(&self) -> Option<LaneFormat> {
+    fn format(&self) -> Option<PackedColumnFormat> {
         let coding = match &self.values {
             Values::Integers(Extent { min, max }) => match max.checked_sub(*min).map(u16::try_from) {
-                Some(Ok(most)) => LaneCoding::Distances { least: *min, most },
-                _ => LaneCoding::Verbatim,
+                Some(Ok(most)) => PackedColumnCoding::Distances { least: *min, most },
+                _ => PackedColumnCoding::Verbatim,
             },
             Values::Words(words) => {
                 let word = |code| String::from_utf8(words.value(code).to_vec()).ok();
                 // The interner's code 0 is for NULL.
-                LaneCoding::Words((1..words.codes() as u32).map(word).collect::<Option<_>>()?)
+                PackedColumnCoding::Words((1..words.codes() as u32).map(word).collect::<Option<_>>()?)
             }
-            Values::Fixed => LaneCoding::Verbatim,
+            Values::Fixed => PackedColumnCoding::Verbatim,
             Values::Unpackable => return None,
         };
-        Some(LaneFormat { coding, has_nulls: self.has_nulls, shares: None })
+        Some(PackedColumnFormat { coding, has_nulls: self.has_nulls, shares: None })
     }
 
-    /// Writes each of `values` into the lane at its place.
-    fn place(&mut self, values: &ArrayRef, format: &LaneFormat, places: &[u32], lane: &mut [u8]) {
+    /// Writes each of `values` into the packed column at its place.
+    fn place(&mut self, values: &ArrayRef, format: &PackedColumnFormat, places: &[u32], packed_column: &mut [u8]) {
         let width = format.width(Layout::of(values));
         let codes: Vec<u16> = match (&format.coding, &mut self.values) {
             // The value beneath a NULL may be out of range.
-            (&LaneCoding::Distances { least, most }, _) => {
+            (&PackedColumnCoding::Distances { least, most }, _) => {
                 widened(values).into_iter().map(|value| (value.wrapping_sub(least) as u16).min(most)).collect()
             }
             (_, Values::Words(words)) => {
@@ -304,7 +309,7 @@ impl ColumnSurvey {
             }
             _ if Layout::of(values) == Layout::Numeric => {
                 let packed = numeric::column::pack(values).expect("the survey found no long value");
-                return scatter::<{ Numeric::PACKED_BYTES }>(packed.to_byte_slice(), places, lane);
+                return scatter::<{ Numeric::PACKED_BYTES }>(packed.to_byte_slice(), places, packed_column);
             }
             _ if let Some(flags) = values.as_boolean_opt() => flags.values().iter().map(u16::from).collect(),
             _ => {
@@ -313,17 +318,17 @@ impl ColumnSurvey {
                     other => unreachable!("{other} is not packed"),
                 );
                 let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>];
-                return scatter[width.ilog2() as usize - 1](bytes, places, lane);
+                return scatter[width.ilog2() as usize - 1](bytes, places, packed_column);
             }
         };
         if width == 2 {
-            return scatter::<2>(codes.to_byte_slice(), places, lane);
+            return scatter::<2>(codes.to_byte_slice(), places, packed_column);
         }
-        codes.iter().zip(places).for_each(|(&code, &place)| lane[place as usize] += code as u8);
+        codes.iter().zip(places).for_each(|(&code, &place)| packed_column[place as usize] += code as u8);
     }
 }
 
-fn scatter<const WIDTH: usize>(values: &[u8], places: &[u32], lane: &mut [u8]) {
-    let (lane, _) = lane.as_chunks_mut::<WIDTH>();
-    values.as_chunks().0.iter().zip(places).for_each(|(value, &place)| lane[place as usize] = *value);
+fn scatter<const WIDTH: usize>(values: &[u8], places: &[u32], packed_column: &mut [u8]) {
+    let (packed_column, _) = packed_column.as_chunks_mut::<WIDTH>();
+    values.as_chunks().0.iter().zip(places).for_each(|(value, &place)| packed_column[place as usize] = *value);
 }
