@@ -14,7 +14,6 @@ use std::time::Duration;
 
 use model::codec;
 use model::directory::Directory;
-use model::version::{self, FormatVersion};
 use protocol::VersionedLayout;
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -26,15 +25,11 @@ const LOOK_EVERY: Duration = Duration::from_millis(250);
 pub fn read(dir: &Path) -> Option<VersionedLayout> {
     let bytes = fs::read(dir.join(LAYOUT_FILE)).ok()?;
     let (_, record) = bytes.split_first_chunk().filter(|(sum, record)| u64::from_le_bytes(**sum) == xxh3_64(record))?;
-    let layout = codec::from_bytes(record).ok().filter(VersionedLayout::is_valid)?;
-    // The layout has changed, so the cluster has this version. A coordinator needs its forms before it can read the log.
-    version::activate(FormatVersion::V2).ok()?;
-    Some(layout)
+    codec::from_bytes(record).ok().filter(VersionedLayout::is_valid)
 }
 
 /// A crash leaves either the old file or the new one.
 pub fn write(dir: &Path, layout: &VersionedLayout) -> io::Result<()> {
-    crate::folder_version::pin(dir, FormatVersion::V2).map_err(io::Error::other)?;
     let record = codec::to_bytes(layout)?;
     replace(dir, LAYOUT_FILE, &[&xxh3_64(&record).to_le_bytes()[..], &record].concat())
 }

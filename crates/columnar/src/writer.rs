@@ -13,7 +13,6 @@ use std::io::Write;
 
 use memory::{Account, Pageable, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
-use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
@@ -145,10 +144,9 @@ impl<W: Write> FileWriter<W> {
         options: &WriteOptions,
         memory: &Account,
     ) -> Result<Self> {
-        let encodings = options.encodings.allowed();
-        let indexed = if version::allows(FormatVersion::V2) { &options.indexed[..] } else { &[] };
+        let encodings = options.encodings;
         let bloom = |number: ColumnNumber, ty: Type| {
-            if indexed.contains(&number) || encodings.bloom_filters && encodings.is_forced {
+            if options.indexed.contains(&number) || encodings.bloom_filters && encodings.is_forced {
                 return Some(BloomBuilder::required());
             }
             BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)

@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
-use model::version::{self, FormatVersion};
 use model::{CommitNumber, CoordinatorId, SqlError};
 use parking_lot::Mutex;
 use protocol::{Incarnation, Restarts};
@@ -94,9 +93,6 @@ async fn keep_trying_result_port(other: CoordinatorId, peers: Arc<Peers>, coordi
     let (checkups, log) = (&coordinator.checkups, coordinator.local_log().await);
     loop {
         sleep(checkups.with_record(other, |record, _| record.result_port.next_trial_in())).await;
-        if !version::allows(FormatVersion::V3) {
-            continue;
-        }
         // No query needs a drained host, so what it cannot reach is held against nobody.
         if log.read(|state| is_on_draining_host(state, peers.me)) {
             checkups.with_record(other, |record, _| record.result_port = ResultPort::default());
@@ -196,9 +192,6 @@ impl Record {
 impl Leader {
     /// Waits briefly for a check that begins now, since the last may have been answered by an earlier process.
     pub async fn check_afresh(&self, coordinator: CoordinatorId) {
-        if !version::allows(FormatVersion::V3) {
-            return;
-        }
         let now = Instant::now();
         self.log.peers.hasten_check_of(coordinator);
         let mut checks = self.checkups.last_answered.subscribe();

@@ -69,10 +69,6 @@ impl Clients {
         self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
     }
 
-    pub fn has_lock_holder(&self) -> bool {
-        self.state.lock().clients.values().any(|client| client.lock_holder.is_some())
-    }
-
     /// Lets the idle clients of these holders begin one transaction each in spite of a pause. Earlier passes lapse.
     pub fn let_pass(&self, holders: &[TxnId]) {
         self.state.lock().passes = holders.to_vec();

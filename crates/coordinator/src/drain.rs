@@ -18,7 +18,6 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SqlError, SqlState, TxnId};
 use protocol::{ClusterState, Command};
 use tokio::time::{Instant, sleep, timeout};
@@ -35,8 +34,6 @@ const LONG_PAUSE: Duration = Duration::from_secs(30);
 const AGE_OF_POLLER: Duration = Duration::from_millis(500);
 /// The least time between two pauses that are tried only because an old transaction may be polling.
 const BETWEEN_TRIES_FOR_POLLERS: Duration = Duration::from_secs(20);
-/// The age that a standby reports for a session with advisory locks. No pause would see them released.
-const AGE_OF_LOCK_HOLDER: Duration = Duration::from_secs(u32::MAX as u64);
 /// Longer than the ordinary election that follows a handover which the standby did not take up.
 const HANDOVER_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long the leader waits for a standby. One that is silent has no clients that a drain could spare anything.
@@ -109,9 +106,6 @@ struct TransactionAges {
 
 impl TransactionAges {
     fn note(&mut self, oldest_open: Duration) {
-        if oldest_open >= AGE_OF_LOCK_HOLDER {
-            return;
-        }
         // Ages come from several coordinators, so a slight fall may be only a late answer.
         if oldest_open + LOOK_EVERY < self.oldest_open {
             self.oldest_ended = self.oldest_ended.max(self.oldest_open);
@@ -165,10 +159,7 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |PauseClients { is_paused, passes }| {
         clients.let_pass(&passes);
         clients.pause_for(if is_paused { STANDBY_PAUSE } else { Duration::ZERO });
-        let oldest = clients.busy_since().map(|since| since.elapsed());
-        let lock_holder =
-            (!version::allows(FormatVersion::V3) && clients.has_lock_holder()).then_some(AGE_OF_LOCK_HOLDER);
-        std::future::ready(Ok(oldest.max(lock_holder)))
+        std::future::ready(Ok(clients.busy_since().map(|since| since.elapsed())))
     });
     let asked = coordinator.clone();
     network.handle(move |CountClients| {
@@ -225,11 +216,7 @@ impl Leader {
             obstacles.push(format!("these segments still need it: {}", segments.join(", ")));
         }
         if self.is_on_draining_host(peers.me) {
-            let need = match version::allows(FormatVersion::V3) {
-                true => "no transaction is open",
-                false => "no transaction is open, and no session of a standby holds an advisory lock",
-            };
-            obstacles.push(format!("its coordinator leads, and needs a moment at which {need}"));
+            obstacles.push("its coordinator leads, and needs a moment at which no transaction is open".into());
         } else if self.count_clients_of_draining_standby().await > 0 {
             obstacles.push("clients of its coordinator are still in transactions".into());
         }
@@ -312,7 +299,7 @@ impl Leader {
         while let Some(age) = self.oldest_transaction(Some(self.passes(oldest))).await {
             oldest = age;
             ages.note(age);
-            let is_in_vain = began.elapsed() > pause_limit || age >= AGE_OF_LOCK_HOLDER;
+            let is_in_vain = began.elapsed() > pause_limit;
             if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
                 ages.forget_open();
@@ -339,7 +326,7 @@ mod tests {
     fn pauses_grow_to_outlast_transactions_that_end_but_not_one_that_stays_open() {
         let hour = Duration::from_secs(3600);
         let mut ages = TransactionAges::default();
-        for age in [Duration::from_secs(10), AGE_OF_LOCK_HOLDER, Duration::from_secs(200)] {
+        for age in [Duration::from_secs(10), Duration::from_secs(200)] {
             ages.note(age);
         }
         assert_eq!(ages.pause_limit(hour), LONG_PAUSE);

@@ -12,7 +12,6 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
@@ -66,7 +65,6 @@ impl Leader {
         if let Some(lost_commits) = self.confirm_and_check_log().await? {
             return Err(lost_commits);
         }
-        version::require(FormatVersion::V2, "changing the layout")?;
         match &change {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,

@@ -13,7 +13,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::catalog::{Catalog, Drift};
-use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, OwnWrites, Result, SegmentId, SegmentStamp, SqlError};
 use parking_lot::Mutex;
 use protocol::{ClusterState, RouteTarget};
@@ -63,8 +62,9 @@ impl StandbyPins {
     /// Until a standby has spoken, it may have any snapshot that has not been reclaimed yet.
     pub fn unknown(log: &ReplicatedLog) -> StandbyPins {
         let state = &log.applied.borrow().state;
-        let with_sessions = log.peers.others().filter(|_| state.version() >= FormatVersion::V2);
-        StandbyPins(Mutex::new(with_sessions.map(|standby| (standby, (state.horizon(), Instant::now()))).collect()))
+        StandbyPins(Mutex::new(
+            log.peers.others().map(|standby| (standby, (state.horizon(), Instant::now()))).collect(),
+        ))
     }
 }
 

@@ -10,7 +10,6 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::call::{Call, TrafficClass};
-use model::version::{self, FormatVersion};
 use model::{Term, TxnId};
 use tokio::sync::watch;
 
@@ -76,7 +75,7 @@ impl FinalLocks {
         let draining = peers.config.coordinator_ids().find(|id| is_on_draining_host(&applied.state, *id));
         match (draining, applied.state.term_before(term)) {
             (Some(draining), Some(term)) if draining == peers.me => self.of(term).await,
-            (Some(draining), Some(term)) if version::allows(FormatVersion::V3) => {
+            (Some(draining), Some(term)) => {
                 peers.call(draining, &GetFinalLocks { term }, PREDECESSOR_TIMEOUT).await.unwrap_or_default()
             }
             _ => Vec::new(),

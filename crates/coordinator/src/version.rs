@@ -59,7 +59,7 @@ pub struct HostVersions {
 impl HostVersions {
     pub fn of_this_process() -> HostVersions {
         let VersionRange { oldest, newest } = version::SUPPORTED;
-        HostVersions { oldest, newest, active: version::allows(FormatVersion::V2).then(version::active) }
+        HostVersions { oldest, newest, active: Some(version::active()) }
     }
 }
 

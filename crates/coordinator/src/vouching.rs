@@ -17,7 +17,6 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
-use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, HostId, Result, SqlError, SqlState};
 use parking_lot::Mutex;
 use protocol::{ClusterState, CopyAhead, HEARTBEAT, Watermark, Witnesses};
@@ -104,12 +103,8 @@ pub(crate) struct Vouching {
 
 impl Vouching {
     pub fn new(state: &ClusterState, continuity: Continuity) -> Vouching {
-        let mut witnesses = Witnesses::new(state);
-        if !has_witnesses(state) {
-            witnesses.vouch();
-        }
         Vouching {
-            witnesses: watch::Sender::new(witnesses),
+            witnesses: watch::Sender::new(Witnesses::new(state)),
             awaited: watch::Sender::new(None),
             alarm: watch::Sender::new(false),
             continuity,
@@ -144,11 +139,6 @@ impl Vouching {
     fn verdict(&self) -> Option<bool> {
         if self.is_alarmed() { Some(false) } else { self.is_vouched_for().then_some(true) }
     }
-}
-
-/// Hosts of an earlier build do not know the call.
-fn has_witnesses(state: &ClusterState) -> bool {
-    state.version() >= FormatVersion::V2
 }
 
 impl Leader {
@@ -240,7 +230,7 @@ impl Leader {
         });
         let required = witnesses.borrow().required_for(commit.applied, touches_segments);
         let is_recorded = |witnesses: &Witnesses| witnesses.enough_have_recorded(state, required);
-        if !has_witnesses(state) || is_recorded(&witnesses.borrow()) {
+        if is_recorded(&witnesses.borrow()) {
             return true;
         }
         awaited.send_modify(|awaited| *awaited = Some(required).max(*awaited));
@@ -262,7 +252,6 @@ impl Leader {
 
     pub(crate) async fn consult_witnesses(&self) -> Infallible {
         let calls = async {
-            let _raised = self.log.applied.clone().wait_for(|applied| has_witnesses(&applied.state)).await.is_ok();
             let standbys = join_all(self.log.peers.others().map(|standby| self.keep_sharing_continuity(standby)));
             tokio::join!(self.keep_asking_witnesses(), standbys)
         };
@@ -329,7 +318,7 @@ impl Leader {
     pub(crate) async fn share_verdict(&self, standby: CoordinatorId) {
         let peers = &self.log.peers;
         let is_log_current = self.vouching.verdict();
-        if has_witnesses(&self.applied().state) && is_log_current.is_some() {
+        if is_log_current.is_some() {
             let verdict = ShareContinuity { config_digest: peers.config.digest(), is_log_current, fence: None };
             let _or_at_the_next_regular_call = peers.call_fenced(standby, verdict, CALL_TIMEOUT).await;
         }

@@ -13,7 +13,6 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use model::call::{Address, Call, TrafficClass};
-use model::codec::Message;
 use tokio::sync::Mutex;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -54,7 +53,7 @@ impl Network {
             trial.link.discard_unsent_on_close();
             trial.call(address, &Echo(vec![0; LARGE_PACKET_BYTES].into())).await.ok()
         };
-        if !model::version::allows(Echo::SINCE) || !answers_small_packets().await {
+        if !answers_small_packets().await {
             return LinkTrial::Silent;
         }
         match timeout(MAX_LARGE_ECHO, large_echo).await {
@@ -67,9 +66,6 @@ impl Network {
     /// Whether anything but silence comes from this address. A closed port, a rejected certificate or a name that does not
     /// resolve is no sign of a frozen process. On silence this may wait for ever.
     pub async fn answers_or_refuses(self: &Arc<Self>, address: &str) -> bool {
-        if !model::version::allows(Echo::SINCE) {
-            return true;
-        }
         match self.connect(address, Echo::TRAFFIC_CLASS).await {
             Ok(connection) => !matches!(connection.call(address, &Echo(Bytes::new())).await, Err(CallError::Lost(_))),
             Err(error) => error.kind() != std::io::ErrorKind::TimedOut,
@@ -99,10 +95,8 @@ pub(crate) fn start(network: &Arc<Network>) {
                 Some(()) = checks.next() => continue,
                 () = tokio::time::sleep_until(next_round) => next_round = Instant::now() + ROUND,
             }
-            if model::version::allows(Echo::SINCE) {
-                let due = network.connections_to_check(ROUTINE_CHECK).into_iter();
-                checks.extend(due.map(|(address, connection)| check(&network, address, connection, &turn)));
-            }
+            let due = network.connections_to_check(ROUTINE_CHECK).into_iter();
+            checks.extend(due.map(|(address, connection)| check(&network, address, connection, &turn)));
         }
     });
 }

@@ -13,7 +13,6 @@ use interconnect::CallError;
 use model::call::Address;
 use model::catalog::{Catalog, Position, Role, Run, Table};
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
 use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
 use tokio::time::{Instant, sleep, timeout};
@@ -95,7 +94,7 @@ impl Admitted {
 
     /// Never resolves once the link has ended, which has ended the admission too.
     async fn insist<R: Request>(&self, request: impl Fn() -> R) {
-        while !version::allows(FormatVersion::V3) || self.link.call(request()).await.is_err() {
+        while self.link.call(request()).await.is_err() {
             sleep(EARLIEST_RECALL).await;
         }
     }

@@ -12,8 +12,7 @@ use admission::Admission;
 use coordinator::{Coordinator, Leader, Leadership, LocalLog};
 use interconnect::{CallError, Network};
 use model::config::{COORDINATORS, ClusterConfig};
-use model::version::{self, FormatVersion};
-use model::{CoordinatorId, QueryId, Result, Site, SqlError, SqlState, Term};
+use model::{CoordinatorId, QueryId, Result, Site, SqlError, Term};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
@@ -87,7 +86,7 @@ impl Locator {
                 Leadership::Here(_) => return Ok(None),
                 Leadership::Elsewhere(leader, _) => {
                     self.refuse_if_unfit().await?;
-                    return Ok(self.forwards_as_standby().then_some(leader));
+                    return Ok(self.fitness.is_impaired().then_some(leader));
                 }
                 Leadership::Unknown => tokio::select! {
                     biased;
@@ -100,11 +99,7 @@ impl Locator {
 
     /// Whether a new client must wait for a leader, and would be served here whoever that is.
     pub fn holds_own_clients_back(&self) -> bool {
-        matches!(self.coordinator.leadership(), Leadership::Unknown) && !self.forwards_as_standby()
-    }
-
-    fn forwards_as_standby(&self) -> bool {
-        !standbys_have_sessions() || self.fitness.is_impaired()
+        matches!(self.coordinator.leadership(), Leadership::Unknown) && !self.fitness.is_impaired()
     }
 
     /// Returns when it is no use to go on waiting for a leader.
@@ -121,9 +116,6 @@ impl Locator {
 
     /// A client that is forwarded would still depend on this process and its links. Drivers try their next address on 57P03.
     async fn refuse_if_unfit(&self) -> Result<()> {
-        if !standbys_have_sessions() {
-            return Ok(());
-        }
         // A process that has only just started learns the verdict as its first link opens.
         let mut links = self.link.subscribe();
         let _ = timeout(FIRST_LINK_TIMEOUT, links.wait_for(Option::is_some)).await;
@@ -164,13 +156,9 @@ impl Locator {
             if let Some(link) = links.borrow_and_update().clone().filter(|link| !link.ended.is_cancelled()) {
                 return Ok(link);
             }
-            if !standbys_have_sessions() && matches!(self.coordinator.leadership(), Leadership::Elsewhere(..)) {
-                let message = "terminating connection because another coordinator took over";
-                return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
-            }
             tokio::select! {
                 biased;
-                _or_look_at_the_leadership = timeout(RENEW_EVERY, links.changed()) => {}
+                _ = links.changed() => {}
                 () = &mut given_up => return Err(no_leader()),
             }
         }
@@ -194,10 +182,10 @@ impl Locator {
             let changed = self.coordinator.leadership_changed();
             match self.coordinator.leadership() {
                 Leadership::Here(leader) => self.lead(leader, log).await,
-                Leadership::Elsewhere(leader, term) if standbys_have_sessions() => self.follow(leader, term, log).await,
-                _ => {}
+                Leadership::Elsewhere(leader, term) => self.follow(leader, term, log).await,
+                Leadership::Unknown => {}
             }
-            let _or_the_version_has_risen = timeout(RENEW_EVERY, changed).await;
+            let _or_look_again = timeout(RENEW_EVERY, changed).await;
         }
     }
 
@@ -317,11 +305,6 @@ impl Locator {
         let is_electing = matches!(self.coordinator.leadership(), Leadership::Unknown);
         answered_at.elapsed() > if is_electing { SILENCE_IN_ELECTION } else { MAX_SILENCE }
     }
-}
-
-/// A leader of an earlier build answers no requests, so until the cluster version is raised, standbys only forward.
-fn standbys_have_sessions() -> bool {
-    version::allows(FormatVersion::V2)
 }
 
 fn host_is_failing() -> SqlError {

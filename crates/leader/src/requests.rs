@@ -11,7 +11,6 @@ use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::catalog::{Position, Role, Run, Table};
-use model::version::{self, FormatVersion};
 use model::{
     CommitNumber, LockMode, Lockable, ObjectId, Result, RoleId, SegmentId, SqlError, SqlState, StorageId, Term, TxnId,
 };
@@ -302,8 +301,6 @@ requests! {
     } -> (Vec<Run>, Position) = |server, table| {
         let _own_transaction = match (&sequence, operation) {
             (SequenceRef::Own(_), _) | (_, CounterOperation::Read) => None,
-            // A standby could not name its transaction, so no deadlock of this wait would be found.
-            _ if !version::allows(FormatVersion::V3) => None,
             (SequenceRef::Committed(id), _) => keep_definition(server, table, *id, txn, session, timeout).await?,
         };
         server.counters.run(sequence, operation, txn, &table.ended).await

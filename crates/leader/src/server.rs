@@ -13,7 +13,6 @@ use coordinator::{ABSENCE_GRACE, Leader, LocalLog, Transaction};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -218,7 +217,7 @@ impl Server {
     pub fn has_session_ended(&self, pid: i32) -> bool {
         self.coordinators.lock().get(&coordinator_of(pid)).is_some_and(|peer| match &peer.table {
             Some(table) => !table.ended.is_cancelled() && table.sessions().iter().all(|session| session.pid != pid),
-            None => !version::allows(FormatVersion::V2) || peer.absent_since.elapsed() > ABSENCE_GRACE,
+            None => peer.absent_since.elapsed() > ABSENCE_GRACE,
         })
     }
 

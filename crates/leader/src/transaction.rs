@@ -13,7 +13,6 @@ use coordinator::{Changes, HeldLocks, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
-use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, Result, SqlState, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
@@ -249,11 +248,8 @@ impl Transaction {
 
 /// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
 async fn release(link: &Link, txn: TxnId, kept: HeldLocks, number: u64) -> bool {
-    // Without its number, a request that comes twice could free a later lock.
-    let is_numbered = version::allows(FormatVersion::V3);
     loop {
         match link.call(ReleaseLocks { link: link.id, txn, kept: kept.clone(), number }).await {
-            Err(CallError::Lost(_)) if !is_numbered => return false,
             Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
             outcome => return outcome.is_ok(),
         }

@@ -58,19 +58,6 @@ impl LockMode {
         }
     }
 
-    /// The weakest mode of format version 2 that keeps out all that this one does.
-    #[must_use]
-    pub fn in_version_2(self) -> LockMode {
-        use LockMode::*;
-        match self {
-            RowShare => Append,
-            ShareUpdate => Modify,
-            IntendShareUpdate => IntendModify,
-            Share | ShareRow => Exclusive,
-            other => other,
-        }
-    }
-
     /// For an intention, the lock that it stands for on some partition. Any other mode is itself.
     fn intended(self) -> LockMode {
         use LockMode::*;

@@ -41,6 +41,8 @@ impl Default for FormatVersion {
 }
 
 const OLDEST: FormatVersion = FormatVersion::FIRST;
+/// The oldest version at which this build runs a cluster.
+pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V4;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
@@ -74,7 +76,7 @@ impl VersionRange {
 
 /// The cluster version, as far as this process knows it. A process belongs to one cluster, and any layer of it may
 /// write, so this is not passed around.
-static KNOWN: AtomicU16 = AtomicU16::new(OLDEST.0);
+static KNOWN: AtomicU16 = AtomicU16::new(OLDEST_SERVED.0);
 static IS_MEMBER: AtomicBool = AtomicBool::new(false);
 
 /// Binds this process to the cluster version. A host, a coordinator or a segment calls it before it writes anything.

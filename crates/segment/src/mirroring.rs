@@ -20,7 +20,6 @@ use std::time::{Duration, Instant};
 use futures::future::try_join_all;
 use interconnect::CallError;
 use model::call::{Call, TrafficClass};
-use model::version::{self, FormatVersion};
 use model::{Epoch, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::{Member, Membership, Preparation, Prepare, Readiness, Replica, Vote, WriteSetDigest};
@@ -400,11 +399,8 @@ async fn fetch_as_mirror(
 
 /// A long manifest is fetched behind the commits, as old files are.
 fn waits_for_manifest(server: &Server, replica: &Replica) -> bool {
-    let may_go_on = || {
-        version::allows(FormatVersion::V3)
-            && server.fetcher.manifest_time() >= MANIFEST_TIMEOUT
-            && server.store.unapplied_bytes() < MAX_UNAPPLIED_BYTES
-    };
+    let may_go_on =
+        || server.fetcher.manifest_time() >= MANIFEST_TIMEOUT && server.store.unapplied_bytes() < MAX_UNAPPLIED_BYTES;
     replica.needs_manifest(server.store.applied()) && !may_go_on()
 }
 

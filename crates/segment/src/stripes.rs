@@ -10,9 +10,6 @@ use bytes::Bytes;
 use futures::{Stream, StreamExt, stream};
 use model::Result;
 use model::call::TrafficClass;
-use model::version::{self, FormatVersion};
-
-use crate::peers::CHUNK_BYTES;
 
 const STRIPES: u8 = 16;
 const PIECE_BYTES: usize = 128 << 10;
@@ -34,8 +31,7 @@ pub fn read<F>(read_piece: impl Fn(Piece) -> F) -> impl Stream<Item = Result<Byt
 where
     F: Future<Output = Result<Bytes>>,
 {
-    // Release 0.1 serves only whole chunks.
-    let length = if version::allows(FormatVersion::V2) { PIECE_BYTES } else { CHUNK_BYTES };
+    let length = PIECE_BYTES;
     let first = read_piece(Piece { offset: 0, length, traffic_class: TrafficClass::Log });
     let piece = move |number: u64| {
         let traffic_class = TrafficClass::Manifest((number % u64::from(STRIPES)) as u8);

@@ -377,7 +377,7 @@ impl Settings {
 
     /// Whether a transaction's statements go to the mirrors as they end, so that it can outlast a primary.
     pub(crate) fn mirrors_statements(&self) -> bool {
-        self.is_on("ledgerline.mirror_statements") && model::version::allows(model::version::FormatVersion::V2)
+        self.is_on("ledgerline.mirror_statements")
     }
 
     /// How much of a client's stream makes a round of a load, for each segment.

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Catalog, CatalogChange, Sequence, Table, View};
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 use plan::logical::Logical;
@@ -353,7 +352,6 @@ impl<'a> Binder<'a> {
             Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
             Command::Cluster { table, index } => self.cluster(table.as_deref(), index.as_deref())?,
             Command::Lock(names, mode, privileges) => {
-                let mode = if version::allows(FormatVersion::V3) { *mode } else { mode.map(LockMode::in_version_2) };
                 for name in names {
                     let table = self.table_for("LOCK", name)?;
                     self.require_on_rows(table.id, *privileges);

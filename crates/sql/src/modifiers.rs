@@ -308,7 +308,7 @@ impl Binder<'_> {
                 (
                     "current_timestamp" | "localtimestamp" | "localtime",
                     [Node::Literal(ast::Literal::Number(digits))],
-                ) => Some((value.ty(), digits.parse().ok().and_then(type_name::second_digits))),
+                ) => Some((value.ty(), digits.parse().ok().map(type_name::second_digits))),
                 _ => None,
             },
             _ => None,

@@ -14,7 +14,6 @@ use std::sync::Arc;
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Constraint, Index, Privileges, Table, Timing};
-use model::version::{self, FormatVersion};
 use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
@@ -112,7 +111,7 @@ impl Binder<'_> {
         }
         self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
         self.target_of(table).conflict_keys.extend(arbiters.iter().map(|key| key.id));
-        if self.environment.has_fixed_snapshot() && version::allows(FormatVersion::V3) {
+        if self.environment.has_fixed_snapshot() {
             rows = arbiters.iter().try_fold(rows, |rows, key| self.fail_on_superseded_rows(table, rows, key))?;
         }
         match &clause.update {

@@ -6,7 +6,6 @@ use std::sync::Arc;
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
 use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -139,7 +138,6 @@ impl Binder<'_> {
                 return self.read_stored(&relation, alias);
             }
             if let Some(heading) = self.system_relation(&candidate) {
-                self.check_may_store_catalog(heading.name)?;
                 return Ok(self.system_scan(heading, alias));
             }
         }
@@ -212,16 +210,12 @@ impl Binder<'_> {
             fields.push(Field { name: stored.name.clone(), column });
         }
         columns.push((segment_id, ScanColumn::SegmentId));
-        let mut hidden = vec![Field { name: SEGMENT_ID.to_owned(), column: segment_id }];
-        // An earlier build could not read a view that names the `tableoid` of any other table.
-        if table.partitioning.is_declared()
-            || self.catalog.partition(table.id).is_some()
-            || version::allows(FormatVersion::V3)
-        {
-            let column = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
-            columns.push((column, ScanColumn::PartitionId));
-            hidden.push(Field { name: "tableoid".to_owned(), column });
-        }
+        let table_oid = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
+        columns.push((table_oid, ScanColumn::PartitionId));
+        let hidden = vec![
+            Field { name: SEGMENT_ID.to_owned(), column: segment_id },
+            Field { name: "tableoid".to_owned(), column: table_oid },
+        ];
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
         (
             Scan { table: table.clone(), alias, columns, recent: None },

@@ -3,7 +3,6 @@
 //! Rights are checked when a function runs, as in PostgreSQL, since only then is every sequence known.
 
 use expr::{Coercion, Expr};
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Registry, Result, SqlState, Type, Value};
 use plan::logical::Logical;
 
@@ -17,7 +16,6 @@ fn oid_literal(sequence: ObjectId) -> Expr {
 
 impl Binder<'_> {
     pub fn sequence_function(&mut self, name: &str, mut args: Vec<Expr>) -> Result<Expr> {
-        version::require(FormatVersion::V2, name)?;
         let unknown = no_such_function(name, &args);
         let mut sequence = None;
         if let Some(first) = args.first_mut() {

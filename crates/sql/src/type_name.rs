@@ -2,7 +2,6 @@
 
 use model::catalog::LAST_ID;
 use model::oids::TYPES;
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Type};
 
 use crate::ast;
@@ -33,10 +32,9 @@ impl NamedType {
     }
 }
 
-/// What is kept of a time's precision. Earlier builds keep nothing of one that rounds nothing.
-pub(crate) fn second_digits(written: u64) -> Option<u8> {
-    let digits = Some(written.min(ALL_SECOND_DIGITS.into()) as u8);
-    if version::allows(FormatVersion::V3) { digits } else { rounded_digits(digits) }
+/// What is kept of a time's precision.
+pub(crate) fn second_digits(written: u64) -> u8 {
+    written.min(ALL_SECOND_DIGITS.into()) as u8
 }
 
 /// The digits of a second, if they are fewer than a time has.
@@ -87,9 +85,6 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         (_, []) if let Some(known) = TYPES.iter().find(|known| known.name == name) => {
             let is_only_read = matches!(known.ty, Type::Xid | Type::AclItem | Type::NodeTree | Type::AnyArray);
             refuse(is_only_read || matches!(known.ty, Type::Unknown | Type::Record(_)), &format!("type {name}"))?;
-            if known.ty == Type::Jsonb {
-                version::require(FormatVersion::V2, "type jsonb")?;
-            }
             known.ty
         }
         _ if let Some(element) =
@@ -112,7 +107,7 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         ("varchar", &[length]) => Type::Varchar(Some(length as u32)),
         ("bpchar", &[length]) => Type::Char(Some(length as u32)),
         ("time" | "timestamp" | "timestamptz", &[digits]) => {
-            second_digits = self::second_digits(digits);
+            second_digits = Some(self::second_digits(digits));
             match name {
                 "time" => Type::Time,
                 "timestamp" => Type::Timestamp,

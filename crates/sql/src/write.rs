@@ -10,7 +10,6 @@ use std::sync::Arc;
 use expr::{Aggregate, Coercion, Column, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableColumn};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 use plan::{RowOrder, WindowFunction};
@@ -165,7 +164,6 @@ impl Binder<'_> {
     }
 
     pub fn write_in_with(&mut self, write: &ast::Write) -> Result<Rows> {
-        version::require(FormatVersion::V2, "a write inside WITH")?;
         self.has_writes_in_with = true;
         Ok(self.nested(|binder| binder.written_rows(write))?.1)
     }

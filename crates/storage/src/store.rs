@@ -283,7 +283,7 @@ impl Store {
             conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
-        self.check_room_to_log(writes.check_size()?)?;
+        self.check_room_to_log(model::codec::checked_size(&writes)? as u64)?;
         let mut state = self.state.lock();
         if state.tenure != Some(tenure) {
             return Err(primary_changed());

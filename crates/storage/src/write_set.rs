@@ -10,8 +10,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use columnar::{FileSummary, RowSet};
 use memory::PageFile;
-use model::version::{self, FormatVersion};
-use model::{CommitNumber, Epoch, Result, SqlError, SqlState, StorageId, Term, TxnId, codec};
+use model::{CommitNumber, Epoch, Result, SqlError, StorageId, Term, TxnId};
 use protocol::{Label, WriteSetDigest};
 use roaring::RoaringBitmap;
 
@@ -175,16 +174,6 @@ pub struct WriteSet {
 }
 
 impl WriteSet {
-    /// Returns its size. Fails if it is too large to send as one message, and cannot yet go in parts.
-    pub(crate) fn check_size(&self) -> Result<u64> {
-        let bytes = codec::checked_size(self)?;
-        if bytes <= MAX_WRITE_SET_BYTES || version::allows(FormatVersion::V3) {
-            return Ok(bytes as u64);
-        }
-        Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the transaction changes too many rows on one segment")
-            .hint("Split it, or raise the cluster version."))
-    }
-
     pub fn digest(&self) -> Result<WriteSetDigest> {
         let (_, hash) = long_records::encode(&WriteSet { label: None, ..self.clone() }, 0, |_| Ok(()))
             .map_err(|error| SqlError::internal(format!("cannot encode a write set: {error}")))?;

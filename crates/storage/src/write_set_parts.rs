@@ -8,7 +8,6 @@
 use std::collections::BTreeMap;
 use std::sync::Arc;
 
-use model::version::{self, FormatVersion};
 use model::{StorageId, codec};
 
 use crate::WriteSet;
@@ -34,7 +33,7 @@ impl WriteSet {
             bytes += codec::encoded_size(&item);
             bytes > PARTS_KEPT_WHOLE * part_bytes
         };
-        if !version::allows(FormatVersion::V3) || !self.items().any(&mut is_long) {
+        if !self.items().any(&mut is_long) {
             return None;
         }
         let mut items = self.items().peekable();

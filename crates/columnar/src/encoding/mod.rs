@@ -23,7 +23,6 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
-use model::version::{self, FormatVersion};
 use model::{Layout, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
@@ -71,11 +70,6 @@ impl Encodings {
         decimal_floats: false,
         is_forced: false,
     };
-
-    /// Leaves out what the cluster version does not allow.
-    pub(crate) fn allowed(self) -> Encodings {
-        if version::allows(FormatVersion::V2) { self } else { Encodings::NONE }
-    }
 }
 
 impl Default for Encodings {

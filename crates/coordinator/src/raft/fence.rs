@@ -17,7 +17,6 @@ use std::time::Duration;
 use interconnect::CallError;
 use model::call::Call;
 use model::config::{COORDINATORS, Generations};
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError};
 
 use super::Peers;
@@ -64,7 +63,7 @@ impl Peers {
         timeout: Duration,
     ) -> Result<C::Reply, CallError> {
         let generations = self.generations();
-        *call.fence() = version::allows(FormatVersion::V2).then_some(Fence { from: self.me, generations });
+        *call.fence() = Some(Fence { from: self.me, generations });
         let reply = self.call(peer, &call, timeout).await?;
         if self.generations().of(peer) != generations.of(peer) {
             return Err(CallError::Lost(format!("coordinator {peer} has moved")));

@@ -25,7 +25,6 @@ use std::time::Duration;
 use futures::future::join_all;
 use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, Generations};
-use model::version::{self, FormatVersion};
 use model::{CoordinatorId, SqlError, SqlState};
 use tokio::time::Instant;
 
@@ -106,8 +105,7 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Co
         let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
         asked.hasten_check_of(from);
         let store = inspected.clone();
-        // At version 1 no host has vouched for the log.
-        let has_continuity = continuity.update(None) && version::allows(FormatVersion::V2);
+        let has_continuity = continuity.update(None);
         async move {
             if config_digest != my_digest {
                 // The two would disagree on who each host and coordinator is.

@@ -13,7 +13,6 @@ use std::time::{Duration, SystemTime};
 use itertools::Itertools;
 use model::catalog::{Catalog, Privileges, QualifiedName, Relation, Table};
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
@@ -328,8 +327,7 @@ impl Entry {
     fn of(file: &LoadFile, table: &str, config: &ClusterConfig) -> Entry {
         let host = file.host.map_or(String::new(), |host| config.host(host).name.clone());
         let digest = |tag: &String| 1 + model::xxh3::hash(tag.trim_matches('"').as_bytes(), 0) % (SECOND as u64 - 1);
-        // An earlier build would take an entry with a digest for that of a changed object.
-        let tag = file.version.tag.as_ref().filter(|_| version::allows(FormatVersion::V3));
+        let tag = file.version.tag.as_ref();
         let modified = file.version.modified + Duration::from_nanos(tag.map_or(0, digest));
         Entry {
             key: (host, logged_name(file).to_owned()),

@@ -1,7 +1,6 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
 use model::catalog::{CatalogChange, DATABASE, Part, Relation, Subject, no_such_schema};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -63,7 +62,6 @@ impl Binder<'_> {
             Commented::Constraint { name, table } => {
                 let mut relation = relation(table)?;
                 if relation.as_partition().is_some() {
-                    version::require(FormatVersion::V3, "a comment on a partition's check")?;
                     self.copy_inherited_check(relation.id(), name)?;
                     relation = self.catalog.get(relation.id()).cloned().unwrap_or(relation);
                 }

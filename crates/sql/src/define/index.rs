@@ -7,7 +7,6 @@
 use std::sync::Arc;
 
 use model::catalog::{Key, NamedPartition, Privileges, QualifiedName, Relation, Table};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
 use super::derived_name;
@@ -33,17 +32,13 @@ impl Binder<'_> {
             crate::refusal::refuse(key.is_some(), "a unique index on a partition by itself")?;
             let is_taken = |name: &str| self.catalog.is_name_taken(&old.name.sibling(name));
             let name = name.map_or_else(|| derived_name(&old.name.name, columns, "idx", is_taken), str::to_owned);
-            if version::allows(FormatVersion::V3) && !partition.skipped_indexes.contains(&name) {
+            if !partition.skipped_indexes.contains(&name) {
                 self.change_skipped_indexes(partition, |names| names.push(name))?;
             }
             self.notice(
                 SqlState::SUCCESSFUL_COMPLETION,
                 "a partition has the indexes of its table, skipping".to_owned(),
             );
-            return Ok(self.defined("CREATE INDEX"));
-        }
-        if key.is_none() && !version::allows(FormatVersion::V2) {
-            self.notice(SqlState::SUCCESSFUL_COMPLETION, "indexes need cluster version 2, skipping".to_owned());
             return Ok(self.defined("CREATE INDEX"));
         }
         self.require_on_schema(self.user(), &old.name.schema, Privileges::CREATE)?;

@@ -5,7 +5,6 @@ use model::catalog::{
     CheckConstraint, Constraint, Definition, Distribution, ForeignKey, ForeignKeyOptions, Index, Key, KeyKind,
     Privileges, Table, Timing,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState};
 
 use super::derived_name;
@@ -54,7 +53,6 @@ fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
 
 /// Checks that a key may be over these columns, and makes those of a primary key NOT NULL.
 pub(super) fn prepare_key_columns(table: &mut Table, columns: &[ColumnNumber], key: Key) -> Result<()> {
-    version::require(FormatVersion::V2, "a unique key")?;
     if key.kind == KeyKind::Primary && table.primary_key().is_some() {
         let message = format!("multiple primary keys for table \"{}\" are not allowed", table.name.name);
         return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
@@ -148,11 +146,8 @@ impl Binder<'_> {
             ConstraintRule::KeyUsingIndex(index, key) => promote_index(table, name, index, *key),
             ConstraintRule::Foreign { columns, table: other, referenced, options, set_on_delete, is_unvalidated } => {
                 let mut foreign = self.foreign_key(table, name, columns, (other, referenced), *options)?;
-                let set_columns = column_numbers(table, set_on_delete)?;
-                if version::allows(FormatVersion::V3) {
-                    foreign.set_on_delete = set_columns;
-                    foreign.is_unvalidated = *is_unvalidated;
-                }
+                foreign.set_on_delete = column_numbers(table, set_on_delete)?;
+                foreign.is_unvalidated = *is_unvalidated;
                 if let Some(stranger) = set_on_delete.iter().find(|name| !columns.contains(name)) {
                     let message =
                         format!("column \"{stranger}\" referenced in ON DELETE SET action must be part of foreign key");
@@ -177,7 +172,6 @@ impl Binder<'_> {
         let only = Vec::from_iter(used.exactly_one().ok().map(|column| column.name.clone()));
         let derived = || derived_name(&table.name.name, &only, "check", |name| has_constraint(table, name));
         let name = name.map_or_else(derived, str::to_owned);
-        let is_uninherited = is_uninherited && version::allows(FormatVersion::V3);
         table.checks.push(CheckConstraint { id: self.fresh_object(), name, condition, is_unvalidated, is_uninherited });
         Ok(())
     }
@@ -216,7 +210,6 @@ impl Binder<'_> {
         (other, referenced): (&[String], &[String]),
         options: ForeignKeyOptions,
     ) -> Result<ForeignKey> {
-        version::require(FormatVersion::V2, "a foreign key")?;
         name.map_or(Ok(()), |name| check_constraint_name(table, name))?;
         let first = self.candidates(other)?.find(|name| *name == table.name || self.catalog.is_name_taken(name));
         let found = if first.as_ref() == Some(&table.name) { None } else { Some(self.table(other)?) };

@@ -6,7 +6,6 @@
 use std::sync::Arc;
 
 use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table};
-use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 use plan::RejectLog;
 
@@ -50,7 +49,7 @@ impl Binder<'_> {
                 RejectLog::COLUMNS.map(|(name, ty)| TableElement::Column(plain_column(name.to_owned(), ty, None)));
             let name = self.place(name, false)?;
             let segments = self.environment.segments();
-            let log_of = (named.is_none() && version::allows(FormatVersion::V3)).then_some(loaded.id);
+            let log_of = named.is_none().then_some(loaded.id);
             let log = Table { segments, log_of, ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
@@ -65,7 +64,7 @@ impl Binder<'_> {
 
     /// A label for a new external table, if its name is taken in its log.
     pub(super) fn distinct_label(&self, table: &Table, log: ObjectId) -> Option<String> {
-        if !version::allows(FormatVersion::V3) || !self.is_label_taken(&table.name.name, table, log) {
+        if !self.is_label_taken(&table.name.name, table, log) {
             return None;
         }
         let qualified = format!("{}.{}", table.name.schema, table.name.name);
@@ -80,7 +79,7 @@ impl Binder<'_> {
         let Some(log) = external.log().filter(|_| old.name().name != table.name.name) else { return new };
         let may_relabel =
             external.own_log().is_some() || self.catalog.privileges(self.user(), log).contains(Privileges::INSERT);
-        if !version::allows(FormatVersion::V3) || may_relabel && !self.is_label_taken(&table.name.name, table, log) {
+        if may_relabel && !self.is_label_taken(&table.name.name, table, log) {
             return new;
         }
         let mut table = Table::clone(table);

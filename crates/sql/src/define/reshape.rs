@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use expr::Expr;
 use model::catalog::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 
@@ -97,7 +96,6 @@ impl Binder<'_> {
         if copy.is_none() && assertions.is_empty() && validations.is_empty() && keys.is_empty() {
             return Ok(self.defined(tag));
         }
-        version::require(FormatVersion::V2, "checking or rewriting a table's rows")?;
         self.admit_appenders(new.id);
         let changes = std::mem::take(&mut self.changes);
         Ok(Statement::Reshape(Reshape {

@@ -6,7 +6,6 @@ use model::catalog::{
     CatalogChange, Definition, ObjectClass, OwnedSequence, QualifiedName, Relation, Sequence, SequenceOptions, Table,
     Term,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
 use super::derived_name;
@@ -118,7 +117,6 @@ impl Binder<'_> {
         ty: Type,
         clauses: &SequenceClauses,
     ) -> Result<ObjectId> {
-        version::require(FormatVersion::V2, "a sequence")?;
         let options = options(None, ty, clauses)?;
         let access = self.catalog.access_of_new(ObjectClass::Sequence, owner, self.catalog.schema_id(&name.schema));
         let id = self.fresh_object();
@@ -160,8 +158,7 @@ impl Binder<'_> {
             new.generation = self.environment.fresh_id();
         } else if is_unused && !was_continued {
             new.options.check_bounds("RESTART", new.first)?;
-        } else if (was_continued || narrows || has_new_counter) && version::allows(FormatVersion::V3) {
-            // A leader of an earlier version would go on giving out the old counter's values meanwhile.
+        } else if was_continued || narrows || has_new_counter {
             new.generation = self.environment.fresh_id();
             self.continued_sequences.push(Arc::new(new.clone()));
         }

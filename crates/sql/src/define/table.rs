@@ -8,7 +8,6 @@ use model::catalog::{
     Bounds, CatalogChange, Distribution, Part, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
     Relation, Subject, Table, TableColumn,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use super::keys::distribution_for_keys;
@@ -350,7 +349,7 @@ impl Binder<'_> {
         default: Distribution,
     ) -> Result<Arc<Table>> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
-        table.has_default_distribution = given.is_none() && version::allows(FormatVersion::V2);
+        table.has_default_distribution = given.is_none();
         self.note_hints(None, &table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);

@@ -119,7 +119,6 @@ impl Binder<'_> {
         definitions: &[(String, ast::TypeName)],
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
-        self.check_may_store_call(name, args.len())?;
         if !definitions.is_empty() || has_defined_columns(name) {
             return self.json_records(name, args, with_ordinality, definitions);
         }

@@ -6,7 +6,6 @@
 use std::ops::Range;
 
 use expr::{Aggregate, AggregateFunction, Coercion, CompareOp, Expr, SortKey};
-use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::WindowFunction;
 
@@ -285,7 +284,7 @@ impl Binder<'_> {
         let keys = if call.within_group.is_empty() { &call.order_by } else { &call.within_group };
         let around = self.level().clause;
         self.level().around_aggregate = Some(around);
-        let args = self.in_clause(clause, |binder| binder.aggregate_arguments(call));
+        let args = self.in_clause(clause, |binder| binder.scalars(&call.args));
         self.level().around_aggregate = None;
         let args = args?;
         if !call.is_built_in && call.aggregate_syntax().is_none() && call.over.is_none() {
@@ -343,29 +342,6 @@ impl Binder<'_> {
                 [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument));
             }
         }
-    }
-
-    /// Release 0.1 has no records, so until the cluster version allows them `count(DISTINCT (a, b))` counts the rows' text.
-    fn aggregate_arguments(&mut self, call: &Call) -> Result<Vec<Expr>> {
-        let fields = match call.args.as_slice() {
-            [only]
-                if call.name == "count"
-                    && !version::allows(FormatVersion::V2)
-                    && let Some(fields) = super::comparison::row_fields(only) =>
-            {
-                self.scalars(fields)?
-            }
-            args => return self.scalars(args),
-        };
-        let spell = |field: Expr| {
-            let is_ambiguous = matches!(field.ty(), Type::Float4 | Type::Float8 | Type::Interval)
-                || field.ty().element().is_some() && expr::needs_key(field.ty());
-            refuse(is_ambiguous, &format!("counting rows with a field of type {}", field.ty()))?;
-            let field = if field.ty() == Type::Numeric { expr::call("trim_scale", vec![field])? } else { field };
-            expr::call("quote_nullable", vec![expr::coerce(field, Type::Text, Coercion::Explicit)?])
-        };
-        let parts = [Ok(super::literal::quoted(","))].into_iter().chain(fields.into_iter().map(spell));
-        Ok(vec![expr::call("concat_ws", parts.collect::<Result<_>>()?)?])
     }
 
     pub(super) fn grouping_call(&mut self, args: &[ast::Expr]) -> Result<Expr> {

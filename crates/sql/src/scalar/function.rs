@@ -45,7 +45,6 @@ impl Binder<'_> {
             return Ok(interval);
         }
         let name = call.name.as_str();
-        self.check_may_store_call(name, call.args.len())?;
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }

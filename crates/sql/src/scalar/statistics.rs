@@ -5,7 +5,6 @@
 //! squares could outgrow 38 digits comes from their [`expr::PowerSums`].
 
 use expr::{AggregateFunction, Coercion, CompareOp, Expr};
-use model::version::{self, FormatVersion};
 use model::{Result, Type, Value};
 
 use super::aggregate::Request;
@@ -76,7 +75,7 @@ impl Request<'_, '_> {
     pub fn spread(&mut self, name: &str, value: Expr) -> Result<Expr> {
         refuse(self.distinct, &format!("{name} with DISTINCT"))?;
         let is_narrow = matches!(value.ty(), Type::Int2 | Type::Int4 | Type::Decimal { precision: ..=9, .. });
-        if value.ty().is_exact_number() && !is_narrow && version::allows(FormatVersion::V3) {
+        if value.ty().is_exact_number() && !is_narrow {
             let terms = expr::call("(power_sums)", vec![as_decimal(value)?])?;
             let sums = self.add(AggregateFunction::PowerSums, vec![terms], Vec::new(), Type::Bytea);
             let flag = |is_set| if is_set { Expr::TRUE } else { Expr::FALSE };

@@ -1,7 +1,6 @@
 //! Window functions, their windows and their frames. Calls with the same partitioning and order share a node.
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
-use model::version::{self, FormatVersion};
 use model::{Interval, Result, SqlError, SqlState, Type, Value};
 use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
@@ -350,7 +349,7 @@ impl Binder<'_> {
 
     /// Fails, now or when a row needs this query.
     fn reject_offset(&mut self, error: SqlError) -> Result<()> {
-        if !self.leaves_to_query(&error) || !version::allows(FormatVersion::V3) {
+        if !self.leaves_to_query(&error) {
             return Err(error);
         }
         self.level().offset_error.get_or_insert(error);

@@ -8,7 +8,6 @@
 //! time zone or clock. Functions and casts of columns are still the reader's, as they are in PostgreSQL.
 
 mod expression;
-mod first_release;
 mod implied_casts;
 mod output_names;
 mod print;
@@ -20,7 +19,6 @@ use std::sync::Arc;
 
 use expr::{Coercion, Expr};
 use model::catalog::{Catalog, Definition, Table, TableColumn, View};
-use model::version::{self, FormatVersion};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
@@ -102,10 +100,7 @@ impl<'a> Binder<'a> {
         replaced: Option<&View>,
     ) -> Result<(Definition, Binder<'a>, Vec<Field>)> {
         let fits = |(_, fields): &(Definition, Vec<Field>)| replaced.is_none_or(|old| have_types_of(fields, old));
-        let ((mut definition, fields), binder) = self.define(|binder| binder.definition_of(query, names), fits)?;
-        if !version::allows(FormatVersion::V3) {
-            definition.keyed_tables.clear();
-        }
+        let ((definition, fields), binder) = self.define(|binder| binder.definition_of(query, names), fits)?;
         Ok((definition, binder, fields))
     }
 

@@ -10,12 +10,11 @@ use model::catalog::{
     Branch, CatalogChange, CheckConstraint, Definition, Distribution, ForeignKey, Index, NamedPartition, OwnColumns,
     Part, Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
 };
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::checks::CheckComments;
 use super::create::check_same_lifetime;
-use super::own_columns::{columns_with, kept_in_partition, require_own_columns};
+use super::own_columns::columns_with;
 use super::{Edit, Parent, wrong_object};
 use crate::Assertion;
 use crate::binder::Binder;
@@ -56,7 +55,7 @@ impl Incoming {
             let Some(original) = inherited.iter().find(|it| it.merges_with(&check)) else { return Some(check) };
             let has_comment = self.comments_on_checks.iter().any(|(name, _)| *name == check.name);
             let is_unvalidated = check.is_unvalidated && original.is_unvalidated;
-            (has_comment && version::allows(FormatVersion::V3)).then_some(CheckConstraint { is_unvalidated, ..check })
+            has_comment.then_some(CheckConstraint { is_unvalidated, ..check })
         };
         self.checks().into_iter().filter_map(kept).collect()
     }
@@ -94,11 +93,11 @@ impl Binder<'_> {
         }
         let within = self.catalog.descendants(table.id);
         let label = self.catalog.comment(Subject::Object(table.id, Part::PartitionLabel)).map(str::to_owned);
-        let unkeyed = table.indexes.iter().filter(|index| index.key.is_none() && version::allows(FormatVersion::V3));
+        let unkeyed = table.indexes.iter().filter(|index| index.key.is_none());
         let named = NamedPartition {
             skipped_indexes: unkeyed.map(|index| index.name.clone()).collect(),
             checks: incoming.own_checks(&self.checks_of(parent.id())),
-            own: kept_in_partition(&incoming.columns(), &parent.root)?,
+            own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
             ..parent.named(table.id, table.name.clone(), label)
         };
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
@@ -111,13 +110,6 @@ impl Binder<'_> {
         if let Some(old) = self.catalog.partition(id).cloned() {
             let new = NamedPartition { label: Some(label.to_owned()), ..NamedPartition::clone(&old) };
             return self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)));
-        }
-        if !version::allows(FormatVersion::V3) {
-            self.notice(
-                SqlState::SUCCESSFUL_COMPLETION,
-                "this label needs a later cluster version, skipping".to_owned(),
-            );
-            return Ok(());
         }
         self.change(CatalogChange::Comment(Subject::Object(id, Part::PartitionLabel), Some(label.into())))
     }
@@ -157,10 +149,6 @@ impl Binder<'_> {
         let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
         let mut outgoing = self.standing_alone(id, table.id, &table.name)?;
         if let Some(own) = OwnColumns::between(&incoming.columns(), &outgoing.columns) {
-            // An earlier build expects a table's columns in the order of their numbers.
-            if !own.order.is_empty() {
-                require_own_columns()?;
-            }
             edit.violations.extend(self.rows_with_nulls(id, &own.not_null)?);
             outgoing.columns = own.applied_to(&outgoing.columns);
         }
@@ -352,7 +340,7 @@ impl Binder<'_> {
             let old = self.named_partition(id)?;
             let mut columns = columns_with(old.own.as_ref(), &from.columns);
             columns.iter_mut().for_each(|column| column.number = number(column.number));
-            let own = kept_in_partition(&columns, to)?;
+            let own = OwnColumns::between(&columns, &to.columns);
             let mut new = NamedPartition { table: to.id, own, ..NamedPartition::clone(&old) };
             new.checks.iter_mut().for_each(|check| check.condition = check.condition.renumbered(&number));
             // Whatever they are in is locked already.

@@ -8,7 +8,6 @@
 use std::sync::Arc;
 
 use model::catalog::{CatalogChange, CheckConstraint, NamedPartition, Part, Relation, Subject};
-use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState};
 
 use crate::binder::Binder;
@@ -126,9 +125,6 @@ impl Binder<'_> {
 
     /// Puts comments on checks that have come from another relation, or have new ids.
     pub(super) fn comment_on_checks(&mut self, id: ObjectId, comments: CheckComments) -> Result<()> {
-        if self.catalog.partition(id).is_some() && !version::allows(FormatVersion::V3) {
-            return Ok(());
-        }
         for (name, text) in comments {
             // An inherited check of the same name comes before one's own.
             if let Some(check) = self.catalog.get(id).and_then(|it| it.checks().iter().rfind(|it| it.name == name)) {

@@ -130,7 +130,6 @@ fn wrong_object(message: impl Into<String>) -> SqlError {
 
 impl Binder<'_> {
     pub fn partition_command(&mut self, command: &PartitionCommand) -> Result<Statement> {
-        model::version::require(model::version::FormatVersion::V2, "a partitioned table")?;
         let (table, if_exists, path, action) = match command {
             PartitionCommand::CreateTable(create, by) => return self.create_partitioned_table(create, by),
             PartitionCommand::CreatePartition(create) => return self.create_partition(create),
@@ -301,7 +300,6 @@ impl Binder<'_> {
                 Alteration::AddConstraint(
                     check @ ConstraintDefinition { rule: ConstraintRule::Check { is_unvalidated: true, .. }, .. },
                 ) => {
-                    model::version::require(model::version::FormatVersion::V3, "adding a check to a partition")?;
                     let mut table = Table { checks: new.checks, ..Table::clone(&*self.partition_as_table(old.id)?) };
                     self.add_constraint(&mut table, check)?;
                     new.checks = table.checks;

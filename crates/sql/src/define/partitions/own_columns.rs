@@ -2,8 +2,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{NamedPartition, OwnColumns, Partitioning, Relation, Strategy, Table, TableColumn};
-use model::version::{self, FormatVersion};
+use model::catalog::{NamedPartition, OwnColumns, Relation, Table, TableColumn};
 use model::{LockMode, ObjectId, Result};
 
 use super::invalid_definition;
@@ -14,32 +13,6 @@ use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule, ast};
 /// A partition's columns, given its table's.
 pub(super) fn columns_with(own: Option<&OwnColumns>, of_table: &[TableColumn]) -> Vec<TableColumn> {
     own.map_or_else(|| of_table.to_vec(), |own| own.applied_to(of_table))
-}
-
-/// What a table that joins `root` keeps of its own columns. Below cluster version 3 a partition has nothing of its own.
-/// It then takes its table's defaults, as it always did, and any other difference is refused.
-pub(super) fn kept_in_partition(columns: &[TableColumn], root: &Table) -> Result<Option<OwnColumns>> {
-    let Some(own) = OwnColumns::between(columns, &root.columns) else { return Ok(None) };
-    kept_as_version_allows(own, &root.partitioning, require_own_columns)
-}
-
-fn kept_as_version_allows(
-    own: OwnColumns,
-    partitioning: &Partitioning,
-    mut require_version: impl FnMut() -> Result<()>,
-) -> Result<Option<OwnColumns>> {
-    // No NULL reaches a range, so NOT NULL on its key adds nothing to the bounds.
-    let is_range_key = |number| partitioning.strategy == Some(Strategy::Range) && partitioning.key.contains(number);
-    let has_default = own.defaults.iter().any(|(_, default)| default.is_some());
-    if !own.order.is_empty() || has_default || !own.not_null.iter().all(is_range_key) {
-        require_version()?;
-    }
-    // This is asked last, since the version may rise at any moment.
-    Ok(require_version().is_ok().then_some(own))
-}
-
-pub(super) fn require_own_columns() -> Result<()> {
-    version::require(FormatVersion::V3, "a partition with its own order of columns, default or NOT NULL")
 }
 
 fn named<'c>(columns: &'c [TableColumn], name: &str) -> Option<&'c TableColumn> {
@@ -88,7 +61,6 @@ impl Binder<'_> {
         actions: &[Alteration],
         only: bool,
     ) -> Result<()> {
-        let only = only && version::allows(FormatVersion::V3);
         let follow = |own: Option<&OwnColumns>| {
             let before = columns_with(own, &old.columns);
             let mut columns = columns_with(own, &new.columns);
@@ -147,9 +119,6 @@ impl Binder<'_> {
             OwnColumns::between(&columns, &partition.columns)
         };
         partition.own = with_default(partition);
-        if partition.own.is_some() {
-            require_own_columns()?;
-        }
         for id in self.catalog.descendants(partition.id).into_iter().filter(|id| *id != partition.id && !only) {
             self.set_own_columns(id, with_default(&*self.named_partition(id)?))?;
         }
@@ -160,23 +129,5 @@ impl Binder<'_> {
         let old = self.named_partition(id)?;
         let new = NamedPartition { own, ..NamedPartition::clone(&old) };
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use model::{ColumnNumber, SqlError};
-
-    use super::*;
-
-    #[test]
-    fn a_table_is_refused_or_keeps_its_order_of_columns_whenever_the_version_rises() {
-        let own = OwnColumns { order: vec![ColumnNumber(2), ColumnNumber(1)], ..OwnColumns::default() };
-        for questions_before_the_raise in 0..3 {
-            let mut refusals = (0..questions_before_the_raise).map(|_| Err(SqlError::internal("the version is 2")));
-            let require_version = || refusals.next().unwrap_or(Ok(()));
-            let kept = kept_as_version_allows(own.clone(), &Partitioning::default(), require_version);
-            assert!(kept.is_err() || kept == Ok(Some(own.clone())), "after {questions_before_the_raise}: {kept:?}");
-        }
     }
 }
