@@ -15,6 +15,7 @@ mod layout_file;
 mod leader;
 mod log_writer;
 mod maintenance;
+mod rebalance;
 mod secrets;
 mod server;
 mod status;
@@ -77,6 +78,15 @@ enum Command {
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
     RaiseVersion(maintenance::Options),
+    /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
+    Rebalance(rebalance::Options),
+    /// Move a host's copies and coordinator to the others, and return when the cluster is whole without it
+    Retire {
+        #[command(flatten)]
+        options: maintenance::Options,
+        #[arg(long)]
+        host: String,
+    },
     /// Run one machine of a real cluster
     Host(host::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
@@ -147,6 +157,8 @@ fn run(command: Command) -> Result<()> {
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
         Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
+        Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
+        Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)

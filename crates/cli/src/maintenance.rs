@@ -41,6 +41,10 @@ pub struct Maintenance {
 }
 
 impl Options {
+    pub fn new(dir: &Path, timeout: Duration) -> Options {
+        Options { dir: dir.to_owned(), timeout: timeout.as_secs() }
+    }
+
     pub fn dir(&self) -> &Path {
         &self.dir
     }
@@ -124,7 +128,7 @@ impl Maintenance {
         &self.cluster.config.host(host).name
     }
 
-    async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
+    pub async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
         leader::request(&self.network, &self.cluster.config, request, LEADER_TIMEOUT).await
     }
 }

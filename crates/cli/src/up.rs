@@ -10,18 +10,20 @@ use std::io::Read;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use model::config::ClusterConfig;
+use model::config::{COORDINATORS, ClusterConfig};
 use model::{ByteSize, ClusterId, HostId};
+use protocol::ClusterLayout;
 use tokio::time::{Instant, sleep};
 
 use crate::down::down;
-use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, write_config};
+use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
-use crate::secrets;
 use crate::status::{State, Status};
+use crate::{maintenance, rebalance, secrets};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
@@ -39,6 +41,9 @@ pub struct Options {
     /// How many machines to play [default: 4]
     #[arg(long)]
     pub hosts: Option<u16>,
+    /// Divide the hosts among this many racks, three or more, any one of which may be lost [default: none]
+    #[arg(long)]
+    pub racks: Option<u16>,
     /// Primaries on each; it holds as many mirrors [default: 2]
     #[arg(long)]
     pub segments_per_host: Option<u16>,
@@ -99,6 +104,9 @@ fn announce(status: &Status, dir: &Path) -> Result<()> {
     if config.encrypts_clients() {
         println!("Clients can verify its certificate by {}", secrets.authority_file().display());
     }
+    if !status.layout.planned_moves().is_empty() {
+        println!("Copies are moving. `ledgerline rebalance --dir {}` shows how far they are.", dir.display());
+    }
     println!("Its console is at {}", status.console);
     println!("`ledgerline down --dir {}` stops it.", dir.display());
     Ok(())
@@ -108,14 +116,22 @@ fn announce(status: &Status, dir: &Path) -> Result<()> {
 pub async fn up(options: &Options) -> Result<Status> {
     let dir = std::path::absolute(&options.dir)?;
     let is_new = !dir.join(CONFIG_FILE).exists();
-    let cluster = if is_new { plan_new(&dir, options)? } else { open_existing(&dir, options)? };
+    let mut cluster = if is_new { plan_new(&dir, options)? } else { open_existing(&dir, options)? };
+    cluster.hosts.retain(|(host, _)| !cluster.layout.has_host(*host) || !cluster.layout.host(*host).is_retired);
+    let racked_file = match options.racks {
+        Some(_) if is_new => Some(cluster.config.clone()),
+        Some(racks) => Some(file_with_racks(&dir, racks)?),
+        None => None,
+    };
     for (host, folder) in &cluster.hosts {
         folder.check(&cluster.config, *host)?;
         if folder.pid_of(Process::Host).is_none() {
             machine::check_ports(&cluster.config, *host).await?;
         }
     }
-    if let Some(shortage) = machine::memory_shortage(&cluster.config, cluster.hosts.iter().map(|(host, _)| *host)) {
+    if let Some(shortage) =
+        machine::memory_shortage(&cluster.config, &cluster.layout, cluster.hosts.iter().map(|(host, _)| *host))
+    {
         eprintln!("warning: {shortage}");
     }
 
@@ -138,7 +154,28 @@ pub async fn up(options: &Options) -> Result<Status> {
     }
     // So that a host that is killed while this process lives does not linger as a zombie.
     started.into_values().for_each(|mut host| drop(std::thread::spawn(move || host.wait())));
-    outcome
+    match racked_file {
+        Some(file) => adopt_racks(&dir, &file, outcome?).await,
+        None => outcome,
+    }
+}
+
+fn file_with_racks(dir: &Path, racks: u16) -> Result<ClusterConfig> {
+    let mut file = read_config(&dir.join(CONFIG_FILE))?;
+    file.divide_into_racks(racks)?;
+    Ok(file)
+}
+
+/// Tells the cluster the racks of `file`, unless it has them. The file is written only if the cluster accepts them.
+async fn adopt_racks(dir: &Path, file: &ClusterConfig, mut status: Status) -> Result<Status> {
+    let is_known = |id| status.layout.active_host(id).is_none_or(|host| host.rack == file.host(id).rack);
+    if !file.host_ids().all(is_known) {
+        status = rebalance::tell_racks(&maintenance::Options::new(dir, TIME_LIMIT), &status, file.racks()).await?;
+    }
+    if read_config(&dir.join(CONFIG_FILE))? != *file {
+        write_config(dir, file)?;
+    }
+    Ok(status)
 }
 
 fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
@@ -152,14 +189,20 @@ fn plan_new(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     config.buckets.clone_from(&options.buckets);
     config.authentication = options.authentication.then_some(true);
     (config.client_tls, config.internal_tls) = (options.tls.then_some(true), options.tls.then_some(true));
+    if let Some(racks) = options.racks {
+        config.divide_into_racks(racks)?;
+        let racks = config.hosts.chunk_by(|a, b| a.rack == b.rack);
+        config.coordinators = racks.take(COORDINATORS).map(|hosts| hosts[0].name.clone()).collect();
+    }
     config.validate()?;
+    let layout = Arc::new(ClusterLayout::with_racks_of(&config)?);
     if !names_in(dir)?.is_empty() {
         bail!("{} is not empty, and holds no Ledgerline cluster", dir.display());
     }
     if hosts == 2 {
         eprintln!("warning: with two hosts, losing either stops writes, and losing h0 stops everything");
     }
-    Ok(ClusterFolder::with_every_host(dir, config))
+    Ok(ClusterFolder { layout, ..ClusterFolder::with_every_host(dir, config) })
 }
 
 fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {

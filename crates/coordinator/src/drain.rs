@@ -237,7 +237,7 @@ impl Leader {
     }
 
     /// Counts the sessions that run on that standby, and those that it forwards here.
-    async fn count_clients_of_draining_standby(&self) -> usize {
+    pub(crate) async fn count_clients_of_draining_standby(&self) -> usize {
         let peers = &self.log.peers;
         let Some(standby) = peers.others().find(|standby| self.is_on_draining_host(*standby)) else { return 0 };
         let forwarded = self.clients.dismiss(|entry| entry == standby);

@@ -22,6 +22,7 @@ use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
+use crate::rebalance::{CheckMemory, Replan};
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
@@ -113,6 +114,9 @@ model::formats! {
         1 => storages: Vec<StorageId>,
         2 => catalog: Vec<CatalogChange>,
     }
+
+    #[since(V4)] call Replan { 0 => config_digest: ConfigDigest, 1 => racks: Vec<(String, String)>, 2 => retiring: Option<HostId> }
+    #[since(V4)] call CheckMemory { 0 => copies: u16, 1 => coordinators: u16 }
 
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
     #[since(V2)] call GetLayout {}

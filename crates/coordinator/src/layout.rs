@@ -66,9 +66,13 @@ impl Leader {
             return Err(lost_commits);
         }
         match &change {
-            LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
+            LayoutChange::AddHost { host, .. } => {
+                host.rack.iter().try_for_each(|_| version::require(FormatVersion::V4, "a rack"))?;
+                self.config().check_new_host(host.into())?;
+            }
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
+            LayoutChange::Plan(_) | LayoutChange::BeginMove(_) => version::require(FormatVersion::V4, "rebalancing")?,
         }
         tracing::info!("proposing {change:?}");
         let before = self.applied();
@@ -123,6 +127,6 @@ impl Leader {
     }
 }
 
-fn refusal(problem: impl Into<String>) -> SqlError {
+pub(crate) fn refusal(problem: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
 }

@@ -149,6 +149,7 @@ impl Leader {
             never = self.balance_reads() => match never {},
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},
+            never = self.follow_plans() => match never {},
             never = self.drain_coordinators() => match never {},
             () = self.compact_untidy_tables() => {}
             () = self.rewrite_outdated_files() => {}

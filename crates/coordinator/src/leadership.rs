@@ -75,6 +75,7 @@ impl Coordinator {
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);
         layout::serve(&peers.network, &coordinator);
+        crate::rebalance::serve(&peers.network, &coordinator);
         version::serve(&peers.network, &coordinator);
         vouching::serve(&peers.network, &coordinator);
         handover::serve(&peers);

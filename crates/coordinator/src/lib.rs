@@ -14,6 +14,7 @@
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `succession` | passes a drained leader's advisory locks to the next |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
+//! | `rebalance` | plans for racks and for retiring a host, and moves the coordinators that must |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
@@ -43,6 +44,7 @@ mod listening;
 mod local_log;
 mod locks;
 mod raft;
+mod rebalance;
 mod result_port;
 mod roster_file;
 mod routes;
@@ -68,6 +70,7 @@ pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
+pub use rebalance::{CheckMemory, Replan};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
 pub use succession::LockHolders;

@@ -10,6 +10,7 @@
 //! name = "a"
 //! address = "10.0.0.1"
 //! port = 5432
+//! rack = "r1"
 //! # ... and so on for each host
 //! ```
 //!
@@ -117,6 +118,9 @@ pub struct HostConfig {
     pub address: String,
     /// The first of the host's ports.
     pub port: u16,
+    /// Hosts that can fail together name the same one. A cluster that knows of no racks takes them from the file.
+    #[serde(default)]
+    pub rack: Option<String>,
     /// The folder that COPY may read from, if it holds files that no other host has.
     #[serde(default)]
     pub load_folder: Option<PathBuf>,
@@ -156,11 +160,29 @@ impl ClusterConfig {
                 name: format!("h{index}"),
                 address: "127.0.0.1".to_owned(),
                 port,
+                rack: None,
                 load_folder: None,
             });
         }
         config.validate()?;
         Ok(config)
+    }
+
+    /// Names the racks `r0`, `r1` and so on, and gives each a run of neighbouring hosts.
+    pub fn divide_into_racks(&mut self, racks: u16) -> Result<()> {
+        let hosts = self.hosts.len();
+        if usize::from(racks) > hosts {
+            return Err(invalid(format!("{hosts} hosts cannot fill {racks} racks")));
+        }
+        for (position, host) in self.hosts.iter_mut().enumerate() {
+            host.rack = Some(format!("r{}", position * usize::from(racks) / hosts));
+        }
+        self.validate_racks()
+    }
+
+    /// The name of each host that has a rack, with that of the rack.
+    pub fn racks(&self) -> Vec<(String, String)> {
+        self.hosts.iter().filter_map(|host| Some((host.name.clone(), host.rack.clone()?))).collect()
     }
 
     pub fn from_toml(text: &str) -> Result<Self> {
@@ -238,6 +260,7 @@ impl ClusterConfig {
             return Err(invalid("backfill_rate must be more than 0"));
         }
         self.validate_hosts()?;
+        self.validate_racks()?;
         if !self.is_on_loopback() && !self.requires_authentication() {
             return Err(invalid("a cluster that listens beyond loopback needs authentication")
                 .hint("Remove `authentication = false`. `ledgerline secrets` makes the first password."));
@@ -258,10 +281,7 @@ impl ClusterConfig {
         let mut names = BTreeSet::new();
         for host in &self.hosts {
             let name = &host.name;
-            let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
-            if name.is_empty() || name.starts_with('.') || !name.chars().all(is_plain) {
-                return Err(invalid(format!("host name \"{name}\" must be letters, digits, '-', '_' and '.'")));
-            }
+            check_name("host", name)?;
             if !names.insert(name) {
                 return Err(invalid(format!("two hosts are named \"{name}\"")));
             }
@@ -282,6 +302,10 @@ impl ClusterConfig {
             }
             None => Ok(()),
         }
+    }
+
+    fn validate_racks(&self) -> Result<()> {
+        check_racks(self.hosts.iter().map(|host| (host.name.as_str(), host.rack.as_deref())))
     }
 
     fn validate_load_folders(&self) -> Result<()> {
@@ -458,7 +482,12 @@ impl ClusterConfig {
     }
 
     fn sql_addresses(&self) -> String {
-        Vec::from_iter(self.coordinator_ids().map(|coordinator| self.sql_address(coordinator))).join(",")
+        let mut coordinators: Vec<_> = self.coordinator_ids().collect();
+        // Until one has moved, the file's order stands.
+        if self.generations() != Generations::default() {
+            coordinators.sort_by_key(|coordinator| self.coordinator_host(*coordinator));
+        }
+        Vec::from_iter(coordinators.into_iter().map(|coordinator| self.sql_address(coordinator))).join(",")
     }
 
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among
@@ -490,14 +519,14 @@ impl ClusterConfig {
     }
 
     /// The sum of the caps on a host: its own process, its primaries and mirrors, its share of a dead host's, and any
-    /// coordinator.
-    pub fn memory_needed(&self, host: HostId) -> ByteSize {
+    /// coordinator. `peak_copies` is how many copies it runs after the loss of a rack, and counts if that is more.
+    pub fn memory_needed(&self, peak_copies: u16, coordinators: u16) -> ByteSize {
         let copies = 2 * u64::from(self.segments_per_host);
         let survivors = self.hosts.len() as u64 - 1;
         // A tail needs a host that has no copy of its segment.
         let tails = if survivors < 2 { 1 } else { copies.div_ceil(survivors) };
-        let segment_sized = self.segment_memory.0.saturating_mul(1 + copies + tails);
-        let coordinators = self.coordinator_memory.0.saturating_mul(self.coordinators_on(host).count() as u64);
+        let segment_sized = self.segment_memory.0.saturating_mul(1 + (copies + tails).max(peak_copies.into()));
+        let coordinators = self.coordinator_memory.0.saturating_mul(coordinators.into());
         ByteSize(segment_sized.saturating_add(coordinators))
     }
 
@@ -511,6 +540,31 @@ impl ClusterConfig {
         let HostConfig { address, port, .. } = self.host(host);
         with_port(address, port + offset)
     }
+}
+
+/// Takes each host's name and rack. Either none has a rack, or all have and there is one for each coordinator.
+pub fn check_racks<'a>(hosts: impl Iterator<Item = (&'a str, Option<&'a str>)>) -> Result<()> {
+    let hosts: Vec<_> = hosts.collect();
+    let racks: BTreeSet<_> = hosts.iter().filter_map(|(_, rack)| *rack).collect();
+    if racks.is_empty() {
+        return Ok(());
+    }
+    racks.iter().try_for_each(|rack| check_name("rack", rack))?;
+    if let Some((name, _)) = hosts.iter().find(|(_, rack)| rack.is_none()) {
+        return Err(invalid(format!("host \"{name}\" has no rack, but either every host has one or none has")));
+    }
+    if racks.len() < COORDINATORS {
+        return Err(invalid("a cluster needs at least three racks, or the loss of one would take two coordinators"));
+    }
+    Ok(())
+}
+
+fn check_name(kind: &str, name: &str) -> Result<()> {
+    let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
+    if name.is_empty() || name.starts_with('.') || !name.chars().all(is_plain) {
+        return Err(invalid(format!("{kind} name \"{name}\" must be letters, digits, '-', '_' and '.'")));
+    }
+    Ok(())
 }
 
 /// Where the segment copy in a slot listens, on a host whose first port is `port`.
@@ -573,7 +627,7 @@ mod tests {
     fn a_host_needs_memory_for_its_share_of_a_dead_hosts_copies() {
         for (hosts, processes) in [(3, 13), (4, 12), (48, 10)] {
             let config = loopback(hosts, 4).unwrap();
-            assert_eq!(config.memory_needed(HostId(0)).0, processes * config.segment_memory.0 + (1 << 30));
+            assert_eq!(config.memory_needed(0, 1).0, processes * config.segment_memory.0 + (1 << 30));
         }
     }
 

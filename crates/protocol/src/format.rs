@@ -12,7 +12,7 @@ use model::{
 };
 use roaring::RoaringBitmap;
 
-use crate::layout::VersionedLayout;
+use crate::layout::{Plan, PlannedMove, VersionedLayout};
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
@@ -33,6 +33,17 @@ model::formats! {
         1 => homes: Vec<[Place; 2]>,
         2 => coordinators: Vec<HostId>,
         #[since(V2)] 3 => generations: Option<model::config::Generations>,
+        #[since(V4)] 4 => moves: Vec<PlannedMove>,
+        #[since(V4)] 5 => retiring: Option<HostId>,
+    }
+
+    struct PlannedMove { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId }
+
+    struct Plan {
+        0 => layout_version: u64,
+        1 => racks: Vec<(HostId, String)>,
+        2 => retiring: Option<HostId>,
+        3 => moves: Vec<PlannedMove>,
     }
 
     struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }
@@ -43,6 +54,7 @@ model::formats! {
         2 => port: u16,
         3 => slots: u16,
         4 => is_retired: bool,
+        #[since(V4)] 5 => rack: Option<String>,
     }
 
     struct Watermark { 0 => applied: CommitNumber, 1 => txn: TxnId }
@@ -146,6 +158,8 @@ model::formats! {
         2 => MoveHome { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId },
         3 => RetireHost(0 => host_id: HostId),
         4 => MoveCoordinator { 0 => coordinator: CoordinatorId, 1 => from: HostId, 2 => to: HostId },
+        #[since(V4)] 5 => Plan(0 => plan: Plan),
+        #[since(V4)] 6 => BeginMove(0 => segment: SegmentId),
     }
 
     enum Command {

@@ -39,7 +39,7 @@ mod witnesses;
 mod write_gate;
 
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
-pub use layout::{ClusterLayout, Host, VersionedLayout};
+pub use layout::{Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, VersionedLayout, name_segments};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};

@@ -4,17 +4,41 @@ use std::net::TcpListener;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
+use coordinator::CheckMemory;
+use interconnect::Network;
 use model::config::ClusterConfig;
 use model::{ByteSize, HostId, Slot};
 use nix::sys::resource::{Resource, getrlimit, setrlimit};
+use protocol::ClusterLayout;
 use tokio::time::Instant;
 
 /// A process that was killed a moment ago may not have closed its sockets yet.
 const PORT_TIMEOUT: Duration = Duration::from_secs(2);
 
 /// What to say if the caps of these hosts add up to more than the machine has.
-pub fn memory_shortage(config: &ClusterConfig, hosts: impl Iterator<Item = HostId>) -> Option<String> {
-    let needed = ByteSize(hosts.fold(0, |sum, host| config.memory_needed(host).0.saturating_add(sum)));
+pub fn memory_shortage(
+    config: &ClusterConfig,
+    layout: &ClusterLayout,
+    hosts: impl Iterator<Item = HostId>,
+) -> Option<String> {
+    let peaks = layout.after_plan().peak_copies();
+    let needed_by = |host: HostId| {
+        config.memory_needed(
+            peaks.get(usize::from(host.0)).copied().unwrap_or(0),
+            config.coordinators_on(host).count() as u16,
+        )
+    };
+    shortage_of(ByteSize(hosts.fold(0, |sum, host| needed_by(host).0.saturating_add(sum))))
+}
+
+/// Lets the leader ask, before it gives this host more to run.
+pub fn answer_about_memory(network: &Network, config: ClusterConfig, overcommit: bool) {
+    network.handle(move |CheckMemory { copies, coordinators }| {
+        std::future::ready(Ok(shortage_of(config.memory_needed(copies, coordinators)).filter(|_| !overcommit)))
+    });
+}
+
+fn shortage_of(needed: ByteSize) -> Option<String> {
     let present = memory()?;
     let in_whole_mib = ByteSize(present >> 20 << 20);
     (needed.0 > present).then(|| format!("the memory caps add up to {needed}, but this machine has {in_whole_mib}"))

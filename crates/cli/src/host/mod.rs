@@ -95,7 +95,12 @@ pub async fn run(options: Options) -> Result<()> {
     if let Some(pid) = folder.pid_of(Process::Host) {
         bail!("host {name} is already running (pid {pid})");
     }
-    if let Some(shortage) = machine::memory_shortage(&config, [host].into_iter()).filter(|_| !overcommit) {
+    let known_layout = match &layout {
+        Some(learned) => learned.layout.clone(),
+        None => Arc::new(protocol::ClusterLayout::with_racks_of(&file)?),
+    };
+    if let Some(shortage) = machine::memory_shortage(&config, &known_layout, [host].into_iter()).filter(|_| !overcommit)
+    {
         bail!("{shortage}; lower segment_memory or segments_per_host");
     }
     let secrets = secrets::for_host(secrets, &config_file, &file, &folder)?;
@@ -119,6 +124,7 @@ pub async fn run(options: Options) -> Result<()> {
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     answer_about_versions(&network, &config, &folder);
+    machine::answer_about_memory(&network, config.clone(), overcommit);
     starvation::answer_about_starvation(&network, &folder);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;

@@ -3,6 +3,7 @@
 //! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
 //! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`LiveStatus`].
 
+mod placement;
 mod table;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use protocol::ClusterLayout;
 use segment_api::{Backfill, ProcessHealth};
 use serde::{Serialize, Serializer};
 
+use self::placement::Placement;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
@@ -65,18 +67,22 @@ pub struct Status {
     /// The hosts on which some statement's work on the load folder hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hung_load_folders: Vec<String>,
+    #[serde(flatten)]
+    pub placement: Placement,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
     /// The leader's, or without one what the file would found.
     #[serde(skip)]
-    layout: Arc<ClusterLayout>,
+    pub layout: Arc<ClusterLayout>,
 }
 
 #[derive(Serialize)]
 pub struct ProcessStatus {
     pub role: &'static str,
     pub host: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rack: Option<String>,
     pub segment: Option<SegmentId>,
     pub pid: Option<u32>,
     /// `None` for a host on another machine that does not answer.
@@ -195,6 +201,7 @@ impl Status {
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);
         let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();
         Status {
+            placement: Placement::of(config, &layout, cluster_status.as_ref(), &processes),
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
             jdbc_url: config.jdbc_url(),
@@ -296,6 +303,7 @@ fn processes_of(
         ProcessStatus {
             role,
             host: layout.host(host).name.clone(),
+            rack: layout.host(host).rack.clone(),
             segment: if let Process::Segment(segment) = process { Some(segment) } else { None },
             pid,
             dir: inventory.folder.as_ref().map(|folder| folder.dir_of(process)),

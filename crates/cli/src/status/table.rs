@@ -35,6 +35,7 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
         paragraphs.push(list("The latest changes of role:", events));
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
     }
+    paragraphs.extend(status.placement.paragraphs());
     paragraphs.extend(status.draining.iter().map(|host| format!("{host} gets no work until `ledgerline undrain`.")));
     if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {
         paragraphs.push(format!("The cluster version is {version}. This build supports {SUPPORTED}."));
@@ -53,7 +54,7 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     paragraphs.join("\n\n")
 }
 
-fn list(heading: &str, mut items: impl Iterator<Item = String>) -> String {
+pub(super) fn list(heading: &str, mut items: impl Iterator<Item = String>) -> String {
     format!("{heading}\n  {}", items.join("\n  "))
 }
 

@@ -34,6 +34,8 @@ pub(super) struct Hosts {
     /// The host of the last leader, if it was silent before this one was elected.
     silent_at_election: Option<HostId>,
     have_most_answered: bool,
+    /// The hosts of each rack.
+    racks: Vec<BTreeSet<HostId>>,
     leaders_lateness: Duration,
     timeout_scale: TimeoutScale,
 }
@@ -52,6 +54,10 @@ impl Hosts {
         for host in hosts {
             self.hosts.entry(host).or_insert_with(|| Host { heard_at: now, ..Host::default() });
         }
+    }
+
+    pub fn note_racks(&mut self, racks: Vec<BTreeSet<HostId>>) {
+        self.racks = racks;
     }
 
     pub fn note_silent_at_election(&mut self, host: HostId) {
@@ -75,7 +81,9 @@ impl Hosts {
         let mut latenesses: Vec<_> = self.hosts.values().map(lateness_of).collect();
         let count = latenesses.len();
         if count > 0 {
-            let late_hosts = MIN_LATE_HOSTS.max(count / 8 + 1).min(count);
+            // A rack that has fallen silent is one failure, and counts as one late host.
+            let rack_mates = self.racks.iter().map(|rack| rack.len() - 1).max().unwrap_or(0);
+            let late_hosts = (MIN_LATE_HOSTS + rack_mates).max(count / 8 + 1).min(count);
             let of_hosts = *latenesses.select_nth_unstable(count - late_hosts).1;
             self.timeout_scale = TimeoutScale::given(of_hosts.max(self.leaders_lateness));
         }
@@ -100,6 +108,14 @@ impl Hosts {
         self.silences(now).filter(|(_, silence)| *silence >= limit).map(|(host, _)| host).collect()
     }
 
+    /// Whether it is the last leader's host, or is in that one's rack, of which no host has answered.
+    fn was_silent_at_election(&self, id: HostId) -> bool {
+        let Some(silent) = self.silent_at_election else { return false };
+        let has_answered = |host: &HostId| self.hosts.get(host).is_some_and(|host| host.has_answered);
+        let shared_rack = self.racks.iter().find(|rack| rack.contains(&silent) && rack.contains(&id));
+        id == silent || shared_rack.is_some_and(|rack| !rack.iter().any(has_answered))
+    }
+
     /// Whether the whole host has been silent for too long. `is_refusing` says that it refuses connections to the copy
     /// in question, which no amount of load explains.
     pub fn is_lost(&self, now: Duration, id: HostId, is_refusing: bool) -> bool {
@@ -107,7 +123,7 @@ impl Hosts {
         let silence = now.saturating_sub(host.heard_at);
         if !host.has_answered {
             // Any other host that has yet to answer may be starting. This one has been silent for a whole election.
-            let is_likely_lost = self.silent_at_election == Some(id) && self.have_most_answered;
+            let is_likely_lost = self.was_silent_at_election(id) && self.have_most_answered;
             return is_likely_lost && silence >= self.timeout_scale.stretch(SUSPECT_SILENCE);
         }
         // A host that was late and came back is likely to do so again.

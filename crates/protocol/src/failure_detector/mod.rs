@@ -12,6 +12,7 @@ mod absence;
 mod cuts;
 mod degraded;
 mod hosts;
+mod moves;
 mod penalty;
 mod restarts;
 mod roles;
@@ -199,6 +200,7 @@ impl FailureDetector {
         }
         if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
             self.sightings.expect_exactly(now, state.copies());
+            self.sightings.hosts.note_racks(state.layout().racks().into_values().collect());
         }
         self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
@@ -221,6 +223,7 @@ impl FailureDetector {
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }
+        commands.extend(moves::due(now, state, &self.sightings, degraded));
         commands.extend(self.tidy(now, state, oldest_snapshot));
         commands
     }

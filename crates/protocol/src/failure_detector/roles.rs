@@ -151,7 +151,7 @@ impl<'a> Roles<'a> {
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
-            && self.answers().count() < MAX_ANSWERING_COPIES
+            && self.usable_copies(primary) < MAX_ANSWERING_COPIES
     }
 
     fn replace_primary(&self) -> Option<Command> {
@@ -179,7 +179,9 @@ impl<'a> Roles<'a> {
         let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
-        let has_no_room = self.answers().count() >= MAX_ANSWERING_COPIES.min(self.state.layout().host_count().into());
+        let layout = self.state.layout();
+        let elsewhere = layout.host_ids().filter(|host| !layout.share_a_rack(*host, primary.place.host));
+        let has_no_room = self.usable_copies(primary) > elsewhere.take(MAX_ANSWERING_COPIES - 1).count();
         let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
         let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
@@ -223,7 +225,7 @@ impl<'a> Roles<'a> {
                 && membership.rank(other.place) < membership.rank(mirror.place)
                 && is_caught_up(others, membership)
                 && self.is_reliable(*other, report)
-                && self.can_pair(primary, *other)
+                && self.can_appoint(primary, *other)
         });
         if let Some((returning, _)) = returning {
             let has_readers = self.is_in_use(RouteTarget::Mirror(mirror)) || self.has_reads_from_before_switchover();
@@ -293,7 +295,7 @@ impl<'a> Roles<'a> {
 
     /// Chooses the copy with the least to fetch as the mirror. A copy with a slow disk is the last choice.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
-        let others = self.answers().filter(|(other, _)| self.can_pair(primary, *other) && is_allowed(*other));
+        let others = self.answers().filter(|(other, _)| self.can_appoint(primary, *other) && is_allowed(*other));
         let cost = |its: &Report| (its.slow_streak > SLOW_STREAK, its.missing_files, Reverse(its.applied));
         others.min_by_key(|(_, report)| cost(report)).map(|(other, _)| other)
     }
@@ -331,6 +333,20 @@ impl<'a> Roles<'a> {
 
     fn can_pair(&self, primary: Member, mirror: Member) -> bool {
         primary.place != mirror.place && !self.cuts.separate(primary.place.host, mirror.place.host)
+    }
+
+    /// A mirror in the primary's rack is never appointed, but one that was there first is kept until it has moved.
+    fn can_appoint(&self, primary: Member, mirror: Member) -> bool {
+        self.can_pair(primary, mirror) && self.racks_allow(primary, mirror)
+    }
+
+    fn racks_allow(&self, primary: Member, mirror: Member) -> bool {
+        self.state.layout().may_pair(self.membership(), primary.place, mirror.place)
+    }
+
+    /// Counts the copies that answer, but for those that their rack keeps from being the mirror.
+    fn usable_copies(&self, primary: Member) -> usize {
+        self.answers().filter(|(other, _)| other.place == primary.place || self.racks_allow(primary, *other)).count()
     }
 
     fn is_benched(&self, process: Member) -> bool {

@@ -2,6 +2,7 @@
 //!
 //! Many hosts that vanish together are more likely a switch or a reboot than that many dead machines, and copying all
 //! their data would only load the survivors. So the cluster waits, and refuses the writes that it cannot mirror.
+//! The hosts of one rack count as one failure, since the layout has left room for their copies.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -12,7 +13,7 @@ use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
 use super::hosts::SUSPECT_SILENCE;
 use super::sightings::Sightings;
-use crate::{ClusterState, Membership};
+use crate::{ClusterLayout, ClusterState, Membership};
 
 /// How long to wait for hosts that vanished together. While over a third of all hosts are gone, the wait has no end.
 const TIMEOUT: Duration = Duration::from_secs(30);
@@ -23,13 +24,14 @@ pub(super) struct Spares {
     loads: BTreeMap<HostId, u16>,
     /// These are chosen last.
     doubtful: BTreeSet<HostId>,
+    /// For each host, the number of copies for which its memory was checked.
+    peak_copies: Vec<u16>,
 }
 
 impl Spares {
     pub fn find(now: Duration, state: &ClusterState, sightings: &Sightings, degraded: &DegradedHosts) -> Spares {
         let hosts = usize::from(state.layout().host_count());
-        let silences = sightings.hosts.silences(now).map(|(_, silence)| silence);
-        let lost: Vec<_> = silences.filter(|silence| *silence >= SUSPECT_SILENCE).collect();
+        let lost = failures(now, state.layout(), sightings);
         let lost_lately = lost.iter().filter(|silence| **silence < TIMEOUT).count();
         if lost_lately > (hosts / 8).max(1) || lost.len() > (hosts / 3).max(2) {
             return Spares::default();
@@ -39,25 +41,48 @@ impl Spares {
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }
-        Spares { loads, doubtful: sightings.doubtful_hosts(now) }
+        Spares { loads, doubtful: sightings.doubtful_hosts(now), peak_copies: state.layout().peak_copies() }
     }
 
-    /// The least loaded host that has room, no copy of this segment, and a way to its primary.
+    /// The least loaded host that has room, no copy of this segment, and a way to its primary from another rack.
     /// A dead host's copies thus go to many. A draining host is the last resort of a segment that cannot commit.
+    /// The rack of the copy that failed is avoided, since the rest of it may be about to follow.
     pub fn take_for(&mut self, state: &ClusterState, segment: SegmentId, cuts: &Cuts) -> Option<HostId> {
         let Membership { primary, mirror, copies, .. } = state.membership(segment);
         let primary = primary.as_ref()?.place.host;
         let is_draining = |host: HostId| state.draining() == Some(host);
+        let layout = state.layout();
         let has_room = |host: HostId, load: u16| {
-            state.layout().active_host(host).is_some_and(|host| load < host.slots)
+            layout.active_host(host).is_some_and(|host| load < host.slots)
                 && copies.iter().all(|place| place.host != host)
+                && !layout.share_a_rack(primary, host)
                 && !cuts.separate(primary, host)
                 && (mirror.is_none() || !is_draining(host))
         };
         let candidates = self.loads.iter_mut().filter(|(host, load)| has_room(**host, **load));
-        let (host, load) =
-            candidates.min_by_key(|(host, load)| (is_draining(**host), self.doubtful.contains(host), **load))?;
+        let drawbacks = |host: HostId, load: u16| {
+            let is_leaving = is_draining(host) || layout.retiring() == Some(host);
+            let lacks_memory = layout.has_racks() && load >= self.peak_copies[usize::from(host.0)];
+            let is_near_a_copy = copies.iter().any(|place| layout.share_a_rack(place.host, host));
+            (is_leaving, lacks_memory, self.doubtful.contains(&host), is_near_a_copy, load)
+        };
+        let (host, load) = candidates.min_by_key(|(host, load)| drawbacks(**host, **load))?;
         *load += 1;
         Some(*host)
     }
+}
+
+/// For how long each failure has lasted. Each silent host is one, except that those of the worst hit rack are one together.
+fn failures(now: Duration, layout: &ClusterLayout, sightings: &Sightings) -> Vec<Duration> {
+    let mut by_rack = BTreeMap::<_, Vec<_>>::new();
+    for (host, silence) in sightings.hosts.silences(now).filter(|(_, silence)| *silence >= SUSPECT_SILENCE) {
+        by_rack.entry(layout.rack_of(host)).or_default().push(silence);
+    }
+    if layout.has_racks()
+        && let Some(worst) = by_rack.values_mut().max_by_key(|silences| silences.len())
+    {
+        worst.sort_unstable();
+        worst.truncate(1);
+    }
+    by_rack.into_values().flatten().collect()
 }

@@ -13,7 +13,7 @@ use model::{CoordinatorId, HostId, Result, SegmentId, Slot};
 
 use super::{ClusterState, Segment};
 use crate::layout::{refusal, require};
-use crate::{ClusterLayout, Host, Membership, Place};
+use crate::{ClusterLayout, Host, Membership, Place, Plan, PlannedMove};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum LayoutChange {
@@ -28,6 +28,10 @@ pub enum LayoutChange {
     RetireHost(HostId),
     /// Moves a coordinator to a host that has none, and begins its next generation.
     MoveCoordinator { coordinator: CoordinatorId, from: HostId, to: HostId },
+    /// Names racks, or a host to retire, and lists the moves of homes that follow from that.
+    Plan(Plan),
+    /// Moves a segment's home as the plan says.
+    BeginMove(SegmentId),
 }
 
 impl ClusterState {
@@ -35,6 +39,16 @@ impl ClusterState {
     pub(super) fn change_layout(&mut self, change: &LayoutChange) -> Result<()> {
         let layout = self.layout_after(change)?;
         layout.validate()?;
+        let is_by_hand = matches!(
+            change,
+            LayoutChange::AddHost { .. } | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_)
+        );
+        if is_by_hand && layout.has_racks() {
+            layout.after_plan().require_no_fatal_loss()?;
+        }
+        if self.layout.retiring.is_some() && layout.retiring.is_none() && self.draining == self.layout.retiring {
+            self.draining = None;
+        }
 
         for (position, homes) in layout.homes.iter().enumerate() {
             if position == self.segments.len() {
@@ -69,36 +83,44 @@ impl ClusterState {
                 let id = HostId(layout.hosts.len() as u16);
                 layout.hosts.push(host.clone());
                 for (position, &mirror) in mirrors.iter().enumerate() {
+                    require(layout.retiring != Some(mirror), "the host is being retired")?;
                     let slots_just_taken = mirrors[..position].iter().filter(|earlier| **earlier == mirror).count();
                     let primary = Place { host: id, slot: Slot(position as u16) };
                     layout.homes.push([primary, self.free_places(mirror).nth(slots_just_taken).ok_or_else(no_room)?]);
                 }
             }
             LayoutChange::MoveHome { segment, from, to } => {
-                let homes = layout.homes.get_mut(usize::from(segment.0));
-                let homes = homes.ok_or_else(|| refusal("there is no such segment"))?;
-                let role = homes.iter().position(|home| home.host == from);
-                let role = role.ok_or_else(|| refusal("the segment has no home on that host"))?;
-                if homes[1 - role].host == to {
-                    homes.swap(0, 1);
-                } else {
-                    // A host has at most one copy of a segment, so one that is there already becomes the home.
-                    let present = self.membership(segment).copies.iter().copied().find(|copy| copy.host == to);
-                    homes[role] = present.or_else(|| self.free_places(to).next()).ok_or_else(no_room)?;
+                let is_unplanned = layout.moves.iter().all(|planned| planned.segment != segment);
+                require(is_unplanned, "a copy of the segment is waiting to move already")?;
+                require(layout.retiring != Some(to), "the host is being retired")?;
+                self.move_home(&mut layout, PlannedMove { segment, from, to })?;
+            }
+            LayoutChange::Plan(ref plan) => {
+                if plan.layout_version != self.layout_version {
+                    return Err(model::SqlError::interrupted("the layout changed meanwhile"));
                 }
+                layout = layout.with_plan(plan)?;
+            }
+            LayoutChange::BeginMove(segment) => {
+                let position = layout.moves.iter().position(|planned| planned.segment == segment);
+                let position = position.ok_or_else(|| refusal("no copy of the segment is waiting to move"))?;
+                let planned = layout.moves.remove(position);
+                self.move_home(&mut layout, planned)?;
             }
             LayoutChange::RetireHost(host) => {
                 require(layout.active_host(host).is_some(), "there is no such active host")?;
                 require(self.copies_on(host).is_empty(), "the host still has copies of segments")?;
                 layout.hosts[usize::from(host.0)].is_retired = true;
+                layout.retiring.take_if(|retiring| *retiring == host);
             }
             LayoutChange::MoveCoordinator { coordinator, from, to } => {
                 let position = usize::from(coordinator.0);
                 require(position < COORDINATORS, "there is no such coordinator")?;
                 require(layout.coordinators.get(position) == Some(&from), "the coordinator is not on that host")?;
                 require(!layout.coordinators.contains(&to), "the host has a coordinator already")?;
-                // Of two coordinators on one host, the later takes its ports after the earlier's.
-                let is_last = !layout.coordinators[position + 1..].contains(&from);
+                let is_suitable = layout.suits_coordinator(coordinator, to);
+                require(is_suitable, "the host's rack has a coordinator already, or the host is being retired")?;
+                let is_last = layout.is_last_coordinator_on_host(coordinator);
                 require(is_last, "the host's other coordinator must move first")?;
                 layout.coordinators[position] = to;
                 layout.generations.get_or_insert_default().0[position] += 1;
@@ -107,8 +129,23 @@ impl ClusterState {
         Ok(layout)
     }
 
+    fn move_home(&self, layout: &mut ClusterLayout, PlannedMove { segment, from, to }: PlannedMove) -> Result<()> {
+        let homes = layout.homes.get_mut(usize::from(segment.0));
+        let homes = homes.ok_or_else(|| refusal("there is no such segment"))?;
+        let role = homes.iter().position(|home| home.host == from);
+        let role = role.ok_or_else(|| refusal("the segment has no home on that host"))?;
+        if homes[1 - role].host == to {
+            homes.swap(0, 1);
+        } else {
+            // A host has at most one copy of a segment, so one that is there already becomes the home.
+            let present = self.membership(segment).copies.iter().copied().find(|copy| copy.host == to);
+            homes[role] = present.or_else(|| self.free_places(to).next()).ok_or_else(no_room)?;
+        }
+        Ok(())
+    }
+
     /// The slots of a host that hold no copy. A retired or unknown host has none.
-    pub(super) fn free_places(&self, host: HostId) -> impl Iterator<Item = Place> {
+    pub(crate) fn free_places(&self, host: HostId) -> impl Iterator<Item = Place> {
         let present = self.copies_on(host);
         let slots = (0..self.layout.active_host(host).map_or(0, |host| host.slots)).map(Slot);
         slots.filter(move |slot| present.iter().all(|(_, used)| used != slot)).map(move |slot| Place { host, slot })
@@ -132,7 +169,14 @@ mod tests {
     }
 
     fn add_host(name: &str, mirrors: &[u16]) -> LayoutChange {
-        let host = Host { name: name.to_owned(), address: "a".to_owned(), port: 5432, slots: 4, is_retired: false };
+        let host = Host {
+            name: name.to_owned(),
+            address: "a".to_owned(),
+            port: 5432,
+            slots: 4,
+            is_retired: false,
+            rack: None,
+        };
         AddHost { host, mirrors: mirrors.iter().copied().map(HostId).collect() }
     }
 

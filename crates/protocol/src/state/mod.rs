@@ -392,7 +392,11 @@ impl ClusterState {
         let old = self.membership(segment);
         require(old.epoch == from)?;
         require(primary.iter().chain(&mirror).all(|member| old.copies.contains(&member.place)))?;
-        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| primary.place.host != mirror.place.host)))?;
+        let may_pair = |primary: Member, mirror: Member| {
+            let is_switchover = old.mirror == Some(primary) && old.primary == Some(mirror);
+            is_switchover || self.layout.may_pair(old, primary.place, mirror.place)
+        };
+        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| may_pair(primary, mirror))))?;
         let epoch = self.epoch.next();
         let (tenure, mirrors_tenure) = if primary == old.primary {
             (old.tenure, old.mirrors_tenure.filter(|_| mirror == old.mirror))

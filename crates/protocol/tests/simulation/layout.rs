@@ -32,7 +32,8 @@ fn settle(world: &mut World, seconds: u64) {
 }
 
 fn add_host(mirrors: Vec<HostId>) -> LayoutChange {
-    let host = Host { name: "new".to_owned(), address: String::new(), port: 0, slots: 4, is_retired: false };
+    let host =
+        Host { name: "new".to_owned(), address: String::new(), port: 0, slots: 4, is_retired: false, rack: None };
     LayoutChange::AddHost { host, mirrors }
 }
 

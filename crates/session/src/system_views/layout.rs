@@ -9,6 +9,7 @@ use std::sync::Arc;
 
 use leader::LeaderHandle;
 use model::Type::{Bool, Int4, Text};
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SegmentId, SqlError, SqlState, Value};
 use parking_lot::Mutex;
 use protocol::{ClusterLayout, Host, LayoutChange};
@@ -20,6 +21,7 @@ pub(crate) const LAYOUT: Module<Live> = Module {
     relations: &[],
     functions: &[
         function("gp_add_host", &[Text, Text, Int4, Int4], Bool, add_host).volatile(),
+        function("gp_add_host", &[Text, Text, Int4, Int4, Text], Bool, add_host_to_rack).volatile(),
         function("gp_move_home", &[Int4, Text, Text], Bool, move_home).volatile(),
         function("gp_move_coordinator", &[Text, Text], Bool, move_coordinator).volatile(),
         function("gp_retire_host", &[Text], Bool, retire_host).volatile(),
@@ -39,6 +41,16 @@ impl PendingLayoutChange {
 
 /// The arguments are its name, address and first port, and how many new, empty segments it brings.
 fn add_host(live: &Live, args: Args) -> Result<Value> {
+    request_host(live, args, None)
+}
+
+/// The last argument is its rack.
+fn add_host_to_rack(live: &Live, args: Args) -> Result<Value> {
+    version::require(FormatVersion::V4, "a rack")?;
+    request_host(live, args, Some(args.text(4)))
+}
+
+fn request_host(live: &Live, args: Args, rack: Option<&str>) -> Result<Value> {
     request(live, |layout| {
         let config = live.watcher.view.leader.config();
         let segments = number(args, 3, "number of segments", config.segments_per_host)?;
@@ -48,8 +60,9 @@ fn add_host(live: &Live, args: Args) -> Result<Value> {
             port: number(args, 2, "port", u16::MAX)?,
             slots: config.slots_per_host(),
             is_retired: false,
+            rack: rack.map(str::to_owned),
         };
-        Ok(LayoutChange::AddHost { host, mirrors: layout.hosts_for_new_mirrors(segments) })
+        Ok(LayoutChange::AddHost { host, mirrors: layout.hosts_for_new_mirrors(segments, rack) })
     })
 }
 

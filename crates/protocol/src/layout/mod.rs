@@ -5,6 +5,10 @@
 //!
 //! Invariant: every layout in the log passes [`ClusterLayout::validate`].
 
+mod losses;
+mod plan;
+mod racks;
+
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
@@ -12,6 +16,8 @@ use model::call::Address;
 use model::config::{COORDINATORS, ClusterConfig, Generations, HostConfig};
 use model::{CoordinatorId, HostId, Result, SegmentId, Slot, SqlError, SqlState};
 
+pub use self::losses::{Availability, FatalLoss, name_segments};
+pub use self::plan::{Plan, PlannedMove};
 use crate::Place;
 
 /// It is empty until the cluster is founded.
@@ -24,6 +30,9 @@ pub struct ClusterLayout {
     pub(crate) coordinators: Vec<HostId>,
     /// `None` until a coordinator has moved.
     pub(crate) generations: Option<Generations>,
+    /// The moves of the latest [`Plan`] that have yet to begin, in the order of their segments.
+    pub(crate) moves: Vec<PlannedMove>,
+    pub(crate) retiring: Option<HostId>,
 }
 
 /// A layout that the log has committed. Of two, the one with the higher version is the later.
@@ -49,7 +58,13 @@ impl VersionedLayout {
 
 impl From<&Host> for HostConfig {
     fn from(host: &Host) -> HostConfig {
-        HostConfig { name: host.name.clone(), address: host.address.clone(), port: host.port, load_folder: None }
+        HostConfig {
+            name: host.name.clone(),
+            address: host.address.clone(),
+            port: host.port,
+            rack: None,
+            load_folder: None,
+        }
     }
 }
 
@@ -63,6 +78,7 @@ pub struct Host {
     pub slots: u16,
     /// A retired host runs nothing, and is given nothing.
     pub is_retired: bool,
+    pub rack: Option<String>,
 }
 
 impl From<&ClusterConfig> for ClusterLayout {
@@ -75,6 +91,7 @@ impl From<&ClusterConfig> for ClusterLayout {
             host.port = configured.port;
         }
         layout.coordinators = config.coordinator_ids().map(|id| config.coordinator_host(id)).collect();
+        layout.spread_over_racks(config);
         layout
     }
 }
@@ -94,12 +111,13 @@ impl ClusterLayout {
                 Place { host: HostId(mirror_host), slot: Slot(segments_per_host + index) },
             ]
         };
-        let host = |id| Host { name: format!("h{id}"), address: String::new(), port: 0, slots, is_retired: false };
+        let host =
+            |id| Host { name: format!("h{id}"), address: String::new(), port: 0, slots, is_retired: false, rack: None };
         ClusterLayout {
             hosts: (0..hosts).map(host).collect(),
             homes: (0..hosts * segments_per_host).map(homes).collect(),
             coordinators: (0..COORDINATORS as u16).map(|id| HostId(id % hosts)).collect(),
-            generations: None,
+            ..ClusterLayout::default()
         }
     }
 
@@ -138,20 +156,28 @@ impl ClusterLayout {
         self.host_ids().filter(|host| is_used[usize::from(host.0)]).collect()
     }
 
-    /// Where the mirrors of a new host's segments belong: on different hosts, and first on those with the fewest homes.
-    /// A host that is not in use may be down, so it is taken only when the others are full.
-    pub fn hosts_for_new_mirrors(&self, count: u16) -> Vec<HostId> {
+    /// For each host, the number of copies to which it is home.
+    fn home_counts(&self) -> Vec<u16> {
+        let mut counts = vec![0; self.hosts.len()];
+        self.homes.iter().flatten().for_each(|home| counts[usize::from(home.host.0)] += 1);
+        counts
+    }
+
+    /// Where the mirrors of a new host in `rack` belong: on different hosts of other racks, and first on those with the
+    /// fewest homes. A host that is not in use may be down, so it is taken only when the others are full.
+    pub fn hosts_for_new_mirrors(&self, count: u16, rack: Option<&str>) -> Vec<HostId> {
         let in_use = self.hosts_in_use();
-        let mut homes = vec![0; self.hosts.len()];
-        self.homes.iter().flatten().for_each(|home| homes[usize::from(home.host.0)] += 1);
+        let homes = self.after_plan().home_counts();
+        let is_eligible =
+            |host: &HostId| self.retiring != Some(*host) && (rack.is_none() || self.rack_of(*host) != rack);
         let mut mirrors = Vec::new();
         for _ in 0..count {
             let drawbacks = |host: &HostId| {
                 let new = mirrors.iter().filter(|mirror| *mirror == host).count();
-                let load = homes[usize::from(host.0)] + new;
+                let load = usize::from(homes[usize::from(host.0)]) + new;
                 (load >= usize::from(self.host(*host).slots), !in_use.contains(host), new, load)
             };
-            let best = self.host_ids().min_by_key(drawbacks);
+            let best = self.host_ids().filter(is_eligible).min_by_key(drawbacks);
             mirrors.extend(best);
         }
         mirrors
@@ -173,6 +199,11 @@ impl ClusterLayout {
 
     pub fn coordinator_host(&self, coordinator: CoordinatorId) -> HostId {
         self.coordinators[usize::from(coordinator.0)]
+    }
+
+    /// Of two coordinators on one host, the later takes its ports after the earlier's, and so must move first.
+    pub fn is_last_coordinator_on_host(&self, coordinator: CoordinatorId) -> bool {
+        !self.coordinators[usize::from(coordinator.0) + 1..].contains(&self.coordinator_host(coordinator))
     }
 
     pub fn generations(&self) -> Generations {
@@ -213,6 +244,9 @@ impl ClusterLayout {
             require(names.insert(&host.name), "two hosts would have the same name")?;
             require(model::config::has_ports_for(host.port, host.slots), "a host would need ports beyond 65535")?;
         }
+
+        self.validate_racks()?;
+        self.validate_plan()?;
 
         let mut taken = BTreeSet::new();
         for [primary, mirror] in &self.homes {
@@ -266,7 +300,7 @@ mod tests {
     fn the_mirrors_of_added_hosts_are_spread_and_leave_a_spare_host_empty() {
         let mut layout = ClusterLayout::regular(8, 4, 16);
         for count in [0].into_iter().chain([4; 40]) {
-            let mirrors = layout.hosts_for_new_mirrors(count);
+            let mirrors = layout.hosts_for_new_mirrors(count, None);
             assert_eq!(mirrors.iter().collect::<BTreeSet<_>>().len(), usize::from(count));
             let added = HostId(layout.host_count());
             layout.hosts.push(layout.hosts[0].clone());

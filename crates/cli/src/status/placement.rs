@@ -1,0 +1,140 @@
+//! What `status` says of where things are: the racks, what is still moving, and which single losses would stop the cluster.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use coordinator::{ClusterStatus, CopyStatus};
+use itertools::Itertools;
+use model::HostId;
+use model::config::ClusterConfig;
+use protocol::{Availability, ClusterLayout, FatalLoss, name_segments};
+use serde::{Serialize, Serializer};
+
+use super::{ProcessStatus, State};
+use crate::folder::Process;
+
+const MAX_LOSSES_SHOWN: usize = 12;
+
+#[derive(Default, Serialize)]
+pub struct Placement {
+    /// The hosts of each rack.
+    racks: BTreeMap<String, Vec<String>>,
+    /// `None` if there is no leader to say which copies are whole.
+    #[serde(serialize_with = "as_objects")]
+    would_not_survive: Option<Vec<FatalLoss>>,
+    /// All that is not yet where it belongs.
+    pub moving: Vec<String>,
+    /// The part of that which concerns coordinators.
+    #[serde(skip)]
+    pub moving_coordinators: Vec<String>,
+}
+
+fn as_objects<S: Serializer>(losses: &Option<Vec<FatalLoss>>, serializer: S) -> Result<S::Ok, S::Error> {
+    let object = |loss: &FatalLoss| serde_json::json!({"kind": loss.kind, "name": loss.name, "reasons": loss.reasons});
+    losses.as_ref().map(|losses| losses.iter().map(object).collect_vec()).serialize(serializer)
+}
+
+impl Placement {
+    pub(super) fn of(
+        config: &ClusterConfig,
+        layout: &ClusterLayout,
+        cluster: Option<&ClusterStatus>,
+        processes: &[ProcessStatus],
+    ) -> Placement {
+        let names = |hosts: BTreeSet<HostId>| hosts.into_iter().map(|host| layout.host(host).name.clone()).collect();
+        let racks = layout.racks().into_iter().map(|(rack, hosts)| (rack.to_owned(), names(hosts))).collect();
+        let Some(cluster) = cluster else { return Placement { racks, ..Placement::default() } };
+        let availability = availability(cluster, processes);
+        let moving_coordinators = moving_coordinators(config, cluster);
+        let mut moving = moving_copies(cluster, &availability);
+        moving.extend(moving_coordinators.clone());
+        moving.extend(layout.retiring().map(|host| format!("{} is being retired", layout.host(host).name)));
+        Placement { racks, would_not_survive: Some(layout.fatal_losses(&availability)), moving, moving_coordinators }
+    }
+
+    pub(super) fn paragraphs(&self) -> Vec<String> {
+        let mut paragraphs = Vec::new();
+        if !self.racks.is_empty() {
+            let racks = self.racks.iter().map(|(rack, hosts)| format!("{rack}: {}", hosts.join(" ")));
+            paragraphs.push(super::table::list("Racks:", racks));
+        }
+        if !self.moving.is_empty() {
+            paragraphs.push(super::table::list("Not yet in place:", self.moving.iter().cloned()));
+        }
+        paragraphs.extend(self.would_not_survive.as_deref().map(|losses| match losses {
+            [] if self.racks.is_empty() => {
+                "It would survive the loss of any one host. It knows of no racks.".to_owned()
+            }
+            [] => "It would survive the loss of any one host or rack.".to_owned(),
+            _ => {
+                let shown = losses.iter().take(MAX_LOSSES_SHOWN).map(FatalLoss::to_string);
+                let more = losses.len().saturating_sub(MAX_LOSSES_SHOWN);
+                let more = (more > 0).then(|| format!("and {more} more"));
+                super::table::list("It would not survive the loss of:", shown.chain(more))
+            }
+        }));
+        paragraphs
+    }
+}
+
+fn by_segment(cluster: &ClusterStatus) -> impl Iterator<Item = &[CopyStatus]> {
+    cluster.roster.copies.chunk_by(|a, b| a.segment == b.segment)
+}
+
+fn availability(cluster: &ClusterStatus, processes: &[ProcessStatus]) -> Availability {
+    let layout = &cluster.layout;
+    let host_processes = processes.iter().filter(|process| process.process == Process::Host);
+    let up = layout.host_ids().zip(host_processes).filter(|(_, process)| process.state == State::Up);
+    let is_whole = |copy: &&CopyStatus| copy.is_up && (copy.is_in_sync || (copy.is_primary && copy.is_member));
+    let host_of = |copy: &CopyStatus| copy.place.host;
+    let coordinators = cluster.standbys.iter().chain([&cluster.leader]);
+    Availability {
+        hosts: up.map(|(host, _)| host).collect(),
+        coordinators: Some(coordinators.map(|id| layout.coordinator_host(*id)).collect()),
+        whole_copies: by_segment(cluster).map(|copies| copies.iter().filter(is_whole).map(host_of).collect()).collect(),
+        copies: by_segment(cluster).map(|copies| copies.iter().map(host_of).collect()).collect(),
+    }
+}
+
+fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<String> {
+    let layout = &cluster.layout;
+    let is_at_home = |copy: &CopyStatus| copy.is_in_sync && copy.is_primary == copy.is_preferred;
+    let unsettled: Vec<_> = by_segment(cluster).filter(|copies| !copies.iter().all(is_at_home)).collect();
+    let segments: Vec<_> = unsettled.iter().map(|copies| copies[0].segment).collect();
+    let mut lines = Vec::new();
+    if !segments.is_empty() {
+        lines.push(format!("copies of {} are on their way home", name_segments(&segments)));
+    }
+    match layout.planned_moves().len() {
+        0 => {}
+        1 => lines.push("1 move has yet to begin".to_owned()),
+        count => lines.push(format!("{count} moves have yet to begin")),
+    }
+    let homes = segments.iter().flat_map(|segment| layout.homes(*segment)).map(|home| home.host);
+    let needed: BTreeSet<_> = homes.chain(layout.planned_moves().iter().map(|planned| planned.to)).collect();
+    let absent = needed.difference(&availability.hosts).map(|host| &layout.host(*host).name).join(", ");
+    if !absent.is_empty() {
+        lines.push(format!("that needs {absent} to be started or retired"));
+    }
+    lines
+}
+
+fn moving_coordinators(config: &ClusterConfig, cluster: &ClusterStatus) -> Vec<String> {
+    let layout = &cluster.layout;
+    let misplaced = layout.misplaced_coordinators();
+    let describe = |id| {
+        let host = layout.coordinator_host(id);
+        let name = &layout.host(host).name;
+        let takes_part = cluster.leader == id || cluster.standbys.contains(&id);
+        let has_moved = layout.generations().of(id) > 0;
+        if layout.retiring() == Some(host) {
+            Some(format!("the coordinator on {name} moves last, once its clients' transactions have ended"))
+        } else if misplaced.contains(&id) {
+            Some(format!("the coordinator on {name} shares its rack with another"))
+        } else if has_moved && (!takes_part || config.coordinator_host(id) != host) {
+            Some(format!("the coordinator that moved to {name} does not answer yet"))
+        } else {
+            None
+        }
+    };
+    config.coordinator_ids().filter_map(describe).collect()
+}

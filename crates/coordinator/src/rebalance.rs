@@ -1,0 +1,185 @@
+//! Tells a running cluster its racks, or has it retire a host, and sees that through.
+//!
+//! The leader puts a [`Plan`] in the log, whose moves of copies the failure detector begins. This module does the rest:
+//! it moves each coordinator that shares a rack or is on the retiring host, and retires that host once it is empty.
+//!
+//! Invariant: all that is left to do follows from the log, so any leader carries on, with or without the command.
+
+use std::collections::BTreeSet;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use interconnect::Network;
+use model::call::{Call, TrafficClass};
+use model::config::ConfigDigest;
+use model::version::{self, FormatVersion};
+use model::{CoordinatorId, HostId, Result, SqlError};
+use protocol::{ClusterLayout, Command, LayoutChange, Plan};
+use tokio::time::{sleep, timeout};
+
+use crate::layout::refusal;
+use crate::{Coordinator, Leader, SupportedVersions};
+
+const STEP_INTERVAL: Duration = Duration::from_millis(200);
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const HOST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks the leader to plan for these racks and this retirement, besides those that it knows of. It may be repeated, and
+/// then changes nothing, unless some copy is waiting to move to a host that does not answer.
+pub struct Replan {
+    pub config_digest: ConfigDigest,
+    /// The names of hosts, each with that of its rack.
+    pub racks: Vec<(String, String)>,
+    pub retiring: Option<HostId>,
+}
+
+impl Call for Replan {
+    type Reply = ();
+    const NAME: &'static str = "replan";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Asks a host process whether its machine has the memory for so many processes.
+pub struct CheckMemory {
+    pub copies: u16,
+    pub coordinators: u16,
+}
+
+impl Call for CheckMemory {
+    /// What it lacks, if anything.
+    type Reply = Option<String>;
+    const NAME: &'static str = "check_memory";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+}
+
+pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+    let asked = coordinator.clone();
+    network.handle(move |Replan { config_digest, racks, retiring }| {
+        let coordinator = asked.clone();
+        async move { coordinator.leader_for_operator(config_digest)?.replan(racks, retiring).await }
+    });
+}
+
+impl Leader {
+    async fn replan(self: &Arc<Self>, racks: Vec<(String, String)>, retiring: Option<HostId>) -> Result<()> {
+        self.confirm().await?;
+        let available = self.answering_hosts().await;
+        let state = self.applied().state.clone();
+        let layout = state.layout().clone();
+        let config = self.config();
+        let mut plan = Plan {
+            layout_version: state.layout_version(),
+            racks: Vec::new(),
+            retiring: retiring.filter(|host| layout.active_host(*host).is_some()).or(layout.retiring()),
+            moves: Vec::new(),
+        };
+        for (name, rack) in racks {
+            let host = config.host_named(&name)?;
+            if layout.active_host(host).is_some() && layout.rack_of(host) != Some(&rack) {
+                plan.racks.push((host, rack));
+            }
+        }
+        let can_go_on = layout.planned_moves().iter().all(|planned| available.contains(&planned.to));
+        if plan.racks.is_empty() && plan.retiring == layout.retiring() && can_go_on {
+            return Ok(());
+        }
+        // In a large cluster the search would hold up the heartbeats.
+        let search = move || layout.complete_plan(&mut plan, &available).map(|planned| (plan, planned.after_plan()));
+        let searched = tokio::task::spawn_blocking(search).await;
+        let (plan, goal) = searched.map_err(|error| SqlError::internal(error.to_string()))??;
+        self.require_memory_for(&goal).await?;
+        self.change_layout(LayoutChange::Plan(plan)).await
+    }
+
+    async fn answering_hosts(&self) -> BTreeSet<HostId> {
+        let layout = self.layout();
+        let if_answering = async |host| self.ask_host(host, &SupportedVersions).await.map(|_| host);
+        join_all(layout.host_ids().map(if_answering)).await.into_iter().flatten().collect()
+    }
+
+    /// A host that does not answer makes the same check when it starts.
+    async fn require_memory_for(&self, goal: &ClusterLayout) -> Result<()> {
+        let config = self.config();
+        let peaks = goal.peak_copies();
+        let shortage = async |host: HostId| {
+            let coordinators = config.coordinators_on(host).count() as u16;
+            let question = CheckMemory { copies: peaks[usize::from(host.0)], coordinators };
+            let shortage = self.ask_host(host, &question).await??;
+            Some(format!("{} could not take its share of a lost rack: {shortage}", goal.host(host).name))
+        };
+        let first = join_all(goal.host_ids().map(shortage)).await.into_iter().flatten().next();
+        first.map_or(Ok(()), |problem| Err(refusal(problem).hint("Give it more memory, or use more racks.")))
+    }
+
+    async fn ask_host<C: Call>(&self, host: HostId, call: &C) -> Option<C::Reply> {
+        let peers = &self.log.peers;
+        let address = self.layout().host_process_address(host, &peers.config);
+        timeout(HOST_TIMEOUT, peers.network.call(&address, call)).await.ok()?.ok()
+    }
+
+    pub(crate) async fn follow_plans(self: &Arc<Self>) -> Infallible {
+        loop {
+            if let Err(error) = self.take_next_step().await {
+                tracing::warn!("cannot go on rebalancing yet: {error}");
+                sleep(RETRY_INTERVAL).await;
+            }
+            sleep(STEP_INTERVAL).await;
+        }
+    }
+
+    async fn take_next_step(self: &Arc<Self>) -> Result<()> {
+        let layout = self.layout();
+        if !layout.has_racks() && version::allows(FormatVersion::V4) {
+            let racks = self.log.peers.config.racks();
+            // An added host is in no file, so only a command can give all the racks of a cluster that has one.
+            let names_all = layout.host_ids().all(|host| usize::from(host.0) < racks.len());
+            if names_all && layout.retiring().is_none() {
+                return self.replan(racks, None).await;
+            }
+        }
+        let draining = self.applied().state.draining();
+        let emptied = layout.retiring().filter(|host| self.applied().state.copies_on(*host).is_empty());
+        match (emptied, self.coordinator_to_move(&layout, emptied)) {
+            (Some(host), None) => self.change_layout(LayoutChange::RetireHost(host)).await,
+            // The drain takes the clients and the leadership off the host without failing a statement.
+            (Some(host), Some(_)) if draining.is_none() => self.decree(Command::Drain(host)).await,
+            (Some(_), Some(id)) if draining == emptied && id != self.log.peers.me => {
+                let has_clients = self.count_clients_of_draining_standby().await > 0;
+                if has_clients { Ok(()) } else { self.move_coordinator(&layout, id).await }
+            }
+            (None, Some(id)) if draining.is_none() => self.move_coordinator(&layout, id).await,
+            _ => Ok(()),
+        }
+    }
+
+    /// One on the retiring host waits until that is `emptied`. Of two in a rack, the one that does not lead moves.
+    fn coordinator_to_move(&self, layout: &ClusterLayout, emptied: Option<HostId>) -> Option<CoordinatorId> {
+        let is_due = |id: &CoordinatorId| {
+            let host = layout.coordinator_host(*id);
+            layout.is_last_coordinator_on_host(*id) && emptied.map_or(layout.retiring() != Some(host), |it| it == host)
+        };
+        layout.misplaced_coordinators().into_iter().filter(is_due).min_by_key(|id| *id == self.log.peers.me)
+    }
+
+    /// Moves it to the first host that suits it, answers and has the memory.
+    async fn move_coordinator(self: &Arc<Self>, layout: &ClusterLayout, coordinator: CoordinatorId) -> Result<()> {
+        if coordinator == self.log.peers.me {
+            let successor = self.fit_standby().await.ok_or_else(|| refusal("no standby can take over"))?;
+            self.log.hand_over_to(successor).await;
+            return Ok(());
+        }
+        let from = layout.coordinator_host(coordinator);
+        let peaks = layout.after_plan().peak_copies();
+        let candidates: Vec<_> = layout.hosts_for_coordinator(coordinator).collect();
+        for to in candidates {
+            let question = CheckMemory { copies: peaks[usize::from(to.0)], coordinators: 1 };
+            if !self.heartbeats.is_degraded(to) && self.ask_host(to, &question).await == Some(None) {
+                return self.change_layout(LayoutChange::MoveCoordinator { coordinator, from, to }).await;
+            }
+        }
+        Err(refusal(format!("no host that answers has room for the coordinator of {}", layout.host(from).name)))
+    }
+}

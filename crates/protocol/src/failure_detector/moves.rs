@@ -1,0 +1,74 @@
+//! Begins the moves of a [`Plan`](crate::Plan), a few at a time.
+//!
+//! To begin one is only to change a home. [`Roles`](super::roles::Roles) gives the new copy its role once it has caught
+//! up, and drops the old one once both members are whole.
+//!
+//! Invariant: a move begins only for a segment with two whole members, and between hosts that are filling no other copy.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use model::HostId;
+
+use super::degraded::DegradedHosts;
+use super::sightings::{Sightings, is_caught_up};
+use crate::{ClusterState, Command, LayoutChange, PlannedMove};
+
+pub(super) fn due(
+    now: Duration,
+    state: &ClusterState,
+    sightings: &Sightings,
+    degraded: &DegradedHosts,
+) -> Vec<Command> {
+    let layout = state.layout();
+    // A drained host is about to be stopped, and the others have its work to do.
+    let is_paused = state.draining().is_some_and(|host| layout.retiring() != Some(host));
+    if layout.planned_moves().is_empty() || is_paused {
+        return Vec::new();
+    }
+    let fit = sightings.fit_hosts(now);
+    let mut busy = busy_hosts(now, state, sightings);
+    // How many more homes each host has than it will have. One that has more gives first, which bounds its memory.
+    let mut surplus = BTreeMap::<HostId, i32>::new();
+    for planned in layout.planned_moves() {
+        *surplus.entry(planned.from).or_default() += 1;
+        *surplus.entry(planned.to).or_default() -= 1;
+    }
+    let mut commands = Vec::new();
+    for &PlannedMove { segment, to, .. } in layout.planned_moves() {
+        let membership = state.membership(segment);
+        let Some(source) = membership.primary.map(|primary| primary.place.host) else { continue };
+        let has_slot =
+            || membership.copies.iter().any(|copy| copy.host == to) || state.free_places(to).next().is_some();
+        let is_due = !busy.contains(&source)
+            && !busy.contains(&to)
+            && surplus[&to] <= 0
+            && fit.contains(&to)
+            && !degraded.has(to)
+            && sightings.has_two_whole_members(now, segment, membership)
+            && has_slot();
+        if is_due {
+            busy.extend([source, to]);
+            commands.push(Command::ChangeLayout(LayoutChange::BeginMove(segment)));
+        }
+    }
+    commands
+}
+
+/// The hosts of the copies that answer and have no role or are catching up, and the hosts of those copies' primaries.
+fn busy_hosts(now: Duration, state: &ClusterState, sightings: &Sightings) -> BTreeSet<HostId> {
+    let mut busy = BTreeSet::new();
+    for (segment, place) in state.copies() {
+        let membership = state.membership(segment);
+        let is_busy = match sightings.answer_at(now, segment, place) {
+            Some((process, report)) => !membership.has(process) || !is_caught_up(report, membership),
+            // It may be starting, unless it has been silent for so long that its host is probably down.
+            None => !sightings.is_silent_for(now, segment, place, super::roles::PRIMARY_SILENCE),
+        };
+        if is_busy {
+            busy.insert(place.host);
+            busy.extend(membership.primary.map(|primary| primary.place.host));
+        }
+    }
+    busy
+}

@@ -1,0 +1,163 @@
+//! Works out which single losses, of a host or of a rack, a cluster would not survive.
+//!
+//! To survive is to go on reading and committing with no operator. The same reckoning serves `status`, which applies it
+//! to the cluster as it is, and a change of layout, which is refused unless the cluster would survive when all is well.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use model::{HostId, Result, SegmentId};
+
+use super::{ClusterLayout, refusal, require};
+
+const MAX_SEGMENTS_NAMED: usize = 8;
+
+/// What is working at one moment.
+#[derive(Clone, Debug, Default)]
+pub struct Availability {
+    pub hosts: BTreeSet<HostId>,
+    /// The host of each coordinator that takes part. `None` leaves the coordinators out of the reckoning.
+    pub coordinators: Option<Vec<HostId>>,
+    /// For each segment, the hosts of the copies that could serve it alone.
+    pub whole_copies: Vec<Vec<HostId>>,
+    /// For each segment, the hosts of all of its copies.
+    pub copies: Vec<Vec<HostId>>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct FatalLoss {
+    /// Either `"host"` or `"rack"`.
+    pub kind: &'static str,
+    pub name: String,
+    pub reasons: Vec<String>,
+}
+
+impl fmt::Display for FatalLoss {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} {}: {}", self.kind, self.name, self.reasons.join("; "))
+    }
+}
+
+impl ClusterLayout {
+    /// The racks come first.
+    pub fn fatal_losses(&self, availability: &Availability) -> Vec<FatalLoss> {
+        let mut free_slots: Vec<_> = self.hosts.iter().map(|host| usize::from(host.slots)).collect();
+        for host in availability.copies.iter().flatten() {
+            let free = &mut free_slots[usize::from(host.0)];
+            *free = free.saturating_sub(1);
+        }
+        let reckoning = Reckoning { availability, racks: self.rack_numbers(), in_use: self.hosts_in_use(), free_slots };
+        let racks = self.racks().into_iter().map(|(name, hosts)| ("rack", name, hosts));
+        let hosts = self.host_ids().map(|host| ("host", self.host(host).name.as_str(), BTreeSet::from([host])));
+        let possible = racks.chain(hosts).filter(|(_, _, lost)| !lost.is_disjoint(&availability.hosts));
+        let losses =
+            possible.map(|(kind, name, lost)| FatalLoss { kind, name: name.into(), reasons: reckoning.reasons(&lost) });
+        losses.filter(|loss| !loss.reasons.is_empty()).collect()
+    }
+
+    /// For a layout with no moves left, and every host up. Its coordinators are taken to follow by themselves.
+    pub(crate) fn require_no_fatal_loss(&self) -> Result<()> {
+        self.validate_racks()?;
+        let copies: Vec<_> = self.homes.iter().map(|homes| homes.map(|home| home.host).to_vec()).collect();
+        let hosts: BTreeSet<_> = self.host_ids().collect();
+        let has_homes = copies.iter().flatten().all(|host| hosts.contains(host));
+        require(has_homes, "no host that answers can take the copies that would have to move")?;
+        let availability = Availability { hosts, coordinators: None, whole_copies: copies.clone(), copies };
+        let Some(loss) = self.fatal_losses(&availability).into_iter().next() else { return Ok(()) };
+        let error = refusal(&format!("the cluster would not survive the loss of {loss}"));
+        let hint =
+            "Racks should be alike in size. None can have over half of the hosts, nor one of three under a quarter.";
+        Err(if self.has_racks() { error.hint(hint) } else { error })
+    }
+
+    /// For each host, the most copies that it would run after the loss of any one rack, and one to spare for a move.
+    /// All are 0 without racks.
+    pub fn peak_copies(&self) -> Vec<u16> {
+        let racks = self.rack_numbers();
+        let position = |host: HostId| usize::from(host.0);
+        let mut peaks_by_rack = vec![0; self.hosts.len()];
+        for lost in self.racks().values() {
+            let mut loads = self.home_counts();
+            let survivors: Vec<_> = self.host_ids().filter(|host| !lost.contains(host)).map(position).collect();
+            let bereft = self.homes.iter().filter(|homes| homes.iter().any(|home| lost.contains(&home.host)));
+            for partner in bereft.flatten().filter(|home| !lost.contains(&home.host)) {
+                let eligible = survivors.iter().filter(|host| racks[**host] != racks[position(partner.host)]);
+                if let Some(least_loaded) = eligible.min_by_key(|host| loads[**host]) {
+                    loads[*least_loaded] += 1;
+                }
+            }
+            for host in survivors {
+                let peak = &mut peaks_by_rack[racks[host]];
+                *peak = (loads[host] + 1).max(*peak);
+            }
+        }
+        self.hosts.iter().zip(racks).map(|(host, rack)| host.slots.min(peaks_by_rack[rack])).collect()
+    }
+}
+
+struct Reckoning<'a> {
+    availability: &'a Availability,
+    racks: Vec<usize>,
+    in_use: Vec<HostId>,
+    free_slots: Vec<usize>,
+}
+
+impl Reckoning<'_> {
+    /// Why the cluster would stop without these hosts.
+    fn reasons(&self, lost: &BTreeSet<HostId>) -> Vec<String> {
+        let Availability { hosts, coordinators, whole_copies, .. } = self.availability;
+        let mut is_left = vec![false; self.racks.len()];
+        hosts.difference(lost).for_each(|host| is_left[usize::from(host.0)] = true);
+        let left = |hosts: &[HostId]| hosts.iter().filter(|host| is_left[usize::from(host.0)]).count();
+
+        let mut reasons = Vec::new();
+        let segments = (0..=u16::MAX).map(SegmentId).zip(whole_copies);
+        let orphans: Vec<_> = segments.filter(|(_, whole)| left(whole) == 0).map(|(segment, _)| segment).collect();
+        if !orphans.is_empty() {
+            reasons.push(format!("{} would have no whole copy", name_segments(&orphans)));
+        }
+        if coordinators.as_ref().is_some_and(|coordinators| left(coordinators) < 2) {
+            reasons.push("fewer than two coordinators would be left".to_owned());
+        }
+        if 2 * left(&self.in_use) < self.in_use.len() {
+            reasons.push("fewer than half of the hosts would be left to witness commits".to_owned());
+        }
+        if !self.has_room_for_stand_ins(&is_left) {
+            reasons.push("the other hosts could run out of slots for the copies that would stand in".to_owned());
+        }
+        reasons
+    }
+
+    /// Whether each segment that is left with copies in only one rack finds a slot in another, in whatever order they ask.
+    fn has_room_for_stand_ins(&self, is_left: &[bool]) -> bool {
+        let mut free = vec![0; self.racks.len()];
+        for host in (0..self.racks.len()).filter(|host| is_left[*host]) {
+            free[self.racks[host]] += self.free_slots[host];
+        }
+        let all_free: usize = free.iter().sum();
+        let mut wanted = BTreeMap::<usize, usize>::new();
+        for copies in &self.availability.copies {
+            let hosts = copies.iter().map(|host| usize::from(host.0));
+            let mut racks = hosts.filter(|host| is_left[*host]).map(|host| self.racks[host]);
+            if let Some(only) = racks.next().filter(|first| racks.all(|rack| rack == *first)) {
+                *wanted.entry(only).or_default() += 1;
+            }
+        }
+        wanted.iter().all(|(&rack, &own)| {
+            let room = all_free - free[rack];
+            let rivals = wanted.iter().filter(|(other, _)| **other != rack);
+            let taken: usize = rivals.map(|(&other, &theirs)| theirs.min(room - free[other])).sum();
+            own + taken <= room
+        })
+    }
+}
+
+/// As in "segments 1, 2 and 40 more".
+pub fn name_segments(segments: &[SegmentId]) -> String {
+    let named: Vec<_> = segments.iter().take(MAX_SEGMENTS_NAMED).map(SegmentId::to_string).collect();
+    match segments.len() {
+        1 => format!("segment {}", named[0]),
+        count if count == named.len() => format!("segments {}", named.join(", ")),
+        count => format!("segments {} and {} more", named.join(", "), count - named.len()),
+    }
+}
