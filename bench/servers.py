@@ -1,18 +1,16 @@
-"""Throwaway servers for the scripts in these folders: a Ledgerline cluster, and a PostgreSQL 15 to compare it with."""
+"""Gives the scripts in these folders the servers of `harness`, as their command-line options describe them."""
 
-import json
-import os
 import re
-import shutil
-import subprocess
-import tempfile
 from collections import defaultdict
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from pathlib import Path
 
-RELEASE_BUILD = Path(__file__).resolve().parent.parent / "target/release/ledgerline"
+import harness.cluster
+import harness.postgres
+from harness.cluster import RELEASE_BUILD
+from harness.processes import peak_bytes, pin
+
 CLOSEBENCH = Path(__file__).resolve().parent / "workloads/closebench.py"
-NOBODY = 65534
 
 
 class Cluster:
@@ -27,7 +25,7 @@ class Cluster:
             self.dsn = self.dsn.replace("@", f":{self.password}@")
 
     def status(self):
-        return json.loads(subprocess.check_output([self.program, "status", "--dir", self.folder, "--json"]))
+        return harness.cluster.Cluster(program=self.program, folder=self.folder).status()
 
     def has_lost_a_process(self):
         return any(peak_bytes(process["pid"]) is None for process in self.processes)
@@ -51,23 +49,6 @@ class Cluster:
         return not lost and not over
 
 
-def peak_bytes(pid):
-    """None if the process has gone."""
-    try:
-        found = re.search(r"VmHWM:\s*(\d+) kB", Path(f"/proc/{pid}/status").read_text())
-    except OSError:
-        return None
-    return found and int(found[1]) << 10
-
-
-def pin(pids, cores):
-    """Threads and processes that start later inherit this."""
-    for pid in pids:
-        for thread in os.listdir(f"/proc/{pid}/task"):
-            with suppress(ProcessLookupError):
-                os.sched_setaffinity(int(thread), cores)
-
-
 def add_cluster_options(parser):
     parser.add_argument("--ledgerline", default=RELEASE_BUILD, help="the program")
     parser.add_argument("--dir", help="keep the cluster's data here, and load only if there is none yet")
@@ -77,45 +58,23 @@ def add_cluster_options(parser):
     parser.add_argument("--secure", action="store_true", help="with passwords and TLS, as on real machines")
 
 
+def described(args, folder, *options):
+    secure = ["--authentication", "--tls"] if args.secure else []
+    layout = {"hosts": args.hosts, "segments_per_host": args.segments_per_host, "port": args.port}
+    return harness.cluster.Cluster(*secure, *options, **layout, program=args.ledgerline, folder=folder)
+
+
 def up(args, folder, *options):
-    layout = ["--hosts", args.hosts, "--segments-per-host", args.segments_per_host, "--port", args.port]
-    layout += ["--authentication", "--tls"] if args.secure else []
-    subprocess.run([args.ledgerline, "up", "--dir", folder, *layout, *options, "--detach"], check=True, stdout=subprocess.DEVNULL)
+    described(args, folder, *options).up()
 
 
 @contextmanager
 def ledgerline(args, *options):
     """Starts the cluster that `add_cluster_options` describes. `options` go to `up` as they are."""
-    with tempfile.TemporaryDirectory(prefix="ledgerline-") as scratch:
-        folder = args.dir or f"{scratch}/cluster"
-        up(args, folder, *options)
-        try:
-            yield Cluster(args.ledgerline, folder)
-        finally:
-            subprocess.run([args.ledgerline, "down", "--dir", folder], stdout=subprocess.DEVNULL)
+    with described(args, args.dir, *options) as cluster:
+        yield Cluster(args.ledgerline, cluster.dir)
 
 
-@contextmanager
 def postgres():
-    """Yields the DSN of an empty PostgreSQL, which listens only on a socket in its own folder."""
-    programs = Path(os.environ.get("PG_BIN", "/usr/lib/postgresql/15/bin"))
-    folder = tempfile.mkdtemp(prefix="postgres-")
-    # PostgreSQL refuses to run as root.
-    user = NOBODY if os.geteuid() == 0 else None
-    if user:
-        os.chown(folder, user, user)
-
-    def run(program, *arguments):
-        command = [programs / program, "-D", f"{folder}/data", *arguments]
-        subprocess.run(command, user=user, cwd=folder, check=True, stdout=subprocess.DEVNULL)
-
-    settings = "listen_addresses= fsync=off wal_level=minimal max_wal_senders=0 timezone=UTC jit=off work_mem=256MB shared_buffers=2GB"
-    try:
-        run("initdb", "-U", "postgres", "-A", "trust", "--locale=C", "-E", "UTF8", "--no-sync")
-        run("pg_ctl", "start", "-l", "log", "-o", f"-k {folder} -p 5432" + "".join(f" -c {each}" for each in settings.split()))
-        try:
-            yield f"host={folder} port=5432 user=postgres dbname=postgres"
-        finally:
-            run("pg_ctl", "stop", "-m", "immediate")
-    finally:
-        shutil.rmtree(folder)
+    """A PostgreSQL with room for a benchmark's data."""
+    return harness.postgres.postgres("wal_level=minimal", "max_wal_senders=0", "work_mem=256MB", "shared_buffers=2GB", superuser="postgres")

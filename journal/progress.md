@@ -33,7 +33,7 @@ A coordinator has no copy to yield to, so it is *unfit*: it hands over, ends its
 - **A leader that kept crashing kept leading.** It was back in 0.2 s and won each election, nine times in a row, and each new term had seen no death. Now the standbys count too, and tell it.
 - **A coordinator that exited on a stuck disk kept its clients.** Its sockets stayed open until the stuck thread returned. It now shuts them down first.
 - **A leader that received no large packets could not hand over.** It examined the standbys with relayed heartbeats, whose replies are large, while its own small messages kept them from standing.
-  One client waited 78 s. With two or more blocked links it now hands over unexamined. The test is `hang/a-leader-that-gets-no-large-packets-keeps-leading.py`.
+  One client waited 78 s. With two or more blocked links it now hands over unexamined. The test is `failover/a-leader-that-gets-no-large-packets-keeps-leading.py`.
 - **Two such hosts would have passed the leadership round for ever**, since they give every other host two blocked links. Now most of the far ends must have fewer than the leader. An independent review found this and the next two by reading; each has a test.
 - **A lack of file descriptors counted as a failing disk**, so one client's cursors could have ended every session of their coordinator.
 - **Any dial that failed counted towards a coordinator's 45 s of silence**, even one that it had answered by turning it away. Now only a timeout does.

@@ -11,10 +11,12 @@ import signal
 import socket
 import subprocess
 import sys
-import tempfile
 import threading
 import time
 from pathlib import Path
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+from harness.cluster import Cluster
 
 OTHER_CONNECTIONS = 20
 # Each table has one small file, which lives in its segment's log.
@@ -79,13 +81,8 @@ def main(program):
     # Refuses to throttle a loopback that anything else may be using.
     assert "UP" not in run("ip", "link", "show", "lo"), "run this in a network namespace of its own"
     run("ip", "link", "set", "lo", "mtu", "1500", "up")
-    with tempfile.TemporaryDirectory() as scratch:
-        folder = f"{scratch}/cluster"
-        run(program, "up", "--detach", "--hosts=3", "--segments-per-host=1", "--dir", folder)
-        try:
-            return measure(program, folder) > LIMIT_SECONDS
-        finally:
-            run(program, "down", "--dir", folder)
+    with Cluster(hosts=3, segments_per_host=1, port=5432, program=program) as cluster:
+        return measure(program, str(cluster.dir)) > LIMIT_SECONDS
 
 
 if __name__ == "__main__":

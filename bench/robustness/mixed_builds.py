@@ -141,7 +141,7 @@ def roll(cluster, host, program):
     if program:
         cluster.signal(cluster.processes(host=host))
         time.sleep(1)
-        rig.BINARY = program
+        cluster.program = program
         cluster.up()
     command(cluster, "undrain", "--host", host)
 
@@ -176,10 +176,9 @@ def under_load(old, new):
                 done[state or "disconnected"] += 1
                 time.sleep(0.1)
 
-    rig.BINARY = old
     with ExitStack() as stack:
         files = Path(stack.enter_context(tempfile.TemporaryDirectory()))
-        cluster = stack.enter_context(rig.Cluster("--load-folder", files, hosts=3, segments_per_host=1))
+        cluster = stack.enter_context(rig.Cluster("--load-folder", files, hosts=3, segments_per_host=1, program=old))
         clients = stack.enter_context(ThreadPoolExecutor(9))
         stack.callback(stop.set)
         day = files / "day"
@@ -257,8 +256,8 @@ def by_scripts(old, new, pattern):
 
     def run(of_leader, of_others):
         """The sessions are on the leader, as they all are at version 1."""
-        rig.BINARY = old if old in (of_leader, of_others) else new
-        with rig.Cluster(hosts=3, segments_per_host=1) as cluster, ThreadPoolExecutor(4) as sessions:
+        program = old if old in (of_leader, of_others) else new
+        with rig.Cluster(hosts=3, segments_per_host=1, program=program) as cluster, ThreadPoolExecutor(4) as sessions:
             if of_leader != of_others:
                 for host in ["h0"] if of_leader == new else ["h1", "h2"]:
                     roll(cluster, host, new)
@@ -287,8 +286,7 @@ def by_scripts(old, new, pattern):
 
 def after_too_large_a_commit(old, new):
     days = 32_000
-    rig.BINARY = old
-    with rig.Cluster(hosts=3, segments_per_host=1) as cluster:
+    with rig.Cluster(hosts=3, segments_per_host=1, program=old) as cluster:
         db = cluster.connect(on=leader(cluster))
         db.execute(f"CREATE TABLE sale (id int, day int) DISTRIBUTED BY (id) PARTITION BY RANGE (day) (START (0) END ({days}) EVERY (1))")
         db.execute("BEGIN")
@@ -301,7 +299,7 @@ def after_too_large_a_commit(old, new):
             rig.undecided("the commit ended")
         cluster.signal(cluster.processes())
         time.sleep(1)
-        rig.BINARY = new
+        cluster.program = new
         try:
             cluster.up()
         except RuntimeError as error:

@@ -6,5 +6,5 @@
 - **Fix:** Within a body, a function replaces a built-in one only if its owner has the rights of the body's owner, and so could have rewritten the body. The innermost body decides, be it inlined,
   run by the session or called for each row. `EXECUTE` and a DO block are part of the body that runs them. Only parsed bodies are cached, and stored definitions never ask the path.
 - **Not done:** Trusting a function's own `SET search_path`. With `public, pg_catalog` or `"$user", pg_catalog` there, the upgrade would have opened the same hole.
-- **Test:** `security/a-callers-path-replaces-a-built-in-in-another-roles-function.py`. Without the fix, 40 of its 42 statements found her function.
+- **Test:** `rights/a-callers-path-replaces-a-built-in-in-another-roles-function.py`. Without the fix, 40 of its 42 statements found her function.
 - **Cost:** Where PostgreSQL calls a third role's replacement within a body, Ledgerline goes on calling the built-in function. A caller can still choose a namesake that the owner or a superuser has made.

@@ -8,7 +8,7 @@ But psycopg sends a cancel request after each error of a streamed query, and eac
 **Fix.** A coordinator that has no leader, and would not forward the client anyway, reads the first packet at once (`frontend/src/lib.rs`). A cancel request is carried out, and a login waits as before.
 Peeking at the packet would not do, since newer drivers send the request inside TLS.
 
-**Test.** `hang/a-cancel-request-waits-for-a-leader.py`. In the same series of faults, that client is now served after 48.1 s.
+**Test.** `failover/a-cancel-request-waits-for-a-leader.py`. In the same series of faults, that client is now served after 48.1 s.
 
 **Cost.** A client whose login began during an election stays on that coordinator, even if it becomes impaired in those seconds, as one that came a moment earlier does.
 

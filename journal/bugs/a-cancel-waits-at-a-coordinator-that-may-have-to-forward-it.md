@@ -8,4 +8,4 @@
 
 **Fix.** None was tried. A peek would find a request that is sent in the clear, but not one inside TLS.
 
-**Test.** `hang/a-cancel-waits-at-a-coordinator-that-may-have-to-forward-it.py`, which is expected to fail. It stages version 1. The impaired standby is known only from the code.
+**Test.** `failover/a-cancel-waits-at-a-coordinator-that-may-have-to-forward-it.py`, which is expected to fail. It stages version 1. The impaired standby is known only from the code.

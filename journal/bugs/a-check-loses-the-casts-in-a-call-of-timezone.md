@@ -4,4 +4,4 @@
 - **Also:** A plain call of `substring` or `btrim` takes bytes once a varchar is a `bytea`, where PostgreSQL goes on casting to text. A TRIM that has no meaning for the new type is accepted as a plain call. And `bool(c)` fails the ALTER with 42846 for 42883, since it is bound as a cast.
 - **Cause:** PostgreSQL keeps the casts of a plain call, and drops those of AT TIME ZONE, OVERLAY ... PLACING and POSITION ... IN. Both are stored alike here, and are read as the latter, which is commoner.
 - **Why it stays:** Reading both as plain calls would move the error to AT TIME ZONE. Storing the two apart would change the stored text of checks, by which a partition's check is known for its table's, so one written before an upgrade would no longer match one written after it.
-- **Test:** `promise/a-check-loses-the-casts-in-a-call-of-timezone.sql`, an expected failure.
+- **Test:** `definitions/a-check-loses-the-casts-in-a-call-of-timezone.sql`, an expected failure.

@@ -7,4 +7,4 @@
 - **Cause:** Those conditions stay where they were written. In a correlated query, a moved one would be drawn once for all outer rows. An operand is computed by a node of its own, and a join tests its pairs in batches.
 - **What depends on PostgreSQL's plan:** None of the test's statements: each has one answer under ten sets of planner settings. [Some like them](a-condition-on-one-side-of-a-join-draws-for-each-pair.md) do.
 - **Tried:** Moving them regardless. Under a LIMIT they then drew for all rows of their side, and without the subquery's condition they divided by zero. Both were undone.
-- **Test:** `wrong/a-condition-draws-for-other-rows-or-in-another-order.sql`, an expected failure.
+- **Test:** `queries/a-condition-draws-for-other-rows-or-in-another-order.sql`, an expected failure.

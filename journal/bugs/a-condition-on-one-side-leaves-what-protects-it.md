@@ -5,5 +5,5 @@
   And a query in FROM that selects a SQL function drew too few values, also through [two](a-lateral-query-draws-again-for-a-row-that-its-inner-list-ignores.md) [other](a-subquery-draws-for-each-row-though-only-an-unread-column-uses-it.md) fixes.
 - **Cause:** The plain conditions were copied outermost first, and those reasons to stay were not known. A function is VOLATILE by default. PostgreSQL then keeps the query whole and the output alive, but here nothing showed the function once it was inlined.
 - **Fix:** The copies are made lowest first. A condition that can fail stays in those three cases. The binder notes the outputs in which it has inlined a VOLATILE function. No format changes.
-- **Test:** `wrong/a-condition-on-one-side-leaves-what-protects-it.sql`.
+- **Test:** `regressions/a-condition-on-one-side-leaves-what-protects-it.sql`.
 - **Cost:** The conditions that stay draw for each pair, as before, and are [still open](a-condition-draws-for-other-rows-or-in-another-order.md).

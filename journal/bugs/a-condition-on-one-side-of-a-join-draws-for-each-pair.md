@@ -6,7 +6,7 @@
   The binder notes the columns around a query that has a WITH, FOR UPDATE or LIMIT ALL, which PostgreSQL does not merge. A scan now tests the conditions that come before a volatile one, so it is still pruned. No format changes.
 - **What failed:** [An earlier attempt](a-lateral-condition-draws-for-each-pair-of-rows.md) knew neither of those. This one at first moved calls under a LIMIT, which then drew for all rows, and away from a guard that reads a subquery.
   Those stay, and are [still open](a-condition-draws-for-other-rows-or-in-another-order.md).
-- **Test:** `wrong/a-condition-on-one-side-of-a-join-draws-for-each-pair.sql`.
+- **Test:** `regressions/a-condition-on-one-side-of-a-join-draws-for-each-pair.sql`.
 - **Cost:** As in PostgreSQL, the call is made, and can fail, for rows that the join drops. With `nextval`, 2,000,000 rows of which 1% have a partner took 0.33 s in a debug build, and 0.05 s before in a release build.
   PostgreSQL's own count depends on its plan: it may skip a scan if the other side is empty, or repeat it in a nested loop. Of 2,000 generated joins, about 560 came to agree with it. About ten now leave the sequence elsewhere, for those reasons, with the same rows.
   For the same reasons, a call that fails for one row now fails some queries, mostly with an empty join, where the plan of PostgreSQL happens to skip that row: 8 of 900 that were generated to fail.

@@ -13,4 +13,4 @@ Locks are granted and handed over as before.
 **Cost.** The advisory field `PauseClients.passes`, from cluster version 3. Below it, a drain still waits while a standby's session holds an advisory lock, and a pause ends as soon as one does.
 A holder that has sent nothing since the last handover is known to its coordinator by its old id, and waits out one pause.
 
-**Tests.** The reproduction of this name, `hang/a-contended-advisory-lock-of-any-kind-holds-off-a-drain.py`, and `a_pass_admits_its_own_client_once_and_lapses_with_the_next_passes`.
+**Tests.** The reproduction of this name, `upgrades/a-contended-advisory-lock-of-any-kind-holds-off-a-drain.py`, and `a_pass_admits_its_own_client_once_and_lapses_with_the_next_passes`.

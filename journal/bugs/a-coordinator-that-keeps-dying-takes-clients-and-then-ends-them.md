@@ -8,7 +8,7 @@ No row was lost. An earlier failure, with seed 73520, left no record. That seed 
 **Fix.** A coordinator is asked as soon as it begins to rejoin, and is told at once if it keeps dying. The leader asks again before it opens a standby's link, whose first news says whether to take clients.
 An independent review found the same of a leader that won its election again. It now asks itself before its first client, and turns clients away while a standby is fit to take over.
 
-**Test.** `promise/a-coordinator-that-keeps-dying-takes-clients-and-then-ends-them.py`.
+**Test.** `upgrades/a-coordinator-that-keeps-dying-takes-clients-and-then-ends-them.py`.
 
 **Cost.** A standby's link opens one round trip later, or half a second if the leader cannot reach it. A leader that keeps dying examines the standbys at each login, which took a second beside a frozen one, and can take six. No format changes.
 

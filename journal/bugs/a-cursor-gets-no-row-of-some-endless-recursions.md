@@ -10,4 +10,4 @@ Since [a join keeps its sorted side's order](order-of-a-join-is-lost-after-a-rec
 **Tried.** A step is now also known to be endless if [an integer provably rises](endless-recursion-that-always-rises-gives-a-cursor-no-row.md), as with `abs(n) + 1`. That proof does not reach a stride that varies, a seed from a table, or other types.
 To stream and keep the order too would take a join that pairs each row with the sorted side in turn. That is a new operator, and was not tried.
 
-**Test.** `promise/a-cursor-gets-no-row-of-some-endless-recursions.py`, an expected failure.
+**Test.** `queries/a-cursor-gets-no-row-of-some-endless-recursions.py`, an expected failure.

@@ -8,6 +8,6 @@ confirmed the old term. So a client that had been waiting could take a snapshot 
 
 **Fix.** The pause ends when somebody has won. A majority has then left the old term, so the snapshot with which every statement begins waits for the new leader.
 
-**Test.** `promise/a-handover-rolls-back-a-transaction-that-begins-during-its-election.py` holds the requests for votes back. Slow flushes alone did not show it, since a voter raises its term before it flushes.
+**Test.** `upgrades/a-handover-rolls-back-a-transaction-that-begins-during-its-election.py` holds the requests for votes back. Slow flushes alone did not show it, since a voter raises its term before it flushes.
 
 **Cost.** None: those clients would have waited for the election anyway. A standby's pause still lapses 5 s after the leader last asked for it.

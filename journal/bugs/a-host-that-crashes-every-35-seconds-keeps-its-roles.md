@@ -9,6 +9,6 @@ because its route named a tenure, and a membership remembers only one earlier te
 in which its statements and clients begin again elsewhere. A read whose primary has handed over is watched as a mirror's from then on (`Membership::follow`), and so lasts as long as that process is a member.
 A writer keeps its primary anyway.
 
-**Tests.** The reproduction, `hang/a-query-is-lost-when-its-copy-is-promoted-again.py`, and those of `restarts.rs`.
+**Tests.** The reproduction, `failover/a-query-is-lost-when-its-copy-is-promoted-again.py`, and those of `restarts.rs`.
 
 **Cost.** `healthy` returns 10 s later after a process's third restart in quick or slow succession, planned ones included, and a coordinator turns clients away meanwhile.

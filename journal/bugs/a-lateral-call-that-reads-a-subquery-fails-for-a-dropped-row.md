@@ -6,4 +6,4 @@
 - **Cause:** The other side is read twice, so it must give the same rows and raise no error. And a statement with such effects is never planned a second time.
 - **Tried:** [Postponing the subquery](a-lateral-subquery-beside-a-call-fails-for-a-dropped-row.md) cannot mend these. The call would have to wait too, and a join that multiplies rows would then repeat it.
   Asking for a partner beneath a RIGHT JOIN too made 11 of 400 generated queries answer where PostgreSQL fails, and was undone. Storing the other side has not been tried.
-- **Test:** `promise/a-lateral-call-that-reads-a-subquery-fails-for-a-dropped-row.sql`, an expected failure.
+- **Test:** `queries/a-lateral-call-that-reads-a-subquery-fails-for-a-dropped-row.sql`, an expected failure.

@@ -7,5 +7,5 @@
   The test's two conditions have one answer under ten sets of planner settings.
 - **Tried, and undone:** 3db77dba moved every such condition onto the outer rows. An independent review found worse answers. With `random() < c.p`, where `p` is a constant of a WITH query or a view,
   one draw decided all rows: PostgreSQL puts the constant in first, so the condition stays inside. And it merges no query that has a WITH, FOR UPDATE or LIMIT ALL, so there values were repeated.
-  `wrong/a-lateral-condition-that-stays-inside-draws-for-each-row.sql` holds the present fix to those cases. Moving a call away from its guard divided by zero.
-- **Test:** `wrong/a-lateral-condition-draws-for-each-pair-of-rows.sql`, an expected failure. [A plain join](a-condition-draws-for-other-rows-or-in-another-order.md) has like faults.
+  `regressions/a-lateral-condition-that-stays-inside-draws-for-each-row.sql` holds the present fix to those cases. Moving a call away from its guard divided by zero.
+- **Test:** `queries/a-lateral-condition-draws-for-each-pair-of-rows.sql`, an expected failure. [A plain join](a-condition-draws-for-other-rows-or-in-another-order.md) has like faults.

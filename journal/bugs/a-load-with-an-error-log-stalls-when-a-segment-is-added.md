@@ -10,4 +10,4 @@ Nothing was lost. An independent review found it, and 220bd883 has it too.
 **Cost.** That load does not use the new segments.
 A load with `FILE_LOG` binds each round anew, so its next round gets `42809`, as any later load into that log does. Once the log is renamed, running it again loads the rest.
 
-**Test.** `hang/a-load-with-an-error-log-stalls-when-a-segment-is-added.py`.
+**Test.** `layout/a-load-with-an-error-log-stalls-when-a-segment-is-added.py`.

@@ -9,4 +9,4 @@
 
 **Cost.** A move, or a return home, now lasts until those reads have ended. An open cursor is such a read. The segment has two whole copies meanwhile, though `ledgerline status` says degraded.
 
-**Test.** `promise/a-moved-home-fails-a-statement-that-calls-setval.py`.
+**Test.** `layout/a-moved-home-fails-a-statement-that-calls-setval.py`.

@@ -7,4 +7,4 @@ An independent review found it.
 
 **Fix.** A lock remembers a refused try for a second, and its holders get passes meanwhile. They do only while some transaction is over half a second old, so idle sessions that try each other's locks cannot keep each other going.
 
-**Test.** `hang/a-polled-advisory-lock-holds-off-a-drain.py`. **Cost.** None.
+**Test.** `upgrades/a-polled-advisory-lock-holds-off-a-drain.py`. **Cost.** None.

@@ -20,4 +20,4 @@ Leaving outer joins alone did not help: of 400 further joins, 114 were mended an
 **Not tried.** Keeping the rows up to the last one that meets the derived condition. That would give the right values and spare an empty join its calls, but leave the sequence short of PostgreSQL's.
 It needs a window that pushdown cannot make.
 
-**Test.** `wrong/a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.sql`, an expected failure.
+**Test.** `queries/a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.sql`, an expected failure.

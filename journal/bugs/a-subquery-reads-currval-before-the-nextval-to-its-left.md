@@ -13,4 +13,4 @@
 - **Still open:** Within one expression of an inner query, or of one of several rows of VALUES, or beside an IN or a NULL operand: a subquery that draws, or that uses `currval` with its own rows or is not the last there. A call cannot simply be made beforehand if a limit or a branch may spare it.
   The subquery of an IN waits, wrongly, if another subquery uses the sequence. A WITH query still comes first beside such an IN or a UNION, or if it has two readers. A statement with a set operation has none of the later mends. And the later mends count `setval` as a move only in the statement's own list.
   PostgreSQL's manual leaves the order within one expression open (section 4.2.14), though it goes from left to right under any plan.
-  A refusal would also hit queries that are answered rightly, as when the subquery finds no row. `wrong/a-subquery-reads-currval-before-the-nextval-to-its-left.sql` is an expected failure.
+  A refusal would also hit queries that are answered rightly, as when the subquery finds no row. `queries/a-subquery-reads-currval-before-the-nextval-to-its-left.sql` is an expected failure.

@@ -4,7 +4,7 @@
 - **Cause:** A subquery is a join beneath its select list. Under a limit it was even beneath that, and a WITH query was stored before anything else ran.
 - **Fix:** Without ORDER BY, the subquery now goes above the limit with the calls. A WITH query moves into the one scalar subquery that reads it. An output that reads `currval` is computed beforehand if a later one draws beforehand.
   Within one expression the `nextval` stays where it is, since moving it was what failed before. Instead the `currval` is taken out of a subquery that selects only that, which then just says whether it has a row.
-- **Test:** `wrong/a-subquery-reads-currval-out-of-turn-in-a-list-of-one-row.sql`.
+- **Test:** `regressions/a-subquery-reads-currval-out-of-turn-in-a-list-of-one-row.sql`.
 - **Cost:** A subquery that draws has its left side stored if that reads a sequence. Only statements with both kinds of call have other plans.
 - **Failed:** Generated siblings broke the first version in four ways, so these are left as they were. PostgreSQL computes the subquery of an IN first, and a bare subquery before a sort. A correlated list that reads `currval` itself can be refused. And moving a WITH query, or storing a left side, made a union draw for a branch that its limit never read.
   A sum that was right only because two wrong orders cancelled can now be wrong, if a `nextval` stands to the left of its subqueries.

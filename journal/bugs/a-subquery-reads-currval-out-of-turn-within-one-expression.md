@@ -7,5 +7,5 @@
 - **What failed:** Doing so in every list. Generated statements then drew for a WITH query or a row of VALUES that a limit never reads, and otherwise beside an empty table. Those lists are [still open](a-subquery-reads-currval-before-the-nextval-to-its-left.md).
 - **Review:** An independent review found that `nextval('s') + x + (SELECT nextval('s'))` drew though `x` was a constant NULL of FROM. A list is now left alone if its FROM or WHERE holds a NULL.
   And the WITH query of an INSERT counted as the statement's own list, so that beside an empty table it drew otherwise, or was refused. It no longer counts.
-- **Test:** `wrong/a-subquery-reads-currval-out-of-turn-within-one-expression.sql`.
+- **Test:** `regressions/a-subquery-reads-currval-out-of-turn-within-one-expression.sql`.
 - **Cost:** The operand's row is stored before the subquery runs.

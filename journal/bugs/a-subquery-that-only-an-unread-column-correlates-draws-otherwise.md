@@ -5,4 +5,4 @@
 - **Cause:** In PostgreSQL it depends on whether the unread column is dropped before the subquery is planned, and on which nodes keep their rows when they are run again. Pruning here follows that only in part.
   No setting of its planner changes that: each statement of the test has one answer under ten sets of them.
 - **Tried:** Keeping every such subquery correlated made 79 generated queries agree with PostgreSQL, and 199 differ. It stays [only for LATERAL](a-lateral-query-draws-once-beside-an-unread-subquery.md).
-- **Test:** `wrong/a-subquery-that-only-an-unread-column-correlates-draws-otherwise.sql`, an expected failure.
+- **Test:** `queries/a-subquery-that-only-an-unread-column-correlates-draws-otherwise.sql`, an expected failure.

@@ -6,4 +6,4 @@
 
 **Fix.** It now remembers. It costs nothing.
 
-**Test.** `bugs/promise/a-view-cannot-read-a-view-of-a-plpgsql-table-function.sql`, and `scripts/names_in_functions.sql`.
+**Test.** `bugs/regressions/a-view-cannot-read-a-view-of-a-plpgsql-table-function.sql`, and `scripts/names_in_functions.sql`.

@@ -6,6 +6,6 @@
 
 **Fix.** They are kept by name, which never changes.
 
-**Tests.** `crates/cli/tests/bugs/crash/a-view-of-a-sequence-gives-xx000.py`.
+**Tests.** `crates/cli/tests/bugs/definitions/a-view-of-a-sequence-gives-xx000.py`.
 
 **Cost.** None.

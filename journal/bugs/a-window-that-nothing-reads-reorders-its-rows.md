@@ -7,6 +7,6 @@
   A second review found it kept through a UNION ALL, a STABLE SQL function, a computed limit and an unused subquery. The binder now marks the results of only those functions and set operations
   that PostgreSQL does not merge into their reader, such as a STRICT function or a union whose arms differ in type.
   A NOT MATERIALIZED query computes only what one of its readers uses, and a view keeps those words. A branch that a test of constant numbers or truth values rules out is no reader.
-- **Test:** `unread_windows.sql` and `wrong/order-of-an-unread-window-survives-not-materialized.sql`.
+- **Test:** `unread_windows.sql` and `regressions/order-of-an-unread-window-survives-not-materialized.sql`.
 - **Cost:** One more walk of a plan that has a window.
 - **Later:** [A second reader, and tests of texts](order-of-a-window-survives-a-second-reader-or-a-test-of-texts.md), are mostly mended. [Some forms](order-of-a-window-reaches-a-reader-that-ignores-it.md) are open.

@@ -6,6 +6,6 @@
 
 **Fix.** It uses the default that was bound when the column was added.
 
-**Tests.** `crates/cli/tests/bugs/lost/add-column-fills-old-rows-from-a-later-set-default.sql`, and the script `references_by_identity.sql`.
+**Tests.** `crates/cli/tests/sql/scripts/regressions/add-column-fills-old-rows-from-a-later-set-default.sql`, and the script `references_by_identity.sql`.
 
 **Cost.** None.

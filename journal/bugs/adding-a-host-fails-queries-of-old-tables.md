@@ -6,4 +6,4 @@
 
 **Fix.** A segment before its first epoch is awaited as a failover is.
 
-**Test.** `promise/adding-a-host-fails-queries-of-old-tables.py`. **Cost.** If the new host was never started, statements are refused after 15 s, and not at once.
+**Test.** `layout/adding-a-host-fails-queries-of-old-tables.py`. **Cost.** If the new host was never started, statements are refused after 15 s, and not at once.

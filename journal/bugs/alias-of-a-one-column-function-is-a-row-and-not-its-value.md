@@ -6,4 +6,4 @@
 
 **Fix.** It is now the value, or a row of the table that the function returns. If its columns have aliases, its JSON keeps the table's names, as in PostgreSQL.
 
-**Test.** `bugs/wrong/alias-of-a-one-column-function-is-a-row-and-not-its-value.sql`, and `scripts/names_in_functions.sql`.
+**Test.** `bugs/regressions/alias-of-a-one-column-function-is-a-row-and-not-its-value.sql`, and `scripts/names_in_functions.sql`.

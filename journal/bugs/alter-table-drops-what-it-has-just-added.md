@@ -6,6 +6,6 @@
 
 **Fix.** They are carried out in PostgreSQL's passes, drops first.
 
-**Tests.** `crates/cli/tests/bugs/wrong/alter-table-drops-what-it-has-just-added.sql`, and the script `references_by_identity.sql`.
+**Tests.** `crates/cli/tests/sql/scripts/regressions/alter-table-drops-what-it-has-just-added.sql`, and the script `references_by_identity.sql`.
 
 **Cost.** None.

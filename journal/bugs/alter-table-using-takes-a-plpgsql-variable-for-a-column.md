@@ -6,4 +6,4 @@
 
 **Fix.** As in PostgreSQL, only queries, writes, CALL, EXPLAIN, DECLARE and CREATE TABLE AS get them. It costs nothing.
 
-**Test.** `bugs/lost/alter-table-using-takes-a-plpgsql-variable-for-a-column.sql`, and `scripts/names_in_functions.sql`.
+**Test.** `bugs/regressions/alter-table-using-takes-a-plpgsql-variable-for-a-column.sql`, and `scripts/names_in_functions.sql`.

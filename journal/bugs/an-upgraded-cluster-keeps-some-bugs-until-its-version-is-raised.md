@@ -4,4 +4,4 @@
   and a rollback does not undo ALTER SEQUENCE. [deploy.md](../../docs/deploy.md#upgrading) lists the others.
 - **Cause:** Their fixes [need forms of version 3](catalogs-diverge-in-a-rolling-upgrade.md). Until the raise a host may run 220bd883, which cannot read those.
 - **Why it stays:** To write those forms at version 2 made the coordinators' catalogs differ. The raise mends it.
-- **Test:** `wrong/an-upgraded-cluster-keeps-some-bugs-until-its-version-is-raised.py`, an expected failure. It first checks that a new cluster has none of the three.
+- **Test:** `upgrades/an-upgraded-cluster-keeps-some-bugs-until-its-version-is-raised.py`, an expected failure. It first checks that a new cluster has none of the three.

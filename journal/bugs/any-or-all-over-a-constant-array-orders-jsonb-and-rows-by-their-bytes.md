@@ -6,4 +6,4 @@
 
 **Fix.** An array whose elements need a key is not cut down, so a long one costs a join.
 
-**Test.** `bugs/wrong/any-or-all-over-a-constant-array-orders-jsonb-and-rows-by-their-bytes.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/any-or-all-over-a-constant-array-orders-jsonb-and-rows-by-their-bytes.sql`, and `scripts/rare_arguments.sql`.

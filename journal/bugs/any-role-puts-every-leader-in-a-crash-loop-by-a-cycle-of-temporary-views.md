@@ -6,7 +6,7 @@
 
 **Fix.** Commits that redefine a view look for a cycle, one at a time. One function, which does not recurse, works out every drop (`catalog/removal.rs`). It takes the queries from views that are in a cycle, and then drops them, so a cluster that holds one comes back.
 
-**Tests.** `crates/cli/tests/bugs/crash/any-role-puts-every-leader-in-a-crash-loop-by-a-cycle-of-temporary-views.py`, and `of_two_changes_that_break_each_other_the_second_to_commit_fails` and `a_cycle_of_views_can_be_dropped`.
+**Tests.** `crates/cli/tests/bugs/definitions/any-role-puts-every-leader-in-a-crash-loop-by-a-cycle-of-temporary-views.py`, and `of_two_changes_that_break_each_other_the_second_to_commit_fails` and `a_cycle_of_views_can_be_dropped`.
 
 **Cost.** A commit that changes the catalog takes up to two more snapshots, and a lock for each object that it uses, drops or alters. It may fail with 40001 or 2BP01. No format changes.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It fails with 42804. It costs nothing.
 
-**Test.** `bugs/crash/any-with-an-operator-that-is-not-boolean-panics.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/any-with-an-operator-that-is-not-boolean-panics.sql`, and `scripts/rare_arguments.sql`.

@@ -6,6 +6,6 @@
 
 **Fix.** A partition now keeps how its columns differ from its table's: their order, defaults and NOT NULLs (`OwnColumns`). A check is merged only with one of the same name. Both halves of a SPLIT have what the whole had.
 
-**Tests.** `crates/cli/tests/bugs/wrong/attach-and-split-silently-drop-constraints.py`, and the script `columns_of_partitions.sql`.
+**Tests.** `crates/cli/tests/bugs/definitions/attach-and-split-silently-drop-constraints.py`, and the script `columns_of_partitions.sql`.
 
 **Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before.

@@ -6,7 +6,7 @@
 
 **Fix.** A partition now keeps how its columns differ from its table's: their order, defaults and NOT NULLs (`OwnColumns`). Files know columns by number, so a table may now list them in another order than that of their numbers, and the catalogs then number them by position. Views and comments follow an attached table's columns to their new numbers, where views used to be refused and comments dropped.
 
-**Tests.** `crates/cli/tests/bugs/lost/attach-reorders-a-tables-columns-so-inserts-store-values-in-the-wrong-ones.py`, and the script `columns_of_partitions.sql`.
+**Tests.** `crates/cli/tests/bugs/definitions/attach-reorders-a-tables-columns-so-inserts-store-values-in-the-wrong-ones.py`, and the script `columns_of_partitions.sql`.
 
 **Cost.** Format: the field `NamedPartition.own`, since version 3. Unset, it means the table's columns, as before. A table that was attached earlier has lost its order already.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It sees only the variables that were declared before it. It costs nothing.
 
-**Test.** `bugs/wrong/bound-cursor-reads-the-variables-of-the-place-where-it-is-opened.sql`, and `scripts/names_in_functions.sql`.
+**Test.** `bugs/regressions/bound-cursor-reads-the-variables-of-the-place-where-it-is-opened.sql`, and `scripts/names_in_functions.sql`.

@@ -33,4 +33,4 @@ Four other ways were worked out on paper:
 - Running the statement again for a few more rows each time. That is quadratic too.
 - Giving unused values back. The leader would need a new call, the limit would have to report the last value that it took, and a correlated subquery would still be wrong.
 
-**Test.** `wrong/calls-are-made-beyond-a-limit-over-joined-rows.sql`, an expected failure.
+**Test.** `queries/calls-are-made-beyond-a-limit-over-joined-rows.sql`, an expected failure.

@@ -6,5 +6,5 @@
 - **Tried, and undone:** Seeing the order through the fence that a condition such as `r < 2.5` gets. A WITH query has the same fence, and PostgreSQL does sort its rows again, so `calls_up_to_limits.sql` failed.
   That form is [still open](calls-are-made-beyond-a-limit-over-joined-rows.md).
 - **Review:** An independent review found that the fix also spared the calls of a query around that of the window, where PostgreSQL sorts again and draws for all rows. Only a window in the same list as a call counts now.
-- **Test:** `wrong/calls-are-made-beyond-a-limit-that-sorts-as-a-window-does.sql`.
+- **Test:** `regressions/calls-are-made-beyond-a-limit-that-sorts-as-a-window-does.sql`.
 - **Cost:** None.

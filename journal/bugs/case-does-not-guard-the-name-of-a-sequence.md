@@ -4,5 +4,5 @@
   If `name` was a variable of a SECURITY DEFINER function, its caller read the value in the message. PostgreSQL answers.
 - **Cause:** The binder looked the sequence up, and failed at once.
 - **Fix:** If a computed name cannot be looked up, the lookup stays in the plan, and fails for the first row that needs it. So it is for `setval` and `currval`, and in a view. A quoted name fails at once, as before.
-- **Test:** `promise/case-does-not-guard-the-name-of-a-sequence.sql`, and `guarded_sequence_names.sql`.
+- **Test:** `regressions/case-does-not-guard-the-name-of-a-sequence.sql`, and `guarded_sequence_names.sql`.
 - **Cost:** None.

@@ -8,7 +8,7 @@
   A check that a partition declares with the name and condition of an inherited one is such a copy too, as in PostgreSQL. DETACH, EXCHANGE, SPLIT and LIKE take the comments along.
   A table's check cannot be renamed to the name of a partition's own. An independent review found that the two then merged, and were dropped together (`scripts/renamed_check_of_a_partition.sql`).
 - **What lost:** A comment that names the table's check would need no copy. But release 0.2 would refuse a commit that this build accepts, so it needs a new format version.
-- **Tests:** `promise/catalogs-forget-the-comment-on-an-inherited-check.sql` and `promise/dump-keeps-the-comments-on-the-checks-of-partitions.py`.
+- **Tests:** `regressions/catalogs-forget-the-comment-on-an-inherited-check.sql` and `definitions/dump-keeps-the-comments-on-the-checks-of-partitions.py`.
 - **Cost:** The first comment on an inherited check, and its removal, lock the partition as an ALTER does. The first also waits for updates of the table.
   A coordinator of release 0.2 takes a copy for the partition's own check, so it leaves that behind when it drops or renames the original.
   An independent review kept the fix even so: it takes a cluster of mixed builds, no row is lost, and the check that is left is listed and can be dropped.

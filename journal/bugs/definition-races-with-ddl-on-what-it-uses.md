@@ -6,7 +6,7 @@
 
 **Fix.** Just before it commits, a transaction checks against the latest catalog what its definitions took for granted, and that it breaks no definition that has committed meanwhile (`catalog/premises.rs`). Locks that only commits take keep that true until it has committed.
 
-**Tests.** `crates/cli/tests/bugs/wrong/definition-races-with-ddl-on-what-it-uses.py`, and `of_two_changes_that_break_each_other_the_second_to_commit_fails`.
+**Tests.** `crates/cli/tests/bugs/definitions/definition-races-with-ddl-on-what-it-uses.py`, and `of_two_changes_that_break_each_other_the_second_to_commit_fails`.
 
 **Cost.** A commit that changes the catalog takes up to two more snapshots, and a lock for each object that it uses, drops or alters. It may fail with 40001 or 2BP01. No format changes.
 

@@ -6,6 +6,6 @@
 
 **Fix.** A definition that has a later aggregate, catalog or catalog function is refused with 55000 (`stored/first_release.rs`).
 
-**Tests.** `crates/cli/tests/bugs/promise/definitions-that-release-0.1-cannot-read-are-stored-at-version-1.py`.
+**Tests.** `crates/cli/tests/bugs/upgrades/definitions-that-release-0.1-cannot-read-are-stored-at-version-1.py`.
 
 **Cost.** Such definitions wait for `raise-version`. Queries do not.

@@ -6,5 +6,5 @@
 - **Fix:** The list gets a fence first, if it has calls of its own, and no plain output that is read (`decorrelate/volatile.rs`). No format changes.
 - **What failed:** Fencing a list with a plain output too: `10 / id > 2` then no longer spared the calls, as it does in PostgreSQL.
   And giving a stand-in to each subquery that reads `currval` beside a draw. Beside an empty table or an unread branch of a union, up to 14 of 5,471 generated statements went from right to wrong. It was undone.
-- **Test:** `wrong/draws-of-a-list-skip-the-rows-that-a-test-of-its-subquery-drops.sql`.
+- **Test:** `regressions/draws-of-a-list-skip-the-rows-that-a-test-of-its-subquery-drops.sql`.
 - **Cost:** The dropped rows draw, as in PostgreSQL. [A list that is sorted or has a plain output](a-sequence-beside-a-window-skips-rows-that-a-rank-or-a-join-drops.md) is still open.

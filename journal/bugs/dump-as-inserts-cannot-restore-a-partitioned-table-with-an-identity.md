@@ -6,6 +6,6 @@
 
 **Fix.** It is not, as in PostgreSQL 15.
 
-**Tests.** `crates/cli/tests/bugs/promise/dump-as-inserts-cannot-restore-a-partitioned-table-with-an-identity.py`.
+**Tests.** `crates/cli/tests/bugs/definitions/dump-as-inserts-cannot-restore-a-partitioned-table-with-an-identity.py`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A counter that has been dropped or replaced since the snapshot is read as the snapshot has it, at the end of its reserve (`dispatch/src/sequences.rs`).
 
-**Test.** `promise/dump-fails-if-a-table-with-a-serial-column-is-dropped-meanwhile.py`.
+**Test.** `definitions/dump-fails-if-a-table-with-a-serial-column-is-dropped-meanwhile.py`.
 
 **Cost.** Reading a sequence as a table takes one more call to the leader.

@@ -6,6 +6,6 @@
 
 **Fix.** It has one for the row type's relation, and for whatever a default names.
 
-**Tests.** `crates/cli/tests/bugs/promise/dump-has-a-function-before-the-table-whose-rows-it-returns.py`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
+**Tests.** `crates/cli/tests/bugs/definitions/dump-has-a-function-before-the-table-whose-rows-it-returns.py`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
 
 **Cost.** None.

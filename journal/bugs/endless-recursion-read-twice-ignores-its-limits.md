@@ -6,4 +6,4 @@
 
 **Fix.** The recursion [ends itself](../recursion-limits.md) once each reader has its rows.
 
-**Test.** `promise/endless-recursion-read-twice-ignores-its-limits.py`, `scripts/endless_recursion.sql`.
+**Test.** `queries/endless-recursion-read-twice-ignores-its-limits.py`, `scripts/endless_recursion.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** The recursion [ends itself](../recursion-limits.md) for each outer value, and its rows are numbered as they are made, also if another reader needs them all.
 
-**Test.** `promise/endless-recursion-under-a-correlated-limit-never-stops.py`, `scripts/endless_recursion.sql`.
+**Test.** `queries/endless-recursion-under-a-correlated-limit-never-stops.py`, `scripts/endless_recursion.sql`.

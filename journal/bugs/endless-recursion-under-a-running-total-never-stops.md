@@ -7,4 +7,4 @@ One fails instead: a subquery with a limit that CASE or OR guards in the WHERE i
 
 **Still open.** Each could be one more case. Making rows only as they are asked for would end them all, but needs a join that runs a subquery for each row, a WITH query that is stored as it is read, and windows that stream. None of those has been built.
 
-**Test.** `promise/endless-recursion-under-a-running-total-never-stops.py`, an expected failure.
+**Test.** `queries/endless-recursion-under-a-running-total-never-stops.py`, an expected failure.

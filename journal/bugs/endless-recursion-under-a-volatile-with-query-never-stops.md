@@ -6,4 +6,4 @@
 
 **Fix:** A WITH query with one scan is inlined later, so its rows stream, and it no longer calls for that sort.
 
-**Test:** `promise/endless-recursion-under-a-volatile-with-query-never-stops.py`.
+**Test:** `queries/endless-recursion-under-a-volatile-with-query-never-stops.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** Rows bring the modifiers of their query's columns, and the record keeps them.
 
-**Tests.** `crates/cli/tests/bugs/lost/field-of-a-record-is-not-rounded-to-its-columns-scale.sql`, and the script `type_modifiers.sql`.
+**Tests.** `crates/cli/tests/sql/scripts/regressions/field-of-a-record-is-not-rounded-to-its-columns-scale.sql`, and the script `type_modifiers.sql`.
 
 **Cost.** A list of types for each variable.

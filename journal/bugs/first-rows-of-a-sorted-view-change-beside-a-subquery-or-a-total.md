@@ -6,4 +6,4 @@
 
 **Fix.** The planner now gives a written order to each node that reads it; see [written orders](../written-order.md), which has the costs. No format changed.
 
-**Test.** `bugs/wrong/first-rows-of-a-sorted-view-change-beside-a-subquery-or-a-total.sql`, and `scripts/written_order.sql`.
+**Test.** `bugs/regressions/first-rows-of-a-sorted-view-change-beside-a-subquery-or-a-total.sql`, and `scripts/written_order.sql`.

@@ -5,5 +5,5 @@
 - **Fix:** Both drop the foreign keys for whose columns it is the first key. Without CASCADE the key is still dropped and the hint stays, where PostgreSQL refuses.
 - **What failed:** That alone dropped a `REFERENCES t` with an older unique key over the primary key's columns, as an independent review found. Such a foreign key now stays until the primary key goes too.
   What is left is [open](a-foreign-key-forgets-which-of-two-equal-keys-it-relies-on.md).
-- **Test:** `lost/foreign-key-outlives-the-cascade-of-its-key.sql`.
+- **Test:** `regressions/foreign-key-outlives-the-cascade-of-its-key.sql`.
 - **Cost:** None.

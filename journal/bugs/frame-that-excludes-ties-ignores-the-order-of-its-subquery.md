@@ -8,4 +8,4 @@
 
 **Cost.** It is a new field of the plan (`Window`, 3, since version 3), set only for such frames. A segment of an earlier build skips it, and takes such peers in any order.
 
-**Test.** `bugs/wrong/frame-that-excludes-ties-ignores-the-order-of-its-subquery.sql`, and `scripts/written_order.sql`.
+**Test.** `bugs/regressions/frame-that-excludes-ties-ignores-the-order-of-its-subquery.sql`, and `scripts/written_order.sql`.

@@ -9,9 +9,9 @@ On links of 4 Mbit/s, about 40 of 60 small joins do so. On 220bd883 none does. A
 A user's function may wait where that is not seen. So a query that calls one is judged as before, and so is any that has run for a minute.
 
 **Found by an independent review.** At first only batches that had ended were counted. A crowd that was inside one slow `regexp_replace` was never proven, and a look-up behind it took 58 s instead of 0.1.
-A batch that outlasts its slice now counts as it goes (`hang/misjudged-queries-inside-one-long-expression-stop-the-others.py`).
+A batch that outlasts its slice now counts as it goes (`sharing/misjudged-queries-inside-one-long-expression-stop-the-others.py`).
 
 **Cost.** A new call, `get_time_spent`, from cluster version 3. A crowd that is misjudged and busy must have that much processor time before it gives way, so others wait longer behind it, though not for over a minute on that account.
 A well-estimated query that full links hold up for over a minute can still be started again, once, since it then counts as long.
 
-**Test.** `promise/full-links-make-well-estimated-queries-start-again.py`.
+**Test.** `sharing/full-links-make-well-estimated-queries-start-again.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** A modifier is worked out from the syntax by PostgreSQL's rules as each node is bound (`sql/src/modifiers.rs`), and each query leaves those of its outputs with its columns. A call in FROM rounds to its row type's digits.
 
-**Tests.** `crates/cli/tests/bugs/wrong/function-and-create-table-as-drop-a-times-precision.sql`, and the script `type_modifiers.sql`.
+**Tests.** `crates/cli/tests/sql/scripts/regressions/function-and-create-table-as-drop-a-times-precision.sql`, and the script `type_modifiers.sql`.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** It is cast from the value that is shown. It costs nothing.
 
-**Test.** `bugs/promise/grouping-by-a-cast-to-an-array-of-numerics-fails.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/grouping-by-a-cast-to-an-array-of-numerics-fails.sql`, and `scripts/rare_arguments.sql`.

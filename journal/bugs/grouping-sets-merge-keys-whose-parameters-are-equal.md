@@ -8,7 +8,7 @@ So did a function's arguments and variables. And `label(kilos)` was NULL in a se
 **Fix.** A query with grouping sets notes which parameters, variables and functions each expression mentions (`sql::mentions`). That chooses among equal keys
 for an output, a sort key, a window key or an argument of GROUPING. A function that PostgreSQL would not inline is computed from its arguments alone. Other queries note nothing.
 
-**Test.** `bugs/wrong/grouping-sets-merge-keys-whose-parameters-are-equal.sql`.
+**Test.** `bugs/regressions/grouping-sets-merge-keys-whose-parameters-are-equal.sql`.
 
 **What was not copied.** Once PostgreSQL 15 has folded two keys to one expression, it may sort by the wrong one, or show it. Its generic plan of the same statement does not, and we answer as that does.
 Inside a larger expression, such as `coalesce(key, 'all')`, both servers take the first of the equal keys.

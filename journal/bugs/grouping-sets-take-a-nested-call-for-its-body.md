@@ -8,6 +8,6 @@
 **Fix.** In a query with grouping sets, a call that PostgreSQL would not inline is *sealed*: its body becomes the ELSE of a CASE whose one dead branch names the function.
 That is an ordinary expression, so no rewrite has to know of it, and the planner folds it away. Calls within inlined bodies are sealed too, so that they still find their keys.
 
-**Test.** `bugs/wrong/grouping-sets-take-a-nested-call-for-its-body.sql`.
+**Test.** `bugs/regressions/grouping-sets-take-a-nested-call-for-its-body.sql`.
 
 **Cost.** The spelled-out body no longer passes for a key that is such a call. If its columns are no keys, it fails with 42803, as in PostgreSQL.

@@ -7,4 +7,4 @@ So did a correlated subquery, and `char(n)` beside `text` with trailing blanks.
 
 **Fix.** Outer columns, a function's arguments and uncorrelated subqueries count too (`Binder::is_fixed`). It costs nothing.
 
-**Test.** `bugs/wrong/in-list-compares-outer-columns-and-arguments-one-by-one.sql`.
+**Test.** `bugs/regressions/in-list-compares-outer-columns-and-arguments-one-by-one.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** They are compared as text. It costs nothing.
 
-**Test.** `bugs/wrong/in-list-of-quoted-chars-ignores-their-spaces-beside-a-char-n.sql`.
+**Test.** `bugs/regressions/in-list-of-quoted-chars-ignores-their-spaces-beside-a-char-n.sql`.

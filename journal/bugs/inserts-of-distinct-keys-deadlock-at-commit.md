@@ -4,5 +4,5 @@
 - **Cause.** COMMIT held one key lock while it waited for the next, which ON CONFLICT had taken out of order.
 - **Fix.** COMMIT waits for one and only tries the others. If one is taken, it lets go and waits for that. Two transactions that each use ON CONFLICT
   on a table that the other inserts into can still deadlock.
-- **Tests.** `bugs/promise/inserts-of-distinct-keys-deadlock-at-commit.py`.
+- **Tests.** `bugs/transactions/inserts-of-distinct-keys-deadlock-at-commit.py`.
 - **Cost.** None.

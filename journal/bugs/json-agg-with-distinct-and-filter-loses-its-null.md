@@ -6,4 +6,4 @@
 
 **Fix.** The first that has a value is taken. It costs nothing.
 
-**Test.** `bugs/wrong/json-agg-with-distinct-and-filter-loses-its-null.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/json-agg-with-distinct-and-filter-loses-its-null.sql`, and `scripts/rare_arguments.sql`.

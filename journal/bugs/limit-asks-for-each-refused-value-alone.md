@@ -6,6 +6,6 @@
 
 **Fix:** A limit makes at most 4,096 cuts on a site. After that whole batches draw.
 
-**Test:** `hang/limit-asks-for-each-refused-value-alone.py`.
+**Test:** `queries/limit-asks-for-each-refused-value-alone.py`.
 
 **Cost:** Past that bound the sequence moved up to a batch further than in PostgreSQL. The cuts now [go by a forecast](calls-are-made-beyond-a-limit-over-stored-or-numbered-rows.md) from there on.

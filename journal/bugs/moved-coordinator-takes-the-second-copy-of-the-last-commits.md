@@ -14,7 +14,7 @@ and no fence yet, does the same before it serves.
 behind a disk that is already stuck, since an entry cannot be taken back. Withholding for ever would do the same if a disk stuck between the two. So that wait ends after 25 s,
 and the move then commits as it used to. To lose a commit then takes two failures: that standby's, and the leader's disk.
 
-**Tests.** The reproduction, two unit tests of what is withheld, and `lost/a-new-leader-commits-on-a-coordinator-that-is-about-to-move.py` for a new leader's part.
+**Tests.** The reproduction, two unit tests of what is withheld, and `layout/a-new-leader-commits-on-a-coordinator-that-is-about-to-move.py` for a new leader's part.
 Staged by hand, and healthy afterwards: eight moves in a row; a move of a dead standby, and one through the standby that moves;
 a standby whose flushes take 18 s; and the death of the leader or of either standby during each of the two entries.
 

@@ -7,7 +7,7 @@ if a subquery looked each one up in a large table. Over one array it kept the or
 
 **Fix.** Such rows have the order of the outer set, and then of the inner one.
 
-**Test.** `bugs/wrong/nested-arrays-lose-their-order-after-a-look-up.sql`.
+**Test.** `bugs/regressions/nested-arrays-lose-their-order-after-a-look-up.sql`.
 
 **Cost.** An aggregate that collects such rows now sorts them. Two such queries took 1.5 and 1.6 times as long, though with a debug build against a release build.
 

@@ -6,4 +6,4 @@
 
 **Fix.** It is now computed after the sort, on one segment, which a large sorted INSERT must therefore pass through. The planner now gives a written order to each node that reads it; see [written orders](../written-order.md), which has the costs. No format changed.
 
-**Test.** `bugs/wrong/nextval-ignores-order-by.sql`, and `scripts/written_order.sql`.
+**Test.** `bugs/regressions/nextval-ignores-order-by.sql`, and `scripts/written_order.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** The tiles begin at the first row that has one. A window with an `ntile` that is not of a constant is no longer cut into ranges.
 
-**Test.** `bugs/wrong/ntile-is-null-for-a-whole-partition-whose-first-count-is-null.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/ntile-is-null-for-a-whole-partition-whose-first-count-is-null.sql`, and `scripts/rare_arguments.sql`.

@@ -13,4 +13,4 @@ A function that RETURNs such a QUERY as a `real` fails with 42804, as in Postgre
 Others returned a type that the catalog did not give. Now a view, check or default that fits only with a `real` gets the result rounded to one (`RowReading`),
 also from a dump and in CREATE OR REPLACE VIEW. Drop and create a view to get the double.
 
-**Test.** `bugs/wrong/nullif-rounds-a-numeric-to-the-real-beside-it.sql`, and `bugs/promise/definitions-that-need-a-real-from-nullif-fail.py`.
+**Test.** `bugs/regressions/nullif-rounds-a-numeric-to-the-real-beside-it.sql`, and `bugs/definitions/definitions-that-need-a-real-from-nullif-fail.py`.

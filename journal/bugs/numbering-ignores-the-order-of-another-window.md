@@ -8,4 +8,4 @@
 
 **Cost.** A limit above a window is now a top-N, and its rows draw from a sequence on one segment.
 
-**Test.** `wrong/numbering-ignores-the-order-of-another-window.sql`, `scripts/order_of_joins_and_windows.sql`.
+**Test.** `regressions/numbering-ignores-the-order-of-another-window.sql`, `scripts/order_of_joins_and_windows.sql`.

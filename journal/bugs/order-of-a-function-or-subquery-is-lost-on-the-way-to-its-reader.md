@@ -6,4 +6,4 @@
 
 **Fix.** The planner now gives a written order to each node that reads it; see [written orders](../written-order.md), which has the costs. No format changed.
 
-**Test.** `bugs/wrong/order-of-a-function-or-subquery-is-lost-on-the-way-to-its-reader.sql`, and `scripts/written_order.sql`.
+**Test.** `bugs/regressions/order-of-a-function-or-subquery-is-lost-on-the-way-to-its-reader.sql`, and `scripts/written_order.sql`.

@@ -13,4 +13,4 @@
 **Tried.** Noting the tests that hold such a value. That does not follow a text through a cast or into a function's body, so texts are folded only where there is none.
 To do better, a literal would have to carry its origin, and expressions are part of the plan's format.
 
-**Test.** `wrong/order-of-a-window-reaches-a-reader-that-ignores-it.sql`, an expected failure.
+**Test.** `queries/order-of-a-window-reaches-a-reader-that-ignores-it.sql`, an expected failure.

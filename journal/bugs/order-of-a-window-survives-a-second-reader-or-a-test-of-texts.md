@@ -5,6 +5,6 @@
 - **Fix:** A reader that uses none of the windows gets a copy of the query, if that copy's rows cannot vary. The others still share one, since two copies could number ties differently, and a join of them would then be wrong.
   The binder notes the tests that hold a session's value, and those are not folded. Texts are folded if the statement has no such value.
   A query that calls a function which is declared VOLATILE is never copied, since PostgreSQL stores it whatever the body does. An independent review found that the first version copied it.
-- **Test:** `wrong/order-of-a-window-survives-a-second-reader-or-a-test-of-texts.sql`.
+- **Test:** `regressions/order-of-a-window-survives-a-second-reader-or-a-test-of-texts.sql`.
 - **Cost:** The query is computed once more for each such reader, without its window, as in PostgreSQL.
 - **Still open:** [Some rarer forms](order-of-a-window-reaches-a-reader-that-ignores-it.md).

@@ -6,4 +6,4 @@
 
 **Fix.** A whole row now counts as a column does. It costs nothing.
 
-**Test.** `bugs/wrong/parameter-hides-the-whole-row-of-a-table-of-its-name.sql`.
+**Test.** `bugs/regressions/parameter-hides-the-whole-row-of-a-table-of-its-name.sql`.

@@ -6,4 +6,4 @@
 
 **Fix and cost.** [The jobs of a coordinator that has lost its link are ended](paused-coordinator-stops-every-segment-through-nextval.md), within two heartbeats.
 
-**Test.** `hang/paused-coordinators-queries-keep-memory-that-is-promised-again.py`.
+**Test.** `failover/paused-coordinators-queries-keep-memory-that-is-promised-again.py`.

@@ -6,6 +6,6 @@
 
 **Fix.** They are listed. A partition also takes `ADD CHECK ... NOT VALID`, which a dump may have.
 
-**Tests.** `crates/cli/tests/bugs/promise/pg-dump-crashes-on-a-partition-with-its-own-check.py`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
+**Tests.** `crates/cli/tests/bugs/definitions/pg-dump-crashes-on-a-partition-with-its-own-check.py`, and `each_form_of_dump_restores_the_definitions_that_postgresql_has_no_words_for`.
 
 **Cost.** None.

@@ -6,4 +6,4 @@
 
 **Fix.** The call's collation goes with it, and marks each text variable as COLLATE would. Refusing every such call was tried first, and failed bodies that change no case. Where the collation is in doubt, only a change of case or a regular expression is refused.
 
-**Test.** `bugs/wrong/plpgsql-function-forgets-the-collation-of-its-argument.py`, and `scripts/call_collation.sql`.
+**Test.** `bugs/queries/plpgsql-function-forgets-the-collation-of-its-argument.py`, and `scripts/call_collation.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** The interpreter reads them. Refusing them was tried first, and failed scripts that had worked. `shadowed_variables`, which only checks a definition, still finds nothing.
 
-**Test.** `bugs/wrong/plpgsql-settings-are-accepted-and-ignored.py`, and `scripts/plpgsql_settings.sql`.
+**Test.** `bugs/queries/plpgsql-settings-are-accepted-and-ignored.py`, and `scripts/plpgsql_settings.sql`.

@@ -9,4 +9,4 @@
 - **Tried:** [Seven other ways](quotient-of-a-reloaded-rate-differs-in-its-last-digit.md#what-was-tried), all within 38 digits. To go on rounding is to keep 11,508 of 39,000 identities and sums wrong in every cluster, for good.
 - **What holds:** After the raise a stored value is just the number that it prints as, and all that is computed from it is what PostgreSQL computes from that number.
 - **Lessened:** A CHECK that such a row once passed [no longer refuses an UPDATE of its other columns](a-check-on-a-rounded-cost-refused-every-update.md).
-- **Test:** `wrong/product-stored-before-an-upgrade-differs-in-its-last-digit.py`, an expected failure.
+- **Test:** `upgrades/product-stored-before-an-upgrade-differs-in-its-last-digit.py`, an expected failure.

@@ -6,4 +6,4 @@
 
 **Fix.** Only the offset's time is used. It costs nothing.
 
-**Test.** `bugs/wrong/range-frame-over-times-counts-the-days-of-its-offset.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/range-frame-over-times-counts-the-days-of-its-offset.sql`, and `scripts/rare_arguments.sql`.

@@ -7,6 +7,6 @@
 - **Review:** An independent review planted a copy of some 490 built-in functions, and ran the SQL scripts beside PostgreSQL. None was called where PostgreSQL gave an answer without it. It mended three things.
   A `regclass` that is passed for an `oid`, as to `col_description`, now finds the replacement. `pg_function_is_visible` is false for a replaced function. And a view's `regproc` constant keeps its
   built-in function when a user defines a namesake, which also kept that view from being restored.
-- **Test:** `scripts/functions_before_built_ins.sql`, `wrong/search-path-cannot-put-a-function-before-a-built-in.sql`, and the console's tests.
+- **Test:** `scripts/functions_before_built_ins.sql`, `regressions/search-path-cannot-put-a-function-before-a-built-in.sql`, and the console's tests.
 - **Cost:** At first [a caller could replace a built-in function in another role's](a-callers-path-replaces-a-built-in-in-another-roles-function.md), as in PostgreSQL.
   A call that would replace an aggregate is refused with `0A000`, since its arguments are by then bound as an aggregate's. It works with its schema.

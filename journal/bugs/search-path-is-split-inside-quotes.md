@@ -6,4 +6,4 @@
 
 **Fix.** Both use `expr::split_identifiers`.
 
-**Test.** `bugs/wrong/search-path-is-split-inside-quotes.sql`.
+**Test.** `bugs/regressions/search-path-is-split-inside-quotes.sql`.

@@ -11,4 +11,4 @@ A first side that is plainly endless is not sorted for that, and a stored recurs
 So the limit reads the whole join, and `calendar LEFT JOIN sorted` has its unmatched days last, where PostgreSQL often has the calendar's order.
 The sides of a product are limited first, since `a, b, sorted LIMIT 5` would otherwise make all pairs. That is not done beneath a WHERE.
 
-**Test.** `wrong/second-side-of-a-join-loses-its-written-order.sql`, `scripts/order_of_joins_and_windows.sql`.
+**Test.** `regressions/second-side-of-a-join-loses-its-written-order.sql`, `scripts/order_of_joins_and_windows.sql`.

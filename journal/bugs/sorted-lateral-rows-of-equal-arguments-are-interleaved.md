@@ -8,4 +8,4 @@
 
 **Cost.** One more window, if something reads the order.
 
-**Test.** `wrong/sorted-lateral-rows-of-equal-arguments-are-interleaved.sql`, `scripts/order_of_joins_and_windows.sql`.
+**Test.** `regressions/sorted-lateral-rows-of-equal-arguments-are-interleaved.sql`, `scripts/order_of_joins_and_windows.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** The refusal ignores that call, which gives the same outcome for the same arguments. It costs nothing.
 
-**Test.** `bugs/promise/sql-function-of-a-view-that-groups-by-a-hint-is-refused.sql`.
+**Test.** `bugs/regressions/sql-function-of-a-view-that-groups-by-a-hint-is-refused.sql`.

@@ -6,4 +6,4 @@
 
 **Fix.** An only output that is a row is expanded, whether or not the function is inlined.
 
-**Test.** `bugs/wrong/sql-function-returns-a-one-column-row-as-its-text.py`, and `scripts/names_in_functions.sql`.
+**Test.** `bugs/queries/sql-function-returns-a-one-column-row-as-its-text.py`, and `scripts/names_in_functions.sql`.

@@ -14,7 +14,7 @@
 
 **Fix:** One rule for all. The coordinator notes the values that it gives a query, and gives a later attempt those first (`Draws`, in `dispatch/src/sequences.rs`). Nobody has seen or stored them. A statement that has drawn can so be planned again too.
 
-**Test:** `wrong/statement-that-is-run-again-draws-twice.py`, and the unit tests beside `Draws`.
+**Test:** `queries/statement-that-is-run-again-draws-twice.py`, and the unit tests beside `Draws`.
 
 **Tried first:** On paper, never running such a statement again. That would fail statements that work, and make each with a serial column exact from the start.
 

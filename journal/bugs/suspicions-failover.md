@@ -1,7 +1,7 @@
 # Suspicions about failovers
 
 - **Above 256 hosts, a link that drops large packets is found only once rows have stalled on it.** That breaks no promise: until then it has harmed nothing, and from then on the same trials find it at any size.
-  It was staged with a build that probes only neighbours, as a cluster of that size does. In `hang/a-link-that-drops-large-packets-stops-every-join.py` the join was answered after 19 s, and `healthy` was false.
+  It was staged with a build that probes only neighbours, as a cluster of that size does. In `failover/a-link-that-drops-large-packets-stops-every-join.py` the join was answered after 19 s, and `healthy` was false.
 - **The starvation run is not clean every time.** Two runs of `starvation.py --cores 2 --hogs 6 --rows 1000000 --decks 1`, on a machine at a load of 200 to 300, changed no member and gave no wrong answer.
   But each had one election as the close began, and they ran 27 and 44 statements again. The leader's control threads had been held up for as much as 14 s at a time, several times in a row, and the standbys [wait 18 s](../slow-or-dead.md) for one that is starved. It is not known whether both had waited that long, and [one was enough](one-standby-deposes-a-leader-that-the-other-knows-to-be-starved.md), which has since been mended.
   Some limit is needed: a leader that has no processor on its own host alone looks the same, and has failed. A longer one only moves the boundary, at the cost of that case.

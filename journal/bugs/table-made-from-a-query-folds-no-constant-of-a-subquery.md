@@ -11,6 +11,6 @@ the constant came from a VOLATILE SQL function, stood beside a call of a volatil
 **Fix.** A query knows only the constants of the plain subqueries in its own FROM, which it can pass on as its outputs. A list that has anything volatile, a user's function or a stable value gives none, and a whole row is never folded.
 A materialized view is folded as a table is, unless it reads a view or calls a user's function.
 
-**Test.** `wrong/table-made-from-a-query-folds-no-constant-of-a-subquery.sql`. `unfolded_subquery_constants.sql` holds the five cases that the first attempt broke.
+**Test.** `regressions/table-made-from-a-query-folds-no-constant-of-a-subquery.sql`. `unfolded_subquery_constants.sql` holds the five cases that the first attempt broke.
 
 **Cost.** None. [Other constants](table-made-from-a-query-folds-no-constant-of-a-with-query.md) are still not followed.

@@ -8,4 +8,4 @@ or a list that also has a user's function or a stable value. A materialized view
 **What failed.** The first attempt for subqueries followed these too, and gave modifiers that PostgreSQL does not, which rounded later rows.
 And REFRESH casts to a materialized view's columns, so once a view or a function beneath it was replaced, it would round a branch that PostgreSQL does not. Both are worse than a missing modifier.
 
-**Test.** `wrong/table-made-from-a-query-folds-no-constant-of-a-with-query.sql`, an expected failure.
+**Test.** `definitions/table-made-from-a-query-folds-no-constant-of-a-with-query.sql`, an expected failure.

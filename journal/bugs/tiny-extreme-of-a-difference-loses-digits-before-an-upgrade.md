@@ -2,7 +2,7 @@
 
 This is what [an earlier mend](tiny-numerics-lose-digits-before-an-upgrade.md) left. It ends when the cluster version is raised to 3.
 
-An extreme that comes of a difference, such as `max((x - 1) * 1e-20 / 1e25)`, shows 1e-38 for 1e-43 (`wrong/tiny-extreme-of-a-difference-loses-digits-before-an-upgrade.py`, an expected failure).
+An extreme that comes of a difference, such as `max((x - 1) * 1e-20 / 1e25)`, shows 1e-38 for 1e-43 (`upgrades/tiny-extreme-of-a-difference-loses-digits-before-an-upgrade.py`, an expected failure).
 And a whole power that rounds to zero at 38 places stays zero, although PostgreSQL may have kept more places of its base. The same test shows that.
 
 - **To fail on every tiny extreme** would refuse reconciliations. Of 200 rows of rates, `max(abs(p * q * r - p * (q * r)))` is 1e-38 here and 0 in PostgreSQL. It has the very bits of the wrong answer above, so no check of the result tells them apart.

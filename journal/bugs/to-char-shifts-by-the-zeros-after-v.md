@@ -6,4 +6,4 @@
 
 **Fix.** Only nines do, and a zero is one more whole digit. It costs nothing.
 
-**Test.** `bugs/wrong/to-char-shifts-by-the-zeros-after-v.sql`, and `scripts/rare_arguments.sql`.
+**Test.** `bugs/regressions/to-char-shifts-by-the-zeros-after-v.sql`, and `scripts/rare_arguments.sql`.

@@ -3,5 +3,5 @@
 - **How it showed.** The referring tables kept their rows.
 - **Cause.** CASCADE was dropped when the statement was lowered.
 - **Fix.** It follows foreign keys to any depth, with the rights, locks and notices of PostgreSQL.
-- **Tests.** `bugs/wrong/truncate-cascade-leaves-the-rows-that-refer-to-it.py`; `sql/scripts/hints.sql`.
+- **Tests.** `bugs/keys/truncate-cascade-leaves-the-rows-that-refer-to-it.py`; `sql/scripts/hints.sql`.
 - **Cost.** None.

@@ -5,5 +5,5 @@ Sharing columns among partitions hid this for wide tables, but each partition st
 
 `Transaction::view_at` now weighs that work, and the view keeps the reservation. The trial in `change_catalog` can be refused too.
 
-Test: `bugs/crash/many-uncommitted-partitions-are-rebuilt-for-each-statement.py`.
+Test: `bugs/memory/many-uncommitted-partitions-are-rebuilt-for-each-statement.py`.
 Cost: such statements get 53200 once clients hold three quarters of the pool, which is before the cap. The rebuild takes as long as it did.

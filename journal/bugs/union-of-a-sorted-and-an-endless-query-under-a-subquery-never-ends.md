@@ -6,4 +6,4 @@
 
 **Fix.** The recursion [ends itself](../recursion-limits.md), and counts its rows through the subquery too.
 
-**Test.** `promise/union-of-a-sorted-and-an-endless-query-under-a-subquery-never-ends.py`, `scripts/endless_recursion.sql`.
+**Test.** `queries/union-of-a-sorted-and-an-endless-query-under-a-subquery-never-ends.py`, `scripts/endless_recursion.sql`.

@@ -6,7 +6,7 @@
 
 **Fix.** If the array comes from a subquery in the call that collects its rows in a written order, the order of the elements counts as written.
 
-**Test.** `bugs/wrong/unnest-of-a-sorted-subquery-loses-its-order.sql`.
+**Test.** `bugs/regressions/unnest-of-a-sorted-subquery-loses-its-order.sql`.
 
 **Cost.** A sort of such rows, as for a sorted subquery in FROM.
 

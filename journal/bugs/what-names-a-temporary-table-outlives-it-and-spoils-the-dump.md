@@ -6,6 +6,6 @@
 
 **Fix.** It drops by the same function as DROP ... CASCADE (`catalog/removal.rs`).
 
-**Tests.** `crates/cli/tests/bugs/promise/what-names-a-temporary-table-outlives-it-and-spoils-the-dump.sql`.
+**Tests.** `crates/cli/tests/sql/scripts/regressions/what-names-a-temporary-table-outlives-it-and-spoils-the-dump.sql`.
 
 **Cost.** None.

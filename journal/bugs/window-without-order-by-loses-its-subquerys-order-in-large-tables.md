@@ -6,4 +6,4 @@
 
 **Fix.** The planner now gives a written order to each node that reads it; see [written orders](../written-order.md), which has the costs. No format changed.
 
-**Test.** `bugs/wrong/window-without-order-by-loses-its-subquerys-order-in-large-tables.sql`, and `scripts/written_order.sql`.
+**Test.** `bugs/regressions/window-without-order-by-loses-its-subquerys-order-in-large-tables.sql`, and `scripts/written_order.sql`.

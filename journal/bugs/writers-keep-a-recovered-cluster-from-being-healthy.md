@@ -7,7 +7,7 @@ A bad link between the two homes is enough, and once failed a run of `faults --f
 
 **Fix.** A home that has caught up is `up` once that switchover has been due for 12 s. Until then `healthy` still waits for the roles to go home, as scripts expect. It is not counted as in sync, since a host deletes folders by that.
 
-**Test.** `promise/writers-keep-a-recovered-cluster-from-being-healthy.py`. At first each late answer began the 12 s again: `late_answers_do_not_restart_the_wait_after_which_a_home_without_a_role_counts_as_up`.
+**Test.** `layout/writers-keep-a-recovered-cluster-from-being-healthy.py`. At first each late answer began the 12 s again: `late_answers_do_not_restart_the_wait_after_which_a_home_without_a_role_counts_as_up`.
 
 **Cost.** The advisory field `ClusterStatus.ready_copies`, from cluster version 3.
 

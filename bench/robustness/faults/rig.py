@@ -22,9 +22,13 @@ from pathlib import Path
 
 from promises.rights import WATCHWORD
 
+sys.path.append(str(Path(__file__).resolve().parents[2]))
+from harness.machines import PORT, Machines
+from harness.machines import shell as sh
+from harness.processes import kill, paused, send, thread_states, wait_for
+
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
-PORT = 5432
 RESULT_PORT = PORT + 2
 DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
@@ -36,47 +40,8 @@ class Stuck(Exception):
     """The cluster did not get where it should have."""
 
 
-def sh(command):
-    subprocess.run(command, shell=True, check=True)
-
-
 def address(host):
     return f"10.9.0.{HOSTS.index(host) + 1}"
-
-
-def wait_for(condition, seconds, every=0.05):
-    """The condition's first true value, or None."""
-    deadline = time.monotonic() + seconds
-    while not (value := condition()) and time.monotonic() < deadline:
-        time.sleep(every)
-    return value or None
-
-
-def send(number, pids):
-    for pid in pids:
-        with suppress(ProcessLookupError):
-            os.kill(pid, number)
-
-
-def thread_states(pid):
-    with suppress(OSError):
-        return {stat.read_text().rpartition(") ")[2][0] for stat in Path(f"/proc/{pid}/task").glob("*/stat")}
-    return {"?"}
-
-
-def kill(*pids):
-    send(signal.SIGKILL, pids)
-    wait_for(lambda: all(thread_states(pid) <= set("ZX") for pid in pids), 5, every=0.005)
-
-
-@contextmanager
-def paused(*pids):
-    try:
-        send(signal.SIGSTOP, pids)
-        wait_for(lambda: all(thread_states(pid) <= set("TZX") for pid in pids), 5, every=0.005)
-        yield
-    finally:
-        send(signal.SIGCONT, pids)
 
 
 def set_aside(scratch):
@@ -105,39 +70,39 @@ def traced(pids, calls, injection, *paths):
         tracer.wait()
 
 
-class Rig:
+class Rig(Machines):
     def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_TIMEOUT, segments_per_host=2, has_load_folder=False):
-        self.program, self.folder, self.supervisors = program, Path(folder), {}
+        super().__init__(program, Path(folder), HOSTS)
+        self.folder, self.supervisors = self.dir, self.hosts
         self.peaks, self.panics, self.patience = Counter(), set(), patience
         self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
-        sh("ip link add name switch address 02:00:00:00:02:00 type bridge && ip addr add 10.9.0.100/24 dev switch && ip link set switch up")
-        config = f'cluster_id = 1\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\ncoordinators = ["h0", "h1", "h2"]\n'
+        self.build_network()
+        settings = ""
         if has_load_folder:
             self.disk("shared").mkdir(parents=True)
             # Each host has mounts of its own, and must see what is mounted here later.
             sh(f"mount --bind --make-shared {self.disk('shared')} {self.disk('shared')}")
-            config += f'load_folder = "{self.disk("shared")}"\n'
+            settings += f'load_folder = "{self.disk("shared")}"\n'
         for host in HOSTS:
-            self.plug_in(host)
             self.disk(host).mkdir(parents=True, exist_ok=True)
             if disks_in_memory:
                 sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
-            config += f'[[hosts]]\nname = "{host}"\naddress = "{address(host)}"\nport = {PORT}\n'
-        (self.folder / "cluster.toml").write_text(config)
-        subprocess.run([program, "secrets", "--config", self.folder / "cluster.toml"], check=True, stdout=subprocess.DEVNULL)
-        self.password = (self.folder / "secrets/password").read_text().strip()
+        self.configure(self.configuration(HOSTS, segments_per_host, threads, settings))
         threading.Thread(target=self.watch_memory, daemon=True).start()
         # The disks vanish with the namespace, so a trial that ends in an exception must save the logs too.
         atexit.register(self.stop)
         self.start(*HOSTS)
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
 
-    def plug_in(self, host):
-        hardware = f"02:00:00:00:01:{HOSTS.index(host):02}"
-        sh(f"ip netns add {host} && ip link add name port{host} type veth peer name eth0 address {hardware} netns {host}")
-        sh(f"ip link set port{host} master switch up && ip -n {host} addr add {address(host)}/24 dev eth0")
-        sh(f"ip -n {host} link set eth0 up && ip -n {host} link set lo up")
+    def wire(self, host):
+        """The namespace takes the host's name, so that `ip` can list its processes. It then needs none to hold it."""
+        super().wire(host)
+        with self.machines.pop(host) as holder:
+            sh(f"ip netns attach {host} {holder.pid}")
+
+    def on(self, host):
+        return super().on(host) if host in self.machines else ["ip", "netns", "exec", host]
 
     def disk(self, host):
         return self.folder / "disks" / host
@@ -145,11 +110,7 @@ class Rig:
     def start(self, *hosts):
         for host in hosts:
             if host not in self.supervisors or self.supervisors[host].poll() is not None:
-                command = ["ip", "netns", "exec", host, self.program, "host", "--config", self.folder / "cluster.toml"]
-                command += ["--name", host, "--dir", self.disk(host)]
-                # In our own session, a paused host would be hung up on when whoever started us exits.
-                with open(self.folder / f"{host}.out", "a") as output:
-                    self.supervisors[host] = subprocess.Popen(command, stdout=output, stderr=output, start_new_session=True)
+                self.start_host(host)
 
     def pids(self, *hosts):
         return [int(pid) for host in hosts for pid in subprocess.check_output(["ip", "netns", "pids", host]).split()]
@@ -163,19 +124,19 @@ class Rig:
 
     def cut_power(self, host):
         """Its connections vanish without a word, and it is left with a kernel that knows none of them. Its disk loses nothing."""
-        sh(f"ip link del port{host}")
+        sh(f"ip link del to-{host}")
         self.kill_hosts(host)
         sh(f"ip netns del {host}")
-        self.plug_in(host)
+        self.wire(host)
 
     @contextmanager
     def doomed_clients(self):
         """Connections that are made in the block come from an address that vanishes at its end."""
-        sh(f"ip addr add {DOOMED_ADDRESS}/32 dev switch && ip route add 10.9.0.0/28 dev switch src {DOOMED_ADDRESS}")
+        sh(f"ip addr add {DOOMED_ADDRESS}/32 dev lan && ip route add 10.9.0.0/28 dev lan src {DOOMED_ADDRESS}")
         for host in HOSTS:
             sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:02:00 dev eth0")
         yield
-        sh(f"ip route del 10.9.0.0/28 && ip addr del {DOOMED_ADDRESS}/32 dev switch")
+        sh(f"ip route del 10.9.0.0/28 && ip addr del {DOOMED_ADDRESS}/32 dev lan")
         for host in HOSTS:
             sh(f"ip -n {host} neigh replace {DOOMED_ADDRESS} lladdr 02:00:00:00:00:00 dev eth0")
 
@@ -208,7 +169,7 @@ class Rig:
 
     @contextmanager
     def throttled(self, hosts, rate, direction="outgoing"):
-        ends = [(f"-n {host}", "eth0") if direction == "outgoing" else ("", f"port{host}") for host in hosts]
+        ends = [(f"-n {host}", "eth0") if direction == "outgoing" else ("", f"to-{host}") for host in hosts]
         sh(" && ".join(f"tc {side} qdisc add dev {device} root tbf rate {rate} burst 16k latency 50ms" for side, device in ends))
         yield
         sh(" && ".join(f"tc {side} qdisc del dev {device} root" for side, device in ends))
@@ -271,9 +232,9 @@ class Rig:
     @contextmanager
     def unplugged(self, host):
         """Unlike a cut, this keeps the clients from it too. They are told nothing."""
-        sh(f"ip link set port{host} nomaster")
+        sh(f"ip link set to-{host} nomaster")
         yield
-        sh(f"ip link set port{host} master switch")
+        sh(f"ip link set to-{host} master lan")
 
     @contextmanager
     def crashing(self, host, period):

@@ -9,8 +9,25 @@ const FLOAT4: u32 = 700;
 const FLOAT8: u32 = 701;
 const NUMERIC: u32 = 1700;
 
-/// The first way in which two answers to `sql` differ. Rows are compared in order only if `sql` orders them.
+/// The first way in which two answers to `sql` differ. Rows are compared in order only if `sql` orders them, or
+/// holds the comment `-- ordered`.
 pub fn difference(sql: &str, expected: &[Reply], got: &[Reply]) -> Option<String> {
+    first_difference(sql, expected, got, same_value)
+}
+
+/// As [`difference`], with no exception for floats or quotients.
+pub fn exact_difference(sql: &str, expected: &[Reply], got: &[Reply]) -> Option<String> {
+    first_difference(sql, expected, got, |_, expected, got| expected == got)
+}
+
+type Value = Option<Vec<u8>>;
+
+fn first_difference(
+    sql: &str,
+    expected: &[Reply],
+    got: &[Reply],
+    same_value: fn(u32, &Value, &Value) -> bool,
+) -> Option<String> {
     let expected = canonical(sql, expected);
     let got = canonical(sql, got);
     let mut types = Vec::new();
@@ -40,7 +57,7 @@ pub fn difference(sql: &str, expected: &[Reply], got: &[Reply]) -> Option<String
 fn canonical<'a>(sql: &str, replies: &'a [Reply]) -> Vec<&'a Reply> {
     let failure = replies.iter().position(|reply| matches!(reply, Reply::Error { .. }));
     let mut replies: Vec<_> = replies[failure.unwrap_or(0)..].iter().collect();
-    if !is_ordered(sql) {
+    if !is_ordered(sql) && !sql.contains("-- ordered") {
         let is_row = |reply: &Reply| matches!(reply, Reply::Row(_) | Reply::Other('d', _));
         for rows in replies.chunk_by_mut(|a, b| is_row(a) && is_row(b)) {
             rows.sort_by_cached_key(|row| sort_key(row));

@@ -25,7 +25,7 @@ mod views;
 mod wire;
 
 pub use cluster::{Cluster, eventually};
-pub use comparison::difference;
+pub use comparison::{difference, exact_difference};
 pub use postgres::Postgres;
 pub use seeds::{assert_some_seed_fails, run_seeds};
 pub use session::{Session, sqlstate};

@@ -3,9 +3,14 @@
 //! A script is plain SQL, so a new test costs only its statements. Each ends with `;` at the end of a line, outside
 //! quotes. PostgreSQL gets it without its DISTRIBUTED clause. After `-- expect: CODE`, a statement goes to Ledgerline
 //! alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
+//!
+//! Those in `scripts/regressions/` are mended bugs. They take turns at one database, which is emptied after each, so they
+//! may use `public` and make roles. They must agree with PostgreSQL to the last digit.
+
+use std::path::PathBuf;
 
 use futures::StreamExt;
-use testbed::{Cluster, Postgres, Reply, RoundTrip, Wire, difference, view_round_trip};
+use testbed::{Cluster, Postgres, Reply, RoundTrip, Session, Wire, difference, exact_difference, view_round_trip};
 
 use crate::{LEDGERLINE, dump};
 
@@ -16,6 +21,34 @@ const SCRIPTS_AT_ONCE: usize = 4;
 async fn every_script_gives_postgresqls_answers() {
     let (cluster, postgres) = run_scripts(4, 2, "").await;
     dump::assert_round_trips(&cluster, &dump::unrestorable_schemas(&postgres).await).await;
+}
+
+#[tokio::test]
+async fn every_regression_gives_exactly_postgresqls_answers() {
+    let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 4, 2), Postgres::start());
+    let mut failures = Vec::new();
+    for (name, script) in scripts_in("scripts/regressions") {
+        let ours = Wire::connect(cluster.config().hosts[0].port, "-c statement_timeout=60s").await;
+        let reference = Wire::connect(postgres.port(), "-c statement_timeout=60s").await;
+        failures.extend(run_script(&name, &script, ours, reference, Queries::Exactly).await);
+        tokio::join!(empty_database(cluster.dsn()), empty_database(postgres.dsn()));
+    }
+    assert_all_is_well(&cluster, &failures).await;
+}
+
+/// Drops every schema and role that a script can have made.
+async fn empty_database(dsn: String) {
+    let session = Session::open(&dsn).await.unwrap();
+    let schemas =
+        "SELECT quote_ident(nspname) FROM pg_namespace WHERE nspname = 'public' OR oid >= 16384 AND nspname !~ '^pg_'";
+    for schema in session.rows(schemas).await {
+        session.run(&format!("DROP SCHEMA {schema} CASCADE")).await;
+    }
+    let roles = "SELECT quote_ident(rolname) FROM pg_roles WHERE rolname <> current_user AND rolname !~ '^pg_'";
+    for role in session.rows(roles).await {
+        session.run(&format!("DROP OWNED BY {role}; DROP ROLE {role}")).await;
+    }
+    session.run("CREATE SCHEMA public; GRANT USAGE ON SCHEMA public TO PUBLIC").await;
 }
 
 #[tokio::test]
@@ -79,6 +112,8 @@ async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_defini
 enum Queries {
     AsWritten,
     AlsoAsViews,
+    /// As written, and compared to the last digit.
+    Exactly,
 }
 
 #[tokio::test]
@@ -97,32 +132,43 @@ async fn run_scripts(hosts: u16, segments_per_host: u16, options: &str) -> (Clus
 
 async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, queries: Queries) -> (Cluster, Postgres) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, hosts, segments_per_host), Postgres::start());
-    let folder = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql/scripts")).unwrap();
-    let wanted = std::env::var("SCRIPT").unwrap_or_default();
-    let scripts = folder
-        .map(|entry| entry.unwrap().path())
-        .filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted));
-    let run = async |path: std::path::PathBuf| {
-        let name = path.file_stem().unwrap().to_string_lossy().into_owned();
+    let scripts = scripts_in("scripts");
+    let run = async |(name, script): (String, String)| {
         let schema = format!("-c search_path=script_{name}");
         // The scripts are shared among the coordinators, so most run on a standby.
         let port = cluster.config().hosts[name.len() % cluster.config().hosts.len().min(3)].port;
         let ours = Wire::connect(port, &format!("{schema} -c statement_timeout=120s {options}")).await;
-        let script = format!("CREATE SCHEMA script_{name};\n{}", std::fs::read_to_string(&path).unwrap());
+        let script = format!("CREATE SCHEMA script_{name};\n{script}");
         run_script(&name, &script, ours, Wire::connect(postgres.port(), &schema).await, queries).await
     };
     let failures: Vec<_> = futures::stream::iter(scripts).map(run).buffer_unordered(SCRIPTS_AT_ONCE).collect().await;
-    assert!(!failures.is_empty(), "there is no such script");
-    let failures = failures.concat();
+    assert_all_is_well(&cluster, &failures.concat()).await;
+    (cluster, postgres)
+}
+
+/// The names and texts of the scripts in a folder that `SCRIPT` picks.
+fn scripts_in(folder: &str) -> Vec<(String, String)> {
+    let root = glob::Pattern::escape(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql"));
+    let wanted = std::env::var("SCRIPT").unwrap_or_default();
+    let all = glob::glob(&format!("{root}/scripts/**/*.sql")).unwrap().map(Result::unwrap);
+    let picked: Vec<_> = all.filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted)).collect();
+    assert!(!picked.is_empty(), "there is no such script");
+    let read = |path: PathBuf| {
+        (path.file_stem().unwrap().to_string_lossy().into_owned(), std::fs::read_to_string(&path).unwrap())
+    };
+    picked.into_iter().filter(|path| path.parent().unwrap().ends_with(folder)).map(read).collect()
+}
+
+async fn assert_all_is_well(cluster: &Cluster, failures: &[String]) {
     assert!(failures.is_empty(), "{} statements differ:\n\n{}", failures.len(), failures.join("\n\n"));
     cluster.assert_nothing_panicked();
     cluster.status().await.assert_within_memory_caps();
-    (cluster, postgres)
 }
 
 async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wire, queries: Queries) -> Vec<String> {
     let (mut failures, mut sql, mut expected_code) = (Vec::new(), String::new(), None);
     let mut round_trips = 0;
+    let difference = if queries == Queries::Exactly { exact_difference } else { difference };
     for (number, line) in script.lines().enumerate() {
         if line.trim_start().starts_with("--") {
             expected_code = line.strip_prefix("-- expect: ").or(expected_code);
@@ -141,8 +187,10 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
                     |reply: &Reply| matches!(reply, Reply::Error { code, .. } if expected.starts_with(code));
                 (!got.iter().any(is_expected)).then(|| format!("expected {expected}, got {got:?}"))
             }
-            // PostgreSQL may time out too, and that is no agreement.
-            None if got.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")) => {
+            // PostgreSQL may time out too, and that is no agreement. A script may raise that error by its name, though.
+            None if !sql.contains("query_canceled")
+                && got.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")) =>
+            {
                 Some("Ledgerline timed out".to_owned())
             }
             None => match difference(&sql, &reference.query(&without_distribution(&sql)).await, &got) {

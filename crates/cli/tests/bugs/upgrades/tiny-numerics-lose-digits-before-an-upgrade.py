@@ -16,7 +16,7 @@ TINY = [
 
 class NotRaised(rig.Cluster):
     def up(self):
-        subprocess.run(["tar", "-xJf", Path(__file__).parents[1] / "promise/_release-0.1.tar.xz", "-C", self.dir], check=True)
+        subprocess.run(["tar", "-xJf", Path(__file__).parents[1] / "upgrades/_release-0.1.tar.xz", "-C", self.dir], check=True)
         self.options = []
         super().up()
 

@@ -1,0 +1,9 @@
+"""The one way in which Python starts servers, for the benchmarks, the fault rig and the reproductions of bugs.
+
+| Module | Gives |
+| --- | --- |
+| `cluster` | A cluster on loopback, made by `ledgerline up` |
+| `machines` | A cluster of `ledgerline host` on machines that are network namespaces |
+| `postgres` | A PostgreSQL 15 to compare with |
+| `processes` | Signals, waits and peaks of memory |
+"""
