@@ -3,6 +3,7 @@
     python bench/robustness/faults --faults 200 --clusters 10 [--seed 1] [--only REGEX] [--keep FOLDER]
     python bench/robustness/faults --grid-width 3 --paged           # motions go through relays, and manifests do not fit in memory
     python bench/robustness/faults --segments-per-host 9            # 36 segments, which have relays without being asked
+    python bench/robustness/faults --racks                          # the hosts are in three racks, and whole racks are lost too
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --soak 60
@@ -38,7 +39,7 @@ def deal(args):
     """Goes through the whole deck before repeating any fault."""
     random, cards = Random(args.seed), []
     has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MAX_SEGMENTS_WITHOUT_RELAYS
-    deck = [card for card in repertoire.deck(has_relays) if re.search(args.only, " ".join(card))]
+    deck = [card for card in repertoire.deck(has_relays, args.racks) if re.search(args.only, " ".join(card))]
     if args.soak and not args.only:
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     while len(cards) < args.faults:
@@ -102,6 +103,7 @@ parser.add_argument("--only", default="", help="a pattern for the faults to deal
 parser.add_argument("--segments-per-host", type=int, default=2)
 parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
+parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
@@ -109,6 +111,8 @@ parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios 
 parser.add_argument("--keep", help="a new folder for the records and logs, even of a run that passes")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
+if arguments.racks and (arguments.soak or arguments.close or arguments.stalls or arguments.features):
+    parser.error("--racks cannot be combined with --soak, --close, --stalls or --features")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:

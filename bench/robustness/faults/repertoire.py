@@ -54,7 +54,7 @@ OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_hos
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 
 
-def deck(has_relays=False):
+def deck(has_relays=False, has_racks=False):
     """Every variant of every fault, as a method of `Fault` and its arguments."""
     variants = {
         "kill_process": [ROLES],
@@ -92,6 +92,8 @@ def deck(has_relays=False):
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
+    if has_racks:
+        variants["lose_rack"] = [WHOSE, ["killed", "paused", "cut off", "switch fails"]]
     # One that has no variants is dealt twice.
     return [[name, *choice] for name, options in variants.items() for choice in (itertools.product(*options) if options else [(), ()])]
 
@@ -223,6 +225,28 @@ class Fault:
         incoming = [(other, host) for other in HOSTS if other != host and direction != "outgoing"]
         with self.rig.cut(outgoing + incoming):
             self.endure(at_least=CUT_SECONDS)
+
+    def lose_rack(self, whose, how):
+        host = self.host(whose)
+        self.lose_hosts(next(rack for rack in self.rig.racks if host in rack), how)
+
+    def lose_hosts(self, hosts, how):
+        """Unless they are killed or paused, they still reach each other. If they are only cut off, so do the clients."""
+        self.is_outright = True
+        for host in hosts:
+            self.hit_host(host)
+        with ExitStack() as failure:
+            if how == "killed":
+                self.rig.kill_hosts(*hosts)
+                failure.callback(self.rig.start, *hosts)
+            elif how == "paused":
+                failure.enter_context(paused(*self.rig.pids(*hosts)))
+            elif how == "cut off":
+                others = [other for other in self.rig.names if other not in hosts]
+                failure.enter_context(self.rig.cut([*itertools.product(hosts, others), *itertools.product(others, hosts)]))
+            else:
+                failure.enter_context(self.rig.without_uplink(hosts))
+            self.endure(at_least=0 if how in ("killed", "paused") else CUT_SECONDS)
 
     def cut_link(self, between, direction):
         hosts = [self.host(whose) for whose in between.split("-")]

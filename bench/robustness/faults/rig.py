@@ -29,6 +29,10 @@ from harness.processes import kill, paused, send, thread_states, wait_for
 
 PRIVATE_NAMESPACES = "unshare --map-root-user --net --mount --pid --fork --mount-proc --kill-child".split()
 HOSTS = ["h0", "h1", "h2", "h3"]
+# Each coordinator has a rack of its own, and the first shares it with the plain host.
+RACKS = [["h0", "h3"], ["h1"], ["h2"]]
+# The kernel learns only 1,024 hardware addresses, over all namespaces.
+MAX_HOSTS_USING_ARP = 8
 RESULT_PORT = PORT + 2
 DOOMED_ADDRESS = "10.9.0.101"
 DISK_SIZE = "4g"
@@ -41,7 +45,7 @@ class Stuck(Exception):
 
 
 def address(host):
-    return f"10.9.0.{HOSTS.index(host) + 1}"
+    return f"10.9.0.{int(host[1:]) + 1}"
 
 
 def set_aside(scratch):
@@ -71,29 +75,47 @@ def traced(pids, calls, injection, *paths):
 
 
 class Rig(Machines):
-    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_TIMEOUT, segments_per_host=2, has_load_folder=False):
-        super().__init__(program, Path(folder), HOSTS)
+    def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_TIMEOUT, segments_per_host=2, has_load_folder=False, racks=(), settings=""):
+        """`racks` lists the hosts of each rack, which are then all the hosts."""
+        self.racks = racks
+        self.names = [f"h{number}" for number in range(sum(map(len, racks)))] or HOSTS
+        super().__init__(program, Path(folder), self.names)
         self.folder, self.supervisors = self.dir, self.hosts
         self.peaks, self.panics, self.patience = Counter(), set(), patience
-        self.segments, self.leaks = range(len(HOSTS) * segments_per_host), set()
+        self.segments, self.leaks = range(len(self.names) * segments_per_host), set()
         sh("mount -t tmpfs tmpfs /run && ip link set lo up")
         self.build_network()
-        settings = ""
+        if len(self.names) > MAX_HOSTS_USING_ARP:
+            self.fix_hardware_addresses()
         if has_load_folder:
             self.disk("shared").mkdir(parents=True)
             # Each host has mounts of its own, and must see what is mounted here later.
             sh(f"mount --bind --make-shared {self.disk('shared')} {self.disk('shared')}")
             settings += f'load_folder = "{self.disk("shared")}"\n'
-        for host in HOSTS:
+        for host in self.names:
             self.disk(host).mkdir(parents=True, exist_ok=True)
             if disks_in_memory:
                 sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
-        self.configure(self.configuration(HOSTS, segments_per_host, threads, settings))
+        self.configure(self.with_racks(self.configuration(self.names, segments_per_host, threads, settings)))
         threading.Thread(target=self.watch_memory, daemon=True).start()
         # The disks vanish with the namespace, so a trial that ends in an exception must save the logs too.
         atexit.register(self.stop)
-        self.start(*HOSTS)
+        self.start(*self.names)
         self.dsn = self.await_health()["dsn"].replace("@", f":{self.password}@")
+
+    def with_racks(self, configuration):
+        """The first hosts of the first three racks have the coordinators."""
+        for number, rack in enumerate(self.racks):
+            for host in rack:
+                configuration = configuration.replace(f'name = "{host}"\n', f'name = "{host}"\nrack = "r{number}"\n')
+        coordinators = [rack[0] for rack in self.racks] or self.names
+        return configuration.replace(json.dumps(self.names[:3]), json.dumps(coordinators[:3]))
+
+    def fix_hardware_addresses(self):
+        links = {host: json.loads(subprocess.check_output(["ip", "-n", host, "-json", "link", "show", "eth0"]))[0] for host in self.names}
+        commands = "".join(f"neigh replace {address(host)} lladdr {link['address']} dev eth0\n" for host, link in links.items())
+        for host in self.names:
+            subprocess.run(["ip", "-n", host, "-batch", "-"], input=commands, text=True, check=True)
 
     def wire(self, host):
         """The namespace takes the host's name, so that `ip` can list its processes. It then needs none to hold it."""
@@ -147,8 +169,8 @@ class Rig(Machines):
             kill(*(process["pid"] for process in processes))
             yield
 
-    def status(self):
-        for host in reversed(HOSTS):
+    def status(self, avoiding=()):
+        for host in (host for host in reversed(self.names) if host not in avoiding):
             if report := subprocess.run([self.program, "status", "--json", "--dir", self.disk(host)], capture_output=True).stdout:
                 return json.loads(report)
         return {"healthy": False, "takes_writes": False, "processes": []}
@@ -237,6 +259,16 @@ class Rig(Machines):
         sh(f"ip link set to-{host} master lan")
 
     @contextmanager
+    def without_uplink(self, hosts):
+        """They still reach each other, and nothing else, as when their switch has lost its link to the rest."""
+        plug_into = lambda switch: subprocess.run(["ip", "-batch", "-"], input="".join(f"link set to-{host} master {switch}\n" for host in hosts), text=True, check=True)
+        sh("ip link add island up type bridge")
+        plug_into("island")
+        yield
+        plug_into("lan")
+        sh("ip link del island")
+
+    @contextmanager
     def crashing(self, host, period):
         """All but the host process, which starts them again."""
         stop = threading.Event()
@@ -291,8 +323,8 @@ class Rig(Machines):
     def stop(self):
         """Returns what was wrong with the processes themselves."""
         atexit.unregister(self.stop)
-        self.kill_hosts(*HOSTS)
-        for host in HOSTS:
+        self.kill_hosts(*self.names)
+        for host in self.names:
             self.keep_logs(host)
         over = [f"a {role} reached {peak >> 20} MiB" for role, peak in self.peaks.items() if peak > CAPS[role]]
         return over + sorted(self.panics | self.leaks)

@@ -10,7 +10,7 @@ from promises.check import judge
 from promises.clients import Recording
 
 from .repertoire import Fault, needs_load_folder
-from .rig import HOSTS, Rig, Stuck, wait_for
+from .rig import HOSTS, RACKS, Rig, Stuck, wait_for
 
 # History, so that a backfill takes long enough to be interrupted.
 BALLAST_ROWS = 1_000_000
@@ -52,7 +52,7 @@ def is_paging(process):
 
 
 def run(args, folder, seed, plan):
-    rig = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host, has_load_folder=needs_load_folder(plan))
+    rig = Rig(args.ledgerline, folder, segments_per_host=args.segments_per_host, has_load_folder=needs_load_folder(plan), racks=RACKS if args.racks else ())
     faults, problems = [], []
     with psycopg.connect(rig.dsn, autocommit=True) as connection:
         connection.execute(BALLAST)

@@ -12,6 +12,7 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
@@ -66,10 +67,7 @@ impl Leader {
             return Err(lost_commits);
         }
         match &change {
-            LayoutChange::AddHost { host, .. } => {
-                host.rack.iter().try_for_each(|_| version::require(FormatVersion::V4, "a rack"))?;
-                self.config().check_new_host(host.into())?;
-            }
+            LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
             LayoutChange::Plan(_) | LayoutChange::BeginMove(_) => version::require(FormatVersion::V4, "rebalancing")?,
