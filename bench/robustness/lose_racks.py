@@ -41,7 +41,7 @@ class Close:
 
     def __init__(self, args: argparse.Namespace, rig: Rig) -> None:
         self.record = rig.folder / "close.jsonl"
-        self.command = [sys.executable, CLOSE, "--dsn", rig.dsn, "--record", self.record, f"--rows={args.rows}", f"--clients={args.clients}"]
+        self.command: list[str | Path] = [sys.executable, CLOSE, "--dsn", rig.dsn, "--record", self.record, f"--rows={args.rows}", f"--clients={args.clients}"]
         self.answers: list[str] = []
         self.problems: list[str] = []
         self.ending = threading.Event()

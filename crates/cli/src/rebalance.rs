@@ -15,6 +15,7 @@ use crate::maintenance::{self, Maintenance};
 use crate::status::Status;
 
 #[derive(clap::Args)]
+#[group(skip)]
 pub struct Options {
     #[command(flatten)]
     cluster: maintenance::Options,

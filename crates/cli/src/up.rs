@@ -15,6 +15,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use model::config::{COORDINATORS, ClusterConfig};
+use model::version::FormatVersion;
 use model::{ByteSize, ClusterId, HostId};
 use protocol::ClusterLayout;
 use tokio::time::{Instant, sleep};
@@ -154,9 +155,14 @@ pub async fn up(options: &Options) -> Result<Status> {
     }
     // So that a host that is killed while this process lives does not linger as a zombie.
     started.into_values().for_each(|mut host| drop(std::thread::spawn(move || host.wait())));
+    let status = outcome?;
     match racked_file {
-        Some(file) => adopt_racks(&dir, &file, outcome?).await,
-        None => outcome,
+        Some(file) => adopt_racks(&dir, &file, status).await,
+        // The leader would take them from the file too, but only after this had printed a DSN that is about to change.
+        None if !status.layout.has_racks() && status.version >= Some(FormatVersion::V4) => {
+            adopt_racks(&dir, &read_config(&dir.join(CONFIG_FILE))?, status).await
+        }
+        None => Ok(status),
     }
 }
 

@@ -36,6 +36,7 @@ pub enum Role {
 pub struct Process {
     pub role: Role,
     pub host: String,
+    pub rack: Option<String>,
     pub segment: Option<u16>,
     pub pid: Option<i32>,
     pub dir: PathBuf,
@@ -53,6 +54,10 @@ impl Status {
 
     pub fn on_host(&self, host: &str) -> Processes {
         self.select(|process| process.host == host)
+    }
+
+    pub fn in_rack(&self, rack: &str) -> Processes {
+        self.select(|process| process.rack.as_deref() == Some(rack))
     }
 
     /// A host's coordinator with its host process, which would otherwise kill it if it stayed paused for long.

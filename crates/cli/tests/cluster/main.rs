@@ -20,6 +20,7 @@ mod memory_cap;
 mod mirror_reads;
 mod operating;
 mod partitions;
+mod racks;
 mod random_faults;
 mod random_writes;
 mod releases;

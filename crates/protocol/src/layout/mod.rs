@@ -7,6 +7,8 @@
 
 mod losses;
 mod plan;
+#[cfg(test)]
+mod rack_tests;
 mod racks;
 
 use std::collections::BTreeSet;

@@ -11,7 +11,7 @@ use rand::seq::IteratorRandom;
 use crate::copy::Disk;
 use crate::world::World;
 
-type Undo = Box<dyn FnOnce(&mut World)>;
+pub type Undo = Box<dyn FnOnce(&mut World)>;
 
 pub struct Chaos {
     is_reckless: bool,
@@ -45,7 +45,8 @@ impl Chaos {
         let host = copy.1.host;
         let other = HostId(world.random.random_range(0..world.state.layout().host_count()));
         let folder = world.folders.get_mut(&copy)?;
-        match world.random.random_range(0..16) {
+        let kinds = if world.state.layout().has_racks() { 18 } else { 16 };
+        match world.random.random_range(0..kinds) {
             0 => folder.process = None,
             1 => {
                 folder.is_paused = true;
@@ -97,6 +98,8 @@ impl Chaos {
                 world.network.starvation = Duration::from_millis(world.random.random_range(200..2000));
                 return Some(Box::new(|world| world.network.starvation = Duration::ZERO));
             }
+            16 => return Some(kill_rack(world, host)),
+            17 => return Some(cut_off_rack(world, host)),
             _ => world.elect(),
         }
         None
@@ -110,6 +113,25 @@ impl Chaos {
             world.folders.entry(copy).and_modify(|folder| (folder.disk, folder.process) = (disk, None));
         }
     }
+}
+
+/// Cuts the power of this host's whole rack.
+pub fn kill_rack(world: &mut World, host: HostId) -> Undo {
+    let (rack, _) = rack_and_rest(world, host);
+    rack.iter().for_each(|host| world.cut_power(*host));
+    Box::new(move |world| world.dead_hosts.retain(|dead| !rack.contains(dead)))
+}
+
+/// The hosts of this host's rack still reach each other.
+pub fn cut_off_rack(world: &mut World, host: HostId) -> Undo {
+    let (rack, rest) = rack_and_rest(world, host);
+    let links = rack.iter().flat_map(|&inner| rest.iter().flat_map(move |&outer| [(inner, outer), (outer, inner)]));
+    cut(world, links.collect())
+}
+
+fn rack_and_rest(world: &World, host: HostId) -> (Vec<HostId>, Vec<HostId>) {
+    let layout = world.state.layout();
+    layout.host_ids().partition(|other| layout.share_a_rack(host, *other))
 }
 
 fn cut(world: &mut World, links: Vec<(HostId, HostId)>) -> Undo {

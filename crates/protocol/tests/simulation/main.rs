@@ -16,6 +16,7 @@ mod layout;
 mod leader;
 mod lost_disks;
 mod network;
+mod racks;
 mod rewind;
 mod scenarios;
 mod script;

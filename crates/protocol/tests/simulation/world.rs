@@ -289,8 +289,9 @@ impl World {
     }
 
     fn has_majority(&self, host: HostId) -> bool {
-        let cuts = self.network.cuts.iter().filter(|(from, _)| *from == host).count();
-        let is_cut_off = cuts + 1 == usize::from(self.state.layout().host_count());
+        let layout = self.state.layout();
+        let mut in_other_racks = layout.host_ids().filter(|other| !layout.share_a_rack(host, *other));
+        let is_cut_off = in_other_racks.all(|other| self.network.cuts.contains(&(host, other)));
         !self.dead_hosts.contains(&host) && !self.paused_hosts.contains(&host) && !is_cut_off
     }
 
