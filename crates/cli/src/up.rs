@@ -7,6 +7,7 @@
 use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::io::Read;
+use std::os::unix::fs::PermissionsExt;
 use std::os::unix::process::CommandExt;
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -54,7 +55,7 @@ pub struct Options {
     /// A bucket that statements may name as `s3://BUCKET/...`, with the credentials of the AWS_ variables
     #[arg(long = "bucket", value_name = "BUCKET")]
     pub buckets: Vec<String>,
-    /// Ask every client for a password, as a real cluster does; the first is in DIR/secrets/password
+    /// Ask even your own clients for a password, as a real cluster does; the first is in DIR/secrets/password
     #[arg(long)]
     pub authentication: bool,
     /// Encrypt every connection, as a real cluster does; clients can verify it by DIR/secrets/ca.crt
@@ -95,6 +96,8 @@ fn announce(status: &Status, dir: &Path) -> Result<()> {
     let ClusterFolder { config, secrets, .. } = ClusterFolder::open(dir)?;
     if config.requires_authentication() {
         println!("The first password is in {}", secrets.password_file().display());
+    } else {
+        println!("Other users of this machine need a password. The first is in {}", secrets.password_file().display());
     }
     if config.encrypts_clients() {
         println!("Clients can verify its certificate by {}", secrets.authority_file().display());
@@ -120,6 +123,7 @@ pub async fn up(options: &Options) -> Result<Status> {
     }
 
     fs::create_dir_all(&dir).with_context(|| format!("cannot make {}", dir.display()))?;
+    make_private(&dir)?;
     let only_one_up = File::open(&dir)?;
     if only_one_up.try_lock().is_err() || is_new == dir.join(CONFIG_FILE).exists() {
         bail!("another `ledgerline up` is at work in {}", dir.display());
@@ -239,6 +243,12 @@ async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<S
             bail!("the cluster does not take writes; see `ledgerline status --dir {dir}` and the logs in {dir}/*/logs");
         }
     }
+}
+
+/// Keeps other users out of all that is in the cluster's folder, whatever umask and release it was made with.
+pub fn make_private(dir: &Path) -> Result<()> {
+    fs::set_permissions(dir, fs::Permissions::from_mode(0o700))
+        .with_context(|| format!("cannot make {} private; name a folder that you own", dir.display()))
 }
 
 pub fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {

@@ -29,6 +29,7 @@ pub async fn upgrade(options: &Options) -> Result<()> {
     cluster.hosts.iter().try_for_each(|(host, folder)| folder.check(&cluster.config, *host))?;
     let only_one = File::open(&dir)?;
     ensure!(only_one.try_lock().is_ok(), "another `ledgerline up` or `upgrade` is at work in {}", dir.display());
+    up::make_private(&dir)?;
 
     let version = loop {
         let status = maintenance.status().await;

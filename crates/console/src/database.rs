@@ -9,6 +9,7 @@ use base64::prelude::BASE64_STANDARD;
 use hyper::{HeaderMap, StatusCode, header};
 use model::CoordinatorId;
 use model::call::Address;
+use model::catalog::{BOOTSTRAP_ROLE, DATABASE_NAME};
 use model::config::ClusterConfig;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -16,35 +17,35 @@ use tokio_postgres::config::SslMode;
 use tokio_postgres::{Client, NoTls, SimpleQueryMessage, SimpleQueryRow};
 use tokio_util::either::Either;
 use tokio_util::task::AbortOnDropHandle;
-use trust::{CoordinatorTls, Secrets};
+use trust::{CoordinatorTls, LocalPeer, Secrets};
 
 use crate::routes::Refusal;
 
 pub(crate) const APPLICATION_NAME: &str = "ledgerline console";
-/// The name of the database, and of the user that the cluster's own DSN gives.
-const LEDGERLINE: &str = "ledgerline";
 const SSL_REQUEST: [u32; 2] = [8, 80877103];
 
 pub(crate) struct Login {
     user: String,
     password: String,
+    /// `None` if the cluster asks everyone for a password.
+    peer: Option<LocalPeer>,
 }
 
 impl Login {
     /// From HTTP's Basic scheme. Without it, the visitor is whoever `psql` would be with the cluster's DSN alone.
-    pub(crate) fn of(headers: &HeaderMap, config: &ClusterConfig) -> Result<Login, Refusal> {
+    pub(crate) fn of(headers: &HeaderMap, peer: Option<LocalPeer>) -> Result<Login, Refusal> {
         let given = match headers.get(header::AUTHORIZATION) {
             Some(given) => given,
-            None if config.requires_authentication() => {
+            None if peer != Some(LocalPeer::Owner) => {
                 return Err(Refusal(StatusCode::UNAUTHORIZED, "this cluster needs a login".to_owned()));
             }
-            None => return Ok(Login { user: LEDGERLINE.to_owned(), password: String::new() }),
+            None => return Ok(Login { user: BOOTSTRAP_ROLE.to_owned(), password: String::new(), peer }),
         };
         let decode = || {
             let text =
                 String::from_utf8(BASE64_STANDARD.decode(given.as_bytes().strip_prefix(b"Basic ")?).ok()?).ok()?;
             let (user, password) = text.split_once(':').filter(|_| !text.contains('\0'))?;
-            Some(Login { user: user.to_owned(), password: password.to_owned() })
+            Some(Login { user: user.to_owned(), password: password.to_owned(), peer })
         };
         decode().ok_or_else(|| Refusal(StatusCode::UNAUTHORIZED, "the Authorization header is malformed".to_owned()))
     }
@@ -69,6 +70,9 @@ impl Database {
     pub(crate) async fn open(&self, login: &Login) -> Result<Session, Refusal> {
         let mut socket = TcpStream::connect(&self.address).await?;
         socket.set_nodelay(true)?;
+        if let Some(peer) = login.peer {
+            peer.declare(&mut socket).await?;
+        }
         let channel = match &self.tls {
             Some(tls) => {
                 socket.write_all(SSL_REQUEST.map(u32::to_be_bytes).as_flattened()).await?;
@@ -78,7 +82,7 @@ impl Database {
             None => Either::Left(socket),
         };
         let mut config = tokio_postgres::Config::new();
-        config.user(&login.user).password(&login.password).dbname(LEDGERLINE).application_name(APPLICATION_NAME);
+        config.user(&login.user).password(&login.password).dbname(DATABASE_NAME).application_name(APPLICATION_NAME);
         // The role's own path could put another's functions before the built-in ones.
         config.options("-c search_path=pg_catalog");
         // The channel is already encrypted, if it is to be.

@@ -30,7 +30,7 @@ use model::directory::Directory;
 use tokio::net::{TcpListener, TcpStream};
 use tokio_rustls::TlsAcceptor;
 use tokio_util::either::Either;
-use trust::{PreAuthQueue, Secrets};
+use trust::{LocalPeer, PreAuthQueue, Secrets};
 
 use crate::database::Database;
 
@@ -77,13 +77,14 @@ impl Console {
 
     async fn converse(&self, socket: TcpStream) -> io::Result<()> {
         socket.set_nodelay(true)?;
+        let peer = (!self.directory.current().requires_authentication()).then(|| LocalPeer::of(&socket));
         let channel = match &self.tls {
             Some(tls) => Either::Right(Box::new(tls.accept(socket).await?)),
             None => Either::Left(socket),
         };
         let answer = |request: hyper::Request<_>| {
             let (head, _) = request.into_parts();
-            async move { Ok::<_, Infallible>(self.answer(&head).await) }
+            async move { Ok::<_, Infallible>(self.answer(&head, peer).await) }
         };
         let mut http = http1::Builder::new();
         http.keep_alive(false).max_buf_size(MAX_REQUEST_BYTES);

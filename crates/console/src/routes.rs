@@ -15,6 +15,7 @@ use hyper::header::{self, HeaderValue};
 use hyper::http::request::Parts;
 use hyper::http::uri::Authority;
 use hyper::{Method, StatusCode};
+use trust::LocalPeer;
 
 use crate::database::Login;
 use crate::{Console, api, metrics};
@@ -42,8 +43,8 @@ type Response = hyper::Response<Full<Bytes>>;
 pub(crate) struct Refusal(pub StatusCode, pub String);
 
 impl Console {
-    pub(crate) async fn answer(&self, request: &Parts) -> Response {
-        let mut response = self.route(request).await.unwrap_or_else(|Refusal(status, reason)| {
+    pub(crate) async fn answer(&self, request: &Parts, peer: Option<LocalPeer>) -> Response {
+        let mut response = self.route(request, peer).await.unwrap_or_else(|Refusal(status, reason)| {
             let mut response = content(TEXT, reason + "\n");
             *response.status_mut() = status;
             response
@@ -62,7 +63,7 @@ impl Console {
         response
     }
 
-    async fn route(&self, request: &Parts) -> Result<Response, Refusal> {
+    async fn route(&self, request: &Parts, peer: Option<LocalPeer>) -> Result<Response, Refusal> {
         let config = self.directory.current();
         if !config.requires_authentication() && !is_addressed_to_loopback(request) {
             return Err(Refusal(StatusCode::FORBIDDEN, "this console answers only at a loopback address".to_owned()));
@@ -74,7 +75,7 @@ impl Console {
         if path.starts_with("/api/") && !request.headers.contains_key(API_HEADER) {
             return Err(Refusal(StatusCode::FORBIDDEN, format!("the API needs the header {API_HEADER}")));
         }
-        let log_in = async || self.database.open(&Login::of(&request.headers, &config)?).await;
+        let log_in = async || self.database.open(&Login::of(&request.headers, peer)?).await;
         let json = match (&request.method, &path.split('/').collect::<Vec<_>>()[..]) {
             (&Method::GET, ["", "metrics"]) => {
                 return Ok(content(metrics::CONTENT_TYPE, metrics::scrape(&log_in().await?).await?));

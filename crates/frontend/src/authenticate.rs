@@ -13,7 +13,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use model::scram::{Key, MECHANISM};
 use model::{Result, SqlError};
 use pgwire::messages::startup::Authentication;
-use session::{Demand, Login, Warehouse};
+use session::{Demand, Login, PasswordPolicy, Warehouse};
 use tokio::io::{AsyncRead, AsyncReadExt};
 
 use crate::wire::{Outgoing, protocol_violation};
@@ -24,11 +24,12 @@ const HEADERS: [&str; 2] = ["n,,", "y,,"];
 
 pub async fn authenticate(
     user: &str,
+    passwords: PasswordPolicy,
     warehouse: &Warehouse,
     incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
 ) -> Result<Login> {
-    let challenge = match warehouse.knock(user).await? {
+    let challenge = match warehouse.knock(user, passwords).await? {
         Demand::Nothing(login) => return Ok(login),
         Demand::Password(challenge) => challenge,
     };

@@ -19,6 +19,7 @@ use session::{Handle, Warehouse};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
+use trust::LocalPeer;
 
 use crate::SqlPort;
 use crate::liveness::{keep_probing, peer_lost};
@@ -61,17 +62,20 @@ impl Forwarded {
 /// handed to a stranger who has taken a dead leader's port.
 pub async fn dial_leader(
     address: &str,
-    client: SocketAddr,
+    client: &TcpStream,
     sql_port: &SqlPort,
     me: &Coordinator,
 ) -> io::Result<TcpStream> {
     let mut leader = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
     leader.set_nodelay(true)?;
     keep_probing((&leader).into())?;
-    leader.write_all(&Forwarded { standby: me.id(), client }.encode()).await?;
+    leader.write_all(&Forwarded { standby: me.id(), client: client.peer_addr()? }.encode()).await?;
     tokio::select! {
         answered = sql_port.credentials.answer(&mut leader, address) => answered?,
         () = succeeded(address, me) => return Err(io::Error::other("another coordinator took over")),
+    }
+    if !sql_port.requires_authentication {
+        LocalPeer::of(client).declare(&mut leader).await?;
     }
     Ok(leader)
 }

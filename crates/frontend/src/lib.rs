@@ -78,7 +78,7 @@ async fn let_in(client: TcpStream, sql_port: &SqlPort, warehouse: &Arc<Warehouse
     let is_open = match warehouse.leader_to_forward_to().await {
         Ok(Some(leader)) => {
             let address = warehouse.coordinator().config().sql_address(leader);
-            match forward::dial_leader(&address, client.peer_addr()?, sql_port, warehouse.coordinator()).await {
+            match forward::dial_leader(&address, &client, sql_port, warehouse.coordinator()).await {
                 Ok(leader) => return Ok(Entered::Passage(Passage { client, leader, address })),
                 Err(_) => Err(SqlError::unavailable(Site::Coordinator)),
             }

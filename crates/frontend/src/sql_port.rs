@@ -12,12 +12,13 @@ use bytes::{Buf, BytesMut};
 use model::call::Address;
 use model::config::ClusterConfig;
 use model::{CoordinatorId, Result, SqlError, SqlState};
+use session::PasswordPolicy;
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::TlsAcceptor;
 use tokio_rustls::server::TlsStream;
 use tokio_util::either::Either;
-use trust::{Credentials, PreAuthQueue, Secrets};
+use trust::{Credentials, LocalPeer, PASSWORD_REQUEST, PreAuthQueue, Secrets};
 
 use crate::forward::{FORWARDED_BY, Forwarded};
 
@@ -25,9 +26,9 @@ pub const CANCEL_REQUEST: u32 = 80877102;
 const SSL_REQUEST: u32 = 80877103;
 const GSS_REQUEST: u32 = 80877104;
 const MAX_PACKET_BYTES: usize = 10_000;
-/// The most packets that may open a connection: a standby's [`FORWARDED_BY`], a request for each of the two kinds of
-/// encryption, and the startup packet or cancel request.
-const MAX_PACKETS: usize = 4;
+/// The most packets that may open a connection: a standby's [`FORWARDED_BY`], a [`PASSWORD_REQUEST`], a request for
+/// each of the two kinds of encryption, and the startup packet or cancel request.
+const MAX_PACKETS: usize = 5;
 /// Three times the sessions that a cluster is meant for, which may all come back at once after a failover.
 const MAX_LOGGING_IN: usize = 1024;
 /// PostgreSQL's `authentication_timeout`.
@@ -48,6 +49,8 @@ pub fn socket_of(channel: &Channel) -> io::Result<socket2::Socket> {
 pub struct SqlPort {
     address: Address,
     tls: Option<TlsAcceptor>,
+    /// Whether even the user who runs the cluster must give a password.
+    pub(crate) requires_authentication: bool,
     pub(crate) credentials: Credentials,
     pub(crate) pre_auth: PreAuthQueue,
 }
@@ -61,6 +64,7 @@ pub struct Arrival {
     pub address: SocketAddr,
     /// The one that forwards it, if any.
     pub standby: Option<CoordinatorId>,
+    pub passwords: PasswordPolicy,
 }
 
 impl Arrival {
@@ -74,6 +78,7 @@ impl SqlPort {
         Ok(SqlPort {
             address: config.sql_address(me),
             tls: config.encrypts_clients().then(|| secrets.acceptor_for_clients()).transpose()?,
+            requires_authentication: config.requires_authentication(),
             credentials: secrets.credentials(config)?,
             pre_auth: PreAuthQueue::new(MAX_LOGGING_IN, LOGIN_TIMEOUT),
         })
@@ -82,15 +87,25 @@ impl SqlPort {
     pub(crate) async fn receive(&self, mut client: TcpStream) -> io::Result<Arrival> {
         let mut address = client.peer_addr()?;
         let mut standby = None;
+        let is_trusted = !self.requires_authentication && LocalPeer::of(&client) == LocalPeer::Owner;
+        let mut passwords = if is_trusted { PasswordPolicy::IfRoleHasOne } else { PasswordPolicy::Always };
         for _ in 0..MAX_PACKETS {
             match (read_packet(&mut client).await?, &self.tls) {
                 ((SSL_REQUEST, _), Some(tls)) => {
                     client.write_all(b"S").await?;
                     let mut encrypted = Box::new(tls.accept(client).await?);
                     let (code, packet) = read_packet(&mut encrypted).await?;
-                    return Ok(Arrival { channel: Either::Right(encrypted), code, packet, address, standby });
+                    return Ok(Arrival {
+                        channel: Either::Right(encrypted),
+                        code,
+                        packet,
+                        address,
+                        standby,
+                        passwords,
+                    });
                 }
                 ((SSL_REQUEST | GSS_REQUEST, _), _) => client.write_all(b"N").await?,
+                ((PASSWORD_REQUEST, _), _) => passwords = PasswordPolicy::Always,
                 // A second FORWARDED_BY packet could only come from the client, through the standby, so it is refused.
                 ((FORWARDED_BY, _), _) if standby.is_some() => break,
                 ((FORWARDED_BY, packet), _) => {
@@ -100,7 +115,7 @@ impl SqlPort {
                     standby = Some(forwarded.standby);
                 }
                 ((code, packet), _) => {
-                    return Ok(Arrival { channel: Either::Left(client), code, packet, address, standby });
+                    return Ok(Arrival { channel: Either::Left(client), code, packet, address, standby, passwords });
                 }
             }
         }

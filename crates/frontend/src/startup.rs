@@ -9,7 +9,7 @@ use coordinator::ClientLease;
 use futures::FutureExt;
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use pgwire::messages::startup::{Authentication, BackendKeyData, NegotiateProtocolVersion, SecretKey};
-use session::{Handle, Session, Warehouse};
+use session::{Handle, PasswordPolicy, Session, Warehouse};
 use socket2::Socket;
 use tokio::io::{AsyncRead, AsyncWriteExt, ReadHalf};
 use tokio_util::task::AbortOnDropHandle;
@@ -39,7 +39,7 @@ pub async fn greet(
     warehouse: &Arc<Warehouse>,
     is_open: Result<()>,
 ) -> io::Result<Option<Greeted>> {
-    let Arrival { mut channel, code, mut packet, address, standby } = arrival;
+    let Arrival { mut channel, code, mut packet, address, standby, passwords } = arrival;
     if code == CANCEL_REQUEST {
         let pid = packet.try_get_i32()?;
         let secret = packet.try_get_i32()?;
@@ -51,7 +51,7 @@ pub async fn greet(
     let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
-    match open(code, &packet, &warehouse, standby, &mut reader, &mut outgoing).await {
+    match open(code, &packet, &warehouse, standby, passwords, &mut reader, &mut outgoing).await {
         Ok((session, lease)) => {
             session.show_client(address);
             Ok(Some(Greeted { session, lease, reader, outgoing, socket, standby }))
@@ -101,6 +101,7 @@ async fn open(
     packet: &[u8],
     warehouse: &Result<Arc<Warehouse>>,
     standby: Option<CoordinatorId>,
+    passwords: PasswordPolicy,
     incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
 ) -> Result<(Session, ClientLease)> {
@@ -118,7 +119,7 @@ async fn open(
     for &[name, value] in words.as_chunks().0.iter().take_while(|[name, _]| !name.is_empty()) {
         match name {
             "user" => user = Some(value.to_owned()),
-            "database" => database = Some(value.to_owned()),
+            "database" => database = (!value.is_empty()).then(|| value.to_owned()),
             "options" => settings.extend(parse_options(value)?),
             // These are libpq's own, and in the printed DSNs. asyncpg takes whatever it does not know for a setting.
             "connect_timeout"
@@ -138,7 +139,7 @@ async fn open(
     }
     let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
     let warehouse = warehouse.clone()?;
-    let login = authenticate(&user, &warehouse, incoming, outgoing).await?;
+    let login = authenticate(&user, passwords, &warehouse, incoming, outgoing).await?;
     let lease = warehouse.coordinator().admit_client(standby)?;
     let session = Session::open(warehouse, &login, database.unwrap_or(user), &settings).await?;
     outgoing.send(Authentication::Ok);

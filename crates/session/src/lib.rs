@@ -37,7 +37,7 @@ mod xact_id;
 
 pub use copy_in::CopySource;
 pub use dispatch::{Field, Fields, Rows, preemptible};
-pub use login::{Challenge, Demand, Entry, Login};
+pub use login::{Challenge, Demand, Entry, Login, PasswordPolicy};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use parsing::Script;
 pub use session::{ENTRY_BYTES, Outcome, Portal, PortalStart, Prepared, Progress, Session, Tag};

@@ -8,14 +8,20 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use model::catalog::{Catalog, DATABASE, Privileges, Role};
+use model::catalog::{Catalog, Privileges, Role, find_database};
 use model::scram::{Key, Verifier};
 use model::{Result, RoleId, SqlError, SqlState};
 
-/// What the cluster's configuration and secrets say about logging in.
+/// When a connection must give a password.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum PasswordPolicy {
+    Always,
+    /// For the user who runs a cluster that does not require authentication.
+    IfRoleHasOne,
+}
+
+/// What the cluster's secrets say about logging in.
 pub struct Entry {
-    /// Otherwise a role that has no password is taken at its word. One that has a password must always give it.
-    pub requires_password: bool,
     /// From the secrets. Where passwords are required, it is the first superuser's until that sets another. All the
     /// coordinators have it and no client does, so it also serves to make [`Verifier::decoy`]s from.
     pub bootstrap: Verifier,
@@ -38,15 +44,16 @@ pub struct Challenge {
 }
 
 impl Entry {
-    pub(crate) fn demand(&self, name: &str, catalog: &Catalog) -> Demand {
+    pub(crate) fn demand(&self, name: &str, passwords: PasswordPolicy, catalog: &Catalog) -> Demand {
+        let requires_password = passwords == PasswordPolicy::Always;
         // Made for every name, so that the time taken tells nothing.
         let verifier = Verifier::decoy(name, &self.bootstrap);
         let decoy = Challenge { name: name.to_owned(), role: None, verifier };
         let Some(role) = catalog.roles().find(name) else { return Demand::Password(decoy) };
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
-        let bootstrap_password = (self.requires_password && role.id == RoleId::BOOTSTRAP).then_some(&self.bootstrap);
+        let bootstrap_password = (requires_password && role.id == RoleId::BOOTSTRAP).then_some(&self.bootstrap);
         match role.password.as_ref().or(bootstrap_password) {
-            None if !self.requires_password => Demand::Nothing(Login(role.clone())),
+            None if !requires_password => Demand::Nothing(Login(role.clone())),
             Some(verifier) if role.valid_until.is_none_or(|until| now <= until) => {
                 Demand::Password(Challenge { role: Some(role.clone()), verifier: verifier.clone(), ..decoy })
             }
@@ -79,14 +86,14 @@ impl Challenge {
 
 impl Login {
     /// The role as it is now, if it may connect. A client can take its time over a challenge.
-    pub(crate) fn role_in<'c>(&self, catalog: &'c Catalog) -> Result<&'c Arc<Role>> {
+    pub(crate) fn role_in<'c>(&self, database: &str, catalog: &'c Catalog) -> Result<&'c Arc<Role>> {
         let role = catalog.roles().get(self.0.id).filter(|now| now.password == self.0.password);
         let role = role.ok_or_else(|| wrong_password(&self.0.name))?;
         if !role.can_log_in {
             let message = format!("role \"{}\" is not permitted to log in", role.name);
             return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message));
         }
-        if !catalog.privileges(role.id, DATABASE).contains(Privileges::CONNECT) {
+        if !catalog.privileges(role.id, find_database(database)?).contains(Privileges::CONNECT) {
             return Err(
                 SqlError::denied("permission denied for database").detail("User does not have CONNECT privilege.")
             );

@@ -12,7 +12,7 @@ use model::config::ClusterConfig;
 use model::{CoordinatorId, Result};
 use monitor::{Monitor, Signal};
 
-use crate::login::{Demand, Entry};
+use crate::login::{Demand, Entry, PasswordPolicy};
 use crate::parsing::ParseQueue;
 use crate::temporary;
 
@@ -63,9 +63,9 @@ impl Warehouse {
     }
 
     /// What a client must show in order to log in as the role with this name.
-    pub async fn knock(&self, name: &str) -> Result<Demand> {
+    pub async fn knock(&self, name: &str, passwords: PasswordPolicy) -> Result<Demand> {
         let snapshot = self.leader().await?.snapshot().await?;
-        Ok(self.entry.demand(name, snapshot.catalog()))
+        Ok(self.entry.demand(name, passwords, snapshot.catalog()))
     }
 
     /// Carries out a client's cancel request, which may have come to another coordinator than its session's.

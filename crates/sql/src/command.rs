@@ -163,7 +163,7 @@ pub(crate) enum Commented {
     },
     Role(String),
     Routine(RoutineName),
-    Database,
+    Database(String),
 }
 
 pub(crate) struct Copy {

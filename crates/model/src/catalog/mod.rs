@@ -52,8 +52,9 @@ use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, 
 pub const DEFAULT_SCHEMA: &str = "public";
 /// The schema of a session's temporary tables is named this, and then its process id.
 pub const TEMP_SCHEMA_PREFIX: &str = "pg_temp_";
-/// The one database, by whatever name a client asks for it.
+/// The one database.
 pub const DATABASE: ObjectId = ObjectId(5);
+pub const DATABASE_NAME: &str = "ledgerline";
 /// PostgreSQL's own id for it.
 const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
 
@@ -674,6 +675,14 @@ impl Catalog {
         }
         Ok(relation)
     }
+}
+
+pub fn find_database(name: &str) -> Result<ObjectId> {
+    if name == DATABASE_NAME {
+        return Ok(DATABASE);
+    }
+    Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"))
+        .hint(format!("A cluster has one database, \"{DATABASE_NAME}\".")))
 }
 
 pub fn no_such_schema(name: &str) -> SqlError {

@@ -153,7 +153,7 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Self> {
         let leader = warehouse.leader().await?;
-        let role = login.role_in(leader.snapshot().await?.catalog())?.clone();
+        let role = login.role_in(&database, leader.snapshot().await?.catalog())?.clone();
         let settings = Settings::at_startup(&role, settings)?;
         let seat = leader.open_session(&role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);

@@ -39,7 +39,6 @@ use crate::transaction::Exports;
 pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
-    pub database: String,
     /// `None` inside a transaction block, where a savepoint could not undo a change.
     pub layout_change: Option<PendingLayoutChange>,
     /// `None` after a savepoint.

@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use expr::system::Pending;
-use model::catalog::{DATABASE, Distribution, Privileges, Table};
+use model::catalog::{DATABASE, Distribution, Privileges, Table, find_database};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
 use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, function, relation};
@@ -86,14 +86,12 @@ fn fork_size(live: &Live, args: Args) -> Result<Value> {
     }
 }
 
-/// A cluster has one database, which a session knows by the name that it connected to.
 fn database_size(live: &Live, args: Args) -> Result<Value> {
     match &args.values[0] {
-        Value::Text(name) if *name == live.database => {}
         Value::Int(_) if args.object(0) == DATABASE => {}
         // Every PostgreSQL has the templates, so whoever asks for them is not at fault.
         Value::Text(name) if !matches!(name.as_str(), "template0" | "template1") => {
-            return Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")));
+            find_database(name)?;
         }
         _ => return Err(SqlError::unsupported("the size of another database")),
     }

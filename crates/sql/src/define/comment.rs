@@ -1,6 +1,6 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
-use model::catalog::{CatalogChange, DATABASE, Part, Relation, Subject, no_such_schema};
+use model::catalog::{CatalogChange, Part, Relation, Subject, find_database, no_such_schema};
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
@@ -17,6 +17,13 @@ impl Binder<'_> {
         if text.len() > MAX_BYTES {
             let message = format!("a comment may have at most {MAX_BYTES} bytes");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
+        }
+        // As in PostgreSQL this is no error, so that an old dump can be restored into a database of another name.
+        if let Commented::Database(name) = commented
+            && let Err(missing) = find_database(name)
+        {
+            self.notice(missing.state, missing.message.clone());
+            return Ok(self.defined("COMMENT"));
         }
         let subject = self.subject(commented)?;
         let roles = self.catalog.roles();
@@ -40,7 +47,7 @@ impl Binder<'_> {
             SqlError::new(state, format!("{part} \"{}\" does not exist", relation.name().name))
         };
         Ok(match commented {
-            Commented::Database => Subject::Object(DATABASE, Part::Whole),
+            Commented::Database(name) => Subject::Object(find_database(name)?, Part::Whole),
             Commented::Routine(name) => Subject::Object(self.find_routine(name)?.id, Part::Whole),
             Commented::Role(name) => Subject::Role(self.catalog.roles().named(name)?.id),
             Commented::Object(ObjectKind::Schema, name) => {

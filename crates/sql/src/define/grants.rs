@@ -4,7 +4,7 @@
 //! one object, the second to commit fails with 40001.
 
 use model::catalog::{
-    Access, CatalogChange, DATABASE, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema,
+    Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, find_database, no_such_schema,
 };
 use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 
@@ -105,10 +105,7 @@ impl Binder<'_> {
                 Ok(members.map(|routine| routine.id).collect())
             }
             Granted::Schemas(names) => names.iter().map(|name| self.schema(name)).collect(),
-            Granted::Database(name) if *name == self.current_database() => Ok(vec![DATABASE]),
-            Granted::Database(name) => {
-                Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist")))
-            }
+            Granted::Database(name) => Ok(vec![find_database(name)?]),
         }
     }
 

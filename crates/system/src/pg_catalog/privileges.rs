@@ -4,7 +4,7 @@
 //! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
 
 use model::Type::{Bool, Int2, Name, Oid, Text};
-use model::catalog::{DATABASE, ObjectClass, Privileges, Relation, no_such_schema};
+use model::catalog::{DATABASE, ObjectClass, Privileges, Relation, find_database, no_such_schema};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
 
 use super::relations::has_dropped_column;
@@ -142,9 +142,11 @@ fn on_schema(snapshot: &Snapshot, args: Args) -> Result<Value> {
 
 fn on_database(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 1)?;
-    // It goes by any name.
-    let exists = matches!(args.values[question.object], Value::Text(_)) || args.object(question.object) == DATABASE;
-    if exists { question.answer(snapshot, DATABASE) } else { Ok(NULL) }
+    let database = match &args.values[question.object] {
+        Value::Text(name) => find_database(name)?,
+        _ => args.object(question.object),
+    };
+    if database == DATABASE { question.answer(snapshot, DATABASE) } else { Ok(NULL) }
 }
 
 fn on_role(snapshot: &Snapshot, args: Args) -> Result<Value> {

@@ -85,7 +85,7 @@ impl Lowering<'_> {
                 Commented::Constraint { name: table.pop().ok_or_else(malformed)?, table }
             }
             ObjectType::ObjectRole => Commented::Role(string(object)?),
-            ObjectType::ObjectDatabase => Commented::Database,
+            ObjectType::ObjectDatabase => Commented::Database(string(object)?),
             kind if super::routines::is_routine(kind) => {
                 Commented::Routine(super::routines::routine_name(kind, object)?)
             }
