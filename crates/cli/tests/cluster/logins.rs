@@ -256,3 +256,19 @@ async fn a_report_in_progress_keeps_its_grant_on_a_table_that_has_been_rebuilt()
     assert_eq!(ann.value("SELECT n FROM rates").await, "2");
     assert!(ann.error("COMMIT; SELECT n FROM rates").await.starts_with("42501"));
 }
+
+#[tokio::test]
+async fn an_unknown_database_is_refused_after_authentication() {
+    let (cluster, _admin) = cluster_that_asks_for_passwords().await;
+    let address = cluster.config().sql_address(CoordinatorId(1));
+    let refusal = async |password: &str, path: &str| {
+        let dsn = format!("postgresql://ann:{password}@{address}{path}");
+        let error = tokio_postgres::connect(&dsn, tokio_postgres::NoTls).await.err()?;
+        Some(testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    assert_eq!(refusal("hunter2", "/ledgerline").await, None);
+    for path in ["/scratch", "/postgres", "/template1", "/Ledgerline", ""] {
+        assert_eq!(refusal("hunter2", path).await.unwrap(), "3D000", "{path}");
+        assert_eq!(refusal("wrong", path).await.unwrap(), "28P01", "{path}");
+    }
+}
