@@ -1,8 +1,8 @@
 # The journal
 
 One file for each design decision: the problem, the options with their numbers, what was chosen, and what went wrong.
-A figure is what was measured at the time, on the machine that the entry names. [speed.md](speed.md) has the latest.
-Each bug that has been mended or tried has a file too, `bug-NAME.md`, named after its reproduction in `crates/cli/tests/bugs`.
+A figure is what was measured at the time, on the machine that the entry names. [docs/performance.md](../docs/performance.md) has today's.
+[bugs/](bugs) has a note on each bug that has been mended or tried, named after its reproduction. [runs/](runs) has benchmarks and fault checks, by commit.
 
 | Area | Entries |
 | --- | --- |

@@ -44,3 +44,17 @@ in the very files that needed them. The literature says *eager* aggregation, but
 **What is left.** The glossary ends with nine rows of words that still have two meanings. A variable called `layout` may
 still be of either type. Many smaller private names remain, such as `Sightings` and `Census`, and so do terse comments
 that contain none of the renamed words: a script cannot rewrite those.
+
+## A second pass
+
+A later review counted 76 `PATIENCE` constants to 20 `TIMEOUT`, 176 `MOST_` to 84 `MAX_`, and four meanings each of `Census` and `Lane`.
+One script renamed them in 368 files, this time before other work began, so that nothing conflicted. Other entries of this journal keep the older names.
+
+| Before | After |
+| --- | --- |
+| `PATIENCE`; the type `Patience` | `TIMEOUT`; `TimeoutScale` |
+| `MOST_`, `LONGEST_`, `LARGEST_`, `DEEPEST_`, `WIDEST_`; `LEAST_`, `FEWEST_`, `SHORTEST_` | `MAX_`; `MIN_` |
+| `Lane` of a connection, of a key, of a packed table | `TrafficClass`, `KeyWord`, `PackedColumn`. Admission keeps `Lane`. |
+| `Census` of a store, of a host, of a filter | `FileCounts`, `HostInventory`, `FilterSizing`. The planner keeps `Census`. |
+| a valve; a hollow file | a gate; a bloated file |
+| `Drawer`, `Draws`, `DrawnValues` | `SequenceCaller`, `Allocations`, `CurrentValues` |

@@ -65,7 +65,7 @@ Two designs were only reckoned. **A relay that forwards pieces unopened** would 
 
 ## The floor
 
-[docs/scale.md](../docs/scale.md) has each query's cost on the full model. For `kestrel` the close cost a segment 12.1 ms a query on 6 hosts, and 17.5 on 48. An efficiency of 90% allows 13.4. I divide the 5.4 ms between them as follows. The last three lines are apportioned from the queries' plans.
+[runs/scale.md](runs/scale.md) has each query's cost on the full model. For `kestrel` the close cost a segment 12.1 ms a query on 6 hosts, and 17.5 on 48. An efficiency of 90% allows 13.4. I divide the 5.4 ms between them as follows. The last three lines are apportioned from the queries' plans.
 
 | | ms | Could it go? |
 | --- | ---: | --- |

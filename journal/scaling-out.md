@@ -1,6 +1,6 @@
 # Scaling out: what 2 billion events on separate machines found
 
-[docs/scale.md](../docs/scale.md) has the results, and [many-segments.md](many-segments.md) the grid. This is the way there.
+[runs/scale.md](runs/scale.md) has the results, and [many-segments.md](many-segments.md) the grid. This is the way there.
 
 ## Machines
 
@@ -56,4 +56,4 @@ segments; and not waiting for the slowest segment between phases that do not dep
 The first try took 296 s and 22 elections to start, and no load ever finished. Every pair of hosts probed each other, so a million handshakes began at once; those that were shed were
 tried again at every heartbeat. With only neighbours probing, it starts in 13 s and loads in 20.
 
-It still collapses under 40 clients, as docs/scale.md says. Our guess at what is missing is for the leader to grow more patient when copies that it gave up keep turning out to be alive.
+It still collapses under 40 clients, as runs/scale.md says. Our guess at what is missing is for the leader to grow more patient when copies that it gave up keep turning out to be alive.

@@ -54,7 +54,7 @@ These were only reasoned about:
 ## What I got wrong
 
 I tuned on a quarter of the intended rows, because that fitted the VM, and took messages for most of the gap. They were, there. With 480 million events
-on 32 cores, `kestrel` sent a third fewer messages than before and was only 7 to 22% faster. [docs/scale.md](../docs/scale.md) has those runs.
+on 32 cores, `kestrel` sent a third fewer messages than before and was only 7 to 22% faster. [runs/scale.md](runs/scale.md) has those runs.
 
 With `--rows-per-host 20000` nearly all of a query's cost is fixed. For `kestrel` on the VM that is now 1.7 ms on each of 24 segments and 2.7 on each of 192, so 0.5 processor
 seconds. A query took 1.4 s there with 120 million events, and 3.7 to 5.1 on the 32 cores with 480 million. So at the intended size, about seven eighths of the cost grows with the rows.

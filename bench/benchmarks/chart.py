@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Draws docs/speed.svg from speed.csv and docs/scale.svg from scale.csv: a bar for each median, and a dot for each run."""
+"""Draws journal/runs/speed.svg from speed.csv and scale.svg from scale.csv: a bar for each median, and a dot for each run."""
 
 import csv
 from collections import defaultdict
@@ -35,7 +35,7 @@ def draw(name, panels):
     svg = [f'<svg xmlns="http://www.w3.org/2000/svg" {size} font-family="sans-serif" font-size="13">', f'<rect {size} fill="white"/>']
     for place, (title, bars) in enumerate(panels.items()):
         svg += [f'<g transform="translate({place % 2 * PANEL_WIDTH} {place // 2 * PANEL_HEIGHT})">', *panel(title, bars), "</g>"]
-    (HERE.parents[1] / "docs" / name).write_text("\n".join([*svg, "</svg>\n"]))
+    (HERE.parents[1] / "journal/runs" / name).write_text("\n".join([*svg, "</svg>\n"]))
 
 
 def read(name):
