@@ -45,13 +45,13 @@ def scrape(login=None):
 
 
 def log_in_through_a_standby_that_forwards():
-    """A standby forwards its clients while its disk is slow."""
+    """A standby forwards its clients for some seconds after its log has become stuck."""
     standby = cluster.processes(role="standby")[0]
-    words = ["strace", "-f", "-qq", "-o/dev/null", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=1s"]
+    words = ["strace", "-f", "-qq", "-o/dev/null", "--trace=fsync,fdatasync", "--inject=fsync,fdatasync:delay_enter=300s"]
     disk = subprocess.Popen([*words, f"--attach={standby['pid']}"], stderr=subprocess.DEVNULL)
     try:
         await_tracer(standby)
-        deadline = time.monotonic() + 120
+        deadline = time.monotonic() + 60
         while time.monotonic() < deadline:
             with suppress(psycopg.Error):
                 owner.execute("COMMENT ON ROLE ann IS 'a commit to flush'")
