@@ -1,10 +1,13 @@
-# A wait that has timed out still closes a deadlock
+# A wait that had timed out still closed a deadlock
 
-This is open.
+**Showed.** `keys::a_write_that_gives_up_waiting_for_a_sequence_keeps_no_lock` failed once in CI, and then once in 48 runs on a busy machine.
+A write on a standby had failed with 57014 while it waited for a sequence. The sequence's holder then wrote to the same table, and got 40P01. Nothing was lost or wrong.
 
-- **How it showed.** `keys::a_write_that_gives_up_waiting_for_a_sequence_keeps_no_lock` failed once in CI, and then once in 48 runs on a busy machine.
-  A write on a standby had failed with 57014 while it waited for a sequence. The sequence's holder then wrote to the same table, and got 40P01. Nothing was lost or wrong.
-- **Likely cause.** A transaction that is dropped tells the leader without waiting for an answer, so its client can hear of the failure while the leader still has its lock and its wait.
-  The search for deadlocks runs as soon as a new wait begins.
-- **Why it is not mended.** The error would have to wait for the leader to end the transaction. It was found too late for that change to be tested, and none was tried.
-- **Test.** That test, which is unchanged and mostly passes. The moment has not been staged.
+**Cause.** There were two races. A session waited for the leader to hear of its rollback before it sent ReadyForQuery, but it had flushed the error by then, and many drivers
+act on the error alone. And the leader's request that waited for the sequence shared the transaction, so the locks outlived the lease until that request's cancel arrived.
+
+**Fix.** The error waits for the rollback too, for up to 5 s instead of 1. The end of a lease frees the transaction's locks and waits at once.
+
+**Test.** `a-wait-that-has-ended-still-closes-a-deadlock.py` drops the standby's packets to the leader for a second, which stages the first race. The second was found by reading.
+
+**Cost.** On a standby, the error of a transaction that had locks comes one round trip later. If no leader answers, it comes up to 5 s later, and the 40P01 is then still possible.

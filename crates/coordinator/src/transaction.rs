@@ -190,6 +190,11 @@ impl Transaction {
         }
     }
 
+    /// For a transaction that can no longer commit, but is not dropped yet. Its waits end too.
+    pub fn release_all_locks(&self) {
+        self.leader.locks.release_all(self.id);
+    }
+
     /// Returns once the changes are on both copies of every segment touched, and the decision is in the log.
     /// 08007 means that the outcome is unknown; any other error, that it was rolled back.
     /// Dropping the future does not stop the commit.

@@ -77,6 +77,8 @@ impl Conversation {
                 Err(error) => {
                     let error = self.session.account_for_exports(error);
                     self.session.fail();
+                    // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
+                    self.session.await_rollback().await;
                     self.send_notices().await?;
                     self.wire.outgoing.error("ERROR", &error);
                     self.is_skipping_to_sync = !ends_exchange;

@@ -32,8 +32,9 @@ pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
 const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
 const LOG_TIMEOUT: Duration = Duration::from_secs(15);
-/// How long a client waits for the leader to hear of a rollback, which it will in any case.
-const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(1);
+/// How long a client waits for the leader to hear of a rollback, which it will in any case. It outlasts a
+/// few lost packets, and an election.
+const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// The methods that only pass a call on are documented at [`coordinator::Leader`] and [`admission::Admission`].
 #[derive(Clone)]

@@ -52,6 +52,19 @@ pub(crate) enum Leased {
     MemoryRetry { _permit: MemoryRetryPermit },
 }
 
+impl Drop for Leased {
+    /// A request that waits for a lock shares the transaction, and would keep its locks until that request was cancelled.
+    fn drop(&mut self) {
+        // Only a commit keeps this from reading, and it ends the transaction itself.
+        if let Leased::Transaction(_, shared) = self
+            && let Ok(transaction) = shared.try_read()
+            && let Some(transaction) = &*transaction
+        {
+            transaction.release_all_locks();
+        }
+    }
+}
+
 pub(crate) struct LeaseTable {
     pub link: LinkId,
     pub coordinator: CoordinatorId,

@@ -108,7 +108,7 @@ impl Session {
         outcome
     }
 
-    /// Called before the client is told that the session is ready, so that it finds its rolled-back locks free.
+    /// Called before the client is told of an error, or that the session is ready, so that it finds its rolled-back locks free.
     pub async fn await_rollback(&mut self) {
         self.advisory.await_releases(&self.leader).await;
         match self.transaction.as_ref().and_then(Transaction::begun_writer) {
