@@ -57,7 +57,7 @@ fn next_host<'a>(maintenance: &'a Maintenance, status: &Status) -> Result<Option
         if status.draining.as_deref() == Some(name) {
             return Ok(Some(entry));
         }
-        if !runs_this_program(folder)? {
+        if status.layout.active_host(*host).is_some() && !runs_this_program(folder)? {
             let mut processes = status.processes.iter().filter(|process| process.host == name);
             let is_well = processes.all(|process| matches!(process.state, State::Up | State::Syncing));
             let leads = status.leader.is_some_and(|id| maintenance.cluster.config.coordinator_host(id) == *host);

@@ -72,6 +72,10 @@ impl Leader {
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
             LayoutChange::Plan(_) | LayoutChange::BeginMove(_) => version::require(FormatVersion::V4, "rebalancing")?,
         }
+        if self.layout().has_racks() && matches!(change, LayoutChange::AddHost { .. } | LayoutChange::MoveHome { .. }) {
+            let changed = self.applied().state.layout_after(&change)?;
+            self.require_memory_for(&changed.after_plan()).await?;
+        }
         tracing::info!("proposing {change:?}");
         let before = self.applied();
         let outcomes = match change {

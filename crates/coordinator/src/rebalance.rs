@@ -96,27 +96,27 @@ impl Leader {
 
     async fn answering_hosts(&self) -> BTreeSet<HostId> {
         let layout = self.layout();
-        let if_answering = async |host| self.ask_host(host, &SupportedVersions).await.map(|_| host);
+        let if_answering = async |host| self.ask_host(&layout, host, &SupportedVersions).await.map(|_| host);
         join_all(layout.host_ids().map(if_answering)).await.into_iter().flatten().collect()
     }
 
     /// A host that does not answer makes the same check when it starts.
-    async fn require_memory_for(&self, goal: &ClusterLayout) -> Result<()> {
+    pub(crate) async fn require_memory_for(&self, goal: &ClusterLayout) -> Result<()> {
         let config = self.config();
         let peaks = goal.peak_copies();
         let shortage = async |host: HostId| {
             let coordinators = config.coordinators_on(host).count() as u16;
             let question = CheckMemory { copies: peaks[usize::from(host.0)], coordinators };
-            let shortage = self.ask_host(host, &question).await??;
-            Some(format!("{} could not take its share of a lost rack: {shortage}", goal.host(host).name))
+            let shortage = self.ask_host(goal, host, &question).await??;
+            Some(format!("{} could not take its share after a failure: {shortage}", goal.host(host).name))
         };
         let first = join_all(goal.host_ids().map(shortage)).await.into_iter().flatten().next();
         first.map_or(Ok(()), |problem| Err(refusal(problem).hint("Give it more memory, or use more racks.")))
     }
 
-    async fn ask_host<C: Call>(&self, host: HostId, call: &C) -> Option<C::Reply> {
+    async fn ask_host<C: Call>(&self, layout: &ClusterLayout, host: HostId, call: &C) -> Option<C::Reply> {
         let peers = &self.log.peers;
-        let address = self.layout().host_process_address(host, &peers.config);
+        let address = layout.host_process_address(host, &peers.config);
         timeout(HOST_TIMEOUT, peers.network.call(&address, call)).await.ok()?.ok()
     }
 
@@ -176,7 +176,7 @@ impl Leader {
         let candidates: Vec<_> = layout.hosts_for_coordinator(coordinator).collect();
         for to in candidates {
             let question = CheckMemory { copies: peaks[usize::from(to.0)], coordinators: 1 };
-            if !self.heartbeats.is_degraded(to) && self.ask_host(to, &question).await == Some(None) {
+            if !self.heartbeats.is_degraded(to) && self.ask_host(layout, to, &question).await == Some(None) {
                 return self.change_layout(LayoutChange::MoveCoordinator { coordinator, from, to }).await;
             }
         }

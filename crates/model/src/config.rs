@@ -519,7 +519,7 @@ impl ClusterConfig {
     }
 
     /// The sum of the caps on a host: its own process, its primaries and mirrors, its share of a dead host's, and any
-    /// coordinator. `peak_copies` is how many copies it runs after the loss of a rack, and counts if that is more.
+    /// coordinator. `peak_copies` is how many copies it runs after a failure as the layout has it, and counts if that is more.
     pub fn memory_needed(&self, peak_copies: u16, coordinators: u16) -> ByteSize {
         let copies = 2 * u64::from(self.segments_per_host);
         let survivors = self.hosts.len() as u64 - 1;

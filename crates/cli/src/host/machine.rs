@@ -21,7 +21,7 @@ pub fn memory_shortage(
     layout: &ClusterLayout,
     hosts: impl Iterator<Item = HostId>,
 ) -> Option<String> {
-    let peaks = layout.after_plan().peak_copies();
+    let peaks = if layout.has_racks() { layout.after_plan().peak_copies() } else { Vec::new() };
     let needed_by = |host: HostId| {
         config.memory_needed(
             peaks.get(usize::from(host.0)).copied().unwrap_or(0),

@@ -8,11 +8,40 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use model::HostId;
+use model::{Epoch, HostId};
 
 use super::degraded::DegradedHosts;
 use super::sightings::{Sightings, is_caught_up};
 use crate::{ClusterState, Command, LayoutChange, PlannedMove};
+
+/// A copy that caught up within this time lacks only the commits of that time.
+const SHORT_ROUND: Duration = Duration::from_secs(5);
+/// Under a heavy load, the rounds may never get that short.
+const MAX_ROUNDS: u32 = 8;
+
+/// Keeps a whole mirror in its role until the copy that is to replace it lacks next to nothing.
+///
+/// A copy without a role fetches only what was committed before the epoch began, which may be months ago. So the leader
+/// begins a new epoch with the same members, and lets the copy catch up with that. It repeats this until a round is short.
+#[derive(Debug, Default)]
+pub(super) struct CatchUp {
+    /// The epoch that the last round ended, and when.
+    last_round: Option<(Epoch, Duration)>,
+    rounds: u32,
+}
+
+impl CatchUp {
+    /// For a copy that has everything from before `epoch`, and lacks some later commit.
+    pub fn needs_another_round(&mut self, now: Duration, epoch: Epoch) -> bool {
+        match self.last_round {
+            Some((ended, _)) if ended == epoch => {}
+            Some((_, began)) if now < began + SHORT_ROUND || self.rounds == MAX_ROUNDS => return false,
+            _ => self.rounds += 1,
+        }
+        self.last_round = Some((epoch, now));
+        true
+    }
+}
 
 pub(super) fn due(
     now: Duration,

@@ -11,6 +11,7 @@ use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
+use super::moves::CatchUp;
 use super::sightings::{
     Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_working_disk, is_caught_up,
 };
@@ -46,6 +47,7 @@ pub(super) struct Trouble {
     handover_due_since: Option<Duration>,
     /// When a stand-in that is still the primary first had a whole mirror at home. A late answer does not restart this.
     could_go_home_since: Option<Duration>,
+    catch_up: CatchUp,
 }
 
 impl Trouble {
@@ -227,9 +229,19 @@ impl<'a> Roles<'a> {
                 && self.is_reliable(*other, report)
                 && self.can_appoint(primary, *other)
         });
-        if let Some((returning, _)) = returning {
+        if let Some((returning, its)) = returning {
+            let is_behind = its.applied < self.state.last_commit(self.segment);
             let has_readers = self.is_in_use(RouteTarget::Mirror(mirror)) || self.has_reads_from_before_switchover();
-            return (!has_readers).then(|| self.reconfigure(Some(primary), Some(returning)));
+            if has_readers {
+                return None;
+            }
+            let mirror_stays = is_behind
+                && self.answer_of(mirror).is_some_and(|mirrors| is_caught_up(mirrors, membership))
+                && self.trouble.catch_up.needs_another_round(self.now, membership.epoch);
+            return Some(self.reconfigure(Some(primary), Some(if mirror_stays { mirror } else { returning })));
+        }
+        if membership.rank(mirror.place) == 0 || membership.copies.len() == 2 {
+            self.trouble.catch_up = CatchUp::default();
         }
         if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
             self.trouble.handover_due_since = None;

@@ -24,8 +24,8 @@ pub(super) struct Spares {
     loads: BTreeMap<HostId, u16>,
     /// These are chosen last.
     doubtful: BTreeSet<HostId>,
-    /// For each host, the number of copies for which its memory was checked.
-    peak_copies: Vec<u16>,
+    /// For each host, the number of copies for which its memory was checked, if there are racks.
+    peak_copies: Option<Vec<u16>>,
 }
 
 impl Spares {
@@ -41,7 +41,8 @@ impl Spares {
         for (_, place) in state.copies() {
             loads.entry(place.host).and_modify(|load| *load += 1);
         }
-        Spares { loads, doubtful: sightings.doubtful_hosts(now), peak_copies: state.layout().peak_copies() }
+        let peak_copies = state.layout().has_racks().then(|| state.layout().peak_copies());
+        Spares { loads, doubtful: sightings.doubtful_hosts(now), peak_copies }
     }
 
     /// The least loaded host that has room, no copy of this segment, and a way to its primary from another rack.
@@ -62,7 +63,7 @@ impl Spares {
         let candidates = self.loads.iter_mut().filter(|(host, load)| has_room(**host, **load));
         let drawbacks = |host: HostId, load: u16| {
             let is_leaving = is_draining(host) || layout.retiring() == Some(host);
-            let lacks_memory = layout.has_racks() && load >= self.peak_copies[usize::from(host.0)];
+            let lacks_memory = self.peak_copies.as_ref().is_some_and(|peaks| load >= peaks[usize::from(host.0)]);
             let is_near_a_copy = copies.iter().any(|place| layout.share_a_rack(place.host, host));
             (is_leaving, lacks_memory, self.doubtful.contains(&host), is_near_a_copy, load)
         };

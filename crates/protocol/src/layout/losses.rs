@@ -9,6 +9,7 @@ use std::fmt;
 use model::{HostId, Result, SegmentId};
 
 use super::{ClusterLayout, refusal, require};
+use crate::Place;
 
 const MAX_SEGMENTS_NAMED: usize = 8;
 
@@ -62,6 +63,8 @@ impl ClusterLayout {
         let hosts: BTreeSet<_> = self.host_ids().collect();
         let has_homes = copies.iter().flatten().all(|host| hosts.contains(host));
         require(has_homes, "no host that answers can take the copies that would have to move")?;
+        let fits = self.hosts.iter().zip(self.home_counts()).all(|(host, homes)| homes <= host.slots);
+        require(fits, "a host would have more copies than it has slots")?;
         let availability = Availability { hosts, coordinators: None, whole_copies: copies.clone(), copies };
         let Some(loss) = self.fatal_losses(&availability).into_iter().next() else { return Ok(()) };
         let error = refusal(&format!("the cluster would not survive the loss of {loss}"));
@@ -70,28 +73,29 @@ impl ClusterLayout {
         Err(if self.has_racks() { error.hint(hint) } else { error })
     }
 
-    /// For each host, the most copies that it would run after the loss of any one rack, and one to spare for a move.
-    /// All are 0 without racks.
+    /// For each host, the most copies that it could run after the loss of any one rack, and one to spare for a move.
     pub fn peak_copies(&self) -> Vec<u16> {
         let racks = self.rack_numbers();
-        let position = |host: HostId| usize::from(host.0);
-        let mut peaks_by_rack = vec![0; self.hosts.len()];
-        for lost in self.racks().values() {
-            let mut loads = self.home_counts();
-            let survivors: Vec<_> = self.host_ids().filter(|host| !lost.contains(host)).map(position).collect();
-            let bereft = self.homes.iter().filter(|homes| homes.iter().any(|home| lost.contains(&home.host)));
-            for partner in bereft.flatten().filter(|home| !lost.contains(&home.host)) {
-                let eligible = survivors.iter().filter(|host| racks[**host] != racks[position(partner.host)]);
-                if let Some(least_loaded) = eligible.min_by_key(|host| loads[**host]) {
-                    loads[*least_loaded] += 1;
-                }
-            }
-            for host in survivors {
-                let peak = &mut peaks_by_rack[racks[host]];
-                *peak = (loads[host] + 1).max(*peak);
+        let rack_of = |home: &Place| racks[usize::from(home.host.0)];
+        let active: Vec<_> = self.host_ids().map(|host| usize::from(host.0)).collect();
+        let homes = self.home_counts();
+        let mut partners_by_rack = BTreeMap::<_, Vec<_>>::new();
+        for [primary, mirror] in &self.homes {
+            partners_by_rack.entry(rack_of(primary)).or_default().push(rack_of(mirror));
+            partners_by_rack.entry(rack_of(mirror)).or_default().push(rack_of(primary));
+        }
+        let mut peaks = homes.clone();
+        for (lost, partners) in partners_by_rack {
+            let mut loads = homes.clone();
+            for partner in partners {
+                let eligible = || active.iter().copied().filter(|host| ![lost, partner].contains(&racks[*host]));
+                let Some(least_loaded) = eligible().min_by_key(|host| loads[*host]) else { continue };
+                loads[least_loaded] += 1;
+                // If the segments ask in another order, any of these hosts may be the one.
+                eligible().for_each(|host| peaks[host] = peaks[host].max(loads[least_loaded]));
             }
         }
-        self.hosts.iter().zip(racks).map(|(host, rack)| host.slots.min(peaks_by_rack[rack])).collect()
+        self.hosts.iter().zip(peaks).map(|(host, peak)| host.slots.min(peak + 1)).collect()
     }
 }
 

@@ -1,12 +1,13 @@
 //! Plans the moves of homes that follow when a cluster is told its racks, or to retire a host.
 //!
 //! A plan moves at most one home of a segment: the one on the retiring host, or else the mirror's. It is found by local
-//! search from the present layout, by moving one home or exchanging two for as long as that lowers the [`Cost`].
+//! search from the present layout, by moving one home or exchanging several for as long as that lowers the [`Cost`].
 //!
 //! The whole plan goes into the log, so that any leader carries on with it. The failure detector begins its moves, a few
 //! at a time.
 
-use std::collections::BTreeSet;
+use std::cmp::Ordering;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::Add;
 
 use model::config::ClusterConfig;
@@ -234,6 +235,9 @@ impl Search {
                 // An exchange comes first, since it leaves every host with as many homes as it had.
                 has_improved |= self.exchange(position) || self.relocate(position);
             }
+            if !has_improved {
+                (0..self.homes.len()).for_each(|host| has_improved |= self.rotate(host));
+            }
         }
         let id = |host: usize| HostId(host as u16);
         let moved = self.movable.iter().filter(|home| home.host != home.origin);
@@ -270,6 +274,47 @@ impl Search {
             self.count(self.movable[other], 1);
         }
         has_improved
+    }
+
+    /// Looks for a ring of hosts that each pass one home to the next, such that the home which `host` passes on is then
+    /// better spread, and none is worse. Returns whether it found one.
+    fn rotate(&mut self, host: usize) -> bool {
+        let own: Vec<_> = (0..self.movable.len()).filter(|position| self.movable[*position].host == host).collect();
+        let gainer = |to| own.iter().copied().find(|position| self.change_in_spread(*position, to).is_lt());
+        if !(0..self.homes.len()).any(|to| gainer(to).is_some()) {
+            return false;
+        }
+        // For each host from which a chain leads to `host`, the home that it passes on, and to whom.
+        let mut links = BTreeMap::new();
+        let mut queue = VecDeque::from([host]);
+        while let Some(to) = queue.pop_front() {
+            if let Some(position) = gainer(to) {
+                for (position, to) in std::iter::successors(Some((position, to)), |(_, to)| links.get(to).copied()) {
+                    self.count(self.movable[position], -1);
+                    self.movable[position].host = to;
+                    self.count(self.movable[position], 1);
+                }
+                return true;
+            }
+            for (position, home) in self.movable.iter().enumerate() {
+                if home.host != host && !links.contains_key(&home.host) && self.change_in_spread(position, to).is_le() {
+                    links.insert(home.host, (position, to));
+                    queue.push_back(home.host);
+                }
+            }
+        }
+        false
+    }
+
+    /// Compares a home's [`Cost::primaries`] on another host with that on its own. A host that cannot have it is worse.
+    fn change_in_spread(&self, position: usize, host: usize) -> Ordering {
+        let old = self.movable[position];
+        let new = Home { host, ..old };
+        if !self.is_allowed(new) || self.cost(new).conflicts > 0 {
+            return Ordering::Greater;
+        }
+        let primaries = &self.primaries[old.row];
+        primaries[host].cmp(&(primaries[old.host] - 1))
     }
 
     fn is_allowed(&self, home: Home) -> bool {

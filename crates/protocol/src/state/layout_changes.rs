@@ -71,7 +71,8 @@ impl ClusterState {
         Ok(())
     }
 
-    fn layout_after(&self, change: &LayoutChange) -> Result<ClusterLayout> {
+    /// The layout that a change would give. Applying the change may still find fault with it.
+    pub fn layout_after(&self, change: &LayoutChange) -> Result<ClusterLayout> {
         let mut layout = ClusterLayout::clone(&self.layout);
         match *change {
             LayoutChange::Found(ref first) => {

@@ -393,8 +393,8 @@ impl ClusterState {
         require(old.epoch == from)?;
         require(primary.iter().chain(&mirror).all(|member| old.copies.contains(&member.place)))?;
         let may_pair = |primary: Member, mirror: Member| {
-            let is_switchover = old.mirror == Some(primary) && old.primary == Some(mirror);
-            is_switchover || self.layout.may_pair(old, primary.place, mirror.place)
+            let is_same_pair = primary != mirror && old.has(primary) && old.has(mirror);
+            is_same_pair || self.layout.may_pair(old, primary.place, mirror.place)
         };
         require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| may_pair(primary, mirror))))?;
         let epoch = self.epoch.next();

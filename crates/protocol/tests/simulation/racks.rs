@@ -126,14 +126,20 @@ fn members_never_share_a_rack_under_random_faults() {
 }
 
 #[test]
-fn a_cluster_that_is_told_its_racks_keeps_two_members_and_loses_no_write() {
+fn a_cluster_that_is_told_its_racks_keeps_its_history_on_two_members_and_loses_no_write() {
     for seed in 0..6 {
         let mut world = start(seed, ClusterLayout::regular(9, 2, 8));
+        let earlier = world.state.clone();
+        world.run_until(Duration::from_secs(3), |_| false).unwrap();
         tell_racks(&mut world, (9, 3, 2));
         assert!(!segments_within_one_rack(&world).is_empty());
         let invariant = |world: &World| {
             let layout = world.state.layout();
-            assert!(layout.segment_ids().all(|segment| world.state.membership(segment).mirror.is_some()));
+            for segment in layout.segment_ids() {
+                let mirror = world.state.membership(segment).mirror.expect("it always has a mirror");
+                let applied = world.folders[&(segment, mirror.place)].disk.log.applied();
+                assert!(applied >= earlier.last_commit(segment), "a mirror was appointed that lacks the history");
+            }
             assert!(layout.host_ids().all(|host| world.state.copies_on(host).len() <= 5));
         };
         run_until(&mut world, 120, invariant, is_in_place);
