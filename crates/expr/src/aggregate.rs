@@ -124,12 +124,6 @@ impl Aggregate {
         Aggregate::new(function, vec![partial.into()], self.ty)
     }
 
-    /// Whether an argument that is too small to hold makes no difference beside the others, or else shows in the result.
-    pub fn hides_tiny_terms(&self) -> bool {
-        use AggregateFunction::*;
-        matches!(self.function, Sum | Max | Min | Moments | PowerSums) || self.function == Count && !self.distinct
-    }
-
     pub fn exprs(&self) -> impl Iterator<Item = &Expr> {
         self.args.iter().chain(&self.filter).chain(self.order_by.iter().map(|key| &key.expr))
     }

@@ -57,7 +57,7 @@ mod vector;
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
 pub use context::{Context, Sequences};
-pub use eval::{Evaluation, Evaluator, EvaluatorList, add_seen_columns, as_join_key, evaluate_constant};
+pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{DIGEST, MEAN, Meaning, bitmaps, has_function, quote_identifier, signatures, split_identifiers};
@@ -72,9 +72,8 @@ pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
     Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, has_few_places, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
-    operand_types, spell_casts_to_text, unify,
+    fixed_scale, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal, operand_types,
+    spell_casts_to_text, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};
-pub use vector::faint::check_not_faint;

@@ -39,7 +39,7 @@ const BYPASS_FACTOR: usize = 16;
 pub fn partition_top_n(node: &Node, plan: &PartitionTopN, setup: &Setup) -> Result<Vec<Box<dyn Transform>>> {
     let mut projection = Projection::new(node.inputs[0].column_ids(), &setup.context);
     let keys = plan.partition_by.iter().map(|key| projection.add(key)).collect::<Result<_>>()?;
-    let sort_key = projection.add_unseen(&plan.sort_key.expr)?;
+    let sort_key = projection.add(&plan.sort_key.expr)?;
     let outputs = node.columns.iter().map(|&column| projection.add(&column.into())).collect::<Result<_>>()?;
     let current = Mutex::new(TopNTable::new(plan, setup));
     let shared =

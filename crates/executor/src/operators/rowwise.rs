@@ -146,13 +146,7 @@ enum Made {
     Computed(usize),
 }
 
-pub fn project(
-    node: &Node,
-    exprs: &[(Column, Expr)],
-    seen_numerics: &HashSet<ColumnId>,
-    context: &Context,
-    input: Vec<Rows>,
-) -> Result<Vec<Rows>> {
+pub fn project(node: &Node, exprs: &[(Column, Expr)], context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
     let mut is_passed = vec![false; available.len()];
     let mut computed = Vec::new();
@@ -168,15 +162,7 @@ pub fn project(
         Ok(if std::mem::replace(&mut is_passed[source], true) { Made::Repeated(source) } else { Made::Passed(source) })
     };
     let columns = node.columns.iter().map(compile).collect::<Result<Vec<_>>>()?;
-    let mut computed = EvaluatorList::new(&computed, &available, context)?;
-    for (column, made) in node.columns.iter().zip(&columns) {
-        if let Made::Computed(position) = made
-            && column.ty == Type::Numeric
-            && !seen_numerics.contains(&column.id)
-        {
-            computed.let_underflow(*position);
-        }
-    }
+    let computed = EvaluatorList::new(&computed, &available, context)?;
     Ok(evaluate_all(input, move |batch| {
         let evaluation = computed.on(batch);
         let mut size_check = BatchSizeCheck::default();

@@ -39,7 +39,7 @@ impl Order {
 
     pub fn of_keys(keys: &[SortKey], projection: &mut Projection) -> Result<Vec<Order>> {
         let order = |&SortKey { ref expr, descending, nulls_first }| {
-            Ok(Order { column: projection.add_unseen(expr)?, descending, nulls_first })
+            Ok(Order { column: projection.add(expr)?, descending, nulls_first })
         };
         keys.iter().map(order).collect()
     }

@@ -2,7 +2,7 @@
 
 use std::sync::OnceLock;
 
-use expr::{Aggregate, Column, ColumnId, Context, EvaluatorList, Expr};
+use expr::{Column, ColumnId, Context, EvaluatorList, Expr};
 use model::{Batch, Result, Type};
 
 use crate::rowset::oversize::{self, BatchSizeCheck};
@@ -13,8 +13,6 @@ pub struct Projection {
     context: Context,
     outputs: Vec<(Expr, ProjectedColumn)>,
     computed_count: usize,
-    /// The positions of the outputs whose far places are seen. Any other may underflow.
-    seen: Vec<usize>,
     /// Compiled at the first batch, when all of the expressions are known.
     computed: OnceLock<Result<EvaluatorList>>,
 }
@@ -27,14 +25,7 @@ enum ProjectedColumn {
 
 impl Projection {
     pub fn new(input: Vec<ColumnId>, context: &Context) -> Self {
-        Self {
-            input,
-            context: context.clone(),
-            outputs: Vec::new(),
-            computed_count: 0,
-            seen: Vec::new(),
-            computed: OnceLock::new(),
-        }
+        Self { input, context: context.clone(), outputs: Vec::new(), computed_count: 0, computed: OnceLock::new() }
     }
 
     /// One whose output starts with these columns, even if some are there twice.
@@ -46,18 +37,6 @@ impl Projection {
 
     /// Returns where the expression will be in the output.
     pub fn add(&mut self, expr: &Expr) -> Result<usize> {
-        let position = self.add_unseen(expr)?;
-        self.seen.push(position);
-        Ok(position)
-    }
-
-    /// The same for an argument of this aggregate.
-    pub fn add_argument(&mut self, aggregate: &Aggregate, argument: &Expr) -> Result<usize> {
-        if aggregate.hides_tiny_terms() { self.add_unseen(argument) } else { self.add(argument) }
-    }
-
-    /// The same for a value whose far places are not seen, such as a sort key.
-    pub fn add_unseen(&mut self, expr: &Expr) -> Result<usize> {
         memory::pause()?;
         let known = self.outputs.iter().position(|(other, _)| other == expr);
         known.filter(|_| expr.as_column().is_some() || !expr.is_volatile()).map_or_else(|| self.append(expr), Ok)
@@ -105,15 +84,7 @@ impl Projection {
     fn compile(&self) -> Result<EvaluatorList> {
         let computed = self.outputs.iter().filter(|(_, source)| matches!(source, ProjectedColumn::Computed(_)));
         let exprs: Vec<_> = computed.map(|(expr, _)| expr).collect();
-        let mut list = EvaluatorList::new(&exprs, &self.input, &self.context)?;
-        for (output, (_, source)) in self.outputs.iter().enumerate() {
-            if let ProjectedColumn::Computed(position) = source
-                && !self.seen.contains(&output)
-            {
-                list.let_underflow(*position);
-            }
-        }
-        Ok(list)
+        EvaluatorList::new(&exprs, &self.input, &self.context)
     }
 
     fn apply_within(&self, batch: &Batch, size_check: impl Into<Option<BatchSizeCheck>>) -> Result<Batch> {

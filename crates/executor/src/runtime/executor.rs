@@ -19,7 +19,6 @@ use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
 use crate::runtime::{partitioned, phases};
 use crate::worker::scheduler::Scheduler;
-use crate::worker::seen_numerics::SeenNumerics;
 use crate::worker::site::SiteContext;
 
 /// One for each process: the worker threads, and the order in which queries get them.
@@ -134,7 +133,6 @@ impl Executor {
             sleep,
             tuning,
             loading,
-            seen_numerics: SeenNumerics::of(&plan.root),
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             partitioned_motions,

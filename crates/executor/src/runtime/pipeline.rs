@@ -38,7 +38,6 @@ impl Run {
         }
         let meter = self.local.meter(node);
         let workers = self.open_operator(node, gang, width)?;
-        let workers = workers.into_iter().map(|rows| self.local.seen_numerics.check(node, rows));
         let shares_state = node.operator.properties().shares_state;
         let guard = |rows| if shares_state { stream::sharing_state(rows) } else { rows };
         let reencoding = Reencoding::of(&self.local, node);
@@ -102,9 +101,7 @@ impl Run {
                 Ok(workers)
             }
             Operator::Filter(predicate) => rowwise::filter(node, predicate, context, self.paced(node, input(0)?)),
-            Operator::Project(exprs) => {
-                rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, self.paced(node, input(0)?))
-            }
+            Operator::Project(exprs) => rowwise::project(node, exprs, context, self.paced(node, input(0)?)),
             operator if operator.is_gate() => {
                 let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
                 Ok(self.paced(node, rowwise::select(input(0)?, &outputs)))

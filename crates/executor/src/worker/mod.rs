@@ -3,7 +3,6 @@
 pub mod key_sample;
 pub mod meter;
 pub mod scheduler;
-pub mod seen_numerics;
 pub mod site;
 
 /// Fewer rows than this are not worth waking a thread for.

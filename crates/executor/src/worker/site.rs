@@ -17,7 +17,6 @@ use crate::operator::Setup;
 use crate::tables::Tables;
 use crate::worker::meter::Meter;
 use crate::worker::scheduler::Spawner;
-use crate::worker::seen_numerics::SeenNumerics;
 
 pub struct SiteContext {
     pub query: model::QueryId,
@@ -27,7 +26,6 @@ pub struct SiteContext {
     pub tuning: Tuning,
     /// The nodes whose rows flow into an `Insert`.
     pub loading: HashSet<NodeId>,
-    pub seen_numerics: SeenNumerics,
     /// The motions on either side of a COPY's parsers, if it does not matter which segments parse.
     pub around_parsers: HashSet<NodeId>,
     /// The motions whose readers gain nothing by seeing some rows early.

@@ -12,7 +12,6 @@ mod dictionary;
 mod membership;
 mod sharing;
 mod system_function;
-mod underflow;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -28,12 +27,11 @@ use self::dictionary::PerValue;
 use self::membership::Set;
 use self::sharing::{Known, Repeated};
 use self::system_function::SystemFunctionCall;
-pub use self::underflow::add_seen_columns;
 use crate::context::Clock;
 use crate::functions::call::Call;
 use crate::functions::{self, cast};
 use crate::vector::cell::{View, check_size};
-use crate::vector::{Datum, all_or_none, comparison, faint};
+use crate::vector::{Datum, all_or_none, comparison};
 use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
 
 /// An expression made ready for batches. It is `Send + Sync`, so workers share one.
@@ -83,11 +81,6 @@ impl EvaluatorList {
         // A user's function may never return for the rows of another branch.
         let may_speculate = !exprs.iter().any(|expr| expr.is_volatile() || expr.needs_coordinator());
         Ok(Self { roots, rules, may_speculate })
-    }
-
-    /// Says that the far places of the expression at this position are not seen, so that a tiny numeric is no error.
-    pub fn let_underflow(&mut self, position: usize) {
-        self.roots[position].let_underflow();
     }
 
     pub fn on<'a>(&'a self, batch: &'a Batch) -> Evaluation<'a> {
@@ -175,7 +168,7 @@ struct Node {
     columns: BTreeSet<usize>,
     /// Whether it takes about a nanosecond a row or less, so that skipping rows would cost more than it saves.
     is_cheap: bool,
-    /// Twice its number, if it is one of the [`Repeated`] expressions. One more is for the occurrences that may underflow.
+    /// Its number, if it is one of the [`Repeated`] expressions.
     shared_as: Option<usize>,
 }
 
@@ -227,10 +220,6 @@ impl Node {
                 let mut input = *input;
                 let left = input.operand(&sides[0])?;
                 let right = sides[1].evaluate(&input)?;
-                if sides.iter().any(Node::is_computed_numeric) {
-                    let view = |side: &Datum| View::new(side.array(), Type::Numeric, side.is_scalar());
-                    faint::check_not_both_faint(&view(&right), &[view(&left)], input.rows)?;
-                }
                 Ok(comparison::compare(*op, &left, &right))
             }
             Kind::And(parts) => branch::connect(parts, false, input),
@@ -340,12 +329,9 @@ impl Compiler<'_> {
 
     fn compile(&self, expr: &Expr) -> Result<Node> {
         let mut node = self.compile_unshared(expr)?;
-        if underflow::hides_far_places(expr) {
-            node.let_operands_underflow();
-        }
         if let Some(number) = self.repeated.number_of(expr) {
             self.clock.rules.record(Rule::CommonSubexpressions);
-            node.shared_as = Some(2 * number);
+            node.shared_as = Some(number);
         }
         Ok(node)
     }

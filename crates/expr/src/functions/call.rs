@@ -13,18 +13,16 @@ use super::{Definition, Meaning, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;
-use crate::numeric::{LIMIT_HINT, StatementVersion, underflow};
+use crate::numeric::LIMIT_HINT;
 use crate::time::zone::Zone;
+use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
-use crate::vector::{Datum, faint};
 
 pub struct Call {
     pub overload: &'static Overload,
     pub argument_types: Vec<Type>,
     pub ty: Type,
     pub clock: Clock,
-    /// Whether the far places of its result cannot be seen, as under `round(x, 2)`, so that it may lose them.
-    pub may_underflow: bool,
     is_literal: Vec<bool>,
     compiled: OnceLock<Cache>,
 }
@@ -64,61 +62,19 @@ impl Call {
         let is_literal = args.iter().map(|arg| matches!(arg, Expr::Literal(..))).collect();
         let argument_types = args.iter().map(Expr::ty).collect();
         let clock = clock.clone();
-        Self { overload, argument_types, ty, clock, may_underflow: false, is_literal, compiled: OnceLock::new() }
+        Self { overload, argument_types, ty, clock, is_literal, compiled: OnceLock::new() }
     }
 
     pub fn is_cast(&self) -> bool {
         self.overload.names.is_empty()
     }
 
-    /// Fails if the result has lost its digits for being so small, and that could be seen. If it could not, the result
-    /// still keeps its `sign`.
-    #[inline]
-    pub fn check_underflow(
-        &self,
-        result: Numeric,
-        sign: i8,
-        is_exact: impl FnOnce(&Numeric) -> bool,
-    ) -> Result<Numeric> {
-        if !underflow::is_tiny(&result) || self.may_underflow && !result.is_zero() || is_exact(&result) {
-            return Ok(result);
-        }
-        match self.may_underflow {
-            true => Ok(Numeric::new(sign.into(), Type::MAX_PRECISION).approximate_if(result.is_approximate)),
-            false => Err(underflow::error()),
-        }
-    }
-
-    /// Fails if the operands may have underflowed, and the call would bring what they lost into view.
-    #[inline]
-    pub fn check_magnifying(&self, magnifies: impl FnOnce() -> bool) -> Result<()> {
-        if self.may_underflow && magnifies() { Err(underflow::error()) } else { Ok(()) }
-    }
-
-    /// The operands of a sum or an extreme may underflow, provided that something outweighs them.
-    fn check_outweighed(&self, args: &[Datum], result: &Datum) -> Result<()> {
-        let is_sum_or_extreme = matches!(self.overload.meaning, Some(Meaning::NumericSum | Meaning::Extreme));
-        if self.ty != Type::Numeric || self.may_underflow || !is_sum_or_extreme {
-            return Ok(());
-        }
-        let results = View::new(result.array(), self.ty, result.is_scalar());
-        let operands = self.views(args);
-        if let (Some(Meaning::NumericSum), [left, right]) = (self.overload.meaning, &operands[..]) {
-            // Their difference may be zero, which is not faint.
-            faint::check_not_both_faint(left, std::slice::from_ref(right), result.array().len())?;
-        }
-        faint::check_not_both_faint(&results, &operands, result.array().len())
-    }
-
     pub fn apply(&self, args: &[Datum], rows: usize) -> Result<Datum> {
-        let _version = StatementVersion::enter(self.clock.rules.version());
         let result = self.apply_to_batch(args, rows);
         if let Some(Cache::ForABatch(compiled)) = self.compiled.get() {
             compiled.lock().take();
         }
-        let result = result?;
-        self.check_outweighed(args, &result)?;
-        Ok(result)
+        result
     }
 
     fn apply_to_batch(&self, args: &[Datum], rows: usize) -> Result<Datum> {

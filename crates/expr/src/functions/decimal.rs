@@ -12,7 +12,7 @@ use super::call::{Call, Row};
 use super::cast::{self, fixed_scale_of};
 use super::{MEAN, Meaning, Overload, function, ok};
 use crate::Expr;
-use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round, underflow};
+use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
 use crate::vector::loops::{either_null, map, values, zip};
@@ -28,15 +28,15 @@ pub const FUNCTIONS: &[Overload] = &[
         .refined(sum_type)
         .kernel(|call, args| add(call, args, -1))
         .infallible_if(has_room),
-    function("*", &[Numeric, Numeric], Numeric, |r| ok(times(r.call, &r.numeric(0), &r.numeric(1))?))
+    function("*", &[Numeric, Numeric], Numeric, |r| ok(numeric::multiply(&r.numeric(0), &r.numeric(1))?))
         .means(Meaning::NumericProduct)
         .refined(product_type)
         .kernel(multiply)
         .infallible_if(has_room),
-    function("/", &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, &r.numeric(0), &r.numeric(1))?))
+    function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(&r.numeric(0), &r.numeric(1))?))
         .kernel(divide_all)
         .infallible_if(divides_by_one_or_more),
-    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(divide(r.call, &r.numeric(0), &r.numeric(1))?))
+    function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(&r.numeric(0), &r.numeric(1))?))
         .kernel(means)
         .means(Meaning::Average)
         .infallible(),
@@ -82,29 +82,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(|call, args| round_each(call, args, Rounding::Up)),
     function("scale", &[Numeric], Int4, |r| ok(r.numeric(0).scale())),
     function("min_scale", &[Numeric], Int4, |r| ok(r.numeric(0).trimmed().scale())),
-    // For the terms of a variance, which ends in a quotient anyway.
-    function("(approximate)", &[Numeric], Numeric, |r| ok(r.numeric(0).approximate())).infallible(),
     function("trim_scale", &[Numeric], Numeric, |r| ok(r.numeric(0).trimmed())),
 ];
-
-#[inline(always)]
-fn times(call: &Call, a: &model::Numeric, b: &model::Numeric) -> Result<model::Numeric> {
-    let product = numeric::multiply(a, b)?;
-    call.check_magnifying(|| underflow::product_magnifies(a, b))?;
-    call.check_underflow(product, sign_of_product(a, b), |product| underflow::is_product(a, b, product))
-}
-
-#[inline]
-fn divide(call: &Call, a: &model::Numeric, b: &model::Numeric) -> Result<model::Numeric> {
-    let quotient = numeric::divide(a, b)?;
-    call.check_magnifying(|| underflow::quotient_magnifies(a, b))?;
-    call.check_underflow(quotient, sign_of_product(a, b), |quotient| underflow::is_product(quotient, b, a))
-}
-
-#[inline(always)]
-fn sign_of_product(a: &model::Numeric, b: &model::Numeric) -> i8 {
-    if (a.signum() < 0) == (b.signum() < 0) { 1 } else { -1 }
-}
 
 /// A precision below the cap was derived to hold any result.
 fn has_room(_: &[Expr], result: Type) -> bool {
@@ -147,7 +126,7 @@ fn product_type(args: &[Expr]) -> Option<Type> {
     // So many places would leave little room before the point. A `Numeric` has room for both.
     let is_cramped = a.0 + b.0 + a.1 + b.1 > MAX_DIGITS && a.1 + b.1 > 12;
     // A product of two rates may fit, but its sums would not.
-    let is_of_rates = a.1.min(b.1) >= numeric::QUOTIENT_DIGITS as u32 && numeric::may_be_long();
+    let is_of_rates = a.1.min(b.1) >= numeric::QUOTIENT_DIGITS as u32;
     decimal(a.0 + b.0, a.1 + b.1).filter(|_| !is_cramped && !is_of_rates)
 }
 
@@ -162,11 +141,7 @@ fn rounded_type(args: &[Expr]) -> Option<Type> {
 }
 
 fn rounded(r: Row, rounding: Rounding) -> Result<Cell> {
-    let places = r.int_or(1, 0);
-    if places > MAX_DIGITS.into() && !numeric::may_be_long() {
-        return fail!(FEATURE_NOT_SUPPORTED, "rounding to more than {MAX_DIGITS} decimal places is not supported");
-    }
-    ok(round(&r.numeric(0), places, rounding)?)
+    ok(round(&r.numeric(0), r.int_or(1, 0), rounding)?)
 }
 
 /// Rounding to a fixed number of places after the point is a cast.
@@ -198,12 +173,12 @@ fn round_each(call: &Call, args: &[Datum], rounding: Rounding) -> Option<ArrayRe
 
 fn divide_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let narrow = |value: &model::Numeric| {
-        let (mantissa, scale) = value.short().filter(|_| !underflow::is_tiny(value))?;
+        let (mantissa, scale) = value.short()?;
         Some((i64::try_from(mantissa).ok()?, scale))
     };
     by_pairs(call, args, |a, b| {
         let quotient = narrow(a).zip(narrow(b)).and_then(|(a, b)| numeric::divide_narrow(a, b));
-        quotient.filter(|it| !underflow::is_tiny(it)).map_or_else(|| divide(call, a, b), Ok)
+        quotient.map_or_else(|| numeric::divide(a, b), Ok)
     })
 }
 
@@ -214,7 +189,7 @@ fn means(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         let bits = |value: &model::Numeric| value.short().map_or(0, |(mantissa, _)| mantissa as usize);
         match &mut recent[(bits(sum) ^ bits(count)) % 64] {
             Some([known_sum, known_count, mean]) if known_sum == sum && known_count == count => Ok(mean.clone()),
-            slot => Ok(slot.insert([sum.clone(), count.clone(), divide(call, sum, count)?])[2].clone()),
+            slot => Ok(slot.insert([sum.clone(), count.clone(), numeric::divide(sum, count)?])[2].clone()),
         }
     })
 }
@@ -302,6 +277,6 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
             };
             zip(&widened(0)?, &widened(1)?, |a, b| product(a, b).map_or((0, true), |product| (product, false)))
         }
-        _ => by_pairs(call, args, |a, b| times(call, a, b)),
+        _ => by_pairs(call, args, numeric::multiply),
     }
 }

@@ -9,7 +9,6 @@ use model::Type::{Float4, Float8, Int4, Int8, Numeric};
 use super::arithmetic::{checked, checked_float};
 use super::call::{Call, Row};
 use super::{Overload, function, ok};
-use crate::numeric::underflow::is_faint;
 use crate::numeric::{self, from_int, transcendental};
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
@@ -47,27 +46,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("^ power pow", &[Float8, Float8], Float8, power).kernel(powers),
     function("sqrt", &[Numeric], Numeric, |r| ok(transcendental::sqrt(&r.numeric(0))?)),
     function("stddev_of_variance", &[Numeric], Numeric, |r| ok(transcendental::deviation(&r.numeric(0))?)),
-    function("exp", &[Numeric], Numeric, |r| {
-        // PostgreSQL has 1,000 places, so beyond those its result is zero too.
-        let is_zero = |_: &_| r.numeric(0).compare(&from_int(-2304)).is_le();
-        ok(r.call.check_underflow(transcendental::exp(&r.numeric(0))?, 1, is_zero)?)
-    }),
-    function("ln", &[Numeric], Numeric, |r| logarithm(r, &r.numeric(0), transcendental::ln(&r.numeric(0))?)),
-    function("log log10", &[Numeric], Numeric, |r| {
-        logarithm(r, &r.numeric(0), transcendental::log(&from_int(10), &r.numeric(0))?)
-    }),
-    function("log", &[Numeric, Numeric], Numeric, |r| {
-        logarithm(r, &r.numeric(1), transcendental::log(&r.numeric(0), &r.numeric(1))?)
-    }),
-    function("^ power pow", &[Numeric, Numeric], Numeric, |r| {
-        // A whole power has the places of its base, as in PostgreSQL, however small it is. But the base may have lost some.
-        let base = r.numeric(0);
-        let is_rounded = base.is_approximate && base.scale() == numeric::MAX_DIGITS && !is_faint(&base);
-        let is_whole = || r.numeric(1).trimmed().scale() == 0;
-        let is_as_short = |power: &model::Numeric| base.is_zero() || is_whole() && (power.is_zero() || !is_rounded);
-        r.call.check_magnifying(|| is_faint(&base) && r.numeric(1).compare(&from_int(1)).is_lt())?;
-        ok(r.call.check_underflow(transcendental::power(&base, &r.numeric(1))?, 1, is_as_short)?)
-    }),
+    function("exp", &[Numeric], Numeric, |r| ok(transcendental::exp(&r.numeric(0))?)),
+    function("ln", &[Numeric], Numeric, |r| ok(transcendental::ln(&r.numeric(0))?)),
+    function("log log10", &[Numeric], Numeric, |r| ok(transcendental::log(&from_int(10), &r.numeric(0))?)),
+    function("log", &[Numeric, Numeric], Numeric, |r| ok(transcendental::log(&r.numeric(0), &r.numeric(1))?)),
+    function("^ power pow", &[Numeric, Numeric], Numeric, |r| ok(transcendental::power(&r.numeric(0), &r.numeric(1))?)),
     function("factorial", &[Int8], Numeric, |r| match r.int(0) {
         ..0 => fail!(NUMERIC_VALUE_OUT_OF_RANGE, "factorial of a negative number is undefined"),
         // The result would have more digits than a numeric can.
@@ -104,12 +87,6 @@ pub const FUNCTIONS: &[Overload] = &[
     function("acosh", &[Float8], Float8, |r| within_domain(r, |x| c_library::acosh(x))),
     function("atanh", &[Float8], Float8, |r| within_domain(r, |x| c_library::atanh(x))),
 ];
-
-fn logarithm(r: Row, of: &model::Numeric, result: model::Numeric) -> Result<Cell<'static>> {
-    r.call.check_magnifying(|| is_faint(of))?;
-    let from_one = of.compare(&from_int(1));
-    ok(r.call.check_underflow(result, from_one as i8, |_| from_one.is_eq())?)
-}
 
 /// PostgreSQL calls the C library. Rust computes these by formulas of its own, which differ in the last digits.
 mod c_library {

@@ -40,7 +40,7 @@ mod unicode;
 use arrow::array::ArrayRef;
 use hashbrown::HashMap;
 use memory::Global;
-use model::version::{self, FormatVersion, NEWEST};
+use model::version::{self, FormatVersion, NEWEST, OLDEST_SERVED};
 use model::{Element, Result, Type, Value};
 
 pub use self::bytes::DIGEST;
@@ -311,8 +311,8 @@ pub(crate) fn overloads(name: &str) -> &'static [&'static Overload] {
 
 pub(crate) fn overloads_at(version: FormatVersion, name: &str) -> &'static [&'static Overload] {
     static BY_VERSION: Global<Vec<OverloadsByName>> =
-        Global::new(|| (FormatVersion::FIRST.0..=NEWEST.0).map(|version| table_at(FormatVersion(version))).collect());
-    BY_VERSION[usize::from(version.0 - FormatVersion::FIRST.0)].get(name).map_or(&[], Vec::as_slice)
+        Global::new(|| (OLDEST_SERVED.0..=NEWEST.0).map(|version| table_at(FormatVersion(version))).collect());
+    BY_VERSION[usize::from(version.0 - OLDEST_SERVED.0)].get(name).map_or(&[], Vec::as_slice)
 }
 
 fn table_at(version: FormatVersion) -> OverloadsByName {

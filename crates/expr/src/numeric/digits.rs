@@ -4,7 +4,7 @@ use model::numeric::{Long, ten_to};
 use model::{Numeric, Result, SqlError, Type};
 use num_bigint::{BigInt, Sign};
 
-use super::{MAX_DIGITS, MAX_PLACES, MAX_WHOLE_DIGITS, fits, may_be_long, overflow, plain_overflow, pow10};
+use super::{MAX_DIGITS, MAX_PLACES, MAX_WHOLE_DIGITS, fits, overflow, plain_overflow, pow10};
 use crate::errors::invalid_syntax;
 use crate::spaces::trim_spaces;
 
@@ -30,7 +30,7 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     let overflow = if max_scale.is_some() { plain_overflow } else { overflow };
     let written_scale = fraction.len() as i64 - i64::from(exponent);
     let is_long = written_scale.max(count - written_scale.min(0)) > MAX_DIGITS.into();
-    if is_long && max_scale.is_none() && may_be_long() {
+    if is_long && max_scale.is_none() {
         let sign = if trimmed.starts_with('-') { Sign::Minus } else { Sign::Plus };
         return parse_long(sign, digits, written_scale);
     }
@@ -41,8 +41,6 @@ pub fn parse(text: &str, max_scale: Option<u8>) -> Result<Numeric> {
     for (position, digit) in (0..).zip(digits.map(|digit| i128::from(digit - b'0'))) {
         if position < kept {
             mantissa = mantissa.checked_mul(10).and_then(|shifted| shifted.checked_add(digit)).ok_or_else(overflow)?;
-        } else if max_scale.is_none() && digit != 0 {
-            return Err(overflow());
         } else if position == kept && digit >= 5 {
             carry = 1;
         }

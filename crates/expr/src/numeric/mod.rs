@@ -3,15 +3,11 @@
 //! Each operation first tries 128 bits, and goes to [`Long`] integers if those overflow.
 //!
 //! Invariant: a sum, difference, product or remainder is exact, and a quotient is rounded where PostgreSQL rounds it.
-//! Below cluster version 3 a result must also be short, and is [made so](short_results) as earlier builds make it.
 
 pub(crate) mod digits;
-mod short_results;
 mod shortcuts;
 mod total;
 pub(crate) mod transcendental;
-pub(crate) mod underflow;
-mod width;
 
 use std::cmp::Ordering;
 
@@ -21,8 +17,6 @@ use model::{Numeric, Result, SqlError, SqlState, Type};
 use num_bigint::{BigInt, Sign};
 
 pub use self::total::Total;
-pub(crate) use self::width::StatementVersion;
-pub use self::width::may_be_long;
 
 /// Those of a short numeric, and of any `Decimal`.
 pub(crate) const MAX_DIGITS: u32 = Type::MAX_PRECISION as u32;
@@ -119,9 +113,6 @@ pub(crate) fn divide_rounding(dividend: i128, divisor: i128) -> i128 {
 /// The numeric for an exact result.
 fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
     memory::preemption_point();
-    if !may_be_long() {
-        return short_results::fit(&exact, is_approximate);
-    }
     let most_digits = MAX_WHOLE_DIGITS + exact.scale;
     // A digit takes more than 3.32 bits, so few values need to have theirs counted.
     if exact.units.bits() > u64::from(most_digits) * 332 / 100 && exact.digit_count() > most_digits {
@@ -134,7 +125,7 @@ fn fit(exact: Long, is_approximate: bool) -> Result<Numeric> {
 /// The numeric for a quotient, root or the like. `at_scale` rounds that to so many places.
 fn fit_rounded(wanted_scale: i32, at_scale: impl Fn(u32) -> Long) -> Result<Numeric> {
     let scale = wanted_scale.clamp(0, MAX_QUOTIENT_PLACES) as u32;
-    if may_be_long() { fit(at_scale(scale), true) } else { short_results::fit_rounded(scale, at_scale) }
+    fit(at_scale(scale), true)
 }
 
 /// The mantissas at the larger of the two scales, and that scale, if both are then short.

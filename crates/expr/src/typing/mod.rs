@@ -17,5 +17,5 @@ pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list, items_of_in};
 pub use operands::operand_types;
 pub use overload::{call, call_as, is_passable, keep_best_overloads, spell_casts_to_text};
-pub use scale::{fixed_scale, has_few_places, number_literal};
+pub use scale::{fixed_scale, number_literal};
 pub use system_function::call_system_function;

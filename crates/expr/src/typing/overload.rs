@@ -1,6 +1,6 @@
 //! Chooses among the overloads of a function or operator.
 
-use model::version::{self, FormatVersion, NEWEST};
+use model::version::{self, FormatVersion, NEWEST, OLDEST_SERVED};
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::coercion::{check_one_shape, required};
@@ -202,7 +202,7 @@ pub(super) fn choose(name: &str, types: &[Type]) -> Result<&'static Overload> {
     let mut candidates = overloads(name).to_vec();
     let fits = |overload: &&Overload| overload.takes(types.len()) && all(overload, &is_passable);
     candidates.retain(fits);
-    let mut versions = (FormatVersion::FIRST.0..=NEWEST.0).map(FormatVersion);
+    let mut versions = (OLDEST_SERVED.0..=NEWEST.0).map(FormatVersion);
     if candidates.is_empty()
         && let Some(since) = versions.find(|version| overloads_at(*version, name).iter().any(fits))
     {

@@ -6,7 +6,7 @@
 use model::{Numeric, Result, SqlState, Type, Value};
 
 use super::{Coercion, call, coerce};
-use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse, may_be_long};
+use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse};
 use crate::type_properties::digits;
 use crate::{Expr, Meaning};
 
@@ -38,7 +38,7 @@ pub fn number_literal(text: &str) -> Result<Expr> {
 /// A `Decimal` with more than `most_places` would leave too few digits before the point of what is computed from it.
 fn as_decimal_literal(value: &Numeric, most_places: u8) -> Option<Expr> {
     let (mantissa, scale) = value.short().filter(|_| !value.is_approximate)?;
-    (scale <= most_places || !may_be_long()).then(|| decimal_literal(mantissa, scale))
+    (scale <= most_places).then(|| decimal_literal(mantissa, scale))
 }
 
 fn decimal_literal(mantissa: i128, scale: u8) -> Expr {
@@ -137,11 +137,6 @@ fn fixed_if(expr: Expr, is_unnoticed: impl FnOnce(&Fixed) -> bool) -> Expr {
 /// Turns a `Numeric` into a `Decimal` if all its rows have one scale, as those of `count::numeric` do.
 pub fn fixed_scale(expr: Expr) -> Expr {
     fixed_if(expr, |fixed| fixed.least_scale == fixed.scale())
-}
-
-/// Whether a `Decimal` could hold all of its values, so that no quotient has gone into them.
-pub fn has_few_places(expr: &Expr) -> bool {
-    expr.ty() != Type::Numeric || Fixed::of(expr).is_some()
 }
 
 /// The same values, for a place where their scale cannot be seen.

@@ -3,7 +3,6 @@
 pub mod cell;
 pub mod comparison;
 mod datum;
-pub mod faint;
 pub mod loops;
 pub mod merge;
 

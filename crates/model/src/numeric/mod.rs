@@ -22,7 +22,7 @@ pub use self::long::{Long, rounded_quotient, ten_to};
 pub struct Numeric {
     pub(crate) mantissa: i128,
     pub(crate) scale: u8,
-    /// Whether a quotient, root or the like went into it. Below cluster version 3 such a value is rounded to stay short.
+    /// Whether a quotient, root or the like went into it. Such a constant is never given a fixed scale.
     pub is_approximate: bool,
     /// If this is set, the other fields are zero.
     pub(crate) long: Option<Arc<Long>>,

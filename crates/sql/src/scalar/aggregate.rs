@@ -119,9 +119,6 @@ impl Request<'_, '_> {
                     format!("function {name}(unknown) is not unique"),
                 ));
             }
-            ("sum", [arg]) if self.could_round_sum(arg) && !arg.is_volatile() => {
-                return self.long_sum(arg.clone())?.total();
-            }
             ("sum", [arg]) if is_summable(arg.ty()) => return Ok(self.sum(arg.clone())),
             ("avg", [arg]) if is_summable(arg.ty()) => return self.average(arg.clone()),
             ("string_agg", [text, delimiter]) => {
@@ -177,9 +174,6 @@ impl Request<'_, '_> {
         let value =
             if value.ty() == Type::Float4 { expr::coerce(value, Type::Float8, Coercion::Implicit)? } else { value };
         let count = self.binder.copy_of(&value).map(|value| self.count(vec![value]))?;
-        if self.could_round_sum(&value) {
-            return self.long_sum(value)?.mean(&count);
-        }
         let mut sum = self.sum(value);
         if sum.ty().is_integer() {
             sum = statistics::as_decimal(sum)?;

@@ -6,7 +6,6 @@ mod comparison;
 mod function;
 mod json;
 mod literal;
-mod long_sum;
 mod naming;
 mod record;
 mod statistics;
@@ -274,7 +273,6 @@ impl Binder<'_> {
             None if let (ast::Expr::Row(_), ast::Expr::Row(_)) = (left, right) => {
                 Err(SqlError::unsupported(format!("the operator {operator} between rows")))
             }
-            None if operator == "/" => long_sum::divide_exactly(self.call(operator, [left, right])?),
             None => self.call(operator, [left, right]),
         }
     }

@@ -81,11 +81,8 @@ impl Request<'_, '_> {
             let flag = |is_set| if is_set { Expr::TRUE } else { Expr::FALSE };
             return expr::call("(spread)", vec![sums, flag(!name.ends_with("_pop")), flag(name.starts_with("stddev"))]);
         }
-        let mut value = self.binder.evaluated_once(value);
+        let value = self.binder.evaluated_once(value);
         self.binder.copy_of(&value)?;
-        if value.ty() == Type::Numeric {
-            value = expr::call("(approximate)", vec![value])?;
-        }
         let is_exact = value.ty().is_exact_number();
         let value = if is_exact { value } else { float(value)? };
         let count = self.count(vec![value.clone()]);

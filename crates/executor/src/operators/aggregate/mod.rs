@@ -156,16 +156,12 @@ impl Call {
         let filter = aggregate.filter.as_ref();
         let signature = Signature::of(aggregate);
         if aggregate.distinct && !aggregate.is_decomposable() {
-            let argument = Some(projection.add_argument(aggregate, &filtered(&aggregate.args[0], filter))?);
+            let argument = Some(projection.add(&filtered(&aggregate.args[0], filter))?);
             return Ok(Self { signature, argument, filter: None, distinct: true });
         }
         Ok(Self {
             signature,
-            argument: aggregate
-                .args
-                .first()
-                .map(|argument| projection.add_argument(aggregate, &guarded(argument, filter)))
-                .transpose()?,
+            argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
             distinct: false,
         })

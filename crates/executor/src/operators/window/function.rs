@@ -115,8 +115,7 @@ impl Call {
             Sql::LastValue(value) => Function::Last { value: tape.add(value)? },
             Sql::Aggregate(aggregate) => {
                 let filter = aggregate.filter.as_ref();
-                let arguments =
-                    aggregate.args.iter().map(|argument| tape.add_argument(aggregate, &guarded(argument, filter)));
+                let arguments = aggregate.args.iter().map(|argument| tape.add(&guarded(argument, filter)));
                 let arguments = arguments.collect::<Result<Vec<_>>>()?;
                 let filter = filter.map(|filter| tape.add(filter)).transpose()?;
                 let inputs = Inputs { argument: arguments.first().copied(), filter };
