@@ -6,7 +6,8 @@ work that OLD can do runs all the while through every coordinator. Exits with 10
 that is not retryable, or if the coordinators' catalogs differ. It needs both programs, so the tests do not run it.
 
 With --scripts it runs the tests' SQL scripts instead, on a cluster that is half upgraded. A statement to which both programs give
-one answer must have it there too. With --stopped, OLD logs a commit that is too large for it to replicate, and NEW must open that folder.
+one answer must have it there too. With --stopped, OLD logs a commit that is too large for it to replicate, and NEW must migrate and open that folder.
+That needs 220bd883 as OLD. The other two need an OLD of cluster version 3 or later.
 """
 
 import argparse
@@ -255,7 +256,7 @@ def by_scripts(old, new, pattern):
     scripts = sorted((TESTS / "sql/scripts").glob(f"{pattern}.sql"))
 
     def run(of_leader, of_others):
-        """The sessions are on the leader, as they all are at version 1."""
+        """The sessions are on the leader."""
         program = old if old in (of_leader, of_others) else new
         with rig.Cluster(hosts=3, segments_per_host=1, program=program) as cluster, ThreadPoolExecutor(4) as sessions:
             if of_leader != of_others:
@@ -273,10 +274,6 @@ def by_scripts(old, new, pattern):
             for sql, was, will_be, mixed in zip(statements(script), *outcomes):
                 if was == HUNG:
                     print(f"{script.name} is compared only up to where the old program hangs: {sql[:300]}")
-                    break
-                # Version 2 cannot keep a partition's own order of columns. The rest of the script then differs too.
-                if was == will_be and mixed == "55000" and "ATTACH PARTITION" in sql:
-                    print(f"{script.name} waits for the raise at: {sql}")
                     break
                 # What both refuse may instead have to wait for the raise. Any other outcome is a fault.
                 if mixed == HUNG or was == will_be != mixed and (was, mixed) != ("0A000", "55000"):
@@ -300,6 +297,7 @@ def after_too_large_a_commit(old, new):
         cluster.signal(cluster.processes())
         time.sleep(1)
         cluster.program = new
+        command(cluster, "raise-version")
         try:
             cluster.up()
         except RuntimeError as error:

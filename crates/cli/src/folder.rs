@@ -4,7 +4,7 @@
 //! DIR/cluster.toml                 made by `up`; `ledgerline host` is given one of the folders below instead
 //! DIR/secrets/                     made by `up` too
 //! DIR/h0/host-h0-of-cluster-42     whose folder this is; the name says it all, so damaged contents cannot lie
-//!        format-version-1          which builds may run on it
+//!        format-version-4          which builds may run on it
 //!        cluster.toml              the configuration with which the host last started
 //!        layout                    the latest layout that it has learned, if that has changed since the founding
 //!        secrets/member.toml       and the secrets
@@ -118,6 +118,11 @@ impl ClusterFolder {
             None => (Arc::new((&file).into()), file),
         };
         ClusterFolder { config, layout, secrets: secrets_in(dir), hosts }
+    }
+
+    /// Fails if `raise-version` must first migrate any of these hosts' folders.
+    pub fn check_served(&self) -> Result<()> {
+        self.hosts.iter().try_for_each(|(_, folder)| crate::folder_version::check_served(&folder.0))
     }
 
     pub fn read_secrets(&self) -> io::Result<Secrets> {

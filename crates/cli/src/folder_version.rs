@@ -1,4 +1,4 @@
-//! The format version of a host's folder, which is the name of an empty file in it: `format-version-1`.
+//! The format version of a host's folder, which is the name of an empty file in it: `format-version-4`.
 //!
 //! It is read before anything else in the folder, so that a build that is too old stops before it has misread the
 //! configuration or written a line of log. Like the folder's other marker, it has no contents that could be damaged.
@@ -35,6 +35,16 @@ fn check_host(dir: &Path, names: &[String]) -> Result<()> {
         ));
     }
     newest_among(names).map_or(Ok(()), |found| version::check(dir.display(), found))
+}
+
+/// Refuses a host's folder that `raise-version` must first migrate. Changes nothing.
+pub fn check_served(dir: &Path) -> anyhow::Result<()> {
+    Ok(read(dir)?.map_or(Ok(()), |found| version::check_served(dir.display(), found))?)
+}
+
+/// The version to which a host's folder is pinned. A new folder has none.
+pub fn read(dir: &Path) -> anyhow::Result<Option<FormatVersion>> {
+    Ok(newest_among(&names_in(dir)?))
 }
 
 /// Once this has returned, no build that lacks `wanted` will start on the folder. A folder's version never falls.

@@ -15,6 +15,7 @@ mod layout_file;
 mod leader;
 mod log_writer;
 mod maintenance;
+mod raise_version;
 mod secrets;
 mod server;
 mod status;
@@ -76,6 +77,8 @@ enum Command {
         host: String,
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
+    ///
+    /// A cluster at version 1 or 2 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
     /// Run one machine of a real cluster
     Host(host::Options),
@@ -146,7 +149,7 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
-        Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
+        Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)

@@ -11,7 +11,7 @@ use coordinator::{Drain, RaiseVersion, Undrain};
 use interconnect::Network;
 use model::HostId;
 use model::call::Call;
-use model::version::SUPPORTED;
+use model::version::{FormatVersion, SUPPORTED};
 use tokio::time::{Instant, sleep};
 
 use crate::folder::ClusterFolder;
@@ -65,13 +65,6 @@ pub async fn undrain(options: &Options, name: &str) -> Result<()> {
     Ok(())
 }
 
-pub async fn raise_version(options: &Options) -> Result<()> {
-    let maintenance = options.open()?;
-    let request = RaiseVersion { config_digest: maintenance.cluster.config.digest(), to: SUPPORTED.newest };
-    println!("The cluster version is {}.", maintenance.request(&request).await?);
-    Ok(())
-}
-
 impl Maintenance {
     /// Returns once the host can be stopped without failing a statement.
     pub async fn drain(&self, host: HostId) -> Result<()> {
@@ -83,6 +76,11 @@ impl Maintenance {
     pub async fn undrain(&self, host: HostId) -> Result<()> {
         self.request(&Undrain { config_digest: self.cluster.config.digest(), host }).await?;
         self.await_health(None).await
+    }
+
+    /// Returns the cluster version afterwards.
+    pub async fn raise_version(&self) -> Result<FormatVersion> {
+        self.request(&RaiseVersion { config_digest: self.cluster.config.digest(), to: SUPPORTED.newest }).await
     }
 
     /// Waits until every process is up and in sync, apart from those on one host.

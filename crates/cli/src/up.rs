@@ -168,6 +168,7 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
     if let [(host, _)] = cluster.hosts[..] {
         bail!("{} belongs to host {} of a cluster; `ledgerline host` starts it", dir.display(), config.host(host).name);
     }
+    cluster.check_served()?;
     agree(dir, "--hosts", options.hosts, cluster.hosts.len() as u16)?;
     agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
     agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;

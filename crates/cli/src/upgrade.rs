@@ -23,8 +23,9 @@ pub async fn upgrade(options: &Options) -> Result<()> {
     let dir = std::path::absolute(options.dir())?;
     let maintenance = options.open()?;
     let cluster = &maintenance.cluster;
+    cluster.check_served()?;
     if cluster.layout.host_ids().any(|host| cluster.host(host).is_none()) {
-        bail!("{} holds only one host; docs/deploy.md says how to upgrade real machines", dir.display());
+        bail!("{} holds only one host; docs/upgrading.md says how to upgrade real machines", dir.display());
     }
     cluster.hosts.iter().try_for_each(|(host, folder)| folder.check(&cluster.config, *host))?;
     let only_one = File::open(&dir)?;
@@ -33,6 +34,7 @@ pub async fn upgrade(options: &Options) -> Result<()> {
     let version = loop {
         let status = maintenance.status().await;
         let version = status.version.context("the cluster has no leader; `ledgerline up` starts its hosts")?;
+        model::version::check_served(dir.display(), version)?;
         match next_host(&maintenance, &status)? {
             Some((host, folder)) => roll(&maintenance, &dir, &status, *host, folder).await?,
             None => break version,

@@ -8,7 +8,7 @@
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
 //! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
-//! - Advisory locks [pass to the successor](crate::succession). Below cluster version 3, the leader waits until no session of a standby holds one.
+//! - Advisory locks [pass to the successor](crate::succession).
 
 use std::convert::Infallible;
 use std::sync::Arc;

@@ -96,7 +96,12 @@ model::formats! {
     struct Assignment { 0 => copies: Vec<(SegmentId, Slot)>, 1 => version: FormatVersion, #[since(V2)] 2 => layout_version: Option<u64> }
     call RaiseVersion { 0 => config_digest: ConfigDigest, 1 => to: FormatVersion }
     call SupportedVersions {}
-    struct HostVersions { 0 => oldest: FormatVersion, 1 => newest: FormatVersion, #[since(V2)] 2 => active: Option<FormatVersion> }
+    struct HostVersions {
+        0 => oldest: FormatVersion,
+        1 => newest: FormatVersion,
+        #[since(V2)] 2 => active: Option<FormatVersion>,
+        #[skippable(V4)] 3 => pinned_at_start: Option<FormatVersion>,
+    }
     #[since(V2)] call AskWitness { 0 => config_digest: ConfigDigest, 1 => update: Option<WitnessUpdate> }
     #[since(V2)] call ShareContinuity { 0 => config_digest: ConfigDigest, 1 => is_log_current: Option<bool>, 2 => fence: Option<Fence> }
     #[since(V3)] call ExcuseHost { 0 => config_digest: ConfigDigest, 1 => host: HostId }

@@ -11,7 +11,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use model::catalog::Numbering;
-use model::version::SUPPORTED;
 use model::{CoordinatorId, Epoch, ObjectId, Site, SqlError, StorageId, Term, TxnId};
 use parking_lot::Mutex;
 use protocol::{ClusterLayout, Command, LayoutChange};
@@ -92,9 +91,8 @@ impl Leader {
         // Every earlier entry has been applied, so no other founding can come between.
         if !log.applied.borrow().state.layout().is_founded() {
             commands.insert(0, Command::ChangeLayout(LayoutChange::Found(log.peers.config.as_ref().into())));
-            // A new cluster has no older build to go back to.
-            commands.push(Command::RaiseVersion(SUPPORTED.newest));
         }
+        commands.extend(crate::version::due_at_election(&log).await.map(Command::RaiseVersion));
         let begun = log.propose(term, commands).await;
         if !begun.is_some_and(|outcomes| outcomes.iter().all(Result::is_ok)) {
             return;

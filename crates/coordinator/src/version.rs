@@ -7,7 +7,10 @@
 //! Without the second step, a host could go back to an older build between the first and the third. The first is there
 //! so that a raise that is refused leaves every host able to go back.
 //!
-//! Invariant: when the raise is in the log, every host's folder refuses the builds that lack its version.
+//! A cluster that is too old to be served takes the second step while it is stopped, and its first leader takes the third.
+//! A host that was left out is then refused as a peer until it has the new build, as one with a restored folder is.
+//!
+//! Invariant: when a running cluster's raise is in the log, every host's folder refuses the builds that lack its version.
 
 use std::sync::Arc;
 use std::time::Duration;
@@ -16,11 +19,12 @@ use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
-use model::version::{self, FormatVersion, VersionRange};
+use model::version::{self, FormatVersion, OLDEST_SERVED, VersionRange};
 use model::{Result, SqlError, SqlState};
 use protocol::Command;
 use tokio::time::timeout;
 
+use crate::raft::ReplicatedLog;
 use crate::{Coordinator, Leader};
 
 const HOST_TIMEOUT: Duration = Duration::from_secs(10);
@@ -54,12 +58,14 @@ pub struct HostVersions {
     pub(crate) newest: FormatVersion,
     /// The cluster version as far as the host knows it. `None` at the first.
     pub active: Option<FormatVersion>,
+    /// The version to which its folder was pinned when the host started.
+    pub(crate) pinned_at_start: Option<FormatVersion>,
 }
 
 impl HostVersions {
-    pub fn of_this_process() -> HostVersions {
+    pub fn of_this_process(pinned_at_start: Option<FormatVersion>) -> HostVersions {
         let VersionRange { oldest, newest } = version::SUPPORTED;
-        HostVersions { oldest, newest, active: Some(version::active()) }
+        HostVersions { oldest, newest, active: Some(version::active()), pinned_at_start }
     }
 }
 
@@ -83,11 +89,38 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     });
 }
 
+/// The version to which a new leader must raise the log in its first entry, if the log is too old to be served.
+/// Earlier entries come before the raise, so they keep the effect that they had in the build that wrote them.
+pub(crate) async fn due_at_election(log: &ReplicatedLog) -> Option<FormatVersion> {
+    let applied = log.applied.borrow().clone();
+    let layout = applied.state.layout();
+    if applied.state.version() >= OLDEST_SERVED {
+        return None;
+    }
+    if !layout.is_founded() {
+        // A new cluster has no older build to go back to.
+        return Some(version::SUPPORTED.newest);
+    }
+    let peers = &log.peers;
+    let ask = async |host| {
+        let address = layout.host_process_address(host, &peers.config);
+        timeout(HOST_TIMEOUT, peers.network.call(&address, &SupportedVersions)).await.ok()?.ok()
+    };
+    let hosts: Vec<_> = join_all(layout.host_ids().map(ask)).await.into_iter().flatten().collect();
+    Some(after_migration(&hosts))
+}
+
+/// The version that the operator asked for, as the folders show it, unless a running host lacks that one.
+fn after_migration(hosts: &[HostVersions]) -> FormatVersion {
+    let pinned = hosts.iter().filter_map(|host| host.pinned_at_start).fold(OLDEST_SERVED, Ord::max);
+    hosts.iter().map(|host| host.newest).fold(pinned, Ord::min)
+}
+
 impl Leader {
     async fn raise_version(&self, version: FormatVersion) -> Result<FormatVersion> {
         self.confirm().await?;
         if version > self.applied().state.version() {
-            let lack = |HostVersions { oldest, newest, active: _ }| {
+            let lack = |HostVersions { oldest, newest, .. }| {
                 let range = VersionRange { oldest, newest };
                 (!range.contains(version)).then(|| format!("it supports only {range}"))
             };
@@ -123,5 +156,20 @@ impl Leader {
         let problem = format!("the cluster version cannot be raised ({})", objections.join("; "));
         Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
             .hint("Every host must be running a build that supports the new version."))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_migrated_log_rises_no_further_than_a_folder_asks_and_every_running_host_supports() {
+        let [v3, v4] = [FormatVersion::V3, FormatVersion::V4];
+        let host = |newest, pinned_at_start| HostVersions { newest, ..HostVersions::of_this_process(pinned_at_start) };
+        assert_eq!(after_migration(&[host(v4, None), host(v4, Some(v4)), host(v4, Some(v3))]), v4);
+        assert_eq!(after_migration(&[host(v4, Some(v3)), host(v4, None)]), v3);
+        assert_eq!(after_migration(&[host(v4, Some(v4)), host(v3, None)]), v3);
+        assert_eq!(after_migration(&[]), v3);
     }
 }

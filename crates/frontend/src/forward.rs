@@ -1,5 +1,5 @@
 //! A standby that cannot run sessions passes its clients' bytes to the leader, so any coordinator's address will do.
-//! That is so until the cluster version is 2, and while the standby is impaired (see `fitness` in the `leader` crate).
+//! That is so while the standby is impaired (see `fitness` in the `leader` crate).
 //!
 //! The leader cannot tell a standby that hangs from a client that is thinking, so the standby first says who it is,
 //! and proves that it is a member. It does not look at what follows, so a client's TLS runs unbroken to the leader.

@@ -7,7 +7,7 @@ use crate::RuleSet;
 use crate::version::{FormatVersion, NEWEST};
 
 #[rustfmt::skip]
-const FIRST: RuleSet = RuleSet::of(&[
+const IN_V3: RuleSet = RuleSet::of(&[
     ConstantFolding, NullPropagation, DeadBranchElimination, NegationPushdown, BooleanSimplification,
     CommonConjunctFactoring, CastUnwrapping, PeriodToRange, SpeculativeSubqueries, LimitBeforeInequality,
     SumWithoutZeros, DistinctAggregateExpansion, GroupingSetReuse, CteInlining, CteDuplication, OuterJoinSimplification,
@@ -21,13 +21,8 @@ const FIRST: RuleSet = RuleSet::of(&[
     BuildSideReordering, EmptyBuildShortCircuit, ProbeSideSkipping, NullBuildKeySkipping, ClusteredGrouping,
     PercentileSelection, PartitionedSortAggregation, ElasticMotionBuffers, VectorizedKernels, SpeculativeEvaluation,
     DictionaryEvaluation, DateLookupTable, CaseToDictionary, HashedInList,
-    // Release 0.1 did these too, without a switch.
     SubqueryAfterLimit, LateralFlattening, PredicateLifting, AnyToExtremes, TwoValuedIn, SubplanCopying,
     PerfectHashGrouping, PartialAggregationBypass, RadixSort, StringPrefixSort,
-]);
-
-#[rustfmt::skip]
-const ADDED_IN_V2: RuleSet = RuleSet::of(&[
     RoundedFloatCast, SumOffsetFactoring, ArrayAggTopN, DistinctGroupingSetReuse, SetOperationToJoin,
     ProjectionAfterLimit, PartialUpdate, IncrementalKeyCheck, DependentKeyElimination, EmptinessProbes, MirrorReads,
     TableBroadcast, CappedBroadcast, Replanning, Checkpoints, LargeKeyFilter, IntermediateKeyFilter, PredicateTransfer,
@@ -42,12 +37,6 @@ const ADDED_IN_V2: RuleSet = RuleSet::of(&[
 impl Rule {
     /// The cluster version that introduced the rule.
     pub fn since(self) -> FormatVersion {
-        if FIRST.contains(self) {
-            FormatVersion::FIRST
-        } else if ADDED_IN_V2.contains(self) {
-            FormatVersion::V2
-        } else {
-            NEWEST
-        }
+        if IN_V3.contains(self) { FormatVersion::V3 } else { NEWEST }
     }
 }

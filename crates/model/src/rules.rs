@@ -394,7 +394,7 @@ impl fmt::Debug for RuleSet {
 #[derive(Clone, Debug)]
 pub struct Rules {
     pub(crate) disabled: RuleSet,
-    /// The cluster version when the statement began, unless that was the first. Newer rules are off. It travels with the
+    /// The cluster version when the statement began. Newer rules are off. It travels with the
     /// job, so that all sites agree even while the news of a raise spreads.
     pub(crate) version: Option<FormatVersion>,
     pub(crate) fired: Arc<[AtomicU64; WORDS]>,
@@ -408,8 +408,7 @@ impl Default for Rules {
 
 impl Rules {
     pub fn without(disabled: RuleSet) -> Self {
-        let version = Some(version::active()).filter(|version| *version > FormatVersion::FIRST);
-        Self { disabled, version, fired: Arc::default() }
+        Self { disabled, version: Some(version::active()), fired: Arc::default() }
     }
 
     /// The same switches, with no rule having fired.
@@ -420,7 +419,7 @@ impl Rules {
 
     /// The cluster version under which the statement was planned.
     pub fn version(&self) -> FormatVersion {
-        self.version.unwrap_or(FormatVersion::FIRST)
+        self.version.unwrap_or(version::OLDEST_SERVED)
     }
 
     /// The rules that are switched off, or are newer than the cluster version.

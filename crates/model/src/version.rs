@@ -3,11 +3,14 @@
 //! A build supports a range of versions, [`SUPPORTED`], and can read the forms of all of them. The *cluster version* is
 //! in the Raft log, and says which forms may be written. It rises only when every process supports the new version.
 //!
+//! It runs no cluster below [`OLDEST_SERVED`], so code need not ask about that version or an earlier one. Only the
+//! state machine does, since it replays logs that began earlier.
+//!
 //! All changes between two releases share one version. New rules and functions belong to it without saying so, and a
 //! new field, variant or call is marked with it in its `formats!`. Code that has a choice of forms asks [`allows`].
 //! "Changing a format" in `docs/formats.md` has the steps.
 //!
-//! Invariant: in a cluster's process, [`active`] never falls, and never exceeds the cluster version.
+//! Invariant: in a cluster's process, [`active`] never falls, and never exceeds the version at which the cluster serves.
 //! It lags while a process starts and while the news of a raise spreads, so an old form may be met at any time.
 
 use std::fmt;
@@ -121,6 +124,19 @@ pub fn activate(version: FormatVersion) -> Result<()> {
 /// The versions that this process offers to peers. Leaving out those below the cluster's shuts out older builds.
 pub fn offered() -> VersionRange {
     VersionRange { oldest: known(), newest: SUPPORTED.newest }
+}
+
+/// Fails if a cluster, or a host's folder, must be migrated before this build can run it.
+pub fn check_served(subject: impl fmt::Display, version: FormatVersion) -> Result<()> {
+    if version >= OLDEST_SERVED {
+        return Ok(());
+    }
+    let problem =
+        format!("{subject} is at cluster version {version}, and this build serves none below {OLDEST_SERVED}");
+    Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem).hint(
+        "Stop every host. Then run `ledgerline raise-version --dir DIR` on the folder given to `up`, or on each host's. \
+         That keeps all data, and cannot be undone. Until then the earlier build can still run the cluster.",
+    ))
 }
 
 /// Fails if this build cannot read something that has this version.

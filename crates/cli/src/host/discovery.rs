@@ -10,7 +10,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 use std::time::Duration;
 
-use coordinator::{GetLayout, SupportedVersions};
+use coordinator::GetLayout;
 use futures::future::join_all;
 use interconnect::Network;
 use model::config::ClusterConfig;
@@ -99,14 +99,8 @@ async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<Ver
     hosts.extend(config.coordinator_ids().map(|id| config.coordinator_host(id)));
     hosts.sort_unstable();
     hosts.dedup();
-    let ask = async |host| timeout(TIMEOUT, ask_host(network, &config.host_process_address(host))).await.ok()?;
+    let ask =
+        async |host| timeout(TIMEOUT, network.call(&config.host_process_address(host), &GetLayout)).await.ok()?.ok()?;
     let answers = join_all(hosts.into_iter().map(ask)).await;
     answers.into_iter().flatten().filter(VersionedLayout::is_valid).max_by_key(|layout| layout.version)
-}
-
-/// A new or restored folder does not show that the cluster version allows this question, but the other host knows.
-async fn ask_host(network: &Arc<Network>, address: &str) -> Option<VersionedLayout> {
-    let cluster_version = network.call(address, &SupportedVersions).await.ok()?.active?;
-    model::version::activate(cluster_version).ok()?;
-    network.call(address, &GetLayout).await.ok()?
 }

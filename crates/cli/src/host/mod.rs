@@ -78,6 +78,7 @@ pub async fn run(options: Options) -> Result<()> {
     let Options { config: config_file, name, join, dir, secrets, overcommit } = options;
     version::join_cluster();
     folder_version::check(&dir)?;
+    folder_version::check_served(&dir)?;
     let file = read_config(&config_file)?;
     let folder = HostFolder(std::path::absolute(dir)?);
     if folder.pid_of(Process::Host).is_none() {
@@ -118,7 +119,7 @@ pub async fn run(options: Options) -> Result<()> {
         let processes = [(Process::Host, std::process::id())].into_iter().chain(listed.children()).collect();
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
-    answer_about_versions(&network, &config, &folder);
+    answer_about_versions(&network, &config, &folder)?;
     starvation::answer_about_starvation(&network, &folder);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);
     witness.with_context(|| format!("cannot read the witness file in {}", folder.0.display()))?;
@@ -142,8 +143,9 @@ pub async fn run(options: Options) -> Result<()> {
     Ok(())
 }
 
-fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) {
-    network.handle(|SupportedVersions| std::future::ready(Ok(HostVersions::of_this_process())));
+fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &HostFolder) -> Result<()> {
+    let pinned_at_start = folder_version::read(&folder.0)?;
+    network.handle(move |SupportedVersions| std::future::ready(Ok(HostVersions::of_this_process(pinned_at_start))));
     let own_shape = config.digest();
     let dir = folder.0.clone();
     network.handle(move |PinFolder { config_digest, version }| {
@@ -153,6 +155,7 @@ fn answer_about_versions(network: &Network, config: &ClusterConfig, folder: &Hos
             Err(SqlError::corrupted("the request is for a cluster of another shape"))
         })
     });
+    Ok(())
 }
 
 async fn keep_logs_short(folder: HostFolder) {
@@ -208,6 +211,7 @@ impl Children {
             if question.known.as_ref().is_none_or(|known| known.version != assigned.version) {
                 // A new or restored folder has missed any raise, and must be pinned before a copy writes in it.
                 folder_version::pin(&self.folder.0, assigned.version).context("cannot record the cluster version")?;
+                version::check_served("the leader", assigned.version)?;
                 version::activate(assigned.version)?;
             }
             self.conform_to(&assigned.copies).await;

@@ -346,6 +346,10 @@ pub async fn print(dir: &Path, as_json: bool) -> Result<()> {
     let config = &cluster.config;
     let network = cluster.network()?;
     let mut status = Status::of(&cluster, &network).await;
+    if status.leader.is_none() {
+        // The hosts may be running a build that is too old to answer this one.
+        cluster.check_served()?;
+    }
     // Programs poll the JSON, so for them the segments are asked only if there may be a backfill or damage to tell of.
     let is_wanted = !as_json || status.processes.iter().any(|process| process.state == State::Syncing);
     let live_status = match status.leader.filter(|_| is_wanted) {

@@ -17,6 +17,7 @@ mod logins;
 mod many_segments;
 mod members;
 mod memory_cap;
+mod migration;
 mod mirror_reads;
 mod operating;
 mod partitions;

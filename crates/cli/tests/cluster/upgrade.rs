@@ -93,7 +93,7 @@ async fn keep_transacting(dsn: String, stop: CancellationToken) -> usize {
 }
 
 /// Every file and folder under `dir`, with each file's bytes.
-fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
+pub fn contents(dir: &Path) -> BTreeMap<PathBuf, Vec<u8>> {
     let mut found = BTreeMap::new();
     for entry in fs::read_dir(dir).unwrap() {
         let path = entry.unwrap().path();

@@ -10,7 +10,6 @@
 //!
 //! Where a union, a join or a correlated limit lies between, the planner has marked the places to pace with [`Gates`].
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -229,7 +228,7 @@ impl Pacer {
         for node in &self.nodes {
             rows = match &node.operator {
                 Operator::Filter(predicate) => rowwise::filter(node, predicate, &context, rows)?,
-                Operator::Project(exprs) => rowwise::project(node, exprs, &HashSet::new(), &context, rows)?,
+                Operator::Project(exprs) => rowwise::project(node, exprs, &context, rows)?,
                 Operator::UnionAll { columns } => rowwise::select(rows, &positions(&node.columns, &ids(columns))?),
                 Operator::Join(_) | Operator::With { .. } => return Err(SqlError::unsupported("a forecast of a join")),
                 // A limit on the way can only make them fewer.

@@ -1,14 +1,14 @@
 //! The operators that keep nothing from one batch to the next.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use arrow::array::BooleanArray;
 use arrow::buffer::BooleanBuffer;
-use expr::{Column, ColumnId, Context, Evaluator, EvaluatorList, Expr};
+use expr::{Column, Context, Evaluator, EvaluatorList, Expr};
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result, Type, Value};
+use model::{Batch, Result, Value};
 use plan::physical::Node;
 
 use crate::rowset::columns::{ids, position, positions};

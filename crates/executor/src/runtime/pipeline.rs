@@ -42,7 +42,7 @@ impl Run {
         let guard = |rows| if shares_state { stream::sharing_state(rows) } else { rows };
         let reencoding = Reencoding::of(&self.local, node);
         let watch = |(worker, rows)| meter.watch(reencoding.apply(guard(rows), worker));
-        Ok(workers.enumerate().map(watch).collect())
+        Ok(workers.into_iter().enumerate().map(watch).collect())
     }
 
     fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {

@@ -30,7 +30,7 @@ use self::system_function::SystemFunctionCall;
 use crate::context::Clock;
 use crate::functions::call::Call;
 use crate::functions::{self, cast};
-use crate::vector::cell::{View, check_size};
+use crate::vector::cell::check_size;
 use crate::vector::{Datum, all_or_none, comparison};
 use crate::{Coercion, ColumnId, CompareOp, Context, Expr, call_system_function, coerce};
 

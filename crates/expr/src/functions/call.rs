@@ -9,7 +9,7 @@ use memory::CacheRoom;
 use model::{Interval, Layout, Numeric, Result, Rule, SqlError, Type};
 use parking_lot::Mutex;
 
-use super::{Definition, Meaning, Overload};
+use super::{Definition, Overload};
 use crate::Expr;
 use crate::array::TEXT_GROWTH;
 use crate::context::Clock;

@@ -3,7 +3,7 @@
 //! `coalesce(amount, 0)` shows `12.50` in one row and `0` in the next, so it is a `Numeric`. But in a comparison, or
 //! added to another amount, nobody can see that, and it may as well be the much quicker `Decimal`.
 
-use model::{Numeric, Result, SqlState, Type, Value};
+use model::{Numeric, Result, Type, Value};
 
 use super::{Coercion, call, coerce};
 use crate::numeric::{MAX_DIGITS, QUOTIENT_DIGITS, digit_count, digits::parse};
@@ -21,18 +21,8 @@ pub fn number_literal(text: &str) -> Result<Expr> {
             if i32::try_from(value).is_ok() { Type::Int4 } else { Type::Int8 },
         ));
     }
-    match parse(text, None) {
-        Ok(value) => {
-            let decimal = as_decimal_literal(&value, MAX_LITERAL_PLACES);
-            Ok(decimal.unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric)))
-        }
-        Err(error) if error.state != SqlState::NUMERIC_VALUE_OUT_OF_RANGE => Err(error),
-        // Below cluster version 3 no numeric holds `1e300`. It fails when it is run, unless it has become a float by then.
-        Err(_) => {
-            let input = Box::new(Expr::Literal(Value::Text(text.to_owned()), Type::Unknown));
-            Ok(Expr::Cast { input, to: Type::Numeric, explicit: true })
-        }
-    }
+    let value = parse(text, None)?;
+    Ok(as_decimal_literal(&value, MAX_LITERAL_PLACES).unwrap_or(Expr::Literal(Value::Numeric(value), Type::Numeric)))
 }
 
 /// A `Decimal` with more than `most_places` would leave too few digits before the point of what is computed from it.

@@ -376,8 +376,7 @@ fn range_offset(key_type: Type, offset: Expr) -> Result<Expr> {
 /// The bound for a RANGE offset that is negative or NaN. As in PostgreSQL, it fails at the first key that is not NULL.
 fn invalid_bound(key: Expr) -> Result<Expr> {
     let edge = expr::call("(frame_edge)", vec![Expr::Literal(Value::Float(f64::NAN), Type::Float8); 3])?;
-    // A segment of release 0.1 returns NaN instead of failing. The cast makes it fail too.
-    let failure = expr::compare(CompareOp::Eq, expr::coerce(edge, Type::Int8, Coercion::Explicit)?, Expr::bigint(0))?;
+    let failure = expr::compare(CompareOp::Eq, edge, Expr::Literal(Value::Float(0.0), Type::Float8))?;
     let null = Expr::null(key.ty());
     let branches = vec![(super::is_null(key.clone()), null.clone()), (failure, key)];
     Ok(Expr::Case { branches, otherwise: Box::new(null) })

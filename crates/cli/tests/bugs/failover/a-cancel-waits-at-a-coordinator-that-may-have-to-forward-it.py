@@ -1,37 +1,31 @@
-"""On a data folder of release 0.1, before `raise-version`: a coordinator that has no leader still reads no cancel request until it has given up on the election.
+"""An impaired standby that has no leader reads no cancel request until it has given up on the election.
 
-Cause: it may have to forward the connection to whoever wins, and must then pass the bytes on unread. An impaired standby does the same at any version.
+Cause: it may have to forward the connection to whoever wins, and must then pass the bytes on unread.
 """
 
 import signal
-import subprocess
 from concurrent.futures import ThreadPoolExecutor
-from pathlib import Path
 
-import _machines
 import psycopg
 import rig
+from _forwarding import impair
+from _machines import Machines, eventually
+from harness.processes import send
 
 DRIVER_TIMEOUT = 5
 
-
-class NotRaised(rig.Cluster):
-    def up(self):
-        subprocess.run(["tar", "-xJf", Path(__file__).parents[2] / "releases/0.1/cluster.tar.xz", "-C", self.dir], check=True)
-        self.options = []
-        super().up()
-
-
-with ThreadPoolExecutor() as threads, NotRaised() as cluster:
-    cluster.connect().execute("CREATE TABLE probed AS SELECT generate_series(1, 100) AS i")
-    leader = cluster.processes(role="coordinator")[0]["host"]
-    watcher, sleeper = cluster.connect(on=leader), cluster.connect(on=leader)
-    outcome = threads.submit(rig.attempt, sleeper, "SELECT pg_sleep(60)")
+with ThreadPoolExecutor() as threads, Machines() as machines:
+    standby = next(it for it in machines.status()["processes"] if it["role"] == "standby")
+    here = standby["host"]
+    watcher = machines.connect(here)
+    sleeper = machines.connect(here)
+    outcome = threads.submit(rig.attempt, sleeper, "SELECT pg_sleep(120)")
     is_asleep = f"SELECT count(*) FROM pg_stat_activity WHERE pid = {sleeper.info.backend_pid} AND state = 'active'"
-    if not _machines.eventually(lambda: rig.attempt(watcher, is_asleep) == [(1,)], 20):
+    if not eventually(lambda: rig.attempt(watcher, is_asleep) == [(1,)], 20):
         rig.undecided("the statement did not begin")
-    cluster.signal([process for process in cluster.processes() if process["host"] != leader], signal.SIGSTOP)
-    if not _machines.eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM probed") == "57P03", 30) or outcome.done():
+    impair(machines, standby)
+    send(signal.SIGSTOP, [pid for host in "abc" if host != here for pid in machines.pids(host)])
+    if not eventually(lambda: rig.attempt(watcher, "SELECT count(*) FROM t") == "57P03", 30) or outcome.done():
         rig.undecided("no statement is running on a coordinator without a leader")
     try:
         sleeper.cancel_safe(timeout=DRIVER_TIMEOUT)

@@ -9,7 +9,8 @@ import signal
 import time
 
 import rig
-from _machines import Machines, address, eventually, sh
+from _forwarding import cut_off_from_d
+from _machines import Machines, eventually
 
 with Machines(segments_per_host=2) as machines:
     on_d = lambda: [it for it in machines.status()["processes"] if it["host"] == "d" and it["role"] == "primary"]
@@ -20,10 +21,7 @@ with Machines(segments_per_host=2) as machines:
     machines.connect().execute("CREATE TABLE t AS SELECT i FROM generate_series(1, 1000) g(i)")
     time.sleep(5)
     flapping = max(on_d(), key=lambda it: it["segment"])["pid"]
-    sockets = sh(*machines.on(standby["host"]), "ss", "-tnpH", "dst", address("d"), capture_output=True, text=True).stdout
-    ports = [line.split()[3].split(":")[1] for line in sockets.splitlines() if f"pid={standby['pid']}," in line]
-    rules = "".join(f"ip daddr {address('d')} tcp {match} drop; " for match in ["flags == syn", *(f"sport {port}" for port in ports)])
-    sh(*machines.on(standby["host"]), "nft", "-f", "-", input=f"table inet wall {{ chain o {{ type filter hook output priority 0; {rules}}}; }}", text=True)
+    cut_off_from_d(machines, standby)
     deadline = time.monotonic() + 60
     while (is_kept := rig.attempt(session, "SELECT 1") == [(1,)]) and time.monotonic() < deadline:
         time.sleep(5)

@@ -1,4 +1,4 @@
--- A numeric keeps its digits however small it is. Below cluster version 3 most of these fail: see cluster/releases.rs.
+-- A numeric keeps its digits however small it is.
 CREATE TABLE t AS SELECT g AS id, g * 1.5::numeric AS x FROM generate_series(70, 90) g;
 SELECT round(exp(-x), 2), exp(-x) FROM t;
 SELECT exp(-x) + exp(-x - 1) FROM t;
@@ -30,6 +30,16 @@ SELECT round(ln(exp(-x)), 2) FROM t;
 SELECT round(exp(-x) * 1e35, 16) FROM t;
 SELECT exp(-x) FROM t UNION ALL SELECT 1;
 WITH s AS MATERIALIZED (SELECT exp(-x) AS w FROM t) SELECT a.w FROM s a, s b;
+SELECT max((x - 1) * 1e-20 / 1e25) FROM t;
+SELECT max(1e-20 / (x * 1e25) - 0) FROM t;
+SELECT (1e-12 / x * (x / 7)) ^ 3 FROM t;
+SELECT min(-(1e-20 / ((x - 1) * 1e25))), sum(x) FROM t;
+SELECT sum(1e-20 / (x * 1e25) * (1 + 0 * random())::int) OVER (), x - 1 FROM t;
+WITH s AS MATERIALIZED (SELECT 1e-20 / (x * 1e25) AS w, x FROM t) SELECT max(a.w), max(b.x - 1) FROM s a, s b;
+SELECT round(sum(exp(-x) + 0 * random()::numeric), 4), round(max((x / 7000 * (1 / 7.0)) ^ 12), 4) FROM t;
+CREATE TABLE kept AS SELECT x, (id / 130.0) * (1 / 7.0) * (1 / 3.0) - (id / 130.0) * ((1 / 7.0) * (1 / 3.0)) AS deviation FROM t;
+SELECT max(abs(deviation) * 100), max(abs(deviation) / x), max(x / 3 - 1) FROM kept;
+SELECT deviation ^ 2, sum(deviation ^ 2) OVER () FROM kept;
 INSERT INTO t SELECT id, exp(-x) FROM t;
 TABLE most;
 TABLE t;
