@@ -64,7 +64,7 @@ a loan that is compounded monthly passes any edge within a year or two. So from 
 - **One key**, a string of bytes, serves to sort, group and join. It begins with the value in units of the 38th place, from which the hashes of earlier builds follow.
 - **Short values keep every form:** the three planes in a file, the 32 bytes on the wire and in a packed join, an array's element and its key, and the hash that picks a segment.
   A long value has a new form in each place, and none can arise below version 3. One that equals a short value, such as `round(2.5, 70)`, hashes as that.
-- **Below version 3** the same arithmetic runs, and `short_results.rs` then rounds as earlier builds do. The mark, the search for underflows and `long_sum.rs` serve only that, and can go when version 2 does.
+- **Below version 3**, [while that was served](one-served-version.md), the same arithmetic runs, and `short_results.rs` then rounds as earlier builds do. The mark, the search for underflows and `long_sum.rs` serve only that, and can go when version 2 does.
 - **`Decimal`s are as they were**, and still fail beyond 38 digits.
 
 Processor time in nanoseconds a row, for whole queries over two million rows, in a debug build on a busy machine. `n` is an unconstrained `numeric`, and the others are `numeric(p, s)`.

@@ -39,7 +39,7 @@ when that is, since a query whose job there is done still fails if that primary 
 **Sessions** live in the leader, so they cannot outlast a handover. Ending each as it falls idle, and making newcomers wait, would let one
 long query stop everybody for no gain. Instead the leader pauses new transactions for a limited time, and ends sessions only if
 the pause reached a quiet moment. It hands over first and ends them after, so that a client that reconnects at once finds the successor.
-[deploy.md](../docs/deploy.md#what-a-client-can-notice) lists what a client can still notice.
+[upgrading.md](../docs/upgrading.md#what-a-client-can-notice) lists what a client can still notice.
 
 ## How it is tested
 

@@ -18,5 +18,5 @@ Reading the whole difference found four more changes that no mark would have cau
 
 **Tests.** `golden_bytes`; `what_worked_at_version_2_needs_no_later_form` and the other tests of `releases.rs`; `bench/robustness/mixed_builds.py`, which needs both programs.
 
-**Cost.** An upgrade from 220bd883 ends with `raise-version`, and [some fixes wait for it](../../docs/deploy.md#upgrading). Until then, ATTACH or EXCHANGE of a table with another order of columns is refused,
+**Cost.** An upgrade from 220bd883 ends with `raise-version`, and some fixes wait for it. Until then, ATTACH or EXCHANGE of a table with another order of columns is refused,
 which 220bd883 accepted: the only form that version 2 has for it stores later rows wrongly. No build between 220bd883 and this one can be upgraded.

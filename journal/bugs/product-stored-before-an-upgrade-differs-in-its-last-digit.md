@@ -1,4 +1,6 @@
-# A product stored before an upgrade differs in its last digit (open)
+# A product stored before an upgrade differs in its last digit
+
+**Now [an upgrade note](../../docs/upgrading.md#numerics-that-were-rounded):** no result is rounded so any longer, and `cluster/releases.rs` tests the remedies. What follows is how it stood in release 0.2.
 
 - **Seen:** Of 1,000 costs that were stored below cluster version 3, 587 differ in their last digits from those computed from the same inputs after the raise. With guard digits it was 172, since comparisons ignored those.
 - **Cause:** Below version 3 each step is rounded to 38 digits. After the raise [the result is PostgreSQL's](../numerics.md#any-number-of-digits), and the stored one is not.

@@ -1,4 +1,6 @@
-# A tiny extreme of a difference loses digits before an upgrade (open)
+# A tiny extreme of a difference loses digits before an upgrade
+
+**Gone:** [no cluster below version 3 is served any longer](../one-served-version.md). What follows is how it stood in release 0.2.
 
 This is what [an earlier mend](tiny-numerics-lose-digits-before-an-upgrade.md) left. It ends when the cluster version is raised to 3.
 

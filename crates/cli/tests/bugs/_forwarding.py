@@ -20,5 +20,5 @@ def impair(machines, standby):
     time.sleep(5)
     cut_off_from_d(machines, standby)
     [log] = (machines.dir / standby["host"] / "logs").glob("coordinator-*.log")
-    if not eventually(lambda: "forwards_clients=true" in log.read_text(), 30):
+    if not eventually(lambda: '"forwards_clients":true' in log.read_text(), 30):
         rig.undecided("the standby does not forward its clients")

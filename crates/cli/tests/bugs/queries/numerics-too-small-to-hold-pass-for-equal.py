@@ -1,6 +1,6 @@
 """Numerics under 1e-38 pass for equal in a comparison of columns, a difference that is not shown, and a variance.
 
-A result must be PostgreSQL's value, or fail with 22003. Cause: such values all go on as 1e-38 (crates/expr/src/numeric/underflow.rs).
+A result must be PostgreSQL's value, or fail with 22003. Cause: such values all go on as 1e-38.
 """
 
 import rig
