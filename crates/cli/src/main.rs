@@ -15,6 +15,7 @@ mod layout_file;
 mod leader;
 mod log_writer;
 mod maintenance;
+mod raise_version;
 mod rebalance;
 mod secrets;
 mod server;
@@ -77,6 +78,8 @@ enum Command {
         host: String,
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
+    ///
+    /// A cluster at version 1 or 2 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
     /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
     Rebalance(rebalance::Options),
@@ -156,9 +159,9 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
-        Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
         Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
         Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
+        Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)
