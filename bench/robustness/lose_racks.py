@@ -111,6 +111,7 @@ def run(args: argparse.Namespace) -> bool:
                 faults.append(fault.line)
                 fault.inflict("lose_numbered_rack", str(number), args.how)
                 status = fault.await_recovery()
+                print(f"rack {number} was away for {fault.line['until'] - fault.line['at']:.0f} s", flush=True)
         except Stuck as stuck:
             problems.append(f"after {len(faults)} losses: {stuck}")
     problems += rig.stop() + close.check()
