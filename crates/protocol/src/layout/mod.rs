@@ -7,8 +7,6 @@
 
 mod losses;
 mod plan;
-#[cfg(test)]
-mod rack_tests;
 mod racks;
 
 use std::collections::BTreeSet;
@@ -159,7 +157,7 @@ impl ClusterLayout {
     }
 
     /// For each host, the number of copies to which it is home.
-    fn home_counts(&self) -> Vec<u16> {
+    pub(crate) fn home_counts(&self) -> Vec<u16> {
         let mut counts = vec![0; self.hosts.len()];
         self.homes.iter().flatten().for_each(|home| counts[usize::from(home.host.0)] += 1);
         counts

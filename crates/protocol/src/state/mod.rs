@@ -7,6 +7,8 @@
 //! processes that were the segment's members when it was applied.
 
 pub(crate) mod layout_changes;
+#[cfg(test)]
+mod rack_tests;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
