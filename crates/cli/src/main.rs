@@ -3,6 +3,7 @@
 // A conversation's future holds those of a whole statement, and a release build lays it out in this crate too.
 #![recursion_limit = "256"]
 
+mod backup;
 mod declare_lost;
 mod demo;
 mod down;
@@ -77,6 +78,13 @@ enum Command {
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
     RaiseVersion(maintenance::Options),
+    /// Return when all that has been committed is in the archive
+    Backup(backup::BackupOptions),
+    /// Fill a running, empty cluster from an archive, as of any moment
+    Restore(backup::RestoreOptions),
+    /// Set up, list, verify or prune an archive
+    #[command(subcommand)]
+    Archive(backup::ArchiveCommand),
     /// Run one machine of a real cluster
     Host(host::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
@@ -147,6 +155,9 @@ fn run(command: Command) -> Result<()> {
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
         Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
+        Command::Backup(options) => block_on(backup::backup(&options)),
+        Command::Restore(options) => block_on(backup::restore(options)),
+        Command::Archive(command) => block_on(backup::run(command)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)

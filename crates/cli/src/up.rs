@@ -13,10 +13,12 @@ use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use archive::Archive;
 use model::config::ClusterConfig;
 use model::{ByteSize, ClusterId, HostId};
 use tokio::time::{Instant, sleep};
 
+use crate::backup::{parse_location, start_archiving};
 use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, write_config};
 use crate::host::{machine, told_to_stop};
@@ -54,6 +56,9 @@ pub struct Options {
     /// A bucket that statements may name as `s3://BUCKET/...`, with the credentials of the AWS_ variables
     #[arg(long = "bucket", value_name = "BUCKET")]
     pub buckets: Vec<String>,
+    /// Keep an archive in this empty folder or at s3://BUCKET/PREFIX, from which any moment can be restored
+    #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location)]
+    pub archive: Option<String>,
     /// Ask every client for a password, as a real cluster does; the first is in DIR/secrets/password
     #[arg(long)]
     pub authentication: bool,
@@ -62,7 +67,7 @@ pub struct Options {
     pub tls: bool,
 }
 
-fn parse_size(text: &str) -> Result<ByteSize, String> {
+pub fn parse_size(text: &str) -> Result<ByteSize, String> {
     text.parse().map_err(|error: model::SqlError| error.message.clone())
 }
 
@@ -115,6 +120,10 @@ pub async fn up(options: &Options) -> Result<Status> {
             machine::check_ports(&cluster.config, *host).await?;
         }
     }
+    // An archive that is out of reach must not keep the hosts of an existing cluster down.
+    if let Some(location) = options.archive.as_ref().filter(|_| is_new) {
+        Archive::open(location)?.check_claim(cluster.config.cluster_id).await?;
+    }
     if let Some(shortage) = machine::memory_shortage(&cluster.config, cluster.hosts.iter().map(|(host, _)| *host)) {
         eprintln!("warning: {shortage}");
     }
@@ -138,6 +147,9 @@ pub async fn up(options: &Options) -> Result<Status> {
     }
     // So that a host that is killed while this process lives does not linger as a zombie.
     started.into_values().for_each(|mut host| drop(std::thread::spawn(move || host.wait())));
+    if let (Some(location), Ok(_)) = (&options.archive, &outcome) {
+        start_archiving(&dir, location, is_new).await.context("the cluster is up, but cannot use that archive")?;
+    }
     outcome
 }
 

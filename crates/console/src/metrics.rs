@@ -76,6 +76,17 @@ const SOURCES: &[MetricGroup] = &[
         from: "gp_configuration_history GROUP BY 1",
         metrics: &[("last_event_timestamp_seconds", "extract(epoch FROM max(time))", "The latest failover of a kind.")],
     },
+    MetricGroup {
+        labels: &[],
+        from: "gp_stat_archive",
+        metrics: &[
+            ("archive_lag_seconds", "lag_seconds", "The age of the oldest commit that is not in the archive."),
+            ("archive_lag_commits", "commits_behind", "The commits that are not in the archive."),
+            ("archive_timestamp_seconds", "extract(epoch FROM archived_until)", "The latest moment that it has."),
+            ("archive_gaps_total", "gaps", "How often it has had to leave out some moments."),
+            ("archive_failing", "is_failing::int", "Whether the last attempt to write to it failed."),
+        ],
+    },
 ];
 
 const DURATION: &str = "ledgerline_queries_duration_seconds";

@@ -18,6 +18,7 @@ use model::{CoordinatorId, Epoch, HostId, Result, SegmentId, Slot, SqlError, cod
 use protocol::{ClusterLayout, ClusterState, Command, Member, Place, TimeoutScale, Watermark};
 use tokio::time::{Instant, timeout};
 
+use crate::archiving::ArchiveStatus;
 use crate::listening::{Listening, await_answer};
 use crate::raft::ReplicatedLog;
 use crate::roster_file::ROSTER_FILE;
@@ -92,6 +93,9 @@ pub struct ClusterStatus {
     pub roster: Roster,
     pub version: FormatVersion,
     pub draining: Option<HostId>,
+    pub archive: Option<ArchiveStatus>,
+    /// The archive from which a restore has begun and not finished.
+    pub restoring_from: Option<String>,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
     /// The processes that answer, but do not do their work.
@@ -311,6 +315,8 @@ impl Leader {
             roster,
             version: state.version(),
             draining: state.draining(),
+            archive: ArchiveStatus::of(state),
+            restoring_from: state.restore().map(|restore| restore.source.location.clone()),
             error,
             failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),

@@ -7,13 +7,20 @@ use std::time::{Duration, SystemTime};
 use imbl::Vector;
 use model::call::Address;
 use model::catalog::CatalogChange;
-use model::config::ConfigDigest;
+use model::config::{ArchiveSettings, ConfigDigest};
 use model::{
-    CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term, TxnId,
+    ByteSize, CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId,
+    Term, TxnId,
 };
-use protocol::{ClusterLayout, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
+use protocol::{
+    Archived, ClusterLayout, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, Watermark, WitnessUpdate,
+};
 use roaring::RoaringBitmap;
 
+use crate::archive_calls::{
+    AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive,
+};
+use crate::archiving::ArchiveStatus;
 use crate::checkups::{CheckUp, Vitals};
 use crate::cluster_status::Assignment;
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
@@ -77,6 +84,32 @@ model::formats! {
         #[advisory(V3)] 8 => failing_coordinators: Vec<CoordinatorId>,
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
+        #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
+        #[advisory(V4)] 46 => restoring_from: Option<String>,
+    }
+
+    struct ArchiveStatus {
+        0 => settings: ArchiveSettings,
+        1 => last: Option<Archived>,
+        2 => lag: Duration,
+        3 => commits_behind: u64,
+        4 => error: Option<String>,
+    }
+
+    #[since(V4)] call SetArchive { 0 => location: Option<String>, 1 => keep_days: Option<u32>, 2 => hold_back: Option<ByteSize> }
+    #[since(V4)] call StopArchive {}
+    #[since(V4)] call Backup { 0 => is_full: bool }
+    #[since(V4)] call PruneArchive { 0 => keep_from: Option<SystemTime> }
+    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64 }
+    #[since(V4)] call CancelRestore {}
+
+    struct RestoreReport {
+        0 => source: RestoreSource,
+        1 => is_finished: bool,
+        2 => pass: u16,
+        3 => passes: u16,
+        4 => bytes_done: u64,
+        5 => bytes: u64,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }

@@ -20,12 +20,14 @@ use tokio::sync::{broadcast, mpsc, oneshot, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
+use crate::archiving::Archiver;
 use crate::checkups::Checkups;
 use crate::clients::Clients;
 use crate::handover::Handovers;
 use crate::heartbeats::HeartbeatDriver;
 use crate::locks::LockManager;
 use crate::raft::{Applied, Attestation, ReplicatedLog, Room, Verdict};
+use crate::restoring::RestorePlan;
 use crate::routes::RoutesInUse;
 use crate::snapshot::{Pins, StandbyPins};
 use crate::transaction::OpenSet;
@@ -66,6 +68,9 @@ pub struct Leader {
     pub(crate) modified_tables: broadcast::Sender<ObjectId>,
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
+    pub(crate) archiver: Archiver,
+    /// Held during each step of a restore.
+    pub(crate) restore_plan: tokio::sync::Mutex<Option<RestorePlan>>,
     /// Follows the state's epoch, for those who need not wake at every commit.
     pub(crate) epoch: watch::Sender<Epoch>,
     confirmations: mpsc::UnboundedSender<oneshot::Sender<()>>,
@@ -121,6 +126,8 @@ impl Leader {
             written_storages: Mutex::default(),
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
+            archiver: Archiver::default(),
+            restore_plan: tokio::sync::Mutex::default(),
             epoch,
             confirmations,
             has_majority: watch::Sender::new(true),
@@ -150,6 +157,7 @@ impl Leader {
             never = self.hand_over_if_cut_off() => match never {},
             never = self.hand_over_if_degraded(handovers) => match never {},
             never = self.drain_coordinators() => match never {},
+            never = self.keep_archive() => match never {},
             () = self.compact_untidy_tables() => {}
             () = self.rewrite_outdated_files() => {}
         }
@@ -186,8 +194,13 @@ impl Leader {
 
     /// A number that the cluster has never used and never will again.
     pub fn fresh_id(&self) -> u64 {
-        let count = self.ids_given.fetch_add(1, Ordering::Relaxed);
-        assert!(count < 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
+        self.fresh_ids(1)
+    }
+
+    /// The first of so many consecutive fresh ids.
+    pub(crate) fn fresh_ids(&self, wanted: u64) -> u64 {
+        let count = self.ids_given.fetch_add(wanted, Ordering::Relaxed);
+        assert!(count + wanted <= 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
         self.term.0 << ID_COUNTER_BITS | count
     }
 
@@ -219,6 +232,11 @@ impl Leader {
     pub(crate) async fn decree(&self, command: Command) -> model::Result<()> {
         self.require_current_log().await?;
         tracing::info!("proposing {command:?}");
+        self.append(command).await
+    }
+
+    /// Like [`Leader::decree`], for a routine command of a leader that knows its log to be current.
+    pub(crate) async fn append(&self, command: Command) -> model::Result<()> {
         match self.log.propose(self.term, vec![command]).await.as_deref() {
             Some([Ok(_)]) => Ok(()),
             _ => Err(SqlError::interrupted("the cluster changed meanwhile")),

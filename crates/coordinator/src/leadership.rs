@@ -71,6 +71,7 @@ impl Coordinator {
         let log = SetOnce::new();
         let coordinator =
             Arc::new(Coordinator { peers: peers.clone(), leadership, handovers, clients, checkups, log, failure });
+        crate::archive_calls::serve(&peers.network, &coordinator);
         checkups::serve(&peers, &coordinator);
         cluster_status::serve(&peers.network, &coordinator);
         drain::serve(&peers.network, &coordinator);

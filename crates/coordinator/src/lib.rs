@@ -17,6 +17,7 @@
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
+//! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
 //!
@@ -27,6 +28,8 @@
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
+mod archive_calls;
+mod archiving;
 mod checkups;
 mod clients;
 mod cluster_status;
@@ -43,6 +46,7 @@ mod listening;
 mod local_log;
 mod locks;
 mod raft;
+mod restoring;
 mod result_port;
 mod roster_file;
 mod routes;
@@ -53,6 +57,8 @@ mod version;
 mod vouching;
 mod witness_file;
 
+pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive};
+pub use archiving::ArchiveStatus;
 pub use clients::ClientLease;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,

@@ -5,7 +5,7 @@
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeSet, VecDeque};
 use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -16,11 +16,8 @@ use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
-use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{
-    GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
-};
+use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryError};
 use parking_lot::Mutex;
 use plan::FileVersion;
 use tokio::runtime::Handle;
@@ -31,11 +28,7 @@ use crate::folder::{Listed, MAX_FILES, changed, glob_of, is_hidden, too_many_fil
 pub(crate) const PART_BYTES: usize = 8 << 20;
 /// The longest mark that a claim may hold.
 pub(crate) const MARK_BYTES: u64 = 64;
-const RETRY_FOR: Duration = Duration::from_secs(20);
 const REQUESTS_AT_ONCE: usize = 16;
-
-/// A client keeps its connections and its credentials.
-static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
 
 /// A key in a bucket: an object's, or the start of several.
 #[derive(Clone)]
@@ -63,7 +56,7 @@ impl Key {
         let path = Path::parse(key).map_err(|error| {
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid key in bucket \"{bucket}\": {error}"))
         })?;
-        let store = memory::charge_to_process(|| client(bucket))?;
+        let store = memory::charge_to_process(|| buckets::client(bucket)).map_err(|error| failure(bucket, error))?;
         Ok(Self { store, bucket: bucket.to_owned(), path })
     }
 
@@ -180,19 +173,6 @@ impl Key {
         let paths = self.store.list(Some(&self.path)).map_ok(|object| object.location).boxed();
         self.wait(self.store.delete_stream(paths).map_ok(drop).try_collect())
     }
-}
-
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
-fn client(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
-    let mut clients = CLIENTS.lock();
-    if !clients.contains_key(bucket) {
-        // It fails only if there is one already.
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).build();
-        clients.insert(bucket.to_owned(), Arc::new(store.map_err(|error| failure(bucket, error))?));
-    }
-    Ok(clients[bucket].clone())
 }
 
 fn failure(name: &str, error: object_store::Error) -> SqlError {

@@ -13,8 +13,10 @@ use interconnect::CallError;
 use model::call::Address;
 use model::catalog::{Catalog, Position, Role, Run, Table};
 use model::config::ClusterConfig;
-use model::{CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId};
-use protocol::{ClusterLayout, LayoutChange, Place, TxnStatus};
+use model::{
+    CommitNumber, CoordinatorId, HostId, QueryId, Result, Retry, SegmentId, SqlError, SqlState, StorageId, Term, TxnId,
+};
+use protocol::{ArchiveState, ClusterLayout, LayoutChange, Place, TxnStatus};
 use tokio::time::{Instant, sleep, timeout};
 
 use crate::lease_table::LeaseId;
@@ -377,6 +379,11 @@ impl LeaderHandle {
 
     pub async fn roster(&self) -> Result<Roster> {
         Ok(self.ask(|link| GetRoster { link: link.id }).await?.0)
+    }
+
+    /// The archive's state and the latest commit, as this coordinator has applied them.
+    pub fn archive(&self) -> Option<(ArchiveState, CommitNumber)> {
+        self.log.read(|state| Some((state.archive()?.clone(), state.commit())))
     }
 
     pub fn history(&self) -> History {

@@ -34,6 +34,7 @@ use std::path::{Path, PathBuf};
 
 use serde::{Deserialize, Serialize};
 
+pub use crate::archive_settings::ArchiveSettings;
 use crate::call::Address;
 use crate::{ByteSize, ClusterId, CoordinatorId, HostId, Result, Slot, SqlError, SqlState};
 
@@ -74,6 +75,13 @@ pub struct ClusterConfig {
     /// The buckets, in S3 or its like, that statements may read and write.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub buckets: Vec<String>,
+    /// These three are the [`ArchiveSettings`] of a cluster that has had no archive yet.
+    #[serde(default)]
+    pub archive: Option<String>,
+    #[serde(default)]
+    pub archive_keep_days: Option<u32>,
+    #[serde(default)]
+    pub archive_hold_back: Option<ByteSize>,
     /// See [`ClusterConfig::requires_authentication`].
     #[serde(default)]
     pub authentication: Option<bool>,
@@ -141,6 +149,9 @@ impl ClusterConfig {
             scrub_rate: None,
             load_folder: None,
             buckets: Vec::new(),
+            archive: None,
+            archive_keep_days: None,
+            archive_hold_back: None,
             authentication: None,
             client_tls: None,
             internal_tls: None,
@@ -243,6 +254,7 @@ impl ClusterConfig {
                 .hint("Remove `authentication = false`. `ledgerline secrets` makes the first password."));
         }
         self.validate_load_folders()?;
+        self.validate_archive()?;
         self.validate_coordinators()
     }
 

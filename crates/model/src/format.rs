@@ -7,6 +7,7 @@ use num_bigint::BigInt;
 use arrow::array::{Array, StringArray};
 use roaring::RoaringBitmap;
 
+use crate::archive_settings::ArchiveSettings;
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
 use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
@@ -25,6 +26,7 @@ use crate::{
 
 crate::formats! {
     newtype ByteSize(u64)
+    struct ArchiveSettings { 0 => location: String, 1 => keep_days: u32, 2 => hold_back: ByteSize }
     newtype ConfigDigest(u64)
     newtype Generations([u32; COORDINATORS])
     newtype SqlState([u8; 5])

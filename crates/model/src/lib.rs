@@ -1,5 +1,6 @@
 //! The vocabulary that every other crate shares. Nothing here touches a socket or a clock.
 
+mod archive_settings;
 pub mod batch;
 pub mod bits;
 mod byte_size;

@@ -1,14 +1,16 @@
 //! The formats of the commands and the state in the Raft log, and of the commit protocol's messages.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use imbl::{OrdSet, Vector};
 use model::catalog::{Catalog, CatalogChange, Table};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
+use model::config::ArchiveSettings;
 use model::version::FormatVersion;
 use model::{
-    CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId,
+    ClusterId, CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term,
+    TxnId,
 };
 use roaring::RoaringBitmap;
 
@@ -19,7 +21,9 @@ use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, Ope
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
+use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
+use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
 use crate::takeover::{TenureHistory, WorkPosition, WriteSetDigest};
 use crate::{
     ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
@@ -169,6 +173,61 @@ model::formats! {
         7 => Drain(0 => host: HostId),
         8 => Undrain(0 => host: HostId),
         9 => RaiseVersion(0 => version: FormatVersion),
+        #[since(V4)] 45 => Archive(0 => change: ArchiveChange),
+        #[since(V4)] 46 => Restore(0 => change: RestoreChange),
+    }
+
+    struct ArchiveState {
+        0 => settings: ArchiveSettings,
+        1 => is_stopped: bool,
+        2 => last: Option<Archived>,
+        3 => behind_since: Option<SystemTime>,
+        4 => error: Option<String>,
+        5 => hold: Option<Hold>,
+    }
+
+    struct Archived { 0 => record: u64, 1 => through: CommitNumber, 2 => until: SystemTime, 3 => gaps: u64 }
+    struct Hold { 0 => after: CommitNumber, 1 => commits: Vector<DatedCommit>, 2 => bytes: usize }
+    struct DatedCommit { 0 => number: CommitNumber, 1 => at: SystemTime, 2 => catalog: Vec<CatalogChange> }
+
+    enum ArchiveChange {
+        0 => Configure { 0 => settings: ArchiveSettings, 1 => at: SystemTime },
+        1 => Stop,
+        2 => Hold,
+        3 => Release,
+        4 => Advance { 0 => location: String, 1 => to: Archived },
+        5 => Fail(0 => error: String),
+    }
+
+    struct RestoreSource {
+        0 => location: String,
+        1 => cluster: ClusterId,
+        2 => at: Option<SystemTime>,
+        3 => moment: SystemTime,
+        4 => base: u64,
+        5 => record: u64,
+        6 => commit: CommitNumber,
+    }
+
+    struct Restore {
+        0 => source: RestoreSource,
+        1 => first_id: u64,
+        2 => id_count: u64,
+        3 => segments: u16,
+        4 => progress: RestoreProgress,
+        5 => announced: Option<(TxnId, RestoreStep)>,
+        6 => catalog: Vec<Arc<[u8]>>,
+    }
+
+    struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32> }
+    enum RestoreStep { 0 => Advance(0 => progress: RestoreProgress), 1 => Finish { 0 => run: u64 } }
+    struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64, 2 => txn: TxnId }
+
+    enum RestoreChange {
+        0 => Begin { 0 => source: RestoreSource, 1 => first_id: u64, 2 => id_count: u64 },
+        1 => CatalogPart { 0 => index: usize, 1 => bytes: Arc<[u8]> },
+        2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep },
+        3 => Cancel,
     }
 
     custom CommitRecord {}
@@ -205,6 +264,9 @@ model::formats! {
         10 => sweep: u64,
         11 => version: FormatVersion,
         12 => draining: Option<HostId>,
+        #[since(V4)] 45 => archive: Option<ArchiveState>,
+        #[since(V4)] 46 => restore: Option<Arc<Restore>>,
+        #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
     }
 }
 

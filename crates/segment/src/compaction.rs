@@ -64,15 +64,15 @@ pub async fn bundle_if_crowded(server: &Arc<Server>, broker: Arc<Broker>, stamp:
 }
 
 /// Writes rows to new files of one storage.
-struct Rewrite<'a> {
-    tables: &'a SegmentTables,
-    storage: StorageId,
-    columns: Vec<(ColumnNumber, Type)>,
+pub struct Rewrite<'a> {
+    pub tables: &'a SegmentTables,
+    pub storage: StorageId,
+    pub columns: Vec<(ColumnNumber, Type)>,
     /// The columns by which the rows are sorted, if they are.
-    key: &'a [ColumnNumber],
-    options: WriteOptions,
-    memory: Account,
-    cancelled: CancellationToken,
+    pub key: &'a [ColumnNumber],
+    pub options: WriteOptions,
+    pub memory: Account,
+    pub cancelled: CancellationToken,
 }
 
 impl Rewrite<'_> {
@@ -105,7 +105,7 @@ impl Rewrite<'_> {
         })
     }
 
-    fn write(&self, mut next_batch: impl FnMut() -> Result<Option<Batch>>) -> Result<()> {
+    pub fn write(&self, mut next_batch: impl FnMut() -> Result<Option<Batch>>) -> Result<()> {
         let mut open = None;
         while let Some(batch) = next_batch()? {
             self.check()?;

@@ -10,6 +10,7 @@
 //! | `statements` | runs jobs, and describes tables |
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, bloated and unsorted files |
+//! | `archiving`, `restoring` | sends files to the archive, and takes them from one |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
 //! | `probes`, `unreached`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
@@ -17,6 +18,7 @@
 //! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
 
+mod archiving;
 mod blocked;
 mod compaction;
 mod fetch;
@@ -29,6 +31,7 @@ mod next_format;
 mod orphans;
 mod peers;
 mod probes;
+mod restoring;
 mod server;
 mod statements;
 mod stripes;
@@ -118,6 +121,14 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
+    answer(&network, &server, archiving::archive_files);
+    answer(&network, &server, archiving::measure_held_back);
+    answer(&network, &server, archiving::prune_files);
+    let lender = broker.clone();
+    let listings = restoring::ListingCache::default();
+    answer(&network, &server, move |server, call| {
+        restoring::restore_files(server, lender.clone(), listings.clone(), call)
+    });
 
     let address = config.slot_address(host, slot);
     let listening = network.listen(&address).await;

@@ -7,7 +7,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use leader::{Changes, LeaderHandle, Locator};
-use model::catalog::{Catalog, CatalogChange, TEMP_SCHEMA_PREFIX};
+use model::catalog::{CatalogChange, TEMP_SCHEMA_PREFIX};
 use model::{LockMode, Result};
 
 const LOOK_FOR_ORPHANS_EVERY: Duration = Duration::from_millis(500);
@@ -33,7 +33,7 @@ pub(crate) async fn drop_orphans(locator: Arc<Locator>) {
 pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) -> bool) -> Result<()> {
     let mut contended = None;
     loop {
-        let changes = drops(leader.snapshot().await?.catalog(), &chosen);
+        let changes = leader.snapshot().await?.catalog().schema_removal(&chosen);
         if changes.is_empty() {
             return Ok(());
         }
@@ -52,18 +52,10 @@ pub(crate) async fn drop_schemas(leader: &LeaderHandle, chosen: impl Fn(&str) ->
                 break;
             }
         }
-        if contended.is_none() && changes == drops(leader.snapshot().await?.catalog(), &chosen) {
+        if contended.is_none() && changes == leader.snapshot().await?.catalog().schema_removal(&chosen) {
             return transaction.commit(Changes { catalog: changes, ..Changes::default() }).await;
         }
     }
-}
-
-fn drops(catalog: &Catalog, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
-    let relations = catalog.relations().filter(|relation| chosen(&relation.name().schema));
-    let mut changes = catalog.removal(relations.map(|relation| relation.id())).changes;
-    let schemas = catalog.schemas().filter(|(name, _)| chosen(name));
-    changes.extend(schemas.map(|(name, _)| CatalogChange::DropSchema { name: name.to_owned() }));
-    changes
 }
 
 pub(crate) fn schema_name(pid: i32) -> String {

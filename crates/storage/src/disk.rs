@@ -163,7 +163,7 @@ fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
     Ok(())
 }
 
-fn free_bytes(folder: &Path) -> io::Result<u64> {
+pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
     let space = watched(DiskWork::Read, || Ok(nix::sys::statvfs::statvfs(folder)?))?;
     Ok(space.blocks_available() * space.fragment_size())
 }

@@ -184,6 +184,10 @@ impl Files {
         &self.disk
     }
 
+    pub(crate) fn free_bytes(&self) -> io::Result<u64> {
+        disk::free_bytes(&self.dir)
+    }
+
     pub(crate) fn doubts(&self) -> u64 {
         self.doubts.load(Ordering::SeqCst)
     }

@@ -47,6 +47,16 @@ impl Footprint {
         self.deletes += writes.deleted.len() + writes.replaced.len() + writes.patched.len();
     }
 
+    pub fn add(&mut self, files: usize, deletes: usize) {
+        self.files += files;
+        self.deletes += deletes;
+    }
+
+    /// How much it may grow before any statement is refused.
+    pub fn spare_bytes(&self, limit_bytes: usize) -> usize {
+        (limit_bytes - limit_bytes / RESERVE_DIVISOR).saturating_sub(self.bytes())
+    }
+
     pub fn bytes(&self) -> usize {
         self.tables * TABLE_BYTES + self.files * FILE_BYTES + self.deletes * DELETE_BYTES
     }

@@ -13,6 +13,7 @@ use protocol::WorkPosition;
 use roaring::RoaringBitmap;
 
 use crate::conflicts::Move;
+use crate::history::{FileChange, FileEvent, HeldBack};
 use crate::log::{Identity, Record};
 use crate::manifest::{Entry, Settled};
 use crate::permutation::Permutation;
@@ -77,6 +78,17 @@ model::formats! {
         4 => inline: Option<Bytes>,
         #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
     }
+
+    struct FileChange {
+        0 => storage: StorageId,
+        1 => file: FileId,
+        2 => position: u32,
+        3 => commit: CommitNumber,
+        4 => event: FileEvent,
+    }
+
+    enum FileEvent { 0 => Added(0 => file: Arc<FileRecord>), 1 => RowsDeleted(0 => rows: Arc<RowSet>), 2 => Removed }
+    struct HeldBack { 0 => disk_bytes: u64, 1 => is_in_the_way: bool }
 
     struct Successor { 0 => file: FileId, 1 => changed: Arc<RowSet> }
 

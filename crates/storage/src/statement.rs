@@ -146,6 +146,14 @@ impl Statement {
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
     }
 
+    /// Adds a file of [`FileBuilder::finish_copy`] to the statement's writes, without the rows in `deleted`.
+    pub fn add_copy(&self, storage: StorageId, file: Arc<FileRecord>, deleted: Arc<RowSet>) {
+        let mut writes = self.writes.lock();
+        let table = writes.entry(storage).or_default();
+        table.deleted.extend((deleted.count() > 0).then_some((file.id, deleted)));
+        table.added.push(file);
+    }
+
     /// Deletes rows, by their file's position in [`Statement::files`].
     pub fn delete(&self, storage: StorageId, rows: BTreeMap<u32, RoaringBitmap>) -> Result<()> {
         let Listing { ids, files } = self.listing(storage)?;
@@ -267,7 +275,8 @@ impl Statement {
         })
     }
 
-    fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
+    /// Returns a file with none of its rows deleted.
+    pub fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
         VisibleFile {
             summary: file.summary.clone(),
             bytes: self.store.files().reader(file),
@@ -371,10 +380,18 @@ impl FileBuilder {
         Ok(record)
     }
 
-    fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+    fn publish(self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+        let statement = self.statement.clone();
+        let storage = self.storage;
+        let record = self.finish_copy(Arc::new(summary), base)?;
+        statement.writes.lock().entry(storage).or_default().added.push(record.clone());
+        Ok(record)
+    }
+
+    /// Completes the file without adding it to any table. Unless it is added later, it goes when the transaction ends.
+    pub fn finish_copy(mut self, summary: Arc<FileSummary>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         summary.place(self.statement.store.pages());
-        let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
@@ -386,9 +403,7 @@ impl FileBuilder {
             draft.publish(id)?;
             record
         };
-        let record = Arc::new(record);
-        self.statement.writes.lock().entry(self.storage).or_default().added.push(record.clone());
-        Ok(record)
+        Ok(Arc::new(record))
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

@@ -192,7 +192,7 @@ impl Store {
         Ok(crate::disk::check_room_to_adopt(&self.log_path, log_bytes)?)
     }
 
-    pub(crate) fn pages(&self) -> &Arc<PageFile> {
+    pub fn pages(&self) -> &Arc<PageFile> {
         &self.pages
     }
 
@@ -441,6 +441,12 @@ impl Store {
             return Err(SqlError::interrupted("the statement's snapshot has been reclaimed"));
         }
         Ok(manifest.listing(storage, snapshot, &self.files))
+    }
+
+    /// Runs `action` under the store's lock. It is also given how much more memory the manifest may take.
+    pub(crate) fn with_manifest<T>(&self, action: impl FnOnce(&Manifest, usize) -> T) -> T {
+        let state = self.state.lock();
+        action(&state.logged.manifest, state.footprint.spare_bytes(state.footprint_limit_bytes))
     }
 
     pub(crate) fn next_file_number(&self) -> u32 {

@@ -38,7 +38,7 @@ impl fmt::Display for FileId {
 }
 
 impl FileId {
-    pub(crate) fn from_name(name: &str) -> Option<FileId> {
+    pub fn from_name(name: &str) -> Option<FileId> {
         let parts: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
         let [tenure, number, term, sequence] = parts[..] else { return None };
         let txn = TxnId { term: Term(term), sequence };

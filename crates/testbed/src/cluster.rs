@@ -19,6 +19,8 @@ const LOG_LINES_SHOWN: usize = 12;
 const JANITOR: &str = r#"read _; for dir in "$1"/*; do "$0" down --dir "$dir"; done; rm -rf "$1""#;
 
 pub struct Cluster {
+    /// Variables for every command, and so for the processes that `up` starts.
+    pub environment: Vec<(&'static str, String)>,
     program: PathBuf,
     scratch: PathBuf,
     /// What `up` makes, but for the cluster's id.
@@ -50,7 +52,14 @@ impl Cluster {
         let mut janitor = Command::new("sh");
         janitor.args(["-c", JANITOR, program]).arg(&scratch).process_group(0);
         let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("sh");
-        Cluster { program: program.into(), scratch, config: config(ports.first), janitor, _ports: ports }
+        Cluster {
+            environment: Vec::new(),
+            program: program.into(),
+            scratch,
+            config: config(ports.first),
+            janitor,
+            _ports: ports,
+        }
     }
 
     pub fn config(&self) -> &ClusterConfig {
@@ -85,7 +94,7 @@ impl Cluster {
     /// The program with these arguments, and `--dir`.
     pub fn command(&self, dir: &Path, arguments: &[&str]) -> tokio::process::Command {
         let mut command = tokio::process::Command::new(&self.program);
-        command.args(arguments).arg("--dir").arg(dir).kill_on_drop(true);
+        command.args(arguments).arg("--dir").arg(dir).envs(self.environment.clone()).kill_on_drop(true);
         command
     }
 

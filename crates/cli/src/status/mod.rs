@@ -3,6 +3,7 @@
 //! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
 //! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`LiveStatus`].
 
+mod archive;
 mod table;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +22,7 @@ use protocol::ClusterLayout;
 use segment_api::{Backfill, ProcessHealth};
 use serde::{Serialize, Serializer};
 
+use self::archive::ArchiveReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
@@ -65,6 +67,11 @@ pub struct Status {
     /// The hosts on which some statement's work on the load folder hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hung_load_folders: Vec<String>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    archive: Option<ArchiveReport>,
+    /// The archive from which a restore has begun and not finished.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restoring_from: Option<String>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
@@ -205,6 +212,8 @@ impl Status {
                 && processes.iter().all(|process| process.state == State::Up),
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
+            archive: cluster_status.as_ref().and_then(|it| Some(ArchiveReport::new(it.archive.as_ref()?, config))),
+            restoring_from: cluster_status.as_ref().and_then(|it| it.restoring_from.clone()),
             version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
             draining: cluster_status
                 .as_ref()

@@ -1,5 +1,6 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
+mod archive;
 mod backfill;
 mod catalog_limits;
 mod checkpoints;

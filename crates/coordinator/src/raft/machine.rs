@@ -51,10 +51,16 @@ impl Applied {
                 self.history.note_membership(*at, segment, &before, self.state.membership(segment));
                 outcome
             }
-            Command::Commit(ref record) if !record.catalog.is_empty() => {
-                let before = self.state.catalog().clone();
+            Command::Commit(ref record) => {
+                let last_commit = self.state.commit();
+                let before = (!record.catalog.is_empty()).then(|| self.state.catalog().clone());
                 let outcome = self.state.apply(self.term, command);
-                self.dropped_access.note(self.state.commit(), &before, &record.catalog, self.state.catalog());
+                if let Some(before) = before {
+                    self.dropped_access.note(self.state.commit(), &before, &record.catalog, self.state.catalog());
+                }
+                if self.state.commit() > last_commit {
+                    self.state.date_commit(*at, &record.catalog);
+                }
                 outcome
             }
             _ => self.state.apply(self.term, command),

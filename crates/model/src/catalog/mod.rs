@@ -19,6 +19,7 @@ mod own_columns;
 mod partitions;
 mod premises;
 mod removal;
+mod restored;
 mod roles;
 mod routines;
 mod sequences;

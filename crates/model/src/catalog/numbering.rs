@@ -66,6 +66,14 @@ impl Numbering {
         })
     }
 
+    /// Counts on from the ids of a catalog that is about to replace the present one.
+    pub fn skip_past(&self, present: &Catalog, restored: &Catalog) {
+        self.count(present, |given| {
+            given.object = given.object.max(restored.newest.object);
+            given.role = given.role.max(restored.newest.role);
+        });
+    }
+
     fn count<T>(&self, catalog: &Catalog, step: impl FnOnce(&mut Newest) -> T) -> T {
         // The memory guard may unwind a step, which leaves the count as sound as it was.
         step(self.0.lock().unwrap_or_else(PoisonError::into_inner).get_or_insert(catalog.newest))

@@ -327,7 +327,7 @@ impl FailureDetector {
             return None;
         }
         self.last_tidy = (now, state.commit());
-        let horizon = oldest_snapshot.map_or(state.commit(), |oldest| oldest.min(state.commit()));
+        let horizon = state.held_horizon(oldest_snapshot.map_or(state.commit(), |oldest| oldest.min(state.commit())));
         let mut is_useful = horizon > state.horizon();
         let mut except = RoaringBitmap::new();
         for segment in state.layout().segment_ids() {

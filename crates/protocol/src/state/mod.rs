@@ -6,7 +6,9 @@
 //! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
 //! processes that were the segment's members when it was applied.
 
+mod archiving;
 pub(crate) mod layout_changes;
+mod restoring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,7 +19,9 @@ use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
+pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use self::layout_changes::LayoutChange;
+pub use self::restoring::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -70,6 +74,8 @@ pub enum Command {
     /// Lets the forms of this version be written.
     RaiseVersion(FormatVersion),
     ChangeLayout(LayoutChange),
+    Archive(ArchiveChange),
+    Restore(RestoreChange),
 }
 
 /// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
@@ -122,6 +128,9 @@ pub struct ClusterState {
     pub(crate) sweep: u64,
     pub(crate) version: FormatVersion,
     pub(crate) draining: Option<HostId>,
+    pub(crate) archive: Option<ArchiveState>,
+    pub(crate) restore: Option<Arc<Restore>>,
+    pub(crate) finished_restore: Option<Arc<FinishedRestore>>,
 }
 
 impl ClusterState {
@@ -248,7 +257,7 @@ impl ClusterState {
             let dropped = self.dropped.iter().map(|(_, storage)| *storage);
             LiveStorages {
                 sweep: self.sweep,
-                storages: storages_of(&self.catalog).into_iter().chain(dropped).collect(),
+                storages: storages_of(&self.catalog).into_iter().chain(dropped).chain(self.staged_storages()).collect(),
             }
         });
         Heartbeat {
@@ -315,6 +324,8 @@ impl ClusterState {
             Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
             Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
             Command::ChangeLayout(ref change) => self.change_layout(change).map_err(Rejection::Failed)?,
+            Command::Archive(ref change) => self.change_archive(change),
+            Command::Restore(ref change) => self.change_restore(change)?,
             Command::BeginTerm { term: begun, nonce } => {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
@@ -338,6 +349,7 @@ impl ClusterState {
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
         let (catalog, dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+        let catalog = self.take_restore_step(record).map_err(Rejection::Failed)?.unwrap_or(catalog);
 
         let commit = self.commit.next();
         self.commit = commit;
@@ -440,7 +452,7 @@ impl ClusterState {
     }
 
     fn tidy(&mut self, horizon: CommitNumber, settled: CommitNumber, except: &RoaringBitmap) {
-        self.horizon = self.horizon.max(horizon.min(self.commit));
+        self.horizon = self.horizon.max(self.held_horizon(horizon.min(self.commit)));
         while self.dropped.front().is_some_and(|(commit, _)| *commit <= self.horizon) {
             self.dropped.pop_front();
             self.sweep += 1;

@@ -2,12 +2,13 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::time::SystemTime;
 
 use leader::{Change, Event};
 use model::config::COORDINATORS;
-use model::{HostId, Result};
+use model::{CommitNumber, HostId, Result};
 use monitor::{Process, ProcessKind};
-use protocol::ClusterLayout;
+use protocol::{ArchiveState, ClusterLayout};
 use system::{Module, NULL, relation};
 
 use super::{Live, Watcher, timestamp, two_places};
@@ -64,11 +65,23 @@ pub(crate) const CLUSTER: Module<Live> = Module {
             hostname: Text = live.watcher.layout().host(event.change.host(&live.watcher.layout())).name.clone(),
             event: Text = event.change.kind(),
         }),
+        relation!(pg_catalog.gp_stat_archive(12245), |live| for (archive, latest) in live.watcher.archive() => {
+            lag_seconds: Float8 = two_places(archive.lag(SystemTime::now()).as_secs_f64()),
+            commits_behind: Int8 = archive.commits_behind(*latest),
+            archived_until: TimestampTz = archive.last.map(|last| timestamp(last.until)),
+            gaps: Int8 = archive.last.map_or(0, |last| last.gaps),
+            is_failing: Bool = archive.error.is_some(),
+        }),
     ],
     functions: &[],
 };
 
 impl Watcher {
+    /// The archive, if there is one, with the cluster's latest commit.
+    fn archive(&self) -> Vec<(ArchiveState, CommitNumber)> {
+        Vec::from_iter(self.view.leader.archive())
+    }
+
     fn layout(&self) -> Arc<ClusterLayout> {
         self.view.leader.layout()
     }

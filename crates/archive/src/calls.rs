@@ -1,0 +1,90 @@
+//! What the leader asks of the primaries. Each call may be repeated.
+
+use std::sync::Arc;
+
+use model::call::{Call, TrafficClass};
+use model::catalog::Table;
+use model::{CommitNumber, SegmentId, SegmentStamp, StorageId};
+use protocol::{OpenTransactions, RestoreSource};
+use storage::HeldBack;
+
+use crate::ManifestRef;
+
+/// Writes a segment's share of a record, up to the stamp's snapshot.
+pub struct ArchiveFiles {
+    pub location: String,
+    pub record: u64,
+    /// Where the increment begins. `None` asks for a base.
+    pub after: Option<CommitNumber>,
+    pub stamp: SegmentStamp,
+}
+
+impl Call for ArchiveFiles {
+    type Reply = Vec<ManifestRef>;
+    const NAME: &'static str = "archive_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// Asks what it costs to keep the commits after `after`, which dropped these storages.
+pub struct MeasureHeldBack {
+    pub after: CommitNumber,
+    pub dropped: Vec<StorageId>,
+}
+
+impl Call for MeasureHeldBack {
+    type Reply = HeldBack;
+    const NAME: &'static str = "measure_held_back";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+/// Has a segment [prune its files](crate::Archive::prune_files).
+pub struct PruneFiles {
+    pub location: String,
+    pub segment: SegmentId,
+    pub base: Vec<ManifestRef>,
+    pub open: OpenTransactions,
+}
+
+impl Call for PruneFiles {
+    /// The size of what was deleted.
+    type Reply = u64;
+    const NAME: &'static str = "prune_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// Takes the next files of one of the archive's segments, as a statement of the stamp's transaction.
+pub struct RestoreFiles {
+    pub source: RestoreSource,
+    pub from: SegmentId,
+    pub manifests: Vec<ManifestRef>,
+    pub tables: Vec<Arc<RestoredTable>>,
+    /// How many of the files earlier steps have taken.
+    pub files_done: u32,
+    pub stamp: SegmentStamp,
+}
+
+pub struct RestoredTable {
+    /// The table as it will be, but without its partitions.
+    pub table: Table,
+    /// Each storage's id in the archive, and its new one.
+    pub storages: Vec<(StorageId, StorageId)>,
+}
+
+/// How far a segment has come with the files of one of the archive's.
+#[derive(Clone, Copy, Default)]
+pub struct FilesRestored {
+    pub wrote: bool,
+    pub files_done: u32,
+    pub files: u32,
+    pub bytes_done: u64,
+    pub bytes: u64,
+}
+
+impl Call for RestoreFiles {
+    type Reply = FilesRestored;
+    const NAME: &'static str = "restore_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}

@@ -1,0 +1,138 @@
+//! Copies a segment's column files to the archive, and reads them back.
+//!
+//! Invariant: a file is in the archive only if the bytes that were sent matched its checksum.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use model::{Result, SegmentId, SqlError};
+use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
+
+use crate::sealed::blocking;
+use crate::{Archive, ManifestRef};
+
+/// The least that S3 takes as a part.
+const PART_BYTES: u64 = 5 << 20;
+const UPLOADS_AT_ONCE: usize = 2;
+const READS_AT_ONCE: usize = 3;
+
+pub(crate) fn folder_of(segment: SegmentId) -> String {
+    format!("files/{segment}")
+}
+
+fn name_of(segment: SegmentId, file: FileId) -> String {
+    format!("{}/{file}", folder_of(segment))
+}
+
+fn parts_of(length: u64) -> impl Iterator<Item = std::ops::Range<u64>> {
+    (0..length).step_by(PART_BYTES as usize).map(move |start| start..length.min(start + PART_BYTES))
+}
+
+impl Archive {
+    /// Writes a segment's share of a record: the files of a range that the archive lacks, and then their manifests.
+    ///
+    /// If the horizon passes the range meanwhile, this still sends the files that are left before it fails. So a first
+    /// copy that takes longer than the cluster will hold a snapshot gets nearer with each attempt.
+    pub async fn put_range(&self, record: u64, store: &Arc<Store>, range: CommitRange) -> Result<Vec<ManifestRef>> {
+        let listed = store.clone();
+        let files: Arc<[ChangedFile]> = blocking(move || Ok(listed.changed_files(range).into())).await?;
+        let mut wanted = HashMap::new();
+        for (index, file) in files.iter().enumerate().filter(|(_, file)| file.is_new) {
+            let parts = file.record.parts().filter(|part| part.inline.is_none());
+            wanted.extend(parts.map(|part| (part.id, (index, part.clone()))));
+        }
+        let is_base = range.after.is_none();
+        if is_base {
+            let folder = folder_of(store.identity().segment);
+            let mut present = self.list(&folder);
+            while let Some((name, object)) = present.try_next().await? {
+                if let Some(id) = FileId::from_name(&name)
+                    && wanted.get(&id).is_some_and(|(_, file)| file.length == object.size)
+                {
+                    wanted.remove(&id);
+                }
+            }
+        }
+        let changed = &files;
+        let send = |(index, file): (usize, Arc<FileRecord>)| async move {
+            let name = name_of(store.identity().segment, file.id);
+            if !is_base && self.length_of(&name).await? == Some(file.length) {
+                return Ok(());
+            }
+            let sent = self.put_file(&name, store, file).await;
+            if store.has_reclaimed(&changed[index]) { Ok(()) } else { sent }
+        };
+        stream::iter(wanted.into_values())
+            .map(send)
+            .buffer_unordered(UPLOADS_AT_ONCE)
+            .boxed()
+            .try_collect::<()>()
+            .await?;
+        let manifests = self.put_manifests(record, store, range, files).await?;
+        if store.horizon() > range.start() {
+            return Err(SqlError::interrupted("the commits that were being archived have been reclaimed"));
+        }
+        Ok(manifests)
+    }
+
+    async fn put_file(&self, name: &str, store: &Arc<Store>, file: Arc<FileRecord>) -> Result<()> {
+        let mut upload = if file.length > PART_BYTES { Some(self.begin_upload(name).await?) } else { None };
+        let mut hasher = crc32fast::Hasher::new();
+        for part in parts_of(file.length) {
+            let store = store.clone();
+            let file = file.clone();
+            let bytes;
+            (bytes, hasher) = blocking(move || {
+                let mut bytes = vec![0; (part.end - part.start) as usize];
+                let is_read = store.files().read_at(file.id, part.start, &mut bytes).is_ok();
+                hasher.update(&bytes);
+                if !is_read || (part.end == file.length && hasher.clone().finalize() != file.checksum) {
+                    // This has the file fetched from the other copy, in time for a later attempt.
+                    store.files().verify(&file);
+                    let segment = store.identity().segment;
+                    return Err(SqlError::corrupted(format!("file {} of segment {segment} is damaged", file.id)));
+                }
+                Ok((Bytes::from(bytes), hasher))
+            })
+            .await?;
+            match &mut upload {
+                Some(upload) => upload.append(bytes).await?,
+                None => self.put(name, bytes).await?,
+            }
+        }
+        if let Some(upload) = upload { upload.complete().await } else { Ok(()) }
+    }
+
+    /// Reads a file in parts. If it is not the file that the record describes, an error comes in place of the last.
+    pub fn read_file<'a>(&'a self, segment: SegmentId, file: &'a FileRecord) -> BoxStream<'a, Result<Bytes>> {
+        if let Some(bytes) = &file.inline {
+            return stream::iter([Ok(bytes.clone())]).boxed();
+        }
+        let name = move || name_of(segment, file.id);
+        let read = move |part| async move {
+            let length = match self.get(&name(), Some(part)).await {
+                Ok(Some((bytes, length))) if length == file.length => return Ok(bytes),
+                Ok(Some((_, length))) => length,
+                Ok(None) => return Err(self.missing(&name())),
+                // A store refuses a range that begins beyond the end.
+                Err(error) => self.length_of(&name()).await?.filter(|length| *length != file.length).ok_or(error)?,
+            };
+            Err(self.damaged(&name(), &format!("has {length} bytes, and should have {}", file.length)))
+        };
+        let mut hasher = crc32fast::Hasher::new();
+        let mut parts_left = file.length.div_ceil(PART_BYTES);
+        let check = move |bytes: Result<Bytes>| {
+            let bytes = bytes?;
+            hasher.update(&bytes);
+            parts_left -= 1;
+            if parts_left == 0 && hasher.clone().finalize() != file.checksum {
+                return Err(self.damaged(&name(), "fails its checksum"));
+            }
+            Ok(bytes)
+        };
+        stream::iter(parts_of(file.length)).map(read).buffered(READS_AT_ONCE).map(check).boxed()
+    }
+}

@@ -1,0 +1,68 @@
+//! The formats of the archive's marker and records, and of the calls to the segments.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use model::catalog::Table;
+use model::version::FormatVersion;
+use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
+use protocol::{DatedCommit, OpenTransactions, RestoreSource};
+
+use crate::calls::{ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
+use crate::ownership::Marker;
+use crate::{Base, Increment, ManifestRef, Record};
+
+model::formats! {
+    struct Marker { 0 => cluster: ClusterId }
+
+    struct Record {
+        0 => number: u64,
+        1 => writer: TxnId,
+        2 => version: FormatVersion,
+        3 => through: CommitNumber,
+        4 => until: SystemTime,
+        5 => last_base: u64,
+        6 => gaps: u64,
+        7 => increment: Option<Increment>,
+        8 => base: Option<Base>,
+    }
+
+    struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }
+    struct Base { 0 => catalog_checksum: u64, 1 => manifests: Vec<ManifestRef>, 2 => open: OpenTransactions }
+    struct ManifestRef { 0 => record: u64, 1 => segment: SegmentId, 2 => checksum: u64 }
+
+    #[since(V4)] call ArchiveFiles {
+        0 => location: String,
+        1 => record: u64,
+        2 => after: Option<CommitNumber>,
+        3 => stamp: SegmentStamp,
+    }
+
+    #[since(V4)] call MeasureHeldBack { 0 => after: CommitNumber, 1 => dropped: Vec<StorageId> }
+
+    #[since(V4)] call PruneFiles {
+        0 => location: String,
+        1 => segment: SegmentId,
+        2 => base: Vec<ManifestRef>,
+        3 => open: OpenTransactions,
+    }
+
+    #[since(V4)] call RestoreFiles {
+        0 => source: RestoreSource,
+        1 => from: SegmentId,
+        2 => manifests: Vec<ManifestRef>,
+        3 => tables: Vec<Arc<RestoredTable>>,
+        4 => files_done: u32,
+        5 => stamp: SegmentStamp,
+    }
+
+    struct RestoredTable { 0 => table: Table, 1 => storages: Vec<(StorageId, StorageId)> }
+
+    struct FilesRestored {
+        0 => wrote: bool,
+        1 => files_done: u32,
+        2 => files: u32,
+        3 => bytes_done: u64,
+        4 => bytes: u64,
+    }
+}

@@ -1,0 +1,41 @@
+//! The archive: a cluster's history, in a folder or a bucket. `docs/backup.md` states its format.
+//!
+//! ```text
+//! archive                       names the cluster that writes it
+//! log/N                         record N: some commits, with their times, their DDL and their manifests
+//! manifests/N/SEGMENT-CHECKSUM  what those commits did to a segment's files, or in a base, all its files
+//! manifests/N/catalog-CHECKSUM  a base's catalog
+//! files/SEGMENT/ID              a column file, byte for byte
+//! floors/N                      the records before N have been given up
+//! leases/N-CLUSTER              that cluster is restoring from the base in record N
+//! ```
+//!
+//! | Module | Does |
+//! |---|---|
+//! | `objects` | reads and writes bytes, on threads that may hang |
+//! | `sealed`, `ownership` | puts a version and a checksum on each value; says whose archive it is |
+//! | `log`, `manifests`, `data_files` | the three kinds of contents |
+//! | `snapshot`, `verify`, `prune` | what is done with them |
+//! | `calls` | what the leader asks of the segments |
+//!
+//! Invariant: a record is written after all that it names, and only if no record has its number. So the log is one
+//! history, and each record of it is complete.
+
+mod calls;
+mod data_files;
+mod format;
+mod log;
+mod manifests;
+mod objects;
+mod ownership;
+mod prune;
+mod sealed;
+mod snapshot;
+mod verify;
+
+pub use calls::{ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
+pub use log::{Base, Increment, Record, printed};
+pub use manifests::{ArchivedFile, ManifestRef};
+pub use objects::Archive;
+pub use snapshot::ArchivedSnapshot;
+pub use verify::Verified;

@@ -1,0 +1,192 @@
+//! The archive's log: numbered records, each of which ends at one snapshot of the whole cluster.
+//!
+//! A record has an *increment*, which leads to its snapshot from that of the record before, or a *base*, which describes
+//! its snapshot whole, or both. One without an increment follows a *gap*: the moments since the record before are lost.
+
+use std::ops::RangeInclusive;
+use std::time::SystemTime;
+
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use model::catalog::Catalog;
+use model::version::FormatVersion;
+use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
+use protocol::{Archived, DatedCommit, OpenTransactions};
+
+use crate::sealed::{blocking, seal};
+use crate::{Archive, ManifestRef};
+
+const RECORDS_AT_ONCE: usize = 8;
+
+#[derive(Clone, Debug)]
+pub struct Record {
+    pub number: u64,
+    /// The term and the nonce of the leader that wrote it, by which a cluster knows its own history from a copy's.
+    pub writer: TxnId,
+    pub version: FormatVersion,
+    pub through: CommitNumber,
+    /// Its snapshot has every commit that was acknowledged before this, and none that was proposed later.
+    pub until: SystemTime,
+    /// The number of the latest record, up to this one, that has a base.
+    pub last_base: u64,
+    /// How many gaps there have been, up to this record.
+    pub gaps: u64,
+    pub increment: Option<Increment>,
+    pub base: Option<Base>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Increment {
+    pub after: CommitNumber,
+    pub commits: Vec<DatedCommit>,
+    pub manifests: Vec<ManifestRef>,
+}
+
+#[derive(Clone, Debug)]
+pub struct Base {
+    pub catalog_checksum: u64,
+    pub manifests: Vec<ManifestRef>,
+    /// Noted before the snapshot was taken. No later record names a file that is neither in the base nor of one of these.
+    pub open: OpenTransactions,
+}
+
+impl Record {
+    pub fn summary(&self) -> Archived {
+        Archived { record: self.number, through: self.through, until: self.until, gaps: self.gaps }
+    }
+}
+
+/// A moment as messages show it, and as `--at` reads it.
+pub fn printed(time: SystemTime) -> String {
+    jiff::Timestamp::try_from(time).unwrap_or_default().to_string()
+}
+
+pub(crate) fn record_name(number: u64) -> String {
+    format!("log/{number:012}")
+}
+
+fn catalog_name(record: u64, checksum: u64) -> String {
+    format!("manifests/{record:012}/catalog-{checksum:016x}")
+}
+
+/// The number with which the name of a record, a manifest, a floor or a lease begins.
+pub(crate) fn number_in(name: &str) -> Option<u64> {
+    name.split(['/', '-']).next()?.parse().ok()
+}
+
+impl Archive {
+    /// Adds a record, unless the log has one of its number. Returns whether the log now has this one.
+    pub async fn append(&self, record: Record) -> Result<bool> {
+        let name = record_name(record.number);
+        let (bytes, _) = blocking(move || seal(&record)).await?;
+        if self.create(&name, bytes.clone()).await? {
+            return Ok(true);
+        }
+        Ok(self.get(&name, None).await?.is_some_and(|(found, _)| found == bytes))
+    }
+
+    async fn find_record(&self, number: u64) -> Result<Option<Record>> {
+        let name = record_name(number);
+        match self.find::<Record>(&name, None).await? {
+            Some(record) if record.number != number => Err(self.damaged(&name, "holds another record")),
+            found => Ok(found),
+        }
+    }
+
+    pub async fn record(&self, number: u64) -> Result<Record> {
+        self.find_record(number).await?.ok_or_else(|| self.missing(&record_name(number)))
+    }
+
+    pub(crate) fn records(&self, numbers: RangeInclusive<u64>) -> BoxStream<'_, Result<Record>> {
+        stream::iter(numbers).map(|number| self.record(number)).buffered(RECORDS_AT_ONCE).boxed()
+    }
+
+    /// Returns the last record. Given the number of a recent one, it need not list the log.
+    pub async fn last_record(&self, recent: Option<u64>) -> Result<Option<Record>> {
+        if let Some(recent) = recent
+            && let Some(mut last) = self.find_record(recent).await?
+        {
+            while let Some(next) = self.find_record(last.number + 1).await? {
+                last = next;
+            }
+            return Ok(Some(last));
+        }
+        let Some(last) = self.highest_in("log").await? else { return Ok(None) };
+        self.record(last).await.map(Some)
+    }
+
+    pub(crate) async fn highest_in(&self, folder: &str) -> Result<Option<u64>> {
+        let higher =
+            |highest: Option<u64>, (name, _): (String, _)| std::future::ready(Ok(highest.max(number_in(&name))));
+        self.list(folder).try_fold(None, higher).await
+    }
+
+    /// The numbers of the records that are kept.
+    pub(crate) async fn kept(&self) -> Result<RangeInclusive<u64>> {
+        self.owner().await?;
+        let floor = self.floor().await?;
+        let last = self.highest_in("log").await?.ok_or_else(|| {
+            let name = record_name(floor);
+            let problem = format!("the archive is unfinished: \"{}/{name}\" is missing", self.location());
+            SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+                .hint("`ledgerline backup` returns when the first copy is complete.")
+        })?;
+        Ok(floor..=last.max(floor))
+    }
+
+    /// Finds the first of these records that meets a condition, which all later ones must meet too.
+    pub(crate) async fn first_where(
+        &self,
+        numbers: RangeInclusive<u64>,
+        condition: impl Fn(&Record) -> bool,
+    ) -> Result<Option<Record>> {
+        let mut unknown = *numbers.start()..numbers.end() + 1;
+        let mut found = None;
+        while !unknown.is_empty() {
+            let record = self.record(unknown.start.midpoint(unknown.end - 1)).await?;
+            if condition(&record) {
+                unknown.end = record.number;
+                found = Some(record);
+            } else {
+                unknown.start = record.number + 1;
+            }
+        }
+        Ok(found)
+    }
+
+    /// The first and the last snapshot of each stretch that has no gap.
+    pub async fn stretches(&self) -> Result<Vec<(Archived, Archived)>> {
+        let (mut start, end) = self.kept().await?.into_inner();
+        let mut stretches = Vec::new();
+        while start <= end {
+            let first = self.record(start).await?.summary();
+            let after_gap = self.first_where(start..=end, |record| record.gaps > first.gaps).await?;
+            start = after_gap.map_or(end + 1, |record| record.number);
+            stretches.push((first, self.record(start - 1).await?.summary()));
+        }
+        Ok(stretches)
+    }
+
+    /// Writes the catalog of a base, and returns its checksum.
+    pub async fn put_catalog(&self, record: u64, catalog: Catalog) -> Result<u64> {
+        let (bytes, checksum) = blocking(move || seal(&catalog)).await?;
+        self.put(&catalog_name(record, checksum), bytes).await?;
+        Ok(checksum)
+    }
+
+    pub(crate) async fn catalog(&self, record: u64, base: &Base) -> Result<Catalog> {
+        self.read(&catalog_name(record, base.catalog_checksum), Some(base.catalog_checksum)).await
+    }
+
+    /// Returns the base of a record that must have one, and its commit.
+    pub async fn base(&self, number: u64) -> Result<(Base, CommitNumber)> {
+        let record = self.record(number).await?;
+        Ok((record.base.ok_or_else(|| self.damaged(&record_name(number), "has no base"))?, record.through))
+    }
+
+    /// Returns the increment of a record that must begin where the one before it ended, at `after`.
+    pub(crate) fn increment_after<'a>(&self, record: &'a Record, after: CommitNumber) -> Result<&'a Increment> {
+        let increment = record.increment.as_ref().filter(|increment| increment.after == after);
+        increment.ok_or_else(|| self.damaged(&record_name(record.number), "does not follow the record before it"))
+    }
+}

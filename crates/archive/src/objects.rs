@@ -1,0 +1,248 @@
+//! Reads and writes the objects of an archive.
+//!
+//! A folder may be on a server that has died, where a call neither returns nor can be interrupted. So requests run on a
+//! runtime of their own, and their callers give up after a while. A write is flushed, with its name, before it returns.
+//!
+//! Invariant: at most [`MAX_REQUESTS`] requests to one archive are under way, counting those that were given up on. That
+//! bounds the threads and the memory that a hung folder can take.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::stream::{self, BoxStream};
+use futures::{StreamExt, TryStreamExt};
+use model::config::ArchiveSettings;
+use model::{Result, SqlError, SqlState};
+use object_store::local::LocalFileSystem;
+use object_store::path::Path;
+use object_store::{Error, GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode};
+use parking_lot::Mutex;
+use tokio::runtime::{Builder, Runtime};
+use tokio::sync::Semaphore;
+
+const MAX_REQUESTS: usize = 8;
+const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
+/// How many objects are listed or deleted in one request.
+const PAGE_OBJECTS: usize = 1000;
+
+static RUNTIME: LazyLock<Runtime> = LazyLock::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("archive").enable_all().build();
+    runtime.expect("a process can start two more threads")
+});
+static OPENED: Mutex<BTreeMap<String, Archive>> = Mutex::new(BTreeMap::new());
+
+#[derive(Clone)]
+pub struct Archive {
+    location: Arc<str>,
+    store: Arc<dyn ObjectStore>,
+    root: Path,
+    requests: Arc<Semaphore>,
+}
+
+impl Archive {
+    /// Takes an absolute path or an `s3://` URL, and does not touch what it names.
+    pub fn open(location: &str) -> Result<Archive> {
+        ArchiveSettings::check_location(location)?;
+        let mut opened = OPENED.lock();
+        if let Some(archive) = opened.get(location) {
+            return Ok(archive.clone());
+        }
+        let (store, root) = store_at(location).map_err(|error| {
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid archive \"{location}\": {error}"))
+        })?;
+        let requests = Arc::new(Semaphore::new(MAX_REQUESTS));
+        let archive = Archive { location: location.into(), store, root, requests };
+        opened.insert(location.to_owned(), archive.clone());
+        Ok(archive)
+    }
+
+    pub fn location(&self) -> &str {
+        &self.location
+    }
+
+    /// The error for an object that the archive should have, and that is missing or is not what was written.
+    pub(crate) fn damaged(&self, name: &str, problem: &str) -> SqlError {
+        SqlError::corrupted(format!("the archive is damaged: \"{}/{name}\" {problem}", self.location))
+    }
+
+    pub(crate) fn missing(&self, name: &str) -> SqlError {
+        self.damaged(name, "is missing")
+    }
+
+    async fn request<T: Send + 'static, F>(
+        &self,
+        name: &str,
+        make: impl FnOnce(Arc<dyn ObjectStore>, Path) -> F,
+    ) -> Result<T>
+    where
+        F: Future<Output = object_store::Result<T>> + Send + 'static,
+    {
+        let path = Path::from_iter(self.root.parts().chain(Path::from(name).parts()));
+        let request = make(self.store.clone(), path);
+        let answer = async {
+            let permit = self.requests.clone().acquire_owned().await;
+            let task = RUNTIME.spawn(async move {
+                let _permit = permit;
+                request.await
+            });
+            task.await
+        };
+        let problem = match tokio::time::timeout(REQUEST_TIMEOUT, answer).await {
+            Ok(Ok(Ok(reply))) => return Ok(reply),
+            Ok(Ok(Err(error))) => error.to_string(),
+            Ok(Err(panic)) => panic.to_string(),
+            Err(_) => format!("no answer within {} s", REQUEST_TIMEOUT.as_secs()),
+        };
+        // A segment would take IO_ERROR for a failure of its own disk.
+        Err(SqlError::new(SqlState::SYSTEM_ERROR, format!("could not access \"{}/{name}\": {problem}", self.location)))
+    }
+
+    /// Does some work on the archive's folder. It does nothing for a bucket.
+    pub(crate) async fn on_folder(
+        &self,
+        work: impl FnOnce(&std::path::Path) -> std::io::Result<()> + Send + 'static,
+    ) -> Result<()> {
+        let folder = std::path::PathBuf::from(&*self.location);
+        if !folder.is_absolute() {
+            return Ok(());
+        }
+        self.request("", |_, _| async move {
+            let outcome = tokio::task::spawn_blocking(move || work(&folder)).await?;
+            outcome.map_err(|error| Error::Generic { store: "folder", source: error.into() })
+        })
+        .await
+    }
+
+    /// Returns a part of an object, or all of it, and the length of the whole.
+    pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<(Bytes, u64)>> {
+        self.request(name, |store, path| async move {
+            let options = GetOptions { range: range.map(Into::into), ..GetOptions::default() };
+            let Some(found) = if_found(store.get_opts(&path, options).await)? else { return Ok(None) };
+            let length = found.meta.size;
+            Ok(Some((found.bytes().await?, length)))
+        })
+        .await
+    }
+
+    pub(crate) async fn length_of(&self, name: &str) -> Result<Option<u64>> {
+        let found = self.request(name, |store, path| async move { if_found(store.head(&path).await) }).await?;
+        Ok(found.map(|object| object.size))
+    }
+
+    pub(crate) async fn put(&self, name: &str, bytes: Bytes) -> Result<()> {
+        self.request(name, |store, path| async move { store.put(&path, bytes.into()).await.map(drop) }).await
+    }
+
+    /// Writes an object unless there is one, and returns whether it did. It may return false for its own write, if the
+    /// client had to repeat the request.
+    pub(crate) async fn create(&self, name: &str, bytes: Bytes) -> Result<bool> {
+        self.request(name, |store, path| async move {
+            match store.put_opts(&path, bytes.into(), PutMode::Create.into()).await {
+                Err(Error::AlreadyExists { .. }) => Ok(false),
+                outcome => outcome.map(|_| true),
+            }
+        })
+        .await
+    }
+
+    pub(crate) async fn begin_upload(&self, name: &str) -> Result<Upload> {
+        let parts = self.request(name, |store, path| async move { store.put_multipart(&path).await }).await?;
+        Ok(Upload { archive: self.clone(), name: name.to_owned(), parts: Arc::new(parts.into()), is_complete: false })
+    }
+
+    /// The names of the objects and folders at the top.
+    pub(crate) async fn top_names(&self) -> Result<Vec<String>> {
+        let top = self.request("", |store, path| async move { store.list_with_delimiter(Some(&path)).await }).await?;
+        let paths = top.objects.into_iter().map(|object| object.location).chain(top.common_prefixes);
+        Ok(paths.filter_map(|path| path.filename().map(str::to_owned)).collect())
+    }
+
+    /// Lists the objects beneath a folder, in no order, each with its name within that folder.
+    pub(crate) fn list<'a>(&'a self, folder: &'a str) -> BoxStream<'a, Result<(String, ObjectMeta)>> {
+        let next_page = move |listing: Option<BoxStream<'static, _>>| {
+            self.request(folder, |store, path| async move {
+                let mut listing = listing.unwrap_or_else(|| store.list(Some(&path)).fuse().boxed());
+                let mut page = Vec::new();
+                while page.len() < PAGE_OBJECTS
+                    && let Some(object) = listing.try_next().await?
+                {
+                    let name = object.location.as_ref().get(path.as_ref().len() + 1..).unwrap_or_default();
+                    page.push(Ok((name.to_owned(), object)));
+                }
+                Ok((!page.is_empty()).then(|| (stream::iter(page), Some(listing))))
+            })
+        };
+        stream::try_unfold(None, next_page).try_flatten().boxed()
+    }
+
+    pub(crate) async fn delete(&self, name: &str) -> Result<()> {
+        self.request(name, |store, path| async move { if_found(store.delete(&path).await).map(drop) }).await
+    }
+
+    /// Deletes those of the objects beneath a folder that are garbage, and returns their size.
+    pub(crate) async fn delete_where(&self, folder: &str, is_garbage: impl Fn(&str) -> bool) -> Result<u64> {
+        let mut bytes = 0;
+        let mut pages = self.list(folder).try_chunks(PAGE_OBJECTS);
+        while let Some(mut page) = pages.try_next().await.map_err(|failure| failure.1)? {
+            page.retain(|(name, _)| is_garbage(name));
+            bytes += page.iter().map(|(_, object)| object.size).sum::<u64>();
+            let paths: Vec<_> = page.into_iter().map(|(_, object)| Ok(object.location)).collect();
+            self.request(folder, |store, _| async move {
+                let outcomes: Vec<_> = store.delete_stream(stream::iter(paths).boxed()).collect().await;
+                outcomes.into_iter().try_for_each(|outcome| if_found(outcome).map(drop))
+            })
+            .await?;
+        }
+        Ok(bytes)
+    }
+}
+
+fn store_at(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
+    let Some(url) = location.strip_prefix("s3://") else {
+        return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(location)?));
+    };
+    let (bucket, prefix) = url.split_once('/').unwrap_or((url, ""));
+    Ok((buckets::client(bucket)?, Path::parse(prefix)?))
+}
+
+fn if_found<T>(outcome: object_store::Result<T>) -> object_store::Result<Option<T>> {
+    match outcome {
+        Err(Error::NotFound { .. }) => Ok(None),
+        outcome => outcome.map(Some),
+    }
+}
+
+/// An object that is written in parts, and does not exist until it is complete.
+pub(crate) struct Upload {
+    archive: Archive,
+    name: String,
+    parts: Arc<tokio::sync::Mutex<Box<dyn MultipartUpload>>>,
+    is_complete: bool,
+}
+
+impl Upload {
+    pub async fn append(&mut self, bytes: Bytes) -> Result<()> {
+        let parts = self.parts.clone();
+        self.archive.request(&self.name, |_, _| async move { parts.lock().await.put_part(bytes.into()).await }).await
+    }
+
+    pub async fn complete(mut self) -> Result<()> {
+        let parts = self.parts.clone();
+        self.archive.request(&self.name, |_, _| async move { parts.lock().await.complete().await }).await?;
+        self.is_complete = true;
+        Ok(())
+    }
+}
+
+impl Drop for Upload {
+    /// The store would keep the parts of an unfinished upload.
+    fn drop(&mut self) {
+        if !self.is_complete {
+            let parts = self.parts.clone();
+            RUNTIME.spawn(async move { parts.lock().await.abort().await });
+        }
+    }
+}

@@ -1,0 +1,88 @@
+//! Says whose archive it is.
+//!
+//! The first cluster to write the marker has the archive for good. Every writer looks at the marker first, which also
+//! keeps it from filling a bare mount point, or a folder that the other hosts do not share.
+
+use std::fs::{self, File, Permissions};
+use std::os::unix::fs::PermissionsExt;
+
+use model::{ClusterId, Result, SqlError, SqlState};
+
+use crate::Archive;
+use crate::sealed::seal;
+
+const MARKER: &str = "archive";
+
+pub(crate) struct Marker {
+    pub cluster: ClusterId,
+}
+
+impl Archive {
+    async fn find_owner(&self) -> Result<Option<ClusterId>> {
+        Ok(self.find::<Marker>(MARKER, None).await?.map(|marker| marker.cluster))
+    }
+
+    pub async fn owner(&self) -> Result<ClusterId> {
+        self.find_owner().await?.ok_or_else(|| {
+            let problem = format!("there is no archive at \"{0}\": \"{0}/{MARKER}\" is missing", self.location());
+            SqlError::new(SqlState::UNDEFINED_FILE, problem).hint("Every host must see the same folder or bucket.")
+        })
+    }
+
+    /// Opens an archive, and checks that it is there and is this cluster's.
+    pub async fn of(cluster: ClusterId, location: &str) -> Result<Archive> {
+        let archive = Archive::open(location)?;
+        if archive.owner().await? == cluster { Ok(archive) } else { Err(archive.taken()) }
+    }
+
+    /// The error for an archive to which another cluster has written.
+    pub fn taken(&self) -> SqlError {
+        self.refusal("is the archive of another cluster").hint("Give each cluster a folder or a prefix of its own.")
+    }
+
+    /// Fails unless the place is empty, or is this cluster's archive. Returns whether it is empty, and changes nothing.
+    pub async fn check_claim(&self, cluster: ClusterId) -> Result<bool> {
+        match self.find_owner().await? {
+            Some(owner) if owner == cluster => Ok(false),
+            Some(_) => Err(self.taken()),
+            None if self.top_names().await?.iter().all(|name| name == "lost+found") => Ok(true),
+            None => Err(self.refusal("is not empty, and holds no archive")),
+        }
+    }
+
+    /// Makes an empty place this cluster's archive. It may be repeated.
+    pub async fn claim(&self, cluster: ClusterId) -> Result<()> {
+        let (marker, _) = seal(&Marker { cluster })?;
+        if self.check_claim(cluster).await? {
+            self.on_folder(|folder| {
+                fs::create_dir_all(folder)?;
+                fs::set_permissions(folder, Permissions::from_mode(0o700))?;
+                // Without these flushes, a power cut could lose the folder's name, and all that is beneath it.
+                folder.ancestors().flat_map(File::open).try_for_each(|folder| match folder.sync_all() {
+                    Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => Ok(()),
+                    outcome => outcome,
+                })
+            })
+            .await?;
+            self.create(MARKER, marker.clone()).await?;
+            Archive::of(cluster, self.location()).await?;
+        }
+        if self.create(MARKER, marker).await? {
+            return Err(self.refusal("is in a store that ignores If-None-Match, and cannot keep two writers apart"));
+        }
+        Ok(())
+    }
+
+    fn refusal(&self, problem: &str) -> SqlError {
+        SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, format!("\"{}\" {problem}", self.location()))
+    }
+}
+
+#[tokio::test]
+async fn of_many_clusters_that_claim_a_folder_at_once_one_gets_it() {
+    let parent = tempfile::tempdir().unwrap();
+    let archive = Archive::open(parent.path().join("new").to_str().unwrap()).unwrap();
+    let claims = futures::future::join_all((0..8).map(|id| archive.claim(ClusterId(id)))).await;
+    let winners: Vec<_> = (0..8).filter(|id| claims[*id as usize].is_ok()).map(ClusterId).collect();
+    assert_eq!(winners, [archive.owner().await.unwrap()]);
+}

@@ -1,0 +1,84 @@
+//! Finds the snapshot that a cluster had at some moment.
+
+use std::time::SystemTime;
+
+use futures::TryStreamExt;
+use model::catalog::Catalog;
+use model::{CommitNumber, Result, SqlError, SqlState};
+use protocol::RestoreSource;
+
+use crate::log::record_name;
+use crate::sealed::blocking;
+use crate::{Archive, Increment, ManifestRef, printed};
+
+pub struct ArchivedSnapshot {
+    /// It lacks the temporary tables, whose sessions are not restored.
+    pub catalog: Catalog,
+    /// Those of a base, and then of each increment, for all segments.
+    pub manifests: Vec<ManifestRef>,
+}
+
+impl Archive {
+    /// Names the snapshot of a moment, or else the latest.
+    pub async fn locate(&self, at: Option<SystemTime>) -> Result<RestoreSource> {
+        let kept = self.kept().await?;
+        let cluster = self.owner().await?;
+        let last = self.record(*kept.end()).await?;
+        let moment = at.unwrap_or(last.until);
+        let outside = |reason: String| {
+            let problem = format!("{} is outside the archive, which {reason}", printed(moment));
+            SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem)
+                .hint("`ledgerline archive show` lists the moments that can be restored.")
+        };
+        let too_late = outside(format!("ends at {}", printed(last.until)));
+        let record = match at {
+            Some(at) => self.first_where(kept.clone(), |record| record.until >= at).await?.ok_or(too_late)?,
+            None => last,
+        };
+        let location = self.location().to_owned();
+        let source =
+            |base, commit| RestoreSource { location, cluster, at, moment, base, record: record.number, commit };
+        if moment == record.until {
+            return Ok(source(record.last_base, record.through));
+        }
+        if record.number == *kept.start() {
+            return Err(outside(format!("begins at {}", printed(record.until))));
+        }
+        let before = self.record(record.number - 1).await?;
+        let Some(increment) = &record.increment else {
+            return Err(outside(format!("has a gap from {} to {}", printed(before.until), printed(record.until))));
+        };
+        let last_commit = increment.commits.iter().take_while(|commit| commit.at <= moment).last();
+        Ok(source(before.last_base, last_commit.map_or(increment.after, |commit| commit.number)))
+    }
+
+    pub async fn snapshot(&self, source: &RestoreSource) -> Result<ArchivedSnapshot> {
+        let (base, mut through) = self.base(source.base).await?;
+        let mut catalog = self.catalog(source.base, &base).await?;
+        let mut manifests = base.manifests;
+        let mut records = self.records(source.base + 1..=source.record);
+        while let Some(record) = records.try_next().await? {
+            let increment = self.increment_after(&record, through)?;
+            catalog = self.catalog_after(catalog, record.number, increment, source.commit).await?;
+            manifests.extend(&increment.manifests);
+            through = record.through;
+        }
+        let catalog = blocking(move || catalog.without_temporary_schemas()).await?;
+        Ok(ArchivedSnapshot { catalog, manifests })
+    }
+
+    /// Applies the DDL of an increment's commits, up to `through`.
+    async fn catalog_after(
+        &self,
+        catalog: Catalog,
+        record: u64,
+        increment: &Increment,
+        through: CommitNumber,
+    ) -> Result<Catalog> {
+        let mut commits = increment.commits.clone();
+        commits.retain(|commit| commit.number <= through && !commit.catalog.is_empty());
+        let applied =
+            blocking(move || commits.iter().try_fold(catalog, |catalog, commit| catalog.with(&commit.catalog)));
+        applied.await.map_err(|error| self.damaged(&record_name(record), &format!("does not fit the catalog: {error}")))
+    }
+}

@@ -1,0 +1,83 @@
+//! Reads back all that the kept records name, and checks it.
+
+use std::collections::HashSet;
+
+use futures::{StreamExt, TryStreamExt, stream};
+use model::{Result, SegmentId, SqlError, SqlState};
+
+use crate::{Archive, ManifestRef};
+
+const MANIFESTS_AT_ONCE: usize = 4;
+/// Verifying stops once it has found so many damaged objects.
+const MAX_PROBLEMS: usize = 1000;
+
+#[derive(Default)]
+pub struct Verified {
+    pub records: u64,
+    pub files: u64,
+    pub file_bytes: u64,
+    /// One for each object that is missing or damaged.
+    pub problems: HashSet<SqlError>,
+}
+
+impl Verified {
+    /// Notes damage and goes on. Any other error means that the archive could not be read, and is passed on.
+    fn unless_damaged<T>(&mut self, outcome: Result<T>) -> Result<Option<T>> {
+        match outcome {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                self.problems.insert(error);
+                Ok(None)
+            }
+            outcome => outcome.map(Some),
+        }
+    }
+}
+
+impl Archive {
+    /// Checks every record and catalog, and the manifests and files of all segments or of one.
+    pub async fn verify(&self, only: Option<SegmentId>) -> Result<Verified> {
+        let mut verified = Verified::default();
+        let mut through = None;
+        for number in self.kept().await? {
+            if verified.problems.len() >= MAX_PROBLEMS {
+                break;
+            }
+            verified.records += 1;
+            let before = through.take();
+            let Some(record) = verified.unless_damaged(self.record(number).await)? else { continue };
+            through = Some(record.through);
+            let increment = match before.filter(|_| record.increment.is_some()) {
+                Some(before) => verified.unless_damaged(self.increment_after(&record, before))?,
+                None => None,
+            };
+            let mut manifests: Vec<_> = increment.iter().flat_map(|it| &it.manifests).map(|it| (*it, true)).collect();
+            if let Some(base) = &record.base {
+                verified.unless_damaged(self.catalog(number, base).await)?;
+                // The files of a base that continues the history have been read with the records that added them.
+                manifests.extend(base.manifests.iter().map(|manifest| (*manifest, increment.is_none())));
+            }
+            manifests.retain(|(manifest, _)| only.is_none_or(|only| only == manifest.segment));
+            let checks =
+                stream::iter(manifests).map(|(manifest, with_files)| self.verify_manifest(manifest, with_files));
+            let mut checks = checks.buffer_unordered(MANIFESTS_AT_ONCE);
+            while let Some(part) = checks.try_next().await? {
+                verified.files += part.files;
+                verified.file_bytes += part.file_bytes;
+                verified.problems.extend(part.problems);
+            }
+        }
+        Ok(verified)
+    }
+
+    async fn verify_manifest(&self, manifest: ManifestRef, with_files: bool) -> Result<Verified> {
+        let mut verified = Verified::default();
+        let files = verified.unless_damaged(self.data_files_in(manifest).await)?;
+        for file in files.filter(|_| with_files).unwrap_or_default() {
+            let read = self.read_file(manifest.segment, &file).map_ok(drop).try_collect::<()>().await;
+            verified.unless_damaged(read)?;
+            verified.files += 1;
+            verified.file_bytes += file.length;
+        }
+        Ok(verified)
+    }
+}

@@ -1,0 +1,249 @@
+//! The commands for the archive: `backup`, `restore` and `archive`.
+//!
+//! The leader does the work, so each may be interrupted and run again. `archive show` and `archive verify` read the
+//! archive themselves, and need no cluster.
+
+use std::path::{Component, Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, Result, bail};
+use archive::{Archive, printed};
+use coordinator::{
+    AdvanceRestore, Backup, CancelRestore, GetClusterStatus, PruneArchive, RestoreReport, SetArchive, StopArchive,
+};
+use indicatif::HumanBytes;
+use interconnect::Network;
+use itertools::Itertools;
+use model::call::Call;
+use model::config::{ArchiveSettings, ClusterConfig};
+use model::version::FormatVersion;
+use model::{ByteSize, SegmentId};
+
+use crate::folder::ClusterFolder;
+use crate::leader;
+use crate::up::parse_size;
+
+const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
+const LEADER_CHECK_INTERVAL: Duration = Duration::from_secs(10);
+
+#[derive(clap::Args)]
+pub struct BackupOptions {
+    /// The folder given to `up`, or to `host` on any machine
+    #[arg(long)]
+    dir: PathBuf,
+    /// Also write a new base, and send again any live file that the archive has lost
+    #[arg(long)]
+    full: bool,
+    /// Fail after so many seconds; the cluster goes on archiving [default: no limit]
+    #[arg(long)]
+    timeout: Option<u64>,
+}
+
+#[derive(clap::Args)]
+pub struct RestoreOptions {
+    /// The folder of a running, empty cluster
+    #[arg(long)]
+    dir: PathBuf,
+    /// The archive
+    #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location, required_unless_present = "cancel")]
+    from: Option<String>,
+    /// The moment to restore, such as "2027-01-05 09:00+00" [default: the latest]
+    #[arg(long, value_name = "TIMESTAMP", value_parser = parse_moment)]
+    at: Option<SystemTime>,
+    /// Give up an unfinished restore, and leave the cluster empty
+    #[arg(long, conflicts_with_all = ["from", "at"])]
+    cancel: bool,
+    #[arg(long, hide = true)]
+    table: Option<String>,
+    #[arg(long, hide = true)]
+    follow: bool,
+}
+
+#[derive(clap::Subcommand)]
+pub enum ArchiveCommand {
+    /// Start archiving, or change where to and how much is kept
+    Set {
+        /// The folder given to `up`, or to `host` on any machine
+        #[arg(long)]
+        dir: PathBuf,
+        /// An empty folder that every host shares, or s3://BUCKET/PREFIX
+        #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location)]
+        to: Option<String>,
+        /// For how many days every moment can be restored [at first: 35]
+        #[arg(long)]
+        keep_days: Option<u32>,
+        /// How much obsolete data a segment keeps for an archive that is behind [at first: 16GiB]
+        #[arg(long, value_parser = parse_size)]
+        hold_back: Option<ByteSize>,
+    },
+    /// Stop archiving, and leave the archive as it is
+    Stop {
+        /// The folder given to `up`, or to `host` on any machine
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Delete now what no kept moment needs
+    Prune {
+        /// The folder given to `up`, or to `host` on any machine
+        #[arg(long)]
+        dir: PathBuf,
+        /// Give up the moments before this one [default: those beyond the days that are kept]
+        #[arg(long, value_name = "TIMESTAMP", value_parser = parse_moment)]
+        before: Option<SystemTime>,
+    },
+    /// List the moments that can be restored
+    Show {
+        #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location)]
+        from: String,
+    },
+    /// Read everything back, and name each object that is missing or damaged
+    Verify {
+        #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location)]
+        from: String,
+        /// Read only this segment's files, so that several machines can share the work
+        #[arg(long)]
+        segment: Option<u16>,
+    },
+}
+
+/// Gives a place one spelling, which means the same in every process.
+pub fn parse_location(text: &str) -> Result<String> {
+    let mut location = text.trim_end_matches('/').to_owned();
+    if !text.contains("://") {
+        let mut path = PathBuf::new();
+        for component in std::path::absolute(text)?.components() {
+            match component {
+                Component::ParentDir => path = path.join(component).canonicalize()?,
+                _ => path.push(component),
+            }
+        }
+        location = path.to_str().context("the path is not UTF-8")?.to_owned();
+    }
+    ArchiveSettings::check_location(&location)?;
+    Ok(location)
+}
+
+fn parse_moment(text: &str) -> Result<SystemTime> {
+    let moment: jiff::Timestamp =
+        text.parse().context("give a date, a time and an offset from UTC, such as \"2027-01-05 09:00+00\"")?;
+    Ok(SystemTime::from(moment).max(SystemTime::UNIX_EPOCH))
+}
+
+/// A running cluster whose version has archives.
+struct Client {
+    config: ClusterConfig,
+    network: Arc<Network>,
+}
+
+impl Client {
+    async fn connect(dir: &Path) -> Result<Client> {
+        let cluster = ClusterFolder::open(dir)?;
+        let client = Client { network: cluster.network()?, config: ClusterConfig::clone(&cluster.config) };
+        let version = client.version().await?;
+        if version < FormatVersion::V4 {
+            bail!("archives need cluster version 4, and this cluster is at {version}; see `ledgerline raise-version`");
+        }
+        Ok(client)
+    }
+
+    async fn version(&self) -> Result<FormatVersion> {
+        Ok(leader::request(&self.network, &self.config, &GetClusterStatus, LEADER_TIMEOUT).await?.version)
+    }
+
+    /// Waits for the answer for as long as the cluster has a leader, and asks again after a failover.
+    async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
+        let leaderless = async {
+            loop {
+                tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
+                self.version().await?;
+            }
+        };
+        tokio::select! {
+            reply = leader::request(&self.network, &self.config, request, Duration::MAX) => reply,
+            failure = leaderless => failure,
+        }
+    }
+}
+
+/// Does what `up --archive` asks. A new cluster's first record is awaited, so that all its moments can be restored.
+pub async fn start_archiving(dir: &Path, location: &str, is_new: bool) -> Result<()> {
+    let client = Client::connect(dir).await?;
+    client.request(&SetArchive { location: Some(location.to_owned()), ..SetArchive::default() }).await?;
+    if is_new {
+        client.request(&Backup { is_full: false }).await?;
+    }
+    Ok(())
+}
+
+pub async fn backup(options: &BackupOptions) -> Result<()> {
+    let archived = async { Client::connect(&options.dir).await?.request(&Backup { is_full: options.full }).await };
+    let limit = options.timeout.map_or(Duration::MAX, Duration::from_secs);
+    let archived =
+        tokio::time::timeout(limit, archived).await.ok().context("the archive has not caught up in time")??;
+    println!("The archive has everything up to {} (commit {}).", printed(archived.until), archived.through);
+    Ok(())
+}
+
+pub async fn restore(options: RestoreOptions) -> Result<()> {
+    if options.table.is_some() {
+        bail!("restoring one table is not supported; restore into another cluster, and copy the table from there");
+    }
+    if options.follow {
+        bail!("following an archive is not supported");
+    }
+    let client = Client::connect(&options.dir).await?;
+    let Some(location) = options.from else {
+        let was_unfinished = client.request(&CancelRestore).await?;
+        println!("{}", if was_unfinished { "The restore is cancelled." } else { "No restore is unfinished." });
+        return Ok(());
+    };
+    let request = AdvanceRestore { location, at: options.at, run: rand::random() };
+    let mut report = client.request(&request).await?;
+    let snapshot = format!("{} (commit {})", printed(report.source.moment), report.source.commit);
+    println!("Restoring to {snapshot}. If this is interrupted, run it again to go on.");
+    while !report.is_finished {
+        let RestoreReport { pass, passes, bytes_done, bytes, .. } = report;
+        if pass > 0 {
+            let percent = (100 * bytes_done).checked_div(bytes).unwrap_or(100);
+            println!("  Pass {pass} of {passes}: {percent}%, {} of {}", HumanBytes(bytes_done), HumanBytes(bytes));
+        }
+        report = client.request(&request).await?;
+    }
+    println!("Restored to {snapshot}.");
+    Ok(())
+}
+
+pub async fn run(command: ArchiveCommand) -> Result<()> {
+    match command {
+        ArchiveCommand::Set { dir, to, keep_days, hold_back } => {
+            Client::connect(&dir).await?.request(&SetArchive { location: to, keep_days, hold_back }).await?;
+            println!("The cluster is archiving. `ledgerline backup` returns when the archive has caught up.");
+        }
+        ArchiveCommand::Stop { dir } => {
+            Client::connect(&dir).await?.request(&StopArchive).await?;
+            println!("The cluster is not archiving.");
+        }
+        ArchiveCommand::Prune { dir, before } => {
+            let bytes = Client::connect(&dir).await?.request(&PruneArchive { keep_from: before }).await?;
+            println!("Deleted {} from the archive.", HumanBytes(bytes));
+        }
+        ArchiveCommand::Show { from } => {
+            let stretches = Archive::open(&from)?.stretches().await?;
+            let mut lines = stretches.iter().map(|(first, last)| {
+                let commits = format!("commits {} to {}", first.through, last.through);
+                format!("From {} to {} ({commits}).", printed(first.until), printed(last.until))
+            });
+            println!("{}", lines.join("\nThen there is a gap.\n"));
+        }
+        ArchiveCommand::Verify { from, segment } => {
+            let verified = Archive::open(&from)?.verify(segment.map(SegmentId)).await?;
+            if !verified.problems.is_empty() {
+                bail!("{}", verified.problems.iter().map(|problem| &problem.message).sorted().join("\n"));
+            }
+            let bytes = HumanBytes(verified.file_bytes);
+            println!("The archive is sound: {} records, and {} files of {bytes}.", verified.records, verified.files);
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,6 @@
+//! The archive, and restores from it, against a folder and against a real S3-compatible server.
+
+mod moments;
+mod outages;
+mod restores;
+mod rig;

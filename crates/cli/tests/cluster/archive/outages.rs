@@ -1,0 +1,113 @@
+//! An archive that hangs, is gone, or is another cluster's.
+
+use std::fs;
+
+use testbed::{Cluster, ObjectServer, eventually};
+
+use super::rig::*;
+use crate::LEDGERLINE;
+
+#[tokio::test]
+async fn a_hung_folder_stops_no_commit_holds_back_only_so_much_and_leaves_a_recorded_gap() {
+    let (source, folder) = start_with_folder(3).await;
+    succeeds(&source, &["archive", "set", "--hold-back", "64KiB"]).await;
+    let session = source.connect().await;
+    session.run(EVENTS).await;
+    let before_the_gap = now();
+    succeeds(&source, &["backup"]).await;
+
+    let hung = HungFile::new(&source, format!("{folder}/archive"));
+    session.run("TRUNCATE events").await;
+    let in_the_gap = now();
+    let copies = source.status().await.select(|process| process.segment.is_some()).0;
+    let mut rows = 0;
+    let let_go = eventually("the truncated files are deleted", async || {
+        session.run("INSERT INTO events VALUES (1)").await;
+        rows += 1;
+        copies.iter().all(|copy| files_in(copy.dir.join("files")).is_empty()).then_some(())
+    });
+    tokio::join!(let_go, fails_with(&source, &["backup"], "no answer"));
+    let status = status_json(&source).await;
+    assert_eq!(status["healthy"], true);
+    assert!(status["archive"]["lag_seconds"].as_f64() >= Some(30.0) && status["archive"]["error"].is_string());
+    assert!(succeeds(&source, &["status"]).await.contains("Archiving fails"));
+    let lag = "SELECT lag_seconds >= 30, commits_behind > 1, is_failing FROM gp_stat_archive";
+    assert_eq!(session.value(lag).await, "t|t|t");
+
+    hung.release();
+    assert_eq!(await_archive(&source).await["gaps"], 1);
+    assert!(inspect(&source, "show", &folder).await.unwrap().contains("there is a gap"));
+    let target = start(3, None, &[]).await;
+    fails_with(&target, &["restore", "--from", &folder, "--at", &in_the_gap], "has a gap").await;
+    succeeds(&target, &["restore", "--from", &folder, "--at", &before_the_gap]).await;
+    assert_eq!(target.connect().await.value("SELECT count(*) FROM events").await, "40000");
+    let target = start(3, None, &[]).await;
+    succeeds(&target, &["restore", "--from", &folder]).await;
+    assert_eq!(target.connect().await.value("SELECT count(*) FROM events").await, rows.to_string());
+}
+
+#[tokio::test]
+async fn a_bucket_that_was_down_catches_up_without_a_gap_and_takes_files_of_several_parts() {
+    let mut server = ObjectServer::start().await;
+    let url = server.url("archive");
+    let source = start(2, Some(&server), &["--archive", &url]).await;
+    server.kill();
+    let session = source.connect().await;
+    let columns = Vec::from_iter((0..8).map(|column| format!("random() AS c{column}"))).join(", ");
+    session.run(&format!("CREATE TABLE wide AS SELECT id, {columns} FROM generate_series(1, 400000) id")).await;
+    assert_eq!(session.value("SELECT pg_relation_size('wide') > 20e6").await, "t");
+    fails_with(&source, &["backup"], "could not access").await;
+    server.restart().await;
+    assert_eq!(await_archive(&source).await["gaps"], 0);
+
+    let target = start(2, Some(&server), &[]).await;
+    fails_with(&target, &["archive", "set", "--to", &url], "another cluster").await;
+    succeeds(&source, &["backup", "--full"]).await;
+    succeeds(&source, &["archive", "prune", "--before", &now()]).await;
+    succeeds(&target, &["restore", "--from", &url]).await;
+    let digest = "SELECT count(*), max(c0), min(c7) FROM wide";
+    assert_eq!(target.connect().await.value(digest).await, session.value(digest).await);
+    target.status().await.assert_within_memory_caps();
+}
+
+#[tokio::test]
+async fn neither_another_cluster_nor_a_copy_of_this_one_writes_to_its_archive() {
+    let owner = start(3, None, &[]).await;
+    owner.down().await;
+    let folder = owner.scratch("archive").display().to_string();
+    let file = owner.dir().join("cluster.toml");
+    let settings = format!("archive = \"{folder}\"\narchive_keep_days = 3\n");
+    fs::write(&file, settings + &fs::read_to_string(&file).unwrap()).unwrap();
+    owner.up().await;
+    succeeds(&owner, &["backup"]).await;
+    assert_eq!(status_json(&owner).await["archive"]["keep_days"], 3);
+
+    let other = Cluster::reserve(LEDGERLINE, 2, 1).await;
+    assert!(other.try_up(&["--archive", &folder]).await.unwrap_err().contains("another cluster"));
+    assert!(other.try_up(&["--archive", &format!("{folder}/log")]).await.unwrap_err().contains("not empty"));
+    assert!(!other.dir().exists());
+
+    // A folder that has been unmounted is not made anew.
+    fs::rename(&folder, owner.scratch("away")).unwrap();
+    fails_with(&owner, &["backup"], "there is no archive").await;
+    fs::rename(owner.scratch("away"), &folder).unwrap();
+
+    // A copy has the cluster's id, but does not know what the cluster has done since.
+    owner.down().await;
+    owner.back_up(&owner.dir(), "copy");
+    owner.up().await;
+    owner.connect().await.run("CREATE TABLE later (n int)").await;
+    succeeds(&owner, &["backup"]).await;
+    owner.down().await;
+    let objects = files_in(&folder);
+    owner.restore(&owner.dir(), "copy");
+    owner.up().await;
+    owner.connect().await.run(EVENTS).await;
+    fails_with(&owner, &["backup"], "another cluster").await;
+    fails_with(&owner, &["archive", "prune", "--before", &now()], "another cluster").await;
+    assert_eq!(files_in(&folder), objects);
+    succeeds(&owner, &["archive", "set", "--to", &format!("{folder}-2")]).await;
+    succeeds(&owner, &["backup"]).await;
+    succeeds(&owner, &["archive", "stop"]).await;
+    fails_with(&owner, &["backup"], "has no archive").await;
+}

@@ -1,0 +1,100 @@
+//! What `ledgerline archive`, `backup` and `restore` ask of the leader. Each call may be repeated.
+
+use std::sync::Arc;
+use std::time::SystemTime;
+
+use interconnect::Network;
+use model::call::{Call, TrafficClass};
+use model::{ByteSize, Result, SegmentId, SqlError};
+use protocol::{Archived, RestoreSource};
+
+use crate::{Coordinator, Leader, Route};
+
+/// Starts archiving, or changes its settings. What is left out stays as it is.
+#[derive(Default)]
+pub struct SetArchive {
+    pub location: Option<String>,
+    pub keep_days: Option<u32>,
+    pub hold_back: Option<ByteSize>,
+}
+
+pub struct StopArchive;
+
+/// Returns when all that was committed before it is in the archive.
+pub struct Backup {
+    /// Whether to write a base, and so send again any live file that the archive has lost.
+    pub is_full: bool,
+}
+
+/// Deletes what no moment from `keep_from` on needs, and returns its size. The default is what the settings keep.
+pub struct PruneArchive {
+    pub keep_from: Option<SystemTime>,
+}
+
+/// Begins a restore, or takes its next step.
+pub struct AdvanceRestore {
+    pub location: String,
+    pub at: Option<SystemTime>,
+    /// A random number that is the same in all the calls of one command.
+    pub run: u64,
+}
+
+pub struct RestoreReport {
+    pub source: RestoreSource,
+    pub is_finished: bool,
+    /// Counted from 1. It is 0 if the call only began the restore.
+    pub pass: u16,
+    pub passes: u16,
+    pub bytes_done: u64,
+    pub bytes: u64,
+}
+
+/// Gives up an unfinished restore, and returns whether there was one.
+pub struct CancelRestore;
+
+macro_rules! calls {
+    ($($wire_name:literal: $call:ident -> $reply:ty = $method:ident, cancellable: $cancellable:literal;)*) => {
+        $(impl Call for $call {
+            type Reply = $reply;
+            const NAME: &'static str = $wire_name;
+            const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+            const CANCELLABLE: bool = $cancellable;
+        })*
+
+        pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
+            $(let asked = coordinator.clone();
+            network.handle(move |call: $call| {
+                let leader = asked.leader_for_operator(asked.config().digest());
+                async move {
+                    let leader = leader?;
+                    leader.while_leading(leader.$method(call)).await
+                }
+            });)*
+        }
+    };
+}
+
+calls! {
+    "set_archive": SetArchive -> () = set_archive, cancellable: true;
+    "stop_archive": StopArchive -> () = stop_archive, cancellable: true;
+    "backup": Backup -> Archived = backup, cancellable: true;
+    "prune_archive": PruneArchive -> u64 = prune_archive, cancellable: true;
+    "advance_restore": AdvanceRestore -> RestoreReport = advance_restore, cancellable: false;
+    "cancel_restore": CancelRestore -> bool = cancel_restore, cancellable: false;
+}
+
+impl Leader {
+    /// Makes a call that may take hours, unless the primary is lost first. It lets go of the route, so that no drain
+    /// waits for the call.
+    pub(crate) async fn call_primary<C: Call>(&self, segment: SegmentId, route: Route, call: C) -> Result<C::Reply> {
+        let address = route.address.clone();
+        let target = route.target;
+        drop(route);
+        tokio::select! {
+            reply = self.log.peers.network.call(&address, &call) => Ok(reply?),
+            _ = self.membership_where(|state| !state.membership(segment).still_has(target)) => {
+                Err(SqlError::interrupted(format!("segment {segment} lost its primary")))
+            }
+        }
+    }
+}

@@ -1,0 +1,334 @@
+//! Keeps the archive up to date, in *rounds*.
+//!
+//! In each round the primaries write what has changed since the archive's last record, all at once, and the leader then
+//! writes the next record. A round starts from what the archive itself says, so one that was cut short at any point, by
+//! this leader or an earlier one, needs no repair. No commit ever waits for a round.
+//!
+//! Invariant: a record is added only after one that this cluster's log knows, so the archive holds one history.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use archive::{Archive, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
+use futures::future::{join_all, try_join_all};
+use model::config::ArchiveSettings;
+use model::version::FormatVersion;
+use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState};
+use parking_lot::Mutex;
+use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Watermark};
+use tokio::sync::{Notify, oneshot};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::Leader;
+use crate::archive_calls::{Backup, PruneArchive, SetArchive, StopArchive};
+
+const ROUND_INTERVAL: Duration = Duration::from_secs(10);
+/// An idle cluster writes a record this often, to show that it has made no commit.
+const IDLE_INTERVAL: Duration = Duration::from_secs(40);
+const CHECK_INTERVAL: Duration = Duration::from_secs(1);
+/// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
+const RECORDS_PER_BASE: u64 = 2160;
+/// For so long a commit may hold back any amount, or else dropping a large table would always make a gap.
+const HOLD_GRACE: Duration = Duration::from_secs(30);
+const MEASURE_TIMEOUT: Duration = Duration::from_secs(5);
+const PRUNE_INTERVAL: Duration = Duration::from_secs(600);
+/// For so long a round that a failover has interrupted is tried again without telling anyone.
+const INTERRUPTION_TIMEOUT: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub(crate) struct Archiver {
+    /// The backups that wait for the next round.
+    waiting: Mutex<Vec<(Backup, oneshot::Sender<Result<Archived>>)>>,
+    wake: Notify,
+    /// Ends the round that is under way, which is for an archive that has been replaced.
+    replaced: Notify,
+    pruning: tokio::sync::Mutex<()>,
+}
+
+/// What `ledgerline status` shows of the archive.
+#[derive(Clone, Debug)]
+pub struct ArchiveStatus {
+    pub settings: ArchiveSettings,
+    pub last: Option<Archived>,
+    pub lag: Duration,
+    pub commits_behind: u64,
+    pub error: Option<String>,
+}
+
+impl ArchiveStatus {
+    pub(crate) fn of(state: &ClusterState) -> Option<ArchiveStatus> {
+        let archive = state.archive()?;
+        Some(ArchiveStatus {
+            settings: archive.settings.clone(),
+            last: archive.last,
+            lag: archive.lag(SystemTime::now()),
+            commits_behind: archive.commits_behind(state.commit()),
+            error: archive.error.clone(),
+        })
+    }
+}
+
+fn no_archive() -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster has no archive")
+        .hint("Give it one with `ledgerline up --archive`, or `ledgerline archive set --to`.")
+}
+
+/// What operators ask for.
+impl Leader {
+    pub(crate) async fn set_archive(&self, call: SetArchive) -> Result<()> {
+        self.require_current_log().await?;
+        let present = self.applied().state.archive_settings().cloned();
+        let present = present.or(call.location.clone().map(ArchiveSettings::at)).ok_or_else(no_archive)?;
+        let settings = ArchiveSettings {
+            location: call.location.unwrap_or(present.location.clone()),
+            keep_days: call.keep_days.unwrap_or(present.keep_days),
+            hold_back: call.hold_back.unwrap_or(present.hold_back),
+        };
+        settings.validate()?;
+        Archive::open(&settings.location)?.claim(self.log.peers.config.cluster_id).await?;
+        let has_moved = settings.location != present.location;
+        self.note(ArchiveChange::Configure { settings, at: SystemTime::now() }).await?;
+        if has_moved {
+            self.archiver.replaced.notify_waiters();
+        }
+        self.archiver.wake.notify_one();
+        Ok(())
+    }
+
+    pub(crate) async fn stop_archive(&self, _: StopArchive) -> Result<()> {
+        self.decree(Command::Archive(ArchiveChange::Stop)).await?;
+        self.archiver.replaced.notify_waiters();
+        Ok(())
+    }
+
+    pub(crate) async fn backup(&self, call: Backup) -> Result<Archived> {
+        self.require_current_log().await?;
+        let (answer, outcome) = oneshot::channel();
+        self.archiver.waiting.lock().push((call, answer));
+        self.archiver.wake.notify_one();
+        outcome.await.unwrap_or_else(|_| Err(SqlError::interrupted("the term has ended")))
+    }
+
+    pub(crate) async fn prune_archive(&self, call: PruneArchive) -> Result<u64> {
+        let _only_one = self.archiver.pruning.lock().await;
+        let state = self.archive_state()?;
+        let (archive, Some(last)) = self.open_archive(&state).await? else { return Ok(0) };
+        let keep_from = call.keep_from.unwrap_or_else(|| SystemTime::now() - state.settings.keep());
+        let oldest = archive.raise_floor(keep_from, last.number).await?;
+        if !archive.has_records_before(oldest).await? {
+            return Ok(0);
+        }
+        let (base, _) = archive.base(oldest).await?;
+        let prune = async |segment| {
+            let call = PruneFiles {
+                location: state.settings.location.clone(),
+                segment,
+                base: base.manifests.iter().copied().filter(|manifest| manifest.segment == segment).collect(),
+                open: base.open.clone(),
+            };
+            self.call_primary(segment, self.route(segment).await?, call).await
+        };
+        let file_bytes: u64 = try_join_all(self.layout().segment_ids().map(|it| prune(it))).await?.into_iter().sum();
+        Ok(file_bytes + archive.prune_records(oldest).await?)
+    }
+}
+
+/// What runs in the background.
+impl Leader {
+    pub(crate) async fn keep_archive(self: &Arc<Self>) -> Infallible {
+        tokio::select! {
+            never = self.run_rounds() => never,
+            never = self.limit_hold() => never,
+            never = self.prune_regularly() => never,
+        }
+    }
+
+    async fn run_rounds(&self) -> Infallible {
+        let mut last_success: Option<Instant> = None;
+        let mut interrupted_since = None;
+        loop {
+            let _woken_or_due = timeout(CHECK_INTERVAL, self.archiver.wake.notified()).await;
+            self.adopt_configured_archive().await;
+            let mut backups = std::mem::take(&mut *self.archiver.waiting.lock());
+            backups.retain(|(_, answer)| !answer.is_closed());
+            let is_due = self.archive_state().is_ok_and(|archive| {
+                let interval = if archive.behind_since.is_some() { ROUND_INTERVAL } else { IDLE_INTERVAL };
+                archive.hold.is_none() || last_success.is_none_or(|began| began.elapsed() >= interval)
+            });
+            if !is_due && backups.is_empty() {
+                continue;
+            }
+            let began = Instant::now();
+            let outcome = tokio::select! {
+                outcome = self.run_round(backups.iter().any(|(backup, _)| backup.is_full)) => outcome,
+                () = self.archiver.replaced.notified() => Err(SqlError::interrupted("the archive was replaced")),
+            };
+            last_success = outcome.is_ok().then_some(began);
+            match &outcome {
+                Ok(_) => interrupted_since = None,
+                Err(error)
+                    if error.retry == Retry::AfterInterruption
+                        && interrupted_since.get_or_insert_with(Instant::now).elapsed() < INTERRUPTION_TIMEOUT =>
+                {
+                    self.archiver.waiting.lock().append(&mut backups);
+                }
+                Err(error) => {
+                    self.note_failure(&error.message).await;
+                    backups.append(&mut self.archiver.waiting.lock());
+                }
+            }
+            for (_, answer) in backups {
+                let _caller_has_left = answer.send(outcome.clone().map_err(|error| error.retry(Retry::Never)));
+            }
+        }
+    }
+
+    /// The configuration file gives a cluster its first archive. After that the log has the settings.
+    async fn adopt_configured_archive(&self) {
+        let state = &self.applied().state;
+        if state.version() >= FormatVersion::V4
+            && state.archive_settings().is_none()
+            && let Some(settings) = self.log.peers.config.archive_settings()
+        {
+            let _tried_again_soon = self.note(ArchiveChange::Configure { settings, at: SystemTime::now() }).await;
+        }
+    }
+
+    /// Opens the archive, and returns its last record. It fails if that is of another history than this cluster's.
+    async fn open_archive(&self, state: &ArchiveState) -> Result<(Archive, Option<Record>)> {
+        let archive = Archive::of(self.log.peers.config.cluster_id, &state.settings.location).await?;
+        let last = archive.last_record(state.last.map(|last| last.record)).await?;
+        // A deposed leader must not take its successor for another cluster.
+        self.require_current_log().await?;
+        let is_known =
+            |last: &Record| self.applied().state.knows(Watermark { applied: last.through, txn: last.writer });
+        if last.as_ref().is_none_or(is_known) { Ok((archive, last)) } else { Err(archive.taken()) }
+    }
+
+    async fn run_round(&self, wants_base: bool) -> Result<Archived> {
+        let before = self.archive_state()?;
+        let location = &before.settings.location;
+        if before.last.is_none() {
+            Archive::open(location)?.claim(self.log.peers.config.cluster_id).await?;
+        }
+        let (archive, last) = self.open_archive(&before).await?;
+        if before.hold.is_none() {
+            self.note(ArchiveChange::Hold).await?;
+        }
+
+        let began = SystemTime::now();
+        let open = self.open.note(self.term());
+        self.require_current_log().await?;
+        let state = &self.applied().state;
+        let hold = state.archive().and_then(|archive| archive.hold.as_ref());
+        let hold = hold.ok_or_else(|| SqlError::interrupted("the archive fell too far behind"))?;
+        let last = last.as_ref();
+        let number = last.map_or(0, |last| last.number + 1);
+        let continued = last.filter(|last| last.through >= hold.after);
+        let times = hold.commits.iter().map(|commit| commit.at).chain(last.map(|last| last.until));
+        let until = times.fold(began, Ord::max);
+
+        let mut increment = None;
+        if let Some(&Record { through: after, .. }) = continued {
+            let commits = hold.commits.iter().filter(|commit| commit.number > after).cloned().collect();
+            let manifests = self.archive_segments(location, number, state, Some(after)).await?;
+            increment = Some(Increment { after, commits, manifests });
+        }
+        let earlier_base = continued.filter(|last| !wants_base && last.version == state.version());
+        let earlier_base = earlier_base.map(|last| last.last_base).filter(|base| number - base < RECORDS_PER_BASE);
+        let mut base = None;
+        if earlier_base.is_none() {
+            let manifests = self.archive_segments(location, number, state, None).await?;
+            let catalog_checksum = archive.put_catalog(number, state.catalog().clone()).await?;
+            base = Some(Base { catalog_checksum, manifests, open });
+        }
+
+        let record = Record {
+            number,
+            writer: self.txn_id(self.term(), 0),
+            version: state.version(),
+            through: state.commit(),
+            until,
+            last_base: earlier_base.unwrap_or(number),
+            gaps: last.map_or(0, |last| last.gaps + u64::from(continued.is_none())),
+            increment,
+            base,
+        };
+        let archived = record.summary();
+        if !archive.append(record).await? {
+            return Err(SqlError::interrupted("another leader has written to the archive"));
+        }
+        self.note(ArchiveChange::Advance { location: location.clone(), to: archived }).await?;
+        Ok(archived)
+    }
+
+    /// Has the primaries write an increment, or without `after` a base.
+    async fn archive_segments(
+        &self,
+        location: &str,
+        record: u64,
+        state: &ClusterState,
+        after: Option<CommitNumber>,
+    ) -> Result<Vec<ManifestRef>> {
+        let write = |segment: SegmentId| async move {
+            let route = self.route(segment).await?;
+            let stamp = state.stamp(segment, route.term, route.epoch, None);
+            self.call_primary(segment, route, ArchiveFiles { location: location.to_owned(), record, after, stamp })
+                .await
+        };
+        let changed = state.layout().segment_ids().filter(|it| state.last_commit(*it) > after.unwrap_or_default());
+        Ok(try_join_all(changed.map(write)).await?.concat())
+    }
+
+    /// Gives up the hold if it costs some segment too much.
+    async fn limit_hold(&self) -> Infallible {
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let state = &self.applied().state;
+            let Some(ArchiveState { settings, hold: Some(hold), .. }) = state.archive() else { continue };
+            let age = hold.commits.front().and_then(|oldest| oldest.at.elapsed().ok()).unwrap_or_default();
+            if age < HOLD_GRACE / 2 {
+                continue;
+            }
+            let measure = |segment| async move {
+                let call = MeasureHeldBack { after: hold.after, dropped: state.dropped_after(hold.after) };
+                self.call_primary(segment, self.route(segment).await?, call).await
+            };
+            let answers = join_all(state.layout().segment_ids().map(|it| timeout(MEASURE_TIMEOUT, measure(it)))).await;
+            let is_too_much = (answers.into_iter().flatten().flatten())
+                .any(|held| held.is_in_the_way || (age >= HOLD_GRACE && held.disk_bytes > settings.hold_back.0));
+            let has_advanced = self.applied().state.held_horizon(CommitNumber(u64::MAX)) != hold.after;
+            if is_too_much && !has_advanced {
+                tracing::warn!("the archive holds back too much, and will have a gap after commit {}", hold.after);
+                let _tried_again_soon = self.note(ArchiveChange::Release).await;
+            }
+        }
+    }
+
+    async fn prune_regularly(&self) -> Infallible {
+        loop {
+            sleep(PRUNE_INTERVAL).await;
+            if self.archive_state().is_ok()
+                && let Err(error) = self.prune_archive(PruneArchive { keep_from: None }).await
+            {
+                tracing::warn!(%error, "could not prune the archive");
+            }
+        }
+    }
+
+    fn archive_state(&self) -> Result<ArchiveState> {
+        self.applied().state.archive().cloned().ok_or_else(no_archive)
+    }
+
+    async fn note(&self, change: ArchiveChange) -> Result<()> {
+        self.append(Command::Archive(change)).await
+    }
+
+    async fn note_failure(&self, problem: &str) {
+        if self.archive_state().is_ok_and(|archive| archive.error.as_deref() != Some(problem)) {
+            tracing::warn!("could not write to the archive: {problem}");
+            let _noted_at_the_next_failure = self.note(ArchiveChange::Fail(problem.to_owned())).await;
+        }
+    }
+}

@@ -1,0 +1,247 @@
+//! Fills an empty cluster from an archive, one step for each call. [`protocol::Restore`] says why that is safe.
+//!
+//! The files come in *passes*. In the first, each segment takes those of the archive's segment of the same number. If the
+//! archive has more segments than the cluster, each of the others gets a pass, in which its rows go to their new homes.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
+use futures::future::try_join_all;
+use model::catalog::{Catalog, Distribution, Partitioning, Table};
+use model::{OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
+use protocol::{Command, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
+use roaring::RoaringBitmap;
+
+use crate::archive_calls::{AdvanceRestore, CancelRestore, RestoreReport};
+use crate::{Changes, Leader, Transaction};
+
+const CATALOG_PART_BYTES: usize = 512 << 10;
+const THE_STATEMENT: StatementNumber = StatementNumber(0);
+
+/// What follows from a restore's source. Every leader works out the same.
+pub(crate) struct RestorePlan {
+    first_id: u64,
+    catalog: Catalog,
+    /// Each with the number of segments on which it lies in the archive.
+    tables: Vec<(u16, Arc<RestoredTable>)>,
+    manifests: Vec<ManifestRef>,
+    segments: u16,
+}
+
+impl RestorePlan {
+    async fn read(archive: &Archive, restore: &Restore) -> Result<RestorePlan> {
+        let Restore { first_id, segments, .. } = *restore;
+        let snapshot = archive.snapshot(&restore.source).await?;
+        let plan = move || {
+            let archived = snapshot.catalog;
+            let catalog = archived.restored(first_id, segments);
+            let pair = |(old, new): (&Arc<Table>, &Arc<Table>)| {
+                let table = Table { partitioning: Partitioning::single(StorageId::default()), ..Table::clone(new) };
+                let storages = old.storages().zip(new.storages()).collect();
+                (old.segments, Arc::new(RestoredTable { table, storages }))
+            };
+            let tables = archived.tables().zip(catalog.tables()).map(pair).collect();
+            RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments }
+        };
+        tokio::task::spawn_blocking(plan).await.map_err(interconnect::task_failed)
+    }
+
+    fn passes(&self) -> u16 {
+        1 + self.tables.iter().map(|(width, _)| width.saturating_sub(self.segments)).max().unwrap_or(0)
+    }
+
+    /// The segment of the archive that a segment reads in a pass, and the tables that it takes from there.
+    fn share_of(&self, segment: SegmentId, pass: u16) -> (SegmentId, Vec<Arc<RestoredTable>>) {
+        let from = if pass == 0 { segment } else { SegmentId(self.segments + pass - 1) };
+        let has_rows_for_it = |table: &Table| match table.distribution {
+            Distribution::Hashed(_) => true,
+            Distribution::Random => from.0 % self.segments == segment.0,
+            Distribution::Replicated => from == segment,
+        };
+        let tables = self.tables.iter().filter(|(width, it)| from.0 < *width && has_rows_for_it(&it.table));
+        (from, tables.map(|(_, table)| table.clone()).collect())
+    }
+}
+
+impl RestoreReport {
+    fn of(source: &RestoreSource, is_finished: bool) -> RestoreReport {
+        RestoreReport { source: source.clone(), is_finished, pass: 0, passes: 0, bytes_done: 0, bytes: 0 }
+    }
+}
+
+fn refusal(problem: impl Into<String>) -> SqlError {
+    SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+}
+
+impl Leader {
+    pub(crate) async fn advance_restore(self: &Arc<Self>, call: AdvanceRestore) -> Result<RestoreReport> {
+        let mut plan = self.restore_plan.lock().await;
+        self.require_current_log().await?;
+        let state = &self.applied().state;
+        let archive = Archive::open(&call.location)?;
+        if let Some(finished) = state.finished_restore().filter(|finished| finished.run == call.run) {
+            *plan = None;
+            if !self.have_witnessed_all(state).await {
+                return Err(SqlError::interrupted("too few hosts have recorded the end of the restore"));
+            }
+            self.end_lease(&finished.source).await;
+            return Ok(RestoreReport::of(&finished.source, true));
+        }
+        let Some(restore) = state.restore() else { return self.begin_restore(&archive, &call).await };
+        let source = &restore.source;
+        if source.location != call.location || ![source.at, Some(source.moment)].contains(&call.at) {
+            let moment = printed(source.moment);
+            return Err(refusal(format!("a restore from \"{}\" to {moment} is unfinished", source.location))
+                .hint("Run that again to finish it, or give it up with `ledgerline restore --cancel`."));
+        }
+        Archive::of(source.cluster, &source.location).await?;
+        match self.take_step(&archive, restore, &mut plan, call.run).await {
+            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
+                Err(SqlError::interrupted("the coordinator failed over during a step of the restore"))
+            }
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                // A folder that has been unmounted is not damaged, and the restore can go on when it is back.
+                Archive::of(source.cluster, &source.location).await?;
+                *plan = None;
+                self.abandon_restore(source).await?;
+                Err(error.hint("Nothing was restored. `ledgerline archive verify` lists all the damage."))
+            }
+            outcome => outcome,
+        }
+    }
+
+    pub(crate) async fn cancel_restore(&self, _: CancelRestore) -> Result<bool> {
+        let mut plan = self.restore_plan.lock().await;
+        self.require_current_log().await?;
+        *plan = None;
+        let state = &self.applied().state;
+        let Some(restore) = state.restore() else { return Ok(false) };
+        self.abandon_restore(&restore.source).await.map(|()| true)
+    }
+
+    async fn abandon_restore(&self, source: &RestoreSource) -> Result<()> {
+        self.decree(Command::Restore(RestoreChange::Cancel)).await?;
+        self.end_lease(source).await;
+        Ok(())
+    }
+
+    async fn begin_restore(&self, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
+        if !self.applied().state.catalog().is_empty() {
+            return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
+                .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));
+        }
+        let source = archive.locate(call.at).await?;
+        self.take_lease(archive, &source).await;
+        let begin = async {
+            if archive.floor().await? > source.base {
+                return Err(SqlError::interrupted("the archive was pruned as the restore began"));
+            }
+            let id_count = archive.snapshot(&source).await?.catalog.restored_id_count();
+            let first_id = self.fresh_ids(id_count);
+            let begin = RestoreChange::Begin { source: source.clone(), first_id, id_count };
+            self.decree(Command::Restore(begin)).await
+        };
+        let begun = begin.await;
+        if begun.is_err() {
+            self.end_lease(&source).await;
+        }
+        begun.map(|()| RestoreReport::of(&source, false))
+    }
+
+    /// An archive that may only be read can be restored too. If it is pruned meanwhile, the restore fails.
+    async fn take_lease(&self, archive: &Archive, source: &RestoreSource) {
+        if let Err(error) = archive.take_lease(source.base, self.log.peers.config.cluster_id).await {
+            tracing::warn!(%error, "restoring without a lease");
+        }
+    }
+
+    async fn end_lease(&self, source: &RestoreSource) {
+        let Ok(archive) = Archive::open(&source.location) else { return };
+        let _expires_by_itself = archive.end_lease(source.base, self.log.peers.config.cluster_id).await;
+    }
+
+    async fn take_step(
+        self: &Arc<Self>,
+        archive: &Archive,
+        restore: &Restore,
+        plan: &mut Option<RestorePlan>,
+        run: u64,
+    ) -> Result<RestoreReport> {
+        self.take_lease(archive, &restore.source).await;
+        let plan = match plan.take().filter(|plan| plan.first_id == restore.first_id) {
+            Some(known) => plan.insert(known),
+            None => plan.insert(RestorePlan::read(archive, restore).await?),
+        };
+        if restore.progress.pass < plan.passes() {
+            return self.restore_files(restore, plan).await;
+        }
+        self.install_catalog(restore, plan.catalog.clone(), run).await?;
+        Ok(RestoreReport::of(&restore.source, false))
+    }
+
+    async fn restore_files(self: &Arc<Self>, restore: &Restore, plan: &RestorePlan) -> Result<RestoreReport> {
+        let RestoreProgress { pass, ref files_done } = restore.progress;
+        let transaction = self.begin();
+        transaction.wait_out_drain().await;
+        let txn = transaction.id();
+        let snapshot = &self.snapshot().await?;
+        let take_files = |segment: SegmentId| async move {
+            let (from, tables) = plan.share_of(segment, pass);
+            if tables.is_empty() {
+                return Ok(FilesRestored::default());
+            }
+            let route = self.route_for(txn, segment).await?;
+            let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new(), is_mirrored: false };
+            let call = RestoreFiles {
+                source: restore.source.clone(),
+                from,
+                manifests: plan.manifests.iter().copied().filter(|manifest| manifest.segment == from).collect(),
+                tables,
+                files_done: files_done.get(usize::from(segment.0)).copied().unwrap_or(0),
+                stamp: snapshot.stamp(segment, &route, Some(own)),
+            };
+            self.call_primary(segment, route, call).await
+        };
+        let segments = (0..plan.segments).map(SegmentId);
+        let shares = try_join_all(segments.clone().map(take_files)).await?;
+        let progress = match shares.iter().all(|share| share.files_done == share.files) {
+            true => RestoreProgress { pass: pass + 1, files_done: Vec::new() },
+            false => RestoreProgress { pass, files_done: shares.iter().map(|share| share.files_done).collect() },
+        };
+        let writers = segments.zip(&shares).filter(|(_, share)| share.wrote);
+        let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
+        self.commit_step(transaction, restore, RestoreStep::Advance(progress), writes).await?;
+        Ok(RestoreReport {
+            pass: pass + 1,
+            passes: plan.passes(),
+            bytes_done: shares.iter().map(|share| share.bytes_done).sum(),
+            bytes: shares.iter().map(|share| share.bytes).sum(),
+            ..RestoreReport::of(&restore.source, false)
+        })
+    }
+
+    async fn install_catalog(self: &Arc<Self>, restore: &Restore, catalog: Catalog, run: u64) -> Result<()> {
+        // Every transaction that begins after the last step's gets ids that no restored object has.
+        self.numbering.skip_past(self.applied().state.catalog(), &catalog);
+        let encoded = tokio::task::spawn_blocking(move || codec::to_bytes(&catalog));
+        let encoded = encoded.await.map_err(interconnect::task_failed)?;
+        let encoded = encoded.map_err(|error| error.into_sql_error("cannot encode the catalog"))?;
+        for (index, part) in encoded.chunks(CATALOG_PART_BYTES).enumerate() {
+            self.append(Command::Restore(RestoreChange::CatalogPart { index, bytes: part.into() })).await?;
+        }
+        self.commit_step(self.begin(), restore, RestoreStep::Finish { run }, BTreeMap::new()).await
+    }
+
+    async fn commit_step(
+        &self,
+        transaction: Transaction,
+        restore: &Restore,
+        step: RestoreStep,
+        writes: BTreeMap<SegmentId, RoaringBitmap>,
+    ) -> Result<()> {
+        let announcement = RestoreChange::Announce { txn: transaction.id(), from: restore.progress.clone(), step };
+        self.append(Command::Restore(announcement)).await?;
+        transaction.commit(Changes { writes, ..Changes::default() }).await.map(drop)
+    }
+}

@@ -1,0 +1,65 @@
+//! Fits a catalog from an archive to the cluster into which it is restored.
+
+use std::sync::Arc;
+
+use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, TEMP_SCHEMA_PREFIX};
+use crate::{Result, RoleId, StorageId};
+
+impl Catalog {
+    /// Whether a restore may replace it. It must never have had a role, because a session can outlive its role, and
+    /// would become the restored one with the same id.
+    pub fn is_empty(&self) -> bool {
+        self.relations.is_empty()
+            && self.routines.is_empty()
+            && self.schemas.keys().all(|schema| schema == DEFAULT_SCHEMA)
+            && self.newest.role == RoleId::default()
+    }
+
+    /// The changes that drop the chosen schemas with all that is in them.
+    pub fn schema_removal(&self, chosen: impl Fn(&str) -> bool) -> Vec<CatalogChange> {
+        let relations = self.relations().filter(|relation| chosen(&relation.name().schema));
+        let mut changes = self.removal(relations.map(|relation| relation.id())).changes;
+        let schemas = self.schemas().filter(|(name, _)| chosen(name));
+        changes.extend(schemas.map(|(name, _)| CatalogChange::DropSchema { name: name.to_owned() }));
+        changes
+    }
+
+    pub fn without_temporary_schemas(&self) -> Result<Catalog> {
+        self.with(&self.schema_removal(|schema| schema.starts_with(TEMP_SCHEMA_PREFIX)))
+    }
+
+    /// How many ids [`Catalog::restored`] uses.
+    pub fn restored_id_count(&self) -> u64 {
+        let storages: usize = self.tables().map(|table| table.storages().len()).sum();
+        (storages + self.relations().filter_map(Relation::as_sequence).count()) as u64
+    }
+
+    /// Numbers its storages and its sequences' generations anew, from `first`. Each cluster counts those by itself, so
+    /// another might give out the old numbers again. Tables that lie on more than `segments` are narrowed to those.
+    #[must_use]
+    pub fn restored(&self, first: u64, segments: u16) -> Catalog {
+        let mut next = first;
+        let mut renumbered = Catalog { counters: Default::default(), ..self.clone() };
+        for mut relation in self.relations().cloned() {
+            match &mut relation {
+                Relation::Table(table) => {
+                    let table = Arc::make_mut(table);
+                    table.segments = table.segments.min(segments);
+                    for partition in &mut table.partitioning.partitions {
+                        partition.storage = StorageId(next);
+                        next += 1;
+                    }
+                }
+                Relation::Sequence(sequence) => {
+                    let position = self.counters.get(&sequence.counter()).copied();
+                    Arc::make_mut(sequence).generation = next;
+                    next += 1;
+                    renumbered.set_counter(sequence.counter(), position);
+                }
+                Relation::View(_) | Relation::Partition(_) => continue,
+            }
+            renumbered.relations.put(&relation);
+        }
+        renumbered
+    }
+}

@@ -1,0 +1,174 @@
+//! A primary's share of one step of a restore.
+//!
+//! Files come back byte for byte, under new ids, as the writes of an ordinary statement. So they reach the mirror as any
+//! do, and the cluster need not continue the epochs and terms of the one that wrote them.
+//!
+//! The distribution hash is consistent. In a smaller cluster, only the rows of the segments that are gone have new homes.
+//! Every segment reads those files, and keeps its own rows.
+
+use std::collections::BTreeMap;
+use std::io::Write;
+use std::sync::Arc;
+use std::time::Duration;
+
+use archive::{Archive, ArchivedFile, FilesRestored, ManifestRef, RestoreFiles};
+use arrow::array::BooleanArray;
+use columnar::{Deleted, RowSet, VisibleFile, WriteOptions};
+use futures::TryStreamExt;
+use memory::Broker;
+use model::catalog::Table;
+use model::{CommitNumber, Result, SegmentId, StorageId, distribution};
+use parking_lot::Mutex;
+use storage::FileRecord;
+use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::compaction::Rewrite;
+use crate::server::Server;
+use crate::statements::SegmentTables;
+use crate::{blocking, mirroring};
+
+/// A step ends with the file that takes it past either of these. A crash costs at most one step.
+const STEP_BYTES: u64 = 512 << 20;
+const STEP_FILES: usize = 500;
+/// A listing is kept for so long after a step, in case another follows.
+const LISTING_TIMEOUT: Duration = Duration::from_secs(120);
+
+/// Spares each step the replay of the manifests.
+#[derive(Clone, Default)]
+pub struct ListingCache(Arc<Mutex<Option<Listing>>>);
+
+struct Listing {
+    of: (Vec<ManifestRef>, CommitNumber),
+    files: Vec<ArchivedFile>,
+    _expiry: AbortOnDropHandle<()>,
+}
+
+impl ListingCache {
+    fn take(&self, call: &RestoreFiles) -> Option<Vec<ArchivedFile>> {
+        let listing = self.0.lock().take()?;
+        (listing.of.0 == call.manifests && listing.of.1 == call.source.commit).then_some(listing.files)
+    }
+
+    fn keep(&self, call: &RestoreFiles, files: Vec<ArchivedFile>) {
+        let cache = self.clone();
+        let expiry = tokio::spawn(async move {
+            tokio::time::sleep(LISTING_TIMEOUT).await;
+            cache.0.lock().take();
+        });
+        let of = (call.manifests.clone(), call.source.commit);
+        *self.0.lock() = Some(Listing { of, files, _expiry: AbortOnDropHandle::new(expiry) });
+    }
+}
+
+pub async fn restore_files(
+    server: Arc<Server>,
+    broker: Arc<Broker>,
+    cache: ListingCache,
+    call: RestoreFiles,
+) -> Result<FilesRestored> {
+    let tables = Arc::new(SegmentTables::at(&server, call.stamp.clone()).await?);
+    let archive = Archive::of(call.source.cluster, &call.source.location).await?;
+    let mut targets = BTreeMap::new();
+    for restored in &call.tables {
+        targets.extend(restored.storages.iter().map(|(old, new)| (*old, (*new, &restored.table))));
+    }
+    let files = match cache.take(&call) {
+        Some(files) => files,
+        None => {
+            let storages = targets.keys().copied().collect();
+            archive.files_at(&call.manifests, call.source.commit, storages, server.store.pages().clone()).await?
+        }
+    };
+    let step = Step { server, broker, tables, archive, from: call.from };
+    let size_of = |file: &ArchivedFile| file.record.parts().map(|part| part.length).sum::<u64>();
+    let mut files_done = call.files_done as usize;
+    let mut step_bytes = 0;
+    for file in files.iter().skip(files_done).take(STEP_FILES) {
+        let (storage, table) = targets[&file.storage];
+        step.restore(file, storage, table).await?;
+        files_done += 1;
+        step_bytes += size_of(file);
+        if step_bytes >= STEP_BYTES {
+            break;
+        }
+    }
+    let restored = FilesRestored {
+        wrote: blocking(move || step.tables.statement.finish()).await?,
+        files_done: files_done as u32,
+        files: files.len() as u32,
+        bytes_done: files.iter().take(files_done).map(size_of).sum(),
+        bytes: files.iter().map(size_of).sum(),
+    };
+    cache.keep(&call, files);
+    Ok(restored)
+}
+
+struct Step {
+    server: Arc<Server>,
+    broker: Arc<Broker>,
+    tables: Arc<SegmentTables>,
+    archive: Archive,
+    from: SegmentId,
+}
+
+impl Step {
+    async fn restore(&self, file: &ArchivedFile, storage: StorageId, table: &Table) -> Result<()> {
+        let base = match &file.record.base {
+            Some(base) => Some(self.download(base, None, storage).await?),
+            None => None,
+        };
+        let copy = self.download(&file.record, base, storage).await?;
+        let deleted = file.deleted.clone();
+        if self.from != self.server.segment && !table.distribution.keys().is_empty() {
+            let deleted = Deleted { settled: None, recent: deleted };
+            let file = VisibleFile { deleted, ..self.tables.statement.view(&copy) };
+            return self.keep_own_rows(file, storage, table.clone()).await;
+        }
+        for part in copy.parts().filter(|part| part.inline.is_none()) {
+            tokio::spawn(mirroring::offer(self.server.clone(), part.clone()));
+        }
+        let statement = self.tables.statement.clone();
+        let pages = self.server.store.pages().clone();
+        blocking(move || RowSet::union(&deleted, &pages).map(|deleted| statement.add_copy(storage, copy, deleted)))
+            .await
+    }
+
+    async fn download(
+        &self,
+        original: &FileRecord,
+        base: Option<Arc<FileRecord>>,
+        storage: StorageId,
+    ) -> Result<Arc<FileRecord>> {
+        let mut builder = self.tables.statement.create_file(storage)?;
+        let mut parts = self.archive.read_file(self.from, original);
+        while let Some(bytes) = parts.try_next().await? {
+            builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
+        }
+        let summary = original.summary.clone();
+        blocking(move || builder.finish_copy(summary, base)).await
+    }
+
+    /// Writes those rows of a file that belong on this segment.
+    async fn keep_own_rows(&self, file: VisibleFile, storage: StorageId, table: Table) -> Result<()> {
+        let tables = self.tables.clone();
+        let memory = self.broker.account(0, false);
+        let here = self.server.segment.0;
+        let cancelled = CancellationToken::new();
+        let _cancel_if_dropped = cancelled.clone().drop_guard();
+        blocking(move || {
+            let mut rows = columnar::live_rows([file].into(), &table.columns, &memory)?;
+            let position_of = |key| table.columns.iter().position(|column| column.number == key);
+            let keys: Vec<_> = table.distribution.keys().iter().copied().filter_map(position_of).collect();
+            let columns = table.columns.iter().map(|column| (column.number, column.ty)).collect();
+            let options = WriteOptions { indexed: table.indexed_columns(), ..WriteOptions::default() };
+            Rewrite { tables: &tables, storage, columns, key: &[], options, memory, cancelled }.write(|| {
+                let Some(batch) = rows.next()? else { return Ok(None) };
+                let keys: Vec<_> = keys.iter().map(|&key| (batch.column(key).clone(), table.columns[key].ty)).collect();
+                let homes = distribution::segments_of(&distribution::hash_rows(&keys, batch.rows())?, table.segments);
+                batch.filter(&BooleanArray::from_iter(homes.iter().map(|home| Some(*home == here)))).map(Some)
+            })
+        })
+        .await
+    }
+}
