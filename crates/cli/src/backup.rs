@@ -127,7 +127,7 @@ pub fn parse_location(text: &str) -> Result<String> {
 fn parse_moment(text: &str) -> Result<SystemTime> {
     let moment: jiff::Timestamp =
         text.parse().context("give a date, a time and an offset from UTC, such as \"2027-01-05 09:00+00\"")?;
-    Ok(SystemTime::from(moment).max(SystemTime::UNIX_EPOCH))
+    Ok(SystemTime::try_from(moment)?.max(SystemTime::UNIX_EPOCH))
 }
 
 /// A running cluster whose version has archives.
