@@ -16,6 +16,7 @@ mod layout_file;
 mod leader;
 mod log_writer;
 mod maintenance;
+mod raise_version;
 mod secrets;
 mod server;
 mod status;
@@ -77,6 +78,8 @@ enum Command {
         host: String,
     },
     /// Let the cluster write this build's newest formats; after that, no older build can run it
+    ///
+    /// A cluster at version 1 or 2 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
     /// Return when all that has been committed is in the archive
     Backup(backup::BackupOptions),
@@ -158,6 +161,7 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(options) => block_on(backup::backup(&options)),
         Command::Restore(options) => block_on(backup::restore(options)),
         Command::Archive(command) => block_on(backup::run(command)),
+        Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {
             secrets::make(&config, &also_named, &no_longer_named)

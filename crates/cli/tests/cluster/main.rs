@@ -18,6 +18,7 @@ mod logins;
 mod many_segments;
 mod members;
 mod memory_cap;
+mod migration;
 mod mirror_reads;
 mod operating;
 mod partitions;
