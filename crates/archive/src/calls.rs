@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use model::call::{Call, TrafficClass};
 use model::catalog::Table;
-use model::{CommitNumber, SegmentId, SegmentStamp, StorageId};
+use model::{CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
 use protocol::{OpenTransactions, RestoreSource};
 use storage::HeldBack;
 
@@ -22,6 +22,19 @@ pub struct ArchiveFiles {
 impl Call for ArchiveFiles {
     type Reply = Vec<ManifestRef>;
     const NAME: &'static str = "archive_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// Sends the files that some open transactions have written so far.
+pub struct ArchiveEarly {
+    pub location: String,
+    pub transactions: Vec<TxnId>,
+}
+
+impl Call for ArchiveEarly {
+    type Reply = ();
+    const NAME: &'static str = "archive_early";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }

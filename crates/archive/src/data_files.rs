@@ -44,8 +44,8 @@ impl Archive {
             let parts = file.record.parts().filter(|part| part.inline.is_none());
             wanted.extend(parts.map(|part| (part.id, (index, part.clone()))));
         }
-        let is_base = range.after.is_none();
-        if is_base {
+        // A base has so many files that one listing is far quicker than asking for each.
+        if range.after.is_none() {
             let folder = folder_of(store.identity().segment);
             let mut present = self.list(&folder);
             while let Some((name, object)) = present.try_next().await? {
@@ -58,11 +58,7 @@ impl Archive {
         }
         let changed = &files;
         let send = |(index, file): (usize, Arc<FileRecord>)| async move {
-            let name = name_of(store.identity().segment, file.id);
-            if !is_base && self.length_of(&name).await? == Some(file.length) {
-                return Ok(());
-            }
-            let sent = self.put_file(&name, store, file).await;
+            let sent = self.put_file(store, file).await;
             if store.has_reclaimed(&changed[index]) { Ok(()) } else { sent }
         };
         stream::iter(wanted.into_values())
@@ -78,7 +74,12 @@ impl Archive {
         Ok(manifests)
     }
 
-    async fn put_file(&self, name: &str, store: &Arc<Store>, file: Arc<FileRecord>) -> Result<()> {
+    /// Sends a file, unless the archive has it.
+    pub async fn put_file(&self, store: &Arc<Store>, file: Arc<FileRecord>) -> Result<()> {
+        let name = &name_of(store.identity().segment, file.id);
+        if self.length_of(name).await? == Some(file.length) {
+            return Ok(());
+        }
         let mut upload = if file.length > PART_BYTES { Some(self.begin_upload(name).await?) } else { None };
         let mut hasher = crc32fast::Hasher::new();
         for part in parts_of(file.length) {

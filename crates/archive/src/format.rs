@@ -8,7 +8,9 @@ use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, SegmentId, SegmentStamp, StorageId, TxnId};
 use protocol::{DatedCommit, OpenTransactions, RestoreSource};
 
-use crate::calls::{ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
+use crate::calls::{
+    ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
+};
 use crate::ownership::Marker;
 use crate::{Base, Increment, ManifestRef, Record};
 
@@ -38,6 +40,7 @@ model::formats! {
         3 => stamp: SegmentStamp,
     }
 
+    #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }
     #[since(V4)] call MeasureHeldBack { 0 => after: CommitNumber, 1 => dropped: Vec<StorageId> }
 
     #[since(V4)] call PruneFiles {

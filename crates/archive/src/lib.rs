@@ -33,7 +33,7 @@ mod sealed;
 mod snapshot;
 mod verify;
 
-pub use calls::{ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
+pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
 pub use log::{Base, Increment, Record, printed};
 pub use manifests::{ArchivedFile, ManifestRef};
 pub use objects::Archive;

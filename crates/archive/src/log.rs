@@ -65,8 +65,12 @@ pub(crate) fn record_name(number: u64) -> String {
     format!("log/{number:012}")
 }
 
-fn catalog_name(record: u64, checksum: u64) -> String {
-    format!("manifests/{record:012}/catalog-{checksum:016x}")
+pub(crate) fn manifests_folder(record: u64) -> String {
+    format!("manifests/{record:012}")
+}
+
+pub(crate) fn catalog_name(record: u64, checksum: u64) -> String {
+    format!("{}/catalog-{checksum:016x}", manifests_folder(record))
 }
 
 /// The number with which the name of a record, a manifest, a floor or a lease begins.

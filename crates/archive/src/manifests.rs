@@ -13,6 +13,7 @@ use model::{CommitNumber, Result, SegmentId, StorageId, codec};
 use storage::{ChangedFile, CommitRange, FileChange, FileEvent, FileRecord, Store};
 
 use crate::Archive;
+use crate::log::manifests_folder;
 use crate::sealed::{blocking, seal};
 
 /// A manifest ends with the file that takes it past this.
@@ -30,8 +31,8 @@ pub struct ManifestRef {
 }
 
 impl ManifestRef {
-    fn name(self) -> String {
-        format!("manifests/{:012}/{}-{:016x}", self.record, self.segment, self.checksum)
+    pub(crate) fn name(self) -> String {
+        format!("{}/{}-{:016x}", manifests_folder(self.record), self.segment, self.checksum)
     }
 }
 

@@ -116,6 +116,15 @@ impl Archive {
         .await
     }
 
+    /// Whether a bucket gives out this object to someone who has no credentials.
+    pub(crate) async fn is_public(&self, name: &str) -> Result<bool> {
+        let Some(bucket) = bucket_and_prefix(&self.location).map(|(bucket, _)| bucket.to_owned()) else {
+            return Ok(false);
+        };
+        self.request(name, |_, path| async move { Ok(buckets::anonymous_client(&bucket)?.head(&path).await.is_ok()) })
+            .await
+    }
+
     /// Returns a part of an object, or all of it, and the length of the whole.
     pub(crate) async fn get(&self, name: &str, range: Option<Range<u64>>) -> Result<Option<(Bytes, u64)>> {
         self.request(name, |store, path| async move {
@@ -200,11 +209,14 @@ impl Archive {
     }
 }
 
+fn bucket_and_prefix(location: &str) -> Option<(&str, &str)> {
+    location.strip_prefix("s3://").map(|url| url.split_once('/').unwrap_or((url, "")))
+}
+
 fn store_at(location: &str) -> object_store::Result<(Arc<dyn ObjectStore>, Path)> {
-    let Some(url) = location.strip_prefix("s3://") else {
+    let Some((bucket, prefix)) = bucket_and_prefix(location) else {
         return Ok((Arc::new(LocalFileSystem::new().with_fsync(true)), Path::from_absolute_path(location)?));
     };
-    let (bucket, prefix) = url.split_once('/').unwrap_or((url, ""));
     Ok((buckets::client(bucket)?, Path::parse(prefix)?))
 }
 

@@ -50,13 +50,12 @@ impl Archive {
         }
     }
 
-    /// Makes an empty place this cluster's archive. It may be repeated.
+    /// Makes an empty place this cluster's archive, which only its owner can read. It may be repeated.
     pub async fn claim(&self, cluster: ClusterId) -> Result<()> {
         let (marker, _) = seal(&Marker { cluster })?;
         if self.check_claim(cluster).await? {
             self.on_folder(|folder| {
                 fs::create_dir_all(folder)?;
-                fs::set_permissions(folder, Permissions::from_mode(0o700))?;
                 // Without these flushes, a power cut could lose the folder's name, and all that is beneath it.
                 folder.ancestors().flat_map(File::open).try_for_each(|folder| match folder.sync_all() {
                     Err(error) if error.kind() == std::io::ErrorKind::InvalidInput => Ok(()),
@@ -66,6 +65,10 @@ impl Archive {
             .await?;
             self.create(MARKER, marker.clone()).await?;
             Archive::of(cluster, self.location()).await?;
+        }
+        self.on_folder(|folder| fs::set_permissions(folder, Permissions::from_mode(0o700))).await?;
+        if self.is_public(MARKER).await? {
+            return Err(self.refusal("can be read without credentials").hint("Make the bucket private."));
         }
         if self.create(MARKER, marker).await? {
             return Err(self.refusal("is in a store that ignores If-None-Match, and cannot keep two writers apart"));

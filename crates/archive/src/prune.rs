@@ -17,8 +17,8 @@ use protocol::OpenTransactions;
 use storage::FileId;
 
 use crate::data_files::folder_of;
-use crate::log::{number_in, record_name};
-use crate::{Archive, ManifestRef};
+use crate::log::{catalog_name, manifests_folder, number_in, record_name};
+use crate::{Archive, ManifestRef, Record};
 
 /// A lease that has not been renewed for this long is of a reader that has given up.
 const LEASE_TIMEOUT: Duration = Duration::from_hours(7 * 24);
@@ -90,6 +90,18 @@ impl Archive {
         })
         .await?;
         Ok(bytes)
+    }
+
+    /// Deletes the manifests that were written for a record which is now in the log, and that it does not name.
+    pub async fn delete_failed_attempts(&self, record: &Record) -> Result<()> {
+        let mut needed = HashSet::new();
+        needed.extend(record.increment.iter().flat_map(|it| &it.manifests).map(|manifest| manifest.name()));
+        if let Some(base) = &record.base {
+            needed.extend(base.manifests.iter().map(|manifest| manifest.name()));
+            needed.insert(catalog_name(record.number, base.catalog_checksum));
+        }
+        let folder = manifests_folder(record.number);
+        self.delete_where(&folder, |name| !needed.contains(&format!("{folder}/{name}"))).await.map(drop)
     }
 
     /// Deletes the records before a base, with their manifests. Returns their size.

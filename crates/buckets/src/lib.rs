@@ -14,15 +14,23 @@ const RETRY_FOR: Duration = Duration::from_secs(20);
 static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
 
 /// Returns the process's one client for a bucket.
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
 pub fn client(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
     let mut clients = CLIENTS.lock();
     if !clients.contains_key(bucket) {
-        // It fails only if there is one already.
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).build()?;
-        clients.insert(bucket.to_owned(), Arc::new(store));
+        clients.insert(bucket.to_owned(), Arc::new(builder(bucket).build()?));
     }
     Ok(clients[bucket].clone())
+}
+
+/// Makes a client that presents no credentials, and so can do only what anyone may.
+pub fn anonymous_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
+    builder(bucket).with_skip_signature(true).build()
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
+fn builder(bucket: &str) -> AmazonS3Builder {
+    // It fails only if there is one already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries)
 }

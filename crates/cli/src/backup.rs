@@ -16,9 +16,11 @@ use indicatif::HumanBytes;
 use interconnect::Network;
 use itertools::Itertools;
 use model::call::Call;
+use model::catalog::{DEFAULT_SCHEMA, QualifiedName};
 use model::config::{ArchiveSettings, ClusterConfig};
 use model::version::FormatVersion;
-use model::{ByteSize, SegmentId};
+use model::{ByteSize, MAX_NAME_BYTES, SegmentId, Value};
+use protocol::TableChoice;
 
 use crate::folder::ClusterFolder;
 use crate::leader;
@@ -42,7 +44,7 @@ pub struct BackupOptions {
 
 #[derive(clap::Args)]
 pub struct RestoreOptions {
-    /// The folder of a running, empty cluster
+    /// The folder of a running cluster, which must be empty unless --table is given
     #[arg(long)]
     dir: PathBuf,
     /// The archive
@@ -51,11 +53,15 @@ pub struct RestoreOptions {
     /// The moment to restore, such as "2027-01-05 09:00+00" [default: the latest]
     #[arg(long, value_name = "TIMESTAMP", value_parser = parse_moment)]
     at: Option<SystemTime>,
-    /// Give up an unfinished restore, and leave the cluster empty
-    #[arg(long, conflicts_with_all = ["from", "at"])]
+    /// Give up an unfinished restore, and delete what it has fetched
+    #[arg(long, conflicts_with_all = ["from", "at", "table"])]
     cancel: bool,
-    #[arg(long, hide = true)]
-    table: Option<String>,
+    /// Restore only this table, as [SCHEMA.]NAME; the cluster need not be empty
+    #[arg(long, value_name = "NAME", value_parser = parse_name)]
+    table: Option<QualifiedName>,
+    /// Give the restored table this name
+    #[arg(long = "as", value_name = "NAME", value_parser = parse_name, requires = "table")]
+    new_name: Option<QualifiedName>,
     #[arg(long, hide = true)]
     follow: bool,
 }
@@ -124,6 +130,19 @@ pub fn parse_location(text: &str) -> Result<String> {
     Ok(location)
 }
 
+/// Reads a name as SQL does, but with no search path.
+fn parse_name(text: &str) -> Result<QualifiedName> {
+    match &expr::parse_identifier(text, true)?[..] {
+        [Value::Text(name)] if name.len() <= MAX_NAME_BYTES => {
+            Ok(QualifiedName { schema: DEFAULT_SCHEMA.to_owned(), name: name.clone() })
+        }
+        [Value::Text(schema), Value::Text(name)] if name.len() <= MAX_NAME_BYTES => {
+            Ok(QualifiedName { schema: schema.clone(), name: name.clone() })
+        }
+        _ => bail!("give a name of at most {MAX_NAME_BYTES} bytes, with or without its schema"),
+    }
+}
+
 fn parse_moment(text: &str) -> Result<SystemTime> {
     let moment: jiff::Timestamp =
         text.parse().context("give a date, a time and an offset from UTC, such as \"2027-01-05 09:00+00\"")?;
@@ -186,9 +205,6 @@ pub async fn backup(options: &BackupOptions) -> Result<()> {
 }
 
 pub async fn restore(options: RestoreOptions) -> Result<()> {
-    if options.table.is_some() {
-        bail!("restoring one table is not supported; restore into another cluster, and copy the table from there");
-    }
     if options.follow {
         bail!("following an archive is not supported");
     }
@@ -198,7 +214,8 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         println!("{}", if was_unfinished { "The restore is cancelled." } else { "No restore is unfinished." });
         return Ok(());
     };
-    let request = AdvanceRestore { location, at: options.at, run: rand::random() };
+    let table = options.table.map(|name| TableChoice { new_name: options.new_name.unwrap_or(name.clone()), name });
+    let request = AdvanceRestore { location, table, at: options.at, run: rand::random() };
     let mut report = client.request(&request).await?;
     let snapshot = format!("{} (commit {})", printed(report.source.moment), report.source.commit);
     println!("Restoring to {snapshot}. If this is interrupted, run it again to go on.");
@@ -207,6 +224,9 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         if pass > 0 {
             let percent = (100 * bytes_done).checked_div(bytes).unwrap_or(100);
             println!("  Pass {pass} of {passes}: {percent}%, {} of {}", HumanBytes(bytes_done), HumanBytes(bytes));
+        }
+        for key in &report.foreign_keys_left_out {
+            println!("  Foreign key \"{key}\" is left out. ALTER TABLE can add it again.");
         }
         report = client.request(&request).await?;
     }

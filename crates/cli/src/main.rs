@@ -83,7 +83,7 @@ enum Command {
     RaiseVersion(maintenance::Options),
     /// Return when all that has been committed is in the archive
     Backup(backup::BackupOptions),
-    /// Fill a running, empty cluster from an archive, as of any moment
+    /// Fill an empty cluster from an archive, or bring back one table, as of any moment
     Restore(backup::RestoreOptions),
     /// Set up, list, verify or prune an archive
     #[command(subcommand)]
@@ -157,7 +157,6 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
-        Command::RaiseVersion(options) => block_on(maintenance::raise_version(&options)),
         Command::Backup(options) => block_on(backup::backup(&options)),
         Command::Restore(options) => block_on(backup::restore(options)),
         Command::Archive(command) => block_on(backup::run(command)),

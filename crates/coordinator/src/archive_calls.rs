@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::{ByteSize, Result, SegmentId, SqlError};
-use protocol::{Archived, RestoreSource};
+use protocol::{Archived, RestoreSource, TableChoice};
 
 use crate::{Coordinator, Leader, Route};
 
@@ -37,6 +37,7 @@ pub struct AdvanceRestore {
     pub at: Option<SystemTime>,
     /// A random number that is the same in all the calls of one command.
     pub run: u64,
+    pub table: Option<TableChoice>,
 }
 
 pub struct RestoreReport {
@@ -47,6 +48,8 @@ pub struct RestoreReport {
     pub passes: u16,
     pub bytes_done: u64,
     pub bytes: u64,
+    /// Set by the step that creates a single table.
+    pub foreign_keys_left_out: Vec<String>,
 }
 
 /// Gives up an unfinished restore, and returns whether there was one.

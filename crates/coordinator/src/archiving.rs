@@ -10,22 +10,24 @@ use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
-use archive::{Archive, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
+use archive::{Archive, ArchiveEarly, ArchiveFiles, Base, Increment, ManifestRef, MeasureHeldBack, PruneFiles, Record};
 use futures::future::{join_all, try_join_all};
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
-use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState};
+use model::{CommitNumber, Result, Retry, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Watermark};
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::Leader;
 use crate::archive_calls::{Backup, PruneArchive, SetArchive, StopArchive};
+use crate::{Leader, Route};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
 /// An idle cluster writes a record this often, to show that it has made no commit.
 const IDLE_INTERVAL: Duration = Duration::from_secs(40);
+/// After a round has failed, the next waits this long, unless a backup asks for it.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 /// A restore replays no more increments than this. At a round in ten seconds, they cover six hours.
 const RECORDS_PER_BASE: u64 = 2160;
@@ -119,17 +121,18 @@ impl Leader {
         if !archive.has_records_before(oldest).await? {
             return Ok(0);
         }
-        let (base, _) = archive.base(oldest).await?;
-        let prune = async |segment| {
+        let (base, _) = &archive.base(oldest).await?;
+        let location = &state.settings.location;
+        let prune = |segment| async move {
             let call = PruneFiles {
-                location: state.settings.location.clone(),
+                location: location.clone(),
                 segment,
                 base: base.manifests.iter().copied().filter(|manifest| manifest.segment == segment).collect(),
                 open: base.open.clone(),
             };
             self.call_primary(segment, self.route(segment).await?, call).await
         };
-        let file_bytes: u64 = try_join_all(self.layout().segment_ids().map(|it| prune(it))).await?.into_iter().sum();
+        let file_bytes: u64 = try_join_all(self.layout().segment_ids().map(prune)).await?.into_iter().sum();
         Ok(file_bytes + archive.prune_records(oldest).await?)
     }
 }
@@ -140,6 +143,7 @@ impl Leader {
         tokio::select! {
             never = self.run_rounds() => never,
             never = self.limit_hold() => never,
+            never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
         }
     }
@@ -147,6 +151,7 @@ impl Leader {
     async fn run_rounds(&self) -> Infallible {
         let mut last_success: Option<Instant> = None;
         let mut interrupted_since = None;
+        let mut retry_at = Instant::now();
         loop {
             let _woken_or_due = timeout(CHECK_INTERVAL, self.archiver.wake.notified()).await;
             self.adopt_configured_archive().await;
@@ -156,12 +161,13 @@ impl Leader {
                 let interval = if archive.behind_since.is_some() { ROUND_INTERVAL } else { IDLE_INTERVAL };
                 archive.hold.is_none() || last_success.is_none_or(|began| began.elapsed() >= interval)
             });
-            if !is_due && backups.is_empty() {
+            if (!is_due || Instant::now() < retry_at) && backups.is_empty() {
                 continue;
             }
             let began = Instant::now();
+            let wants_base = backups.iter().any(|(backup, _)| backup.is_full);
             let outcome = tokio::select! {
-                outcome = self.run_round(backups.iter().any(|(backup, _)| backup.is_full)) => outcome,
+                outcome = self.run_round(wants_base, last_success.is_none()) => outcome,
                 () = self.archiver.replaced.notified() => Err(SqlError::interrupted("the archive was replaced")),
             };
             last_success = outcome.is_ok().then_some(began);
@@ -175,6 +181,7 @@ impl Leader {
                 }
                 Err(error) => {
                     self.note_failure(&error.message).await;
+                    retry_at = Instant::now() + RETRY_INTERVAL;
                     backups.append(&mut self.archiver.waiting.lock());
                 }
             }
@@ -206,7 +213,7 @@ impl Leader {
         if last.as_ref().is_none_or(is_known) { Ok((archive, last)) } else { Err(archive.taken()) }
     }
 
-    async fn run_round(&self, wants_base: bool) -> Result<Archived> {
+    async fn run_round(&self, wants_base: bool, may_be_retry: bool) -> Result<Archived> {
         let before = self.archive_state()?;
         let location = &before.settings.location;
         if before.last.is_none() {
@@ -256,10 +263,13 @@ impl Leader {
             base,
         };
         let archived = record.summary();
-        if !archive.append(record).await? {
+        if !archive.append(record.clone()).await? {
             return Err(SqlError::interrupted("another leader has written to the archive"));
         }
         self.note(ArchiveChange::Advance { location: location.clone(), to: archived }).await?;
+        if may_be_retry {
+            let _pruned_in_the_end = archive.delete_failed_attempts(&record).await;
+        }
         Ok(archived)
     }
 
@@ -271,14 +281,39 @@ impl Leader {
         state: &ClusterState,
         after: Option<CommitNumber>,
     ) -> Result<Vec<ManifestRef>> {
-        let write = |segment: SegmentId| async move {
-            let route = self.route(segment).await?;
+        let is_changed = |segment: &SegmentId| state.last_commit(*segment) > after.unwrap_or_default();
+        let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
+        // While one segment is down, the others would write manifests in vain at every attempt.
+        let routes = try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
+        let write = |(segment, route): (SegmentId, Route)| async move {
             let stamp = state.stamp(segment, route.term, route.epoch, None);
             self.call_primary(segment, route, ArchiveFiles { location: location.to_owned(), record, after, stamp })
                 .await
         };
-        let changed = state.layout().segment_ids().filter(|it| state.last_commit(*it) > after.unwrap_or_default());
-        Ok(try_join_all(changed.map(write)).await?.concat())
+        Ok(try_join_all(changed.into_iter().zip(routes).map(write)).await?.concat())
+    }
+
+    /// Has the files of long transactions sent as they are written. Otherwise the archive would fall far behind when a
+    /// large load commits.
+    async fn send_long_transactions(&self) -> Infallible {
+        loop {
+            let earlier = self.open.note(self.term());
+            sleep(ROUND_INTERVAL / 2).await;
+            let open = self.open.note(self.term());
+            let transactions = earlier.sequences.iter().map(|&sequence| TxnId { term: self.term(), sequence });
+            let transactions = &Vec::from_iter(transactions.filter(|txn| !open.has_ended(*txn)));
+            let Ok(ArchiveState { ref settings, error: None, last: Some(_), .. }) = self.archive_state() else {
+                continue;
+            };
+            let send = |segment| async move {
+                let call = ArchiveEarly { location: settings.location.clone(), transactions: transactions.clone() };
+                self.call_primary(segment, self.route(segment).await?, call).await
+            };
+            if !transactions.is_empty() {
+                // What is not sent now is sent after the commit.
+                join_all(self.layout().segment_ids().map(send)).await;
+            }
+        }
     }
 
     /// Gives up the hold if it costs some segment too much.

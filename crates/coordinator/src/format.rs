@@ -13,7 +13,8 @@ use model::{
     Term, TxnId,
 };
 use protocol::{
-    Archived, ClusterLayout, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, Watermark, WitnessUpdate,
+    Archived, ClusterLayout, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, TableChoice, Watermark,
+    WitnessUpdate,
 };
 use roaring::RoaringBitmap;
 
@@ -100,7 +101,7 @@ model::formats! {
     #[since(V4)] call StopArchive {}
     #[since(V4)] call Backup { 0 => is_full: bool }
     #[since(V4)] call PruneArchive { 0 => keep_from: Option<SystemTime> }
-    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64 }
+    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice> }
     #[since(V4)] call CancelRestore {}
 
     struct RestoreReport {
@@ -110,6 +111,7 @@ model::formats! {
         3 => passes: u16,
         4 => bytes_done: u64,
         5 => bytes: u64,
+        6 => foreign_keys_left_out: Vec<String>,
     }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }

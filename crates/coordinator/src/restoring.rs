@@ -1,16 +1,15 @@
-//! Fills an empty cluster from an archive, one step for each call. [`protocol::Restore`] says why that is safe.
+//! Restores a cluster or a table from an archive, one step for each call. [`protocol::Restore`] says why that is safe.
 //!
 //! The files come in *passes*. In the first, each segment takes those of the archive's segment of the same number. If the
 //! archive has more segments than the cluster, each of the others gets a pass, in which its rows go to their new homes.
 
-use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
 use futures::future::try_join_all;
-use model::catalog::{Catalog, Distribution, Partitioning, Table};
+use model::catalog::{Catalog, CatalogChange, Distribution, Partitioning, Premise, Table};
 use model::{OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
-use protocol::{Command, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
+use protocol::{Command, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
 use roaring::RoaringBitmap;
 
 use crate::archive_calls::{AdvanceRestore, CancelRestore, RestoreReport};
@@ -33,6 +32,7 @@ impl RestorePlan {
     async fn read(archive: &Archive, restore: &Restore) -> Result<RestorePlan> {
         let Restore { first_id, segments, .. } = *restore;
         let snapshot = archive.snapshot(&restore.source).await?;
+        let choice = restore.table.clone();
         let plan = move || {
             let archived = snapshot.catalog;
             let catalog = archived.restored(first_id, segments);
@@ -41,7 +41,8 @@ impl RestorePlan {
                 let storages = old.storages().zip(new.storages()).collect();
                 (old.segments, Arc::new(RestoredTable { table, storages }))
             };
-            let tables = archived.tables().zip(catalog.tables()).map(pair).collect();
+            let is_chosen = |table: &Table| choice.as_ref().is_none_or(|choice| choice.name == table.name);
+            let tables = archived.tables().zip(catalog.tables()).filter(|(old, _)| is_chosen(old)).map(pair).collect();
             RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments }
         };
         tokio::task::spawn_blocking(plan).await.map_err(interconnect::task_failed)
@@ -66,7 +67,15 @@ impl RestorePlan {
 
 impl RestoreReport {
     fn of(source: &RestoreSource, is_finished: bool) -> RestoreReport {
-        RestoreReport { source: source.clone(), is_finished, pass: 0, passes: 0, bytes_done: 0, bytes: 0 }
+        RestoreReport {
+            source: source.clone(),
+            is_finished,
+            pass: 0,
+            passes: 0,
+            bytes_done: 0,
+            bytes: 0,
+            foreign_keys_left_out: Vec::new(),
+        }
     }
 }
 
@@ -90,9 +99,11 @@ impl Leader {
         }
         let Some(restore) = state.restore() else { return self.begin_restore(&archive, &call).await };
         let source = &restore.source;
-        if source.location != call.location || ![source.at, Some(source.moment)].contains(&call.at) {
+        let is_same_moment = [source.at, Some(source.moment)].contains(&call.at);
+        if source.location != call.location || !is_same_moment || restore.table != call.table {
+            let of = restore.table.as_ref().map_or("everything", |choice| &choice.name.name);
             let moment = printed(source.moment);
-            return Err(refusal(format!("a restore from \"{}\" to {moment} is unfinished", source.location))
+            return Err(refusal(format!("a restore of {of} from \"{}\" to {moment} is unfinished", source.location))
                 .hint("Run that again to finish it, or give it up with `ledgerline restore --cancel`."));
         }
         Archive::of(source.cluster, &source.location).await?;
@@ -127,7 +138,7 @@ impl Leader {
     }
 
     async fn begin_restore(&self, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
-        if !self.applied().state.catalog().is_empty() {
+        if call.table.is_none() && !self.applied().state.catalog().is_empty() {
             return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
                 .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));
         }
@@ -137,9 +148,14 @@ impl Leader {
             if archive.floor().await? > source.base {
                 return Err(SqlError::interrupted("the archive was pruned as the restore began"));
             }
-            let id_count = archive.snapshot(&source).await?.catalog.restored_id_count();
+            let catalog = archive.snapshot(&source).await?.catalog;
+            if let Some(choice) = &call.table {
+                // This finds now whatever would keep the table from being created at the end.
+                self.table_definition(&catalog, choice).await?;
+            }
+            let id_count = catalog.restored_id_count().max(1);
             let first_id = self.fresh_ids(id_count);
-            let begin = RestoreChange::Begin { source: source.clone(), first_id, id_count };
+            let begin = RestoreChange::Begin { source: source.clone(), table: call.table.clone(), first_id, id_count };
             self.decree(Command::Restore(begin)).await
         };
         let begun = begin.await;
@@ -176,8 +192,16 @@ impl Leader {
         if restore.progress.pass < plan.passes() {
             return self.restore_files(restore, plan).await;
         }
-        self.install_catalog(restore, plan.catalog.clone(), run).await?;
-        Ok(RestoreReport::of(&restore.source, false))
+        let mut report = RestoreReport::of(&restore.source, false);
+        match &restore.table {
+            Some(choice) => {
+                let foreign_keys = &plan.catalog.restorable_table(&choice.name)?.foreign_keys;
+                report.foreign_keys_left_out = foreign_keys.iter().map(|key| key.name.clone()).collect();
+                self.create_table(restore, self.table_definition(&plan.catalog, choice).await?, run).await?;
+            }
+            None => self.install_catalog(restore, plan.catalog.clone(), run).await?,
+        }
+        Ok(report)
     }
 
     async fn restore_files(self: &Arc<Self>, restore: &Restore, plan: &RestorePlan) -> Result<RestoreReport> {
@@ -211,7 +235,9 @@ impl Leader {
         };
         let writers = segments.zip(&shares).filter(|(_, share)| share.wrote);
         let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
-        self.commit_step(transaction, restore, RestoreStep::Advance(progress), writes).await?;
+        // The first id stands for all the staged storages, and marks the commit as a step.
+        let changes = Changes { writes, storages: vec![StorageId(restore.first_id)], catalog: Vec::new() };
+        self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes).await?;
         Ok(RestoreReport {
             pass: pass + 1,
             passes: plan.passes(),
@@ -230,7 +256,41 @@ impl Leader {
         for (index, part) in encoded.chunks(CATALOG_PART_BYTES).enumerate() {
             self.append(Command::Restore(RestoreChange::CatalogPart { index, bytes: part.into() })).await?;
         }
-        self.commit_step(self.begin(), restore, RestoreStep::Finish { run }, BTreeMap::new()).await
+        self.commit_step(self.begin(), restore, RestoreStep::Finish { run }, Changes::default()).await
+    }
+
+    /// The changes that create a table of the archive's catalog here, and what they take for granted.
+    async fn table_definition(
+        self: &Arc<Self>,
+        archived: &Catalog,
+        choice: &TableChoice,
+    ) -> Result<(Vec<CatalogChange>, Vec<Premise>)> {
+        let leader = self.clone();
+        let archived = archived.clone();
+        let TableChoice { name, new_name } = choice.clone();
+        let define = move || {
+            let present = leader.applied().state.catalog().clone();
+            let fresh_id = || leader.numbering.fresh_object(&present);
+            let changes = archived.copy_table(archived.restorable_table(&name)?, &present, &new_name, fresh_id)?;
+            let premises = present.premises(&changes).into_iter().collect();
+            Ok((changes, premises))
+        };
+        tokio::task::spawn_blocking(define).await.map_err(interconnect::task_failed)?
+    }
+
+    async fn create_table(
+        self: &Arc<Self>,
+        restore: &Restore,
+        (catalog, premises): (Vec<CatalogChange>, Vec<Premise>),
+        run: u64,
+    ) -> Result<()> {
+        let transaction = self.begin();
+        for (guard, mode) in self.applied().state.catalog().guards(&catalog, &premises) {
+            transaction.lock(guard, mode).await?;
+        }
+        self.applied().state.catalog().check_premises(&[], &premises)?;
+        let changes = Changes { catalog, storages: vec![StorageId(restore.first_id)], ..Changes::default() };
+        self.commit_step(transaction, restore, RestoreStep::Finish { run }, changes).await
     }
 
     async fn commit_step(
@@ -238,10 +298,10 @@ impl Leader {
         transaction: Transaction,
         restore: &Restore,
         step: RestoreStep,
-        writes: BTreeMap<SegmentId, RoaringBitmap>,
+        changes: Changes,
     ) -> Result<()> {
         let announcement = RestoreChange::Announce { txn: transaction.id(), from: restore.progress.clone(), step };
         self.append(Command::Restore(announcement)).await?;
-        transaction.commit(Changes { writes, ..Changes::default() }).await.map(drop)
+        transaction.commit(changes).await.map(drop)
     }
 }

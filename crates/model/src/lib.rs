@@ -44,3 +44,6 @@ pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
+
+/// PostgreSQL cuts a name to this length.
+pub const MAX_NAME_BYTES: usize = 63;

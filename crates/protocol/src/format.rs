@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
 use imbl::{OrdSet, Vector};
-use model::catalog::{Catalog, CatalogChange, Table};
+use model::catalog::{Catalog, CatalogChange, QualifiedName, Table};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::config::ArchiveSettings;
 use model::version::FormatVersion;
@@ -23,7 +23,7 @@ use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
-use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
+use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
 use crate::takeover::{TenureHistory, WorkPosition, WriteSetDigest};
 use crate::{
     ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
@@ -217,14 +217,16 @@ model::formats! {
         4 => progress: RestoreProgress,
         5 => announced: Option<(TxnId, RestoreStep)>,
         6 => catalog: Vec<Arc<[u8]>>,
+        7 => table: Option<TableChoice>,
     }
 
+    struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName }
     struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32> }
     enum RestoreStep { 0 => Advance(0 => progress: RestoreProgress), 1 => Finish { 0 => run: u64 } }
-    struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64, 2 => txn: TxnId }
+    struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64, 2 => replaced_catalog: Option<TxnId> }
 
     enum RestoreChange {
-        0 => Begin { 0 => source: RestoreSource, 1 => first_id: u64, 2 => id_count: u64 },
+        0 => Begin { 0 => source: RestoreSource, 1 => first_id: u64, 2 => id_count: u64, 3 => table: Option<TableChoice> },
         1 => CatalogPart { 0 => index: usize, 1 => bytes: Arc<[u8]> },
         2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep },
         3 => Cancel,

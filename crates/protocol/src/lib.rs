@@ -50,7 +50,7 @@ pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
-pub use state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
+pub use state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
 pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timeout_scale::{Lateness, TimeoutScale};
 pub use timing::HEARTBEAT;

@@ -2,9 +2,10 @@
 
 use std::sync::Arc;
 
-use archive::{Archive, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles};
+use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles};
 use model::Result;
-use storage::{CommitRange, HeldBack};
+use parking_lot::Mutex;
+use storage::{CommitRange, FileRecord, HeldBack};
 
 use crate::blocking;
 use crate::server::Server;
@@ -16,6 +17,35 @@ pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Ve
     SegmentTables::at(&server, call.stamp).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
     archive.put_range(call.record, &server.store, range).await
+}
+
+/// Further files are sent only after their commit.
+const MAX_NEW_FILES: usize = 4096;
+
+/// The files that open transactions have written here, and that have not been sent to the archive. Oldest first.
+#[derive(Default)]
+pub struct NewFiles(Mutex<Vec<Arc<FileRecord>>>);
+
+pub fn note_new_file(server: &Server, file: Arc<FileRecord>) {
+    let replica = server.replica.borrow();
+    let mut files = server.new_files.0.lock();
+    files.retain(|file| !replica.knows_end_of(file.id.txn));
+    if files.len() < MAX_NEW_FILES {
+        files.push(file);
+    }
+}
+
+pub async fn archive_early(server: Arc<Server>, call: ArchiveEarly) -> Result<()> {
+    let is_wanted = |file: &mut Arc<FileRecord>| call.transactions.contains(&file.id.txn);
+    let files: Vec<_> = server.new_files.0.lock().extract_if(.., is_wanted).collect();
+    if files.is_empty() {
+        return Ok(());
+    }
+    let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
+    for file in files {
+        archive.put_file(&server.store, file).await?;
+    }
+    Ok(())
 }
 
 pub async fn measure_held_back(server: Arc<Server>, call: MeasureHeldBack) -> Result<HeldBack> {

@@ -122,6 +122,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let lender = broker.clone();
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
     answer(&network, &server, archiving::archive_files);
+    answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
     answer(&network, &server, archiving::prune_files);
     let lender = broker.clone();

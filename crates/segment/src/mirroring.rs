@@ -119,6 +119,7 @@ impl Call for Offer {
 }
 
 pub async fn offer(server: Arc<Server>, file: Arc<FileRecord>) {
+    crate::archiving::note_new_file(&server, file.clone());
     let mirror = server.replica.borrow().membership().mirror;
     if let Some(mirror) = mirror {
         let _ = timeout(OFFER_TIMEOUT, server.peers.call(mirror.place, &Offer { segment: server.segment, file })).await;

@@ -15,6 +15,7 @@ use protocol::{Declined, Heartbeat, Incarnation, Member, Place, Readiness, Repli
 use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
+use crate::archiving::NewFiles;
 use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
@@ -50,6 +51,7 @@ pub struct Server {
     /// The prepares whose mirror is receiving nothing.
     pub stalls: Stalls,
     pub assemblies: Assemblies,
+    pub new_files: NewFiles,
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
     pub backfill_rate: ByteSize,
@@ -100,6 +102,7 @@ impl Server {
             no_manifest_in: Mutex::default(),
             stalls,
             assemblies: Assemblies::default(),
+new_files: NewFiles::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(place.host),

@@ -3,6 +3,7 @@
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 
+use serde_json::json;
 use tempfile::TempDir;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
@@ -50,6 +51,18 @@ impl ObjectServer {
             ("AWS_SECRET_ACCESS_KEY", SECRET_KEY.to_owned()),
             ("NO_PROXY", "127.0.0.1".to_owned()),
         ]
+    }
+
+    /// Lets anyone read the objects beneath a prefix.
+    pub fn make_public(&self, prefix: &str) {
+        let resource = format!("arn:aws:s3:::{BUCKET}/{prefix}/*");
+        let statement = json!({"Effect": "Allow", "Principal": "*", "Action": "s3:GetObject", "Resource": resource});
+        let policy = json!({"Version": "2012-10-17", "Statement": [statement]}).to_string();
+        let mut curl = Command::new("curl");
+        curl.args(["--silent", "--show-error", "--fail-with-body", "--noproxy", "*", "--request", "PUT"]);
+        curl.args(["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", &format!("{KEY_ID}:{SECRET_KEY}")]);
+        curl.args(["--header", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--data", &policy]);
+        assert!(curl.arg(format!("http://{}/{BUCKET}?policy=", self.address())).status().expect("curl").success());
     }
 
     /// `kill -9`. Returns once it has gone.

@@ -54,7 +54,7 @@ fn options(array: &[u8], part: fn(&str) -> Option<&str>) -> Vec<u8> {
 }
 
 /// The dotted parts of a name. Unless `is_strict`, anything may follow it.
-fn parse_identifier(text: &str, is_strict: bool) -> Result<Vec<Value>> {
+pub fn parse_identifier(text: &str, is_strict: bool) -> Result<Vec<Value>> {
     let invalid = || fail!(INVALID_PARAMETER_VALUE, "string is not a valid identifier: \"{text}\"");
     let starts_word = |c: char| c == '_' || c.is_ascii_alphabetic() || !c.is_ascii();
     let is_blank = |c: char| c.is_ascii_whitespace();

@@ -47,7 +47,7 @@ pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
-pub use self::identifiers::split_identifiers;
+pub use self::identifiers::{parse_identifier, split_identifiers};
 use crate::Expr;
 use crate::system::Signature;
 use crate::vector::Datum;

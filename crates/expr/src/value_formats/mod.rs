@@ -16,7 +16,7 @@ use crate::padding::prefix;
 use crate::vector::cell::{Builder, View};
 use crate::{Context, json};
 
-pub const MAX_NAME_BYTES: usize = 63;
+pub use model::MAX_NAME_BYTES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Format {

@@ -23,6 +23,7 @@ mod restored;
 mod roles;
 mod routines;
 mod sequences;
+mod table_copy;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;

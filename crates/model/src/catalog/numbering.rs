@@ -14,7 +14,7 @@ use super::{Catalog, CatalogChange, Constraint};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 /// Those below are the system's.
-const FIRST_ID: u32 = 16_384;
+pub(super) const FIRST_ID: u32 = 16_384;
 /// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
 pub const LAST_ID: u32 = i32::MAX as u32 / 2;
 

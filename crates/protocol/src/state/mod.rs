@@ -21,7 +21,9 @@ use roaring::RoaringBitmap;
 
 pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use self::layout_changes::LayoutChange;
-pub use self::restoring::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep};
+pub use self::restoring::{
+    FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice,
+};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -257,7 +259,11 @@ impl ClusterState {
             let dropped = self.dropped.iter().map(|(_, storage)| *storage);
             LiveStorages {
                 sweep: self.sweep,
-                storages: storages_of(&self.catalog).into_iter().chain(dropped).chain(self.staged_storages()).collect(),
+                storages: storages_of(&self.catalog)
+                    .into_iter()
+                    .chain(dropped)
+                    .chain(self.staged_ids().map(StorageId))
+                    .collect(),
             }
         });
         Heartbeat {
@@ -382,7 +388,7 @@ impl ClusterState {
                 known.extend(change.partitions.iter().map(|partition| partition.storage));
             }
         }
-        if !record.storages.iter().all(|storage| known.contains(storage)) {
+        if !record.storages.iter().all(|storage| known.contains(storage) || self.staged_ids().contains(&storage.0)) {
             return Err(changed_meanwhile());
         }
         let catalog = match self.version < FormatVersion::V3 {

@@ -1,16 +1,18 @@
 //! What the log keeps of a restore, so that it can go on after any crash.
 //!
 //! A restore is a series of ordinary transactions, its *steps*. They fill *staged* storages, which no table has, so no
-//! statement can see them. The last step puts the archive's catalog in place, and with it all the rows at once.
+//! statement can see them. The last step puts the archive's catalog in place, or creates the one table that is restored,
+//! and so shows all the rows at once.
 //!
 //! The leader announces each step before it commits it, and the commit record then moves the progress on.
 //!
-//! Invariant: while a restore is unfinished, the only commits that change anything are its steps, each taken once.
+//! Invariant: each step is taken once, and while a whole cluster is being restored no other commit changes anything.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use model::catalog::Catalog;
+use model::catalog::{Catalog, QualifiedName};
 use model::{ClusterId, CommitNumber, SqlError, SqlState, StorageId, TxnId, codec};
 
 use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, require};
@@ -34,6 +36,8 @@ pub struct RestoreSource {
 #[derive(Clone, Debug, PartialEq)]
 pub struct Restore {
     pub source: RestoreSource,
+    /// `None` restores everything.
+    pub table: Option<TableChoice>,
     /// The source's storages and sequences get the `id_count` ids that begin with this.
     pub first_id: u64,
     pub id_count: u64,
@@ -43,6 +47,13 @@ pub struct Restore {
     pub(crate) announced: Option<(TxnId, RestoreStep)>,
     /// As much of the final catalog's encoding as has been logged. It may be too long for one entry.
     pub(crate) catalog: Vec<Arc<[u8]>>,
+}
+
+/// The one table that a restore brings back.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TableChoice {
+    pub name: QualifiedName,
+    pub new_name: QualifiedName,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -65,13 +76,15 @@ pub enum RestoreStep {
 pub struct FinishedRestore {
     pub source: RestoreSource,
     pub run: u64,
-    pub(crate) txn: TxnId,
+    /// The transaction that last replaced the whole catalog, in this restore or an earlier one.
+    pub(crate) replaced_catalog: Option<TxnId>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum RestoreChange {
     Begin {
         source: RestoreSource,
+        table: Option<TableChoice>,
         first_id: u64,
         id_count: u64,
     },
@@ -98,17 +111,19 @@ impl ClusterState {
         self.finished_restore.as_deref()
     }
 
-    pub(super) fn staged_storages(&self) -> impl Iterator<Item = StorageId> {
-        self.restore.iter().flat_map(|restore| restore.first_id..restore.first_id + restore.id_count).map(StorageId)
+    /// The ids that the storages of an unfinished restore may have.
+    pub(super) fn staged_ids(&self) -> Range<u64> {
+        self.restore().map_or(0..0, |restore| restore.first_id..restore.first_id + restore.id_count)
     }
 
     pub(super) fn change_restore(&mut self, change: &RestoreChange) -> Result<(), Rejection> {
         match (change.clone(), self.restore.as_mut().map(Arc::make_mut)) {
-            (RestoreChange::Begin { source, first_id, id_count }, None) => {
-                require(self.catalog.is_empty())?;
+            (RestoreChange::Begin { source, table, first_id, id_count }, None) => {
+                require(table.is_some() || self.catalog.is_empty())?;
                 let progress = RestoreProgress::default();
                 let restore = Restore {
                     source,
+                    table,
                     first_id,
                     id_count,
                     segments: self.layout.segment_count(),
@@ -140,7 +155,8 @@ impl ClusterState {
     /// Takes the step for which a commit was announced, and returns the new catalog if that was the last. It refuses
     /// other commits that a restore rules out. Nothing may reject the commit after this.
     pub(super) fn take_restore_step(&mut self, record: &CommitRecord) -> model::Result<Option<Catalog>> {
-        if !record.catalog.is_empty() && self.finished_restore().is_some_and(|restore| record.txn < restore.txn) {
+        let replaced_catalog = self.finished_restore().and_then(|restore| restore.replaced_catalog);
+        if !record.catalog.is_empty() && Some(record.txn) < replaced_catalog {
             // The ids that it was given may be those of restored objects.
             return Err(SqlError::interrupted("the cluster was restored during the transaction"));
         }
@@ -151,14 +167,22 @@ impl ClusterState {
                 Ok(None)
             }
             Some((txn, RestoreStep::Finish { run })) => {
-                let catalog = codec::from_own_bytes(&restore.catalog.concat())
-                    .map_err(|error| error.into_sql_error("cannot decode the restored catalog"))?;
-                self.finished_restore = Some(Arc::new(FinishedRestore { source: restore.source.clone(), run, txn }));
+                let catalog = restore.table.is_none().then(|| codec::from_own_bytes(&restore.catalog.concat()));
+                let catalog = catalog.transpose().map_err(|error| error.into_sql_error("cannot decode the catalog"))?;
+                let mut finished = FinishedRestore { source: restore.source.clone(), run, replaced_catalog };
+                if catalog.is_some() {
+                    finished.replaced_catalog = Some(txn);
+                    // No list of changes describes this commit, so the cluster's own archive needs a new base.
+                    self.change_archive(&ArchiveChange::Release);
+                }
+                self.finished_restore = Some(Arc::new(finished));
                 self.restore = None;
-                // No list of changes describes this commit, so the cluster's own archive needs a new base.
-                self.change_archive(&ArchiveChange::Release);
-                Ok(Some(catalog))
+                Ok(catalog)
             }
+            None if record.storages.contains(&StorageId(restore.first_id)) => {
+                Err(SqlError::interrupted("a later step of the restore has been announced"))
+            }
+            None if restore.table.is_some() => Ok(None),
             None if record.catalog.is_empty() && record.segments.is_empty() => Ok(None),
             None => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being restored")
                 .hint("Run `ledgerline restore` again to finish that, or with --cancel to give it up.")),

@@ -62,6 +62,8 @@ async fn a_bucket_that_was_down_catches_up_without_a_gap_and_takes_files_of_seve
 
     let target = start(2, Some(&server), &[]).await;
     fails_with(&target, &["archive", "set", "--to", &url], "another cluster").await;
+    server.make_public("open");
+    fails_with(&target, &["archive", "set", "--to", &server.url("open")], "can be read without credentials").await;
     succeeds(&source, &["backup", "--full"]).await;
     succeeds(&source, &["archive", "prune", "--before", &now()]).await;
     succeeds(&target, &["restore", "--from", &url]).await;
@@ -110,4 +112,32 @@ async fn neither_another_cluster_nor_a_copy_of_this_one_writes_to_its_archive() 
     succeeds(&owner, &["backup"]).await;
     succeeds(&owner, &["archive", "stop"]).await;
     fails_with(&owner, &["backup"], "has no archive").await;
+}
+
+#[tokio::test]
+async fn a_long_transactions_files_are_sent_before_it_commits_and_pruned_only_if_it_does_not() {
+    let (source, folder) = start_with_folder(2).await;
+    let kept = source.connect().await;
+    kept.run(&format!("BEGIN; {EVENTS}")).await;
+    let undone = source.connect().await;
+    undone.run(&format!("BEGIN; {}", EVENTS.replace("events", "undone"))).await;
+    let file_count = || files_in(format!("{folder}/files")).iter().filter(|it| !it.to_string_lossy().contains('#')).count();
+    eventually("the files are sent", async || (file_count() == 4).then_some(())).await;
+    undone.run("ROLLBACK").await;
+    eventually("those that were rolled back are pruned", async || {
+        succeeds(&source, &["backup", "--full"]).await;
+        succeeds(&source, &["archive", "prune", "--before", &now()]).await;
+        (file_count() < 4).then_some(())
+    })
+    .await;
+    assert_eq!(file_count(), 2);
+    kept.run("COMMIT").await;
+    succeeds(&source, &["backup"]).await;
+    assert!(inspect(&source, "verify", &folder).await.unwrap().contains("2 files"));
+
+    // A full backup sends again a live file that the archive has lost.
+    fs::remove_file(&files_in(format!("{folder}/files"))[0]).unwrap();
+    inspect(&source, "verify", &folder).await.unwrap_err();
+    succeeds(&source, &["backup", "--full"]).await;
+    inspect(&source, "verify", &folder).await.unwrap();
 }

@@ -172,3 +172,48 @@ async fn a_damaged_or_unfinished_archive_is_refused_by_name_and_leaves_the_clust
     succeeds(&target, &restore).await;
     assert_eq!(session.value("SELECT count(*) FROM events").await, "40000");
 }
+
+#[tokio::test]
+async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
+    let (cluster, folder) = start_with_folder(3).await;
+    let session = cluster.connect().await;
+    session.run(DEFINITIONS).await;
+    session.run("ALTER TABLE books.payment ADD CHECK (twice(cents) < 1000)").await;
+    // It has more files on each segment than one step of a restore takes.
+    let many = "CREATE TABLE many (n int) DISTRIBUTED BY (n) PARTITION BY RANGE (n) (START (0) END (1800) EVERY (1))";
+    session.run(&format!("{many}; INSERT INTO many SELECT generate_series(0, 1799)")).await;
+    let moment = now();
+    session.run("DELETE FROM books.payment; DROP TABLE many").await;
+    succeeds(&cluster, &["backup"]).await;
+
+    let restore = |table| ["restore", "--from", &folder, "--at", &moment, "--table", table];
+    fails_with(&cluster, &restore("books.payment"), "already exists").await;
+    fails_with(&cluster, &restore("payment"), "has no table").await;
+    fails_with(&cluster, &restore("total"), "restoring a view by itself is not supported").await;
+    assert!(succeeds(&cluster, &restore("many")).await.matches("Pass 1 of 1").count() > 1);
+    assert_eq!(session.value("SELECT count(*), count(DISTINCT n) FROM many").await, "1800|1800");
+    succeeds(&cluster, &[&restore("days")[..], &["--as", "\"Old days\""]].concat()).await;
+    assert_eq!(session.rows("SELECT count(*) FROM \"Old days\"; SELECT count(*) FROM late1").await, ["500", "250"]);
+    session.run("ALTER TABLE books.payment RENAME TO emptied").await;
+    succeeds(&cluster, &restore("books.payment")).await;
+    session.run("DROP TABLE books.emptied CASCADE").await;
+    assert_eq!(session.value("INSERT INTO books.payment (cents) VALUES (1) RETURNING id > 100").await, "t");
+    assert!(session.error("INSERT INTO books.payment (cents) VALUES (500)").await.starts_with("23514"));
+    assert!(session.error("INSERT INTO books.payment VALUES (7, 1)").await.starts_with("23505"));
+    let facts = "SELECT count(*), max(currency), obj_description('books.payment'::regclass),
+        has_table_privilege('clerk', 'books.payment', 'SELECT') FROM books.payment";
+    assert_eq!(session.value(facts).await, "101|EUR|What was paid|t");
+
+    // The restored table is archived in its turn. Another cluster has other ids for what it names.
+    succeeds(&cluster, &["backup"]).await;
+    let other = start(2, None, &[]).await;
+    let session = other.connect().await;
+    session.run("CREATE ROLE stranger; CREATE ROLE clerk; CREATE SCHEMA books").await;
+    let latest = ["restore", "--from", &folder, "--table", "books.payment"];
+    fails_with(&other, &latest, "needs function twice").await;
+    session.run("CREATE FUNCTION twice(n bigint) RETURNS bigint LANGUAGE sql AS 'SELECT 2 * n'").await;
+    succeeds(&other, &latest).await;
+    assert_eq!(session.value(facts).await, "101|EUR|What was paid|t");
+    assert_eq!(session.value("SELECT has_table_privilege('stranger', 'books.payment', 'SELECT')").await, "f");
+    assert!(session.error("DROP FUNCTION twice").await.starts_with("2BP01"));
+}

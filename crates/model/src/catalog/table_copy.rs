@@ -1,0 +1,220 @@
+//! Makes one table of an archive's catalog anew in another catalog.
+//!
+//! The table comes with its partitions, indexes, checks, comments, grants and the sequences that it owns, which all get
+//! fresh ids. Anything else that it names is found by name. Its foreign keys are left out, because the rows that they
+//! refer to are of another moment.
+//!
+//! Invariant: the changes only create, so nothing that the other catalog has is altered.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::numbering::FIRST_ID;
+use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants, Part, QualifiedName, Relation};
+use super::{Subject, Table, Term};
+use crate::{MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
+
+impl Catalog {
+    /// Finds a table that can be restored by itself.
+    pub fn restorable_table(&self, name: &QualifiedName) -> Result<&Arc<Table>> {
+        let Some(relation) = self.find(name) else {
+            let problem = format!("the archive has no table \"{}.{}\" at that moment", name.schema, name.name);
+            return Err(SqlError::new(SqlState::UNDEFINED_TABLE, problem));
+        };
+        let kind = match relation {
+            Relation::Table(table) if table.external.is_some() => "an external table".to_owned(),
+            Relation::Table(table) if table.materialized.is_none() => return Ok(table),
+            Relation::Partition(_) => "a partition".to_owned(),
+            _ => format!("a {}", relation.noun()),
+        };
+        Err(SqlError::unsupported(format!("restoring {kind} by itself")))
+    }
+
+    /// The changes that make one of this catalog's tables in `target`, under `name`.
+    pub fn copy_table(
+        &self,
+        table: &Table,
+        target: &Catalog,
+        name: &QualifiedName,
+        mut fresh_id: impl FnMut() -> ObjectId,
+    ) -> Result<Vec<CatalogChange>> {
+        if target.is_name_taken(name) {
+            let problem = format!("relation \"{}\" already exists, and a restore overwrites nothing", name.name);
+            return Err(
+                SqlError::new(SqlState::DUPLICATE_TABLE, problem).hint("Rename it, or give another name with --as.")
+            );
+        }
+        if name.is_temporary() {
+            return Err(SqlError::unsupported("restoring into a temporary schema"));
+        }
+        let sequences = table.sequences.iter().map(|owned| owned.sequence);
+        let family = sequences.chain([table.id]).chain(self.descendants(table.id));
+        let family: Vec<_> = family.filter_map(|id| self.get(id)).collect();
+        let mut ids = BTreeMap::new();
+        for relation in &family {
+            let indexes = relation.indexes().iter().map(|index| index.id);
+            for id in relation.checks().iter().map(|check| check.id).chain(indexes).chain([relation.id()]) {
+                ids.entry(id).or_insert_with(&mut fresh_id);
+            }
+        }
+        let mut copy = TableCopy { source: self, target, table, name, ids, names: BTreeSet::from([name.clone()]) };
+        let mut changes = Vec::new();
+        for relation in family {
+            let new = copy.relation(relation)?;
+            if let (Relation::Sequence(old), Relation::Sequence(new)) = (relation, &new) {
+                changes.push(CatalogChange::SetCounter(new.counter(), Some(self.position(old))));
+            }
+            let access = self.access(relation.id()).ok_or_else(|| SqlError::internal("a relation has no owner"))?;
+            changes.push(CatalogChange::Create(new, copy.access(access)));
+        }
+        for (subject, text) in self.comments() {
+            changes.extend(copy.subject(subject).map(|subject| CatalogChange::Comment(subject, Some(text.into()))));
+        }
+        target.with(&changes)?;
+        Ok(changes)
+    }
+}
+
+struct TableCopy<'a> {
+    source: &'a Catalog,
+    target: &'a Catalog,
+    table: &'a Table,
+    name: &'a QualifiedName,
+    /// The new id of each object that is copied.
+    ids: BTreeMap<ObjectId, ObjectId>,
+    /// The names that the copy has taken so far.
+    names: BTreeSet<QualifiedName>,
+}
+
+impl TableCopy<'_> {
+    fn relation(&mut self, relation: &Relation) -> Result<Relation> {
+        let mut relation = relation.clone();
+        match &mut relation {
+            Relation::Table(table) => self.rewrite_table(Arc::make_mut(table))?,
+            Relation::Partition(partition) => {
+                let partition = Arc::make_mut(partition);
+                partition.id = self.object(partition.id)?;
+                partition.table = self.object(partition.table)?;
+                partition.name = self.free_name(&partition.name);
+                self.rewrite_checks(&mut partition.checks)?;
+                let defaults = partition.own.iter_mut().flat_map(|own| &mut own.defaults);
+                defaults.flat_map(|(_, default)| default).try_for_each(|default| self.rewrite(default))?;
+            }
+            Relation::Sequence(sequence) => {
+                let sequence = Arc::make_mut(sequence);
+                sequence.id = self.object(sequence.id)?;
+                sequence.name = self.free_name(&sequence.name);
+            }
+            Relation::View(_) => return Err(SqlError::internal("a view is no part of a table")),
+        }
+        Ok(relation)
+    }
+
+    fn rewrite_table(&mut self, table: &mut Table) -> Result<()> {
+        for index in &mut table.indexes {
+            index.id = self.object(index.id)?;
+            index.name = self.free_name(&table.name.sibling(&index.name)).name;
+        }
+        table.name = self.name.clone();
+        table.foreign_keys.clear();
+        table.log_of = None;
+        let partitions = table.partitioning.partitions.iter_mut().flat_map(|it| it.id.iter_mut().chain(&mut it.parent));
+        let branches = table.partitioning.branches.iter_mut().flat_map(|it| it.parent.iter_mut().chain([&mut it.id]));
+        let sequences = table.sequences.iter_mut().map(|owned| &mut owned.sequence);
+        for id in partitions.chain(branches).chain(sequences).chain([&mut table.id]) {
+            *id = self.object(*id)?;
+        }
+        self.rewrite_checks(&mut table.checks)?;
+        table.columns.iter_mut().flat_map(|column| &mut column.default).try_for_each(|default| self.rewrite(default))
+    }
+
+    fn rewrite_checks(&self, checks: &mut [CheckConstraint]) -> Result<()> {
+        for check in checks {
+            check.id = self.object(check.id)?;
+            self.rewrite(&mut check.condition)?;
+        }
+        Ok(())
+    }
+
+    fn rewrite(&self, definition: &mut Definition) -> Result<()> {
+        let entries = Arc::make_mut(&mut definition.range_table).iter_mut().map(|entry| &mut entry.relation);
+        for id in entries.chain(Arc::make_mut(&mut definition.dependencies)) {
+            *id = self.object(*id)?;
+        }
+        for term in Arc::make_mut(&mut definition.terms) {
+            match term {
+                Term::Routine(id) => *id = self.object(*id)?,
+                Term::Constant(Value::Int(oid), Type::Reg(Registry::Role)) => {
+                    *oid = self.role(RoleId(*oid as u32)).ok_or_else(|| self.lacks("a role"))?.0.into();
+                }
+                Term::Constant(Value::Int(oid), Type::Reg(_)) => *oid = self.object(ObjectId(*oid as u32))?.0.into(),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+
+    /// The id in the target of an object that is copied, or else of the one that has the same name and form there.
+    fn object(&self, id: ObjectId) -> Result<ObjectId> {
+        if let Some(new) = self.ids.get(&id).copied().or((id.0 < FIRST_ID).then_some(id)) {
+            return Ok(new);
+        }
+        let found = if let Some(relation) = self.source.get(id) {
+            let form = |it: &Relation| (it.noun(), Vec::from_iter(it.columns().iter().map(|it| (it.number, it.ty))));
+            self.target.find(relation.name()).filter(|found| form(found) == form(relation)).map(Relation::id)
+        } else if let Some(routine) = self.source.routine(id) {
+            let mut namesakes = self.target.routines_named(&routine.name.name);
+            namesakes.find(|it| it.name == routine.name && it.input_types().eq(routine.input_types())).map(|it| it.id)
+        } else if let Some((schema, _)) = self.source.schemas().find(|(_, schema)| *schema == id) {
+            self.target.schema_id(schema)
+        } else {
+            return Err(self.lacks(&format!("the object with oid {id}")));
+        };
+        found.ok_or_else(|| self.lacks(&self.source.describe(id)))
+    }
+
+    fn lacks(&self, object: &str) -> SqlError {
+        let problem = format!("table \"{}\" needs {object}, which this cluster lacks", self.table.name.name);
+        SqlError::new(SqlState::UNDEFINED_OBJECT, problem).hint("Create it first.")
+    }
+
+    /// What lay in the table's schema follows the table. A name that is taken gets a number, as PostgreSQL would give it.
+    fn free_name(&mut self, old: &QualifiedName) -> QualifiedName {
+        let mut name = if old.schema == self.table.name.schema { self.name.sibling(&old.name) } else { old.clone() };
+        let mut number = 0;
+        while self.target.is_name_taken(&name) || !self.names.insert(name.clone()) {
+            number += 1;
+            let stem = old.name.floor_char_boundary(MAX_NAME_BYTES - number.to_string().len());
+            name.name = format!("{}{number}", &old.name[..stem]);
+        }
+        name
+    }
+
+    fn role(&self, id: RoleId) -> Option<RoleId> {
+        if id == RoleId::PUBLIC {
+            return Some(id);
+        }
+        Some(self.target.roles().find(&self.source.roles().get(id)?.name)?.id)
+    }
+
+    /// The first superuser stands in for an owner who is gone, and grants to roles that are gone are left out.
+    fn access(&self, access: &Access) -> Access {
+        let access = match self.role(access.owner) {
+            Some(_) => access.clone(),
+            None => access.owned_by(RoleId::BOOTSTRAP),
+        };
+        let renumber = |grants: Grants| {
+            Grants(grants.iter().filter_map(|(role, rights)| Some((self.role(role)?, rights))).collect())
+        };
+        let owner = self.role(access.owner).unwrap_or(RoleId::BOOTSTRAP);
+        Access { class: access.class, owner, grants: access.grants.map(renumber) }
+    }
+
+    fn subject(&self, subject: Subject) -> Option<Subject> {
+        let Subject::Object(id, mut part) = subject else { return None };
+        if let Part::Constraint(constraint) = &mut part {
+            *constraint = *self.ids.get(constraint)?;
+        }
+        Some(Subject::Object(*self.ids.get(&id)?, part))
+    }
+}

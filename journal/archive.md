@@ -1,0 +1,77 @@
+# The archive
+
+## The problem
+
+The only backups were `pg_dump` and a stopped cluster, and mirrors copy a mistaken DELETE faithfully. Four things are wanted: an archive, restore to a moment, undo, and a second site.
+The target is 192 segments of 1 TB, a commit each second for 35 days, and 256 MiB for each segment's process.
+
+Files are immutable, the manifest knows the commit that added or removed each file and each batch of deletes, and one number orders all commits.
+So history is a list of such events, plus each commit's time and DDL.
+
+## The options
+
+Only the last was built. The figures are arithmetic, not measurements.
+
+| Option | Why not |
+| --- | --- |
+| Hold the horizon back for 35 days | A manifest takes 600 bytes of memory for each file, and writes stop at 149,000. Three million commits do not fit. |
+| Ship each copy's log | A log is rewritten at checkpoints, differs between copies, and holds write sets that never commit. Each failover would have to splice two. |
+| An object for each commit and segment | 580 million objects in 35 days. |
+| A whole manifest every minute | At 21,000 files of 48 MiB and a few KB of zones each, some 60 MB for each segment each minute, and no moments in between. |
+| **Rounds that read a range of commits out of the manifest** | |
+
+Every ten seconds the leader asks the primaries what the commits since the last record did. The manifest is a function of the chain and the horizon, so any primary gives the same answer,
+and a failover needs no hand-over. Nothing is added to a commit's path but one small item in the coordinators' state, which has its time and its DDL.
+The leader then writes one record, conditionally. That is the archive's commit point.
+
+At the target that is 302,400 records of about 4 KB, and a small manifest for each segment that changed in a round: 58 million if all always do, or 19 writes a second for the cluster.
+A base every 2,160 records bounds a restore's replay, and costs about 8 GB for each segment in 35 days. A moment is found by bisection, in 19 reads, after one listing of the log.
+Memory holds one segment's live files, a manifest or two, and a few parts of 5 MiB. The leader holds the names of one base's worth of manifests, about 10 MB.
+
+## Decisions
+
+**The hold is in the Raft log, and has limits.** A pin in the leader's memory would be lost in a failover, and with it the times and the DDL. The limit on disk starts only after 30 seconds.
+Without that, dropping a large table would always make a gap at exactly the moment that somebody will want.
+A first copy of 1 TB may outlast any hold. Files that were sent stay sent, so each attempt is shorter, until one fits.
+
+**Files of long transactions go early.** A load of 6 TB is 31 GB for each segment. Sent after its commit, it would put the archive many minutes behind.
+
+**One writer.** The cluster's id is not enough, because a copied folder or a reused configuration file has it too. Each record names its leader's term and nonce, and a leader adds a record
+only after one that its own log knows. That is the test by which a segment's copy already detects a rewound log.
+
+**Pruning needs no count of references.** A base lists the transactions that were open. A file that is not in it, and whose transaction had ended, can never be named again.
+So pruning reads one base and not 35 days of manifests, runs beside the writers, and also collects the files of failed rounds and of rollbacks.
+
+**A restore is ordinary transactions.** The first plan was to rebuild folders and continue the old epochs and terms, on which file ids depend, and to reset the witnesses.
+Giving each file a new id as it arrives avoids all three. Mirroring, failover and garbage collection then apply unchanged, and one table is the same as all.
+Storages and sequences' generations are renumbered for the same reason. The progress moves with each step's commit record, so no step is taken twice.
+
+**The command drives the restore.** If the leader went on by itself, a command that was killed and run again might find the cluster no longer empty, and could not tell that from a mistake.
+
+**Fewer segments.** The hash is consistent, so only the rows of the segments that are gone move. Each remaining segment reads all of those, which is simple and multiplies the reads by their number.
+A large cluster should instead restore each such segment onto one, and redistribute from there. That waits for the motion that spreads rows onto new segments.
+
+**Folders go through `object_store`**, with its flushes on, on a runtime of their own. A request that is given up on keeps its place among eight, so a hung folder costs eight threads and no more.
+
+## How undo will sit on it
+
+`Archive::files_at` lists a storage's files and deletes at any commit, and `Archive::snapshot` gives the catalog. Undo runs the same rounds into a second, local sink.
+Each copy keeps the manifests in its folder, and keeps an obsolete file by a hard link where the archive would copy it. The coordinators keep the records. History then takes disk and no memory, and the horizon moves as now.
+
+- `AS OF` is `files_at`, handed to a scan as a listing.
+- A clone and UNDROP are a restore of one table in which `download` is a hard link under a new id. New ids keep the rule of pruning true.
+- A named snapshot is a base with a lease that never expires. Pruning must then keep the files of several bases, where now it keeps those of one and all that is later.
+- A short disk raises the floor.
+
+## How a follower will sit on it
+
+A follower is a restore that goes on. After the base it applies each record's increment as one transaction, with the record's DDL, so each read sees the snapshot at the end of some record.
+Changes name a file by its position in its storage, so a follower of the same shape needs no map of file ids, provided that it keeps the order. It needs a map of storages in its log, and a write that removes a file.
+Its lease is a restore's, moved on at each base.
+
+To be promoted, it writes a fence as the next record. The conditional write settles the race with the old leader, and that one already stops archiving at a record that its log does not know.
+It must then also refuse writes. The last record's `until` bounds the loss, which is why an idle cluster writes one every 40 seconds.
+
+## Not measured
+
+The cost to the close, the speed of a full copy and of a restore, and anything at the target's size.
