@@ -137,7 +137,7 @@ impl Leader {
         Ok(())
     }
 
-    async fn begin_restore(&self, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
+    async fn begin_restore(self: &Arc<Self>, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
         if call.table.is_none() && !self.applied().state.catalog().is_empty() {
             return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
                 .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));

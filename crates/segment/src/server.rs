@@ -102,7 +102,7 @@ impl Server {
             no_manifest_in: Mutex::default(),
             stalls,
             assemblies: Assemblies::default(),
-new_files: NewFiles::default(),
+            new_files: NewFiles::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
             scrub_rate: config.scrub_rate(place.host),

@@ -121,7 +121,8 @@ async fn a_long_transactions_files_are_sent_before_it_commits_and_pruned_only_if
     kept.run(&format!("BEGIN; {EVENTS}")).await;
     let undone = source.connect().await;
     undone.run(&format!("BEGIN; {}", EVENTS.replace("events", "undone"))).await;
-    let file_count = || files_in(format!("{folder}/files")).iter().filter(|it| !it.to_string_lossy().contains('#')).count();
+    let file_count =
+        || files_in(format!("{folder}/files")).iter().filter(|it| !it.to_string_lossy().contains('#')).count();
     eventually("the files are sent", async || (file_count() == 4).then_some(())).await;
     undone.run("ROLLBACK").await;
     eventually("those that were rolled back are pruned", async || {
