@@ -15,6 +15,9 @@ use std::path::{Component, Path, PathBuf};
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
+use crate::export::SeenExports;
+use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
+
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
 const MAX_DIRECTORIES: usize = 20_000;
@@ -39,7 +42,8 @@ impl LoadFolder {
     /// The files that a path names or a glob matches, and all those beneath the directories that it does.
     pub fn list(&self, pattern: &str) -> Result<Vec<Listed>> {
         let (root, steps) = self.steps(pattern)?;
-        let mut walk = Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0 };
+        let mut walk =
+            Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0, exports: SeenExports::default() };
         let mut matches = vec![String::new()];
         for step in steps {
             matches = walk.step(&matches, &step)?;
@@ -47,7 +51,11 @@ impl LoadFolder {
         while let Some(name) = matches.pop() {
             matches.extend(walk.take(name)?);
         }
-        Ok(walk.files)
+        let is_one_named_file = walk.directories == 0;
+        if !is_one_named_file {
+            refuse_table_formats(&walk.files, |folder, format| walk.has_log(folder, format))?;
+        }
+        walk.exports.only_complete(walk.files)
     }
 
     pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<File> {
@@ -107,6 +115,7 @@ struct Walk {
     /// The name under which each file and directory was taken, by device and inode.
     seen: HashMap<(u64, u64), String>,
     directories: usize,
+    exports: SeenExports,
 }
 
 impl Walk {
@@ -117,7 +126,7 @@ impl Walk {
         for parent in parents {
             let Some(directory) = resolve(&self.root, parent)?.filter(|path| path.is_dir()) else { continue };
             if step.contains(['*', '?', '[']) {
-                let wanted = |entry: &str| glob.matches(entry) && (is_hidden(step) || !is_hidden(entry));
+                let wanted = |entry: &str, is_hidden| is_match(&glob, entry, is_hidden);
                 matches.extend(self.entries(parent, &directory, wanted)?);
             } else {
                 matches.push(join(parent, step));
@@ -138,7 +147,7 @@ impl Walk {
             return Err(matched_twice(&other, &name));
         }
         if metadata.is_dir() {
-            return self.entries(&name, &path, |entry| !is_hidden(entry));
+            return self.entries(&name, &path, |_, is_hidden| !is_hidden);
         }
         if !metadata.is_file() {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a regular file")));
@@ -149,12 +158,15 @@ impl Walk {
         if self.files.len() > MAX_FILES { Err(too_many_files()) } else { Ok(Vec::new()) }
     }
 
-    fn entries(&mut self, name: &str, directory: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+    /// `wanted` is given each name in the directory, and whether it is hidden.
+    fn entries(&mut self, name: &str, directory: &Path, wanted: impl Fn(&str, bool) -> bool) -> Result<Vec<String>> {
         self.directories += 1;
         let mut names = Vec::new();
         for entry in fs::read_dir(directory).map_err(|error| unreadable(name, error))? {
             let entry = entry.map_err(|error| unreadable(name, error))?.file_name();
-            if wanted(&entry.to_string_lossy()) {
+            let text = entry.to_string_lossy();
+            self.exports.add(name, &text);
+            if wanted(&text, is_hidden(&text, || directory.join(&entry).is_dir())) {
                 let not_text = || unreadable(name, io::Error::other("it holds a name that is not UTF-8"));
                 names.push(join(name, entry.to_str().ok_or_else(not_text)?));
             }
@@ -163,6 +175,24 @@ impl Walk {
             }
         }
         Ok(names)
+    }
+
+    fn has_log(&self, folder: &str, format: &TableFormat) -> Result<bool> {
+        let name = join(folder, format.log_folder);
+        if self.root.join(&name).symlink_metadata().is_err() {
+            return Ok(false);
+        }
+        let Some(entries) = resolve(&self.root, &name).ok().flatten().and_then(|log| fs::read_dir(log).ok()) else {
+            // It cannot be looked into, so it counts only if its name is proof enough.
+            return Ok((format.is_log_entry)(""));
+        };
+        for entry in entries.take(MAX_LOG_ENTRIES) {
+            let entry = entry.map_err(|error| unreadable(&name, error))?;
+            if (format.is_log_entry)(&entry.file_name().to_string_lossy()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -202,13 +232,28 @@ fn is_a_clusters_own(directory: &Path) -> bool {
     holds("member.toml") || holds("run") && holds("secrets/member.toml")
 }
 
-fn join(directory: &str, entry: &str) -> String {
+pub(crate) fn join(directory: &str, entry: &str) -> String {
     if directory.is_empty() { entry.to_owned() } else { format!("{directory}/{entry}") }
 }
 
-/// Such as a file that is still being written, or Spark's `_SUCCESS`.
-pub(crate) fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_'])
+/// The directory and the last name of a path. It undoes [`join`].
+pub(crate) fn split_name(path: &str) -> (&str, &str) {
+    path.rsplit_once('/').unwrap_or(("", path))
+}
+
+/// Such as a file that is still being written, or Spark's `_SUCCESS`. A folder such as `_day=1` gives a column's value.
+pub(crate) fn is_hidden(name: &str, is_folder: impl FnOnce() -> bool) -> bool {
+    name.starts_with('.') || name.starts_with('_') && !(name.contains('=') && is_folder())
+}
+
+/// Each name in a file's path, and whether it is hidden.
+pub(crate) fn steps_of(path: &str) -> impl Iterator<Item = (&str, bool)> {
+    path.split_inclusive('/').map(|step| (step.trim_end_matches('/'), is_hidden(step, || step.ends_with('/'))))
+}
+
+/// A hidden name is matched only by a glob that spells its first character.
+pub(crate) fn is_match(glob: &glob::Pattern, name: &str, is_hidden: bool) -> bool {
+    glob.matches(name) && (!is_hidden || glob.as_str().starts_with(['.', '_']))
 }
 
 pub(crate) fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {

@@ -21,6 +21,7 @@ mod piece;
 mod sharing;
 mod source;
 mod splitter;
+mod table_formats;
 mod writer;
 
 pub use self::parquet::ParquetReader;

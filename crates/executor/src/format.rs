@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use model::call::Address;
 use model::catalog::SequenceOperation;
-use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site};
+use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
@@ -45,6 +45,7 @@ model::formats! {
         #[advisory(V2)] 44 => storages_written: u32,
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
         #[since(V2)] 46 => exported: Vec<String>,
+        #[advisory(V4)] 47 => storages: Vec<StorageId>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

@@ -5,7 +5,7 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
-use model::{Batch, QueryId, Result, RuleSet, Site};
+use model::{Batch, QueryId, Result, RuleSet, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
@@ -62,6 +62,8 @@ pub struct JobReport {
     pub wrote: bool,
     /// How many tables and partitions it wrote to.
     pub storages_written: u32,
+    /// Which ones. Empty below cluster version 4.
+    pub storages: Vec<StorageId>,
     pub load: LoadCounters,
     /// The drafts that it wrote for an export.
     pub exported: Vec<String>,

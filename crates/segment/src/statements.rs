@@ -58,7 +58,8 @@ async fn run_share(
     if stamp.mirror.is_some() {
         report.fired.insert(Rule::MirrorReads);
     }
-    report.storages_written = tables.statement.storages_written() as u32;
+    report.storages = tables.statement.storages_written();
+    report.storages_written = report.storages.len() as u32;
     let wrote = tables.statement.finish()?;
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;

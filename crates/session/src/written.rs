@@ -1,12 +1,16 @@
 //! What one SQL statement wrote. A load does so under several statement numbers, one for each of its rounds.
 
+use std::collections::BTreeSet;
+
 use dispatch::Finished;
-use model::{SegmentId, Site, StatementNumber};
+use model::{SegmentId, Site, StatementNumber, StorageId};
 
 #[derive(Default)]
 pub(crate) struct Written {
     /// Each statement number, with the segments that hold something under it.
     pub statements: Vec<(StatementNumber, Vec<SegmentId>)>,
+    /// Those that it wrote to. Empty below cluster version 4.
+    pub storages: BTreeSet<StorageId>,
     pub rows: u64,
     /// The rows that a load left out.
     pub rejected: u64,
@@ -20,6 +24,7 @@ impl Written {
         if !segments.is_empty() {
             self.statements.push((finished.statement, segments));
         }
+        self.storages.extend(finished.reports.iter().flat_map(|(_, report)| &report.storages));
         self.rows += rows;
         self.rejected += finished.reports.iter().map(|(_, report)| report.load.rejected).sum::<u64>();
     }

@@ -201,9 +201,9 @@ impl Statement {
         Ok(Some(files))
     }
 
-    /// How many storages it has written to so far.
-    pub fn storages_written(&self) -> usize {
-        self.writes.lock().len()
+    /// The storages that it has written to so far.
+    pub fn storages_written(&self) -> Vec<StorageId> {
+        self.writes.lock().keys().copied().collect()
     }
 
     /// Hands the writes to the transaction, and returns whether there were any.

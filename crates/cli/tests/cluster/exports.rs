@@ -74,3 +74,30 @@ fn the_documented_unit_says_how_to_make_the_load_folder_writable() {
     let has = |key: &str| unit.lines().any(|line| line.trim_start_matches('#').starts_with(key));
     assert!(!has("DynamicUser=yes") || has("ReadWritePaths=") && has("SupplementaryGroups="));
 }
+
+#[tokio::test]
+async fn a_reader_of_a_folder_sees_each_export_whole_or_not_at_all() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    session.run("INSERT INTO t SELECT generate_series(1, 90); COPY t TO 'out/' CSV").await;
+    session.run("CREATE EXTERNAL TABLE back (LIKE t) LOCATION ('out') FORMAT 'csv'").await;
+    let last = fs::read_dir(folder.join("out")).unwrap().map(|entry| entry.unwrap().file_name()).max().unwrap();
+    let token = last.to_str().unwrap().strip_prefix("part-").unwrap().strip_suffix("-00002-of-00003.csv").unwrap();
+    write(&folder, "out/other.csv", "0,\n");
+
+    // Its coordinator died just after it had moved the last file, or just before.
+    let drafts = folder.join(format!("out/_writing-{token}"));
+    fs::create_dir(&drafts).unwrap();
+    assert_eq!(session.value("SELECT count(*) FROM back").await, "91");
+    assert!(session.execute("COPY t FROM 'out/*-00000-of-*' CSV", &[]).await.unwrap() > 0);
+    fs::rename(folder.join("out").join(&last), drafts.join("draft")).unwrap();
+    assert_eq!(session.value("SELECT count(*) FROM back").await, "1");
+
+    fs::remove_dir_all(drafts).unwrap();
+    assert!(session.error("TABLE back").await.starts_with("55000"));
+
+    // The names of release 0.2 have no count.
+    write(&folder, &format!("old/part-{token}-00000.csv"), "0,\n");
+    assert_eq!(session.execute("COPY t FROM 'old' CSV", &[]).await.unwrap(), 1);
+    write(&folder, &format!("old/_writing-{token}/draft"), "0,\n");
+    assert!(session.error("COPY t FROM 'old' CSV").await.starts_with("55000"));
+}

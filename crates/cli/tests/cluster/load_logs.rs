@@ -268,3 +268,47 @@ async fn a_load_runs_no_code_of_a_file_log_that_is_hidden_behind_the_loaders_own
     assert_eq!(session.value("SELECT last_value FROM guarded").await, "1");
     assert_eq!(testbed::sqlstate(&loaded.unwrap_err()), Some("55000"));
 }
+
+#[tokio::test]
+async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
+    let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
+    let load = async |table: &str, path: &str| {
+        let loaded =
+            session.execute(&format!("COPY {table} FROM '{path}' (FORMAT csv, FILE_LOG public.loaded)"), &[]).await;
+        loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
+    };
+    let stale = Err("55000".to_owned());
+    write(&folder, "low.csv", "1,a\n");
+    write(&folder, "high.csv", "11,bb\n");
+    let rewrite = "ALTER TABLE p SET WITH (reorganize = true)";
+    let create = "CREATE TABLE p (LIKE t) PARTITION BY RANGE (id);
+        CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
+        CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20)";
+    let refill = "INSERT INTO p VALUES (2), (12)";
+    for (change, [low_stays, high_stays]) in [
+        (format!("TRUNCATE p; {refill}"), [false, false]),
+        (format!("DROP TABLE p; {create}; {refill}"), [false, false]),
+        ("DELETE FROM p".to_owned(), [false, false]),
+        ("DROP TABLE low".to_owned(), [false, true]),
+        ("ALTER TABLE p DETACH PARTITION low".to_owned(), [false, true]),
+        (format!("{rewrite}; TRUNCATE low; {refill}; {rewrite}"), [false, true]),
+        (format!("{rewrite}; ALTER TABLE p ALTER note TYPE char(5)"), [true, true]),
+        ("BEGIN; TRUNCATE p; ROLLBACK".to_owned(), [true, true]),
+    ] {
+        session.run(&format!("DROP TABLE IF EXISTS p, loaded; DROP TABLE IF EXISTS low; {create}")).await;
+        assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(1)]);
+        session.run(&change).await;
+        let expected = [low_stays, high_stays].map(|stays| if stays { Ok(0) } else { stale.clone() });
+        assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], expected, "{change}");
+    }
+
+    session.run("TRUNCATE p; UPDATE loaded SET storages = ''; DELETE FROM loaded WHERE filename = 'low.csv'").await;
+    assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(0)]);
+
+    // An older log has no storages, so only an empty table shows that its rows are gone.
+    session.run("ALTER TABLE loaded DROP storages").await;
+    assert_eq!(load("p", "low.csv").await, Ok(0));
+    assert_eq!(session.value("SELECT count(storages) FROM loaded").await, "0");
+    session.run("TRUNCATE p").await;
+    assert_eq!(load("p", "low.csv").await, stale);
+}

@@ -1,13 +1,15 @@
 //! Writes a statement's rows to files.
 //!
 //! Writers put their files in a folder of drafts, whose name hides it from loads, from Spark and from globs. Once all
-//! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it.
+//! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it. Readers pass over
+//! the files until all are in place: see [`parts`].
 //!
 //! Invariant: a failed attempt's files are never published, since no one reports them. And a folder that must be empty
 //! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
 
 mod claim;
 mod file;
+mod parts;
 mod place;
 mod to_parquet;
 
@@ -18,6 +20,8 @@ use plan::Export;
 
 use self::claim::Claim;
 use self::file::FileWriter;
+pub(crate) use self::parts::SeenExports;
+use self::parts::{drafts_name, part_name};
 use self::place::Place;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
@@ -100,10 +104,6 @@ fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
     Place::find(folder, &export.folder)?.join(&drafts_name(&export.token))
 }
 
-fn drafts_name(token: &str) -> String {
-    format!("_writing-{token}")
-}
-
 /// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
 pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
     if export.needs_empty_folder {
@@ -126,11 +126,15 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
     let destination = Place::find(folder, &export.folder)?;
     let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
     let name = |(position, draft): (usize, &String)| {
-        let numbered = || format!("part-{}-{position:05}{}", export.token, export.extension());
+        let numbered = || part_name(export, position, drafts.len());
         (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
-    let moved = destination.take_from(&source, &names);
+    let move_all = || destination.take_from(&source, &names);
+    let moved = match (&destination, &export.file_name) {
+        (Place::Remote(folder), Some(name)) => folder.join(name)?.verify_refusal(move_all),
+        _ => move_all(),
+    };
     let is_in_doubt = moved.as_ref().is_err_and(|failure| failure.is_in_doubt);
     // A lost claim is also the reason for a draft that has gone.
     let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));

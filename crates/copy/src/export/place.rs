@@ -10,7 +10,7 @@ use plan::bucket_and_key;
 
 use crate::LoadFolder;
 use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
-use crate::folder::is_hidden;
+use crate::folder::{is_hidden, steps_of};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// As in PostgreSQL, others may read an export, though none of the process's other files.
@@ -54,10 +54,12 @@ impl Place {
         match self {
             Place::Local(path) => {
                 let entries = fs::read_dir(path).map_err(|error| unwritable(path, error))?;
-                Ok(entries.flatten().any(|entry| !is_hidden(&entry.file_name().to_string_lossy())))
+                Ok(entries
+                    .flatten()
+                    .any(|entry| !is_hidden(&entry.file_name().to_string_lossy(), || entry.path().is_dir())))
             }
             Place::Remote(key) => {
-                let is_seen = |name: &str| !name.split('/').skip(key.depth()).any(is_hidden);
+                let is_seen = |name: &str| steps_of(name).skip(key.depth()).all(|(_, is_hidden)| !is_hidden);
                 Ok(!key.beneath(1, is_seen)?.is_empty())
             }
         }

@@ -13,6 +13,7 @@ use arrow::datatypes::*;
 use expr::{Context, Format, ValueReader};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value, numeric};
 
+use super::calendar::Calendar;
 use super::{spark, spelt};
 use crate::piece::fault_of_row;
 
@@ -61,14 +62,26 @@ pub fn check(from: &DataType, to: Type, is_int96: bool) -> Result<()> {
 }
 
 /// The types have passed [`check`].
-pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+pub fn convert(
+    array: &ArrayRef,
+    to: Type,
+    calendar: Calendar,
+    context: &Context,
+    fault: &mut Fault,
+) -> Result<ArrayRef> {
     macro_rules! counts {
-        ($type:ty, $scale:expr) => {{
+        ($type:ty, $scale:expr) => {
+            counts!($type, $scale, Ok)
+        };
+        ($type:ty, $scale:expr, $rebase:expr) => {{
             let scale = $scale;
-            let number = |value| Ok(Scaled::new(i128::from(value), scale));
+            let number = |value| $rebase(Scaled::new(i128::from(value), scale));
             exact(&mut array.as_primitive::<$type>().iter().map(|value| value.map(number)), to, fault)
         }};
     }
+    let date = |days: Scaled| Ok(Scaled::new(calendar.rebase_days(days.mantissa), 0));
+    // Spark's timestamps without a time zone are newer than its legacy calendar, and never in it.
+    let timestamp = |time| if to == Type::TimestampTz { calendar.rebase_instant(time) } else { Ok(time) };
     Ok(match array.data_type() {
         DataType::Null => new_null_array(&to.layout().data_type(), array.len()),
         DataType::Boolean => array.clone(),
@@ -81,12 +94,12 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
         DataType::UInt32 => counts!(UInt32Type, 0),
         DataType::UInt64 => counts!(UInt64Type, 0),
         DataType::Decimal128(_, scale @ 0..=38) => counts!(Decimal128Type, *scale as u8),
-        DataType::Date32 => counts!(Date32Type, 0),
+        DataType::Date32 => counts!(Date32Type, 0, date),
         DataType::Time32(TimeUnit::Millisecond) => counts!(Time32MillisecondType, 3),
         DataType::Time64(TimeUnit::Microsecond) => counts!(Time64MicrosecondType, 6),
         DataType::Time64(TimeUnit::Nanosecond) => counts!(Time64NanosecondType, 9),
-        DataType::Timestamp(TimeUnit::Millisecond, _) => counts!(TimestampMillisecondType, 3),
-        DataType::Timestamp(TimeUnit::Microsecond, _) => counts!(TimestampMicrosecondType, 6),
+        DataType::Timestamp(TimeUnit::Millisecond, _) => counts!(TimestampMillisecondType, 3, timestamp),
+        DataType::Timestamp(TimeUnit::Microsecond, _) => counts!(TimestampMicrosecondType, 6, timestamp),
         DataType::Timestamp(TimeUnit::Nanosecond, _) => counts!(TimestampNanosecondType, 9),
         DataType::Float32 => floats(array.as_primitive::<Float32Type>().iter(), to, fault),
         DataType::Float64 => floats(array.as_primitive::<Float64Type>().iter(), to, fault),
@@ -96,9 +109,10 @@ pub fn convert(array: &ArrayRef, to: Type, context: &Context, fault: &mut Fault)
         }
         DataType::BinaryView => strings(array.as_binary_view().iter(), to, Format::Binary, context, fault)?,
         DataType::FixedSizeBinary(spark::INT96_BYTES) if matches!(to, Type::Timestamp | Type::TimestampTz) => {
-            exact(&mut spark::int96_seconds(array.as_fixed_size_binary()).map(|value| value.map(Ok)), to, fault)
+            let instants = spark::int96_seconds(array.as_fixed_size_binary());
+            exact(&mut instants.map(|instant| Some(calendar.rebase_instant(instant?))), to, fault)
         }
-        DataType::List(_) => arrays(array.as_list(), to, context, fault)?,
+        DataType::List(_) => arrays(array.as_list(), to, calendar, context, fault)?,
         DataType::FixedSizeBinary(_) => {
             strings(array.as_fixed_size_binary().iter(), to, Format::Binary, context, fault)?
         }
@@ -112,12 +126,12 @@ pub fn elements_of(lists: &ListArray) -> ArrayRef {
     lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize)
 }
 
-fn arrays(lists: &ListArray, to: Type, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+fn arrays(lists: &ListArray, to: Type, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
     let element = to.element().ok_or_else(|| SqlError::internal("only an array can hold a list"))?;
     let first = lists.value_offsets()[0];
     let starts: Vec<_> = lists.value_offsets().iter().map(|offset| (offset - first) as usize).collect();
     let mut in_row = |position, error| fault(starts.partition_point(|start| *start <= position) - 1, error);
-    let elements = convert(&elements_of(lists), element, context, &mut in_row)?;
+    let elements = convert(&elements_of(lists), element, calendar, context, &mut in_row)?;
     let array = |row: usize| {
         let values = (starts[row]..starts[row + 1]).map(|position| Value::from_array(&elements, position));
         match lists.is_valid(row).then(|| expr::array_value(to, &values.collect::<Vec<_>>())) {

@@ -3,6 +3,7 @@
 //! Invariant: memory does not grow with the size of a row group. Strings are decoded as views into their pages, and
 //! copied out a batch's worth at a time, so a long value that a dictionary repeats is never multiplied.
 
+mod calendar;
 mod convert;
 mod pages;
 mod scaled;
@@ -27,6 +28,7 @@ use parquet::arrow::{ArrowBinaryType, ArrowStringType, ProjectionMask};
 use plan::LoadFile;
 use plan::logical::CopyIn;
 
+use self::calendar::Calendar;
 use self::pages::Pages;
 use crate::bucket::Access;
 use crate::partitions::PartitionCheck;
@@ -45,6 +47,8 @@ pub struct ParquetReader {
     _footer: Pages,
     /// The file's columns that are decoded, in the file's order.
     decoded: Vec<usize>,
+    /// The calendar of each column in `decoded`.
+    calendars: Vec<Calendar>,
     /// Each of the table's.
     columns: Vec<(String, Type, Source)>,
     /// Positions in `columns`, each with the error for a NULL there.
@@ -119,6 +123,8 @@ impl ParquetReader {
         let is_read =
             |field: &usize| columns.iter().any(|(.., source)| matches!(source, Source::Stored(it) if it == field));
         let decoded: Vec<_> = (0..metadata.schema().fields().len()).filter(is_read).collect();
+        let calendar = |&field: &usize| Calendar::of(metadata.metadata().file_metadata(), is_int96[field]);
+        let calendars = decoded.iter().map(calendar).collect();
         for (.., source) in &mut columns {
             if let Source::Stored(field) = source {
                 *field = decoded.partition_point(|other| other < field);
@@ -143,6 +149,7 @@ impl ParquetReader {
             metadata,
             _footer: footer,
             decoded,
+            calendars,
             columns,
             not_null,
             second_digits: copy.second_digits.clone(),
@@ -177,7 +184,13 @@ impl ParquetReader {
         for ((name, ty, source), second_digits) in self.columns.iter().zip(&self.second_digits) {
             let mut fault = |row, error| _ = faults.entry(row).or_insert((Some(name.as_str()), error));
             let array = match source {
-                Source::Stored(position) => convert::convert(stored.column(*position), *ty, &self.context, &mut fault)?,
+                Source::Stored(position) => convert::convert(
+                    stored.column(*position),
+                    *ty,
+                    self.calendars[*position],
+                    &self.context,
+                    &mut fault,
+                )?,
                 Source::Path(value) => model::copying::take(value, &UInt32Array::from(vec![0; stored.num_rows()]))?,
             };
             if let Some(digits) = *second_digits {

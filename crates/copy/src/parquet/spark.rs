@@ -52,7 +52,7 @@ pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: 
     let mut folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
     let found = folders.find(|(name, _)| unescape(name.as_bytes(), b"%").eq_ignore_ascii_case(column.as_bytes()));
     let Some((_, value)) = found else { return Ok(None) };
-    if value == NULL_IN_A_FOLDERS_NAME {
+    if value == NULL_IN_A_FOLDERS_NAME || value == "NULL" && writes_null_as_a_word(writer) {
         let mut reader = ValueReader::new(ty, Format::Text, context)?;
         return reader.push(None).map(|()| Some(reader.finish()));
     }
@@ -69,6 +69,17 @@ pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: 
             .hint("Load it into a text column, and then use decode or convert_to."));
     }
     Ok(Some(Value::to_array(ty.layout(), &[meant])))
+}
+
+/// DuckDB did so before version 1.5. Since then `NULL` in a folder's name is that text.
+fn writes_null_as_a_word(writer: &str) -> bool {
+    // Its first versions gave no number.
+    writer == "DuckDB" || writer.strip_prefix("DuckDB version v").is_some_and(|version| is_before(version, [1, 5]))
+}
+
+/// Whether a version such as `2.4.8` is older than this major and minor one.
+pub fn is_before(version: &str, other: [u32; 2]) -> bool {
+    version.split('.').map(|number| number.parse().unwrap_or(u32::MAX)).lt(other)
 }
 
 /// Programs spell bytes in a folder's name in different ways. `None` if this one's way is not known.

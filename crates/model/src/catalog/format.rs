@@ -303,6 +303,7 @@ crate::formats! {
         1 => storage: StorageId,
         #[since(V2)] 2 => id: Option<ObjectId>,
         #[since(V2)] 3 => parent: Option<ObjectId>,
+        #[since(V4)] 4 => rewritten_from: Option<StorageId>,
     }
 
     enum Strategy { 0 => Range, 1 => List }

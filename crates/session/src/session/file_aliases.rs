@@ -12,6 +12,7 @@ use model::{Result, SqlError, SqlState};
 use plan::{LoadFile, bucket_and_key};
 
 use super::file_log::Entry;
+use super::loaded_rows::check_rows_remain;
 
 pub(super) struct Aliases<'a> {
     /// The log's entries by host, size and time of change.
@@ -46,7 +47,7 @@ impl<'a> Aliases<'a> {
             };
             self.inodes.insert(&entry.key, inode);
             if inode.is_some() && inode == own {
-                return Ok(true);
+                return check_rows_remain(entry, log).map(|()| true);
             }
             if inode.is_none() && Path::new(name).file_name() == Path::new(&listed.key.1).file_name() {
                 moved = Some(name);

@@ -13,6 +13,7 @@ use std::time::{Duration, SystemTime};
 use itertools::Itertools;
 use model::catalog::{Catalog, Privileges, QualifiedName, Relation, Table};
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
@@ -20,6 +21,7 @@ use sql::{Parsed, Statement, Write};
 use super::Session;
 use super::environment::Environment;
 use super::file_aliases::{Aliases, logged_name};
+use super::loaded_rows::{STORAGES_COLUMN, TableContents, check_rows_remain, records_storages, storages_value};
 use super::statements::{Outcome, Tag};
 use crate::copy_in::{CopySource, FILE_ROUND_FACTOR, Input};
 use crate::provisions::Provisions;
@@ -36,14 +38,26 @@ pub(super) struct Entry {
     pub bytes: i128,
     /// A bucket gives whole seconds, so an object has a digest of its ETag in place of the fraction.
     pub modified_ns: i128,
+    /// Whether the table is known to have lost rows that were loaded in this file's round.
+    pub has_lost_rows: bool,
 }
 
 /// The log of a load.
 struct Log {
     /// Its whole name, as SQL.
     name: String,
-    /// Set if it is another role's, and is not the table that its name means in any other statement.
-    strangers: Option<Arc<Table>>,
+    /// `None` if this load has created it.
+    found: Option<Arc<Table>>,
+    /// Whether it is another role's, and is not the table that its name means in any other statement.
+    is_strangers: bool,
+    /// Whether this load reads and writes its [`STORAGES_COLUMN`].
+    has_storages: bool,
+}
+
+impl Log {
+    fn new(name: String, found: Option<&Relation>) -> Log {
+        Log { name, found: found.and_then(Relation::as_table).cloned(), is_strangers: false, has_storages: false }
+    }
 }
 
 impl Session {
@@ -62,14 +76,17 @@ impl Session {
             let message = "COPY with FILE_LOG cannot run inside a transaction block";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        let (rounds, Log { name: log, strangers }) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
+        let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
+        if version::allows(FormatVersion::V4) {
+            log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
+        }
         self.commit().await?;
         let mut rows = 0;
         let mut skipped = 0;
-        for files in rounds {
+        for (position, files) in rounds.iter().enumerate() {
             let listed = files.len();
-            let frame = self.enter_logs(strangers.iter().cloned().collect(), None).await?;
-            let outcome = self.guard().run(self.load_round(copy, &log, files, client)).await;
+            let frame = self.enter_logs(log.found.iter().filter(|_| log.is_strangers).cloned().collect(), None).await?;
+            let outcome = self.guard().run(self.load_round(copy, &log, files, &rounds[position + 1..], client)).await;
             let outcome = match outcome {
                 Ok(counts) => self.adopt_assignments().await.map(|()| counts),
                 Err(error) => Err(error),
@@ -81,7 +98,7 @@ impl Session {
             skipped += listed - files;
         }
         if skipped > 0 {
-            let message = format!("skipped {skipped} files that {log} shows to be loaded already");
+            let message = format!("skipped {skipped} files that {} shows to be loaded already", log.name);
             self.notices.push(SqlError::new(SqlState::SUCCESSFUL_COMPLETION, message));
         }
         Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
@@ -107,10 +124,15 @@ impl Session {
             self.place_file_log(log, &write.table.name, &catalog, &search_path)
         };
         let notices = self.notices.len();
-        let create = format!("CREATE TABLE IF NOT EXISTS {name} ({COLUMNS}) DISTRIBUTED BY (filename)");
+        let (column, ty) = STORAGES_COLUMN;
+        let create = format!("CREATE TABLE IF NOT EXISTS {name} ({COLUMNS}, {column} {ty}) DISTRIBUTED BY (filename)");
         self.run_sql(&create, client).await?;
         self.notices.truncate(notices);
-        Ok((rounds, Log { name, strangers: None }))
+        let found = log.rsplit('.').next_tuple().and_then(|(name, schema)| {
+            let schema = if schema == "pg_temp" { &self.temp_schema } else { schema };
+            catalog.find(&QualifiedName { schema: schema.to_owned(), name: name.to_owned() })
+        });
+        Ok((rounds, Log::new(name, found)))
     }
 
     /// The log that a name without a schema means. The search path may differ from one run to the next, so a log of that
@@ -152,12 +174,11 @@ impl Session {
                 return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
                     .hint("Name the log with its schema."));
             }
-            return Ok(Some(Log { name: quoted(log.name()), strangers: strangers.cloned() }));
+            return Ok(Some(Log { is_strangers: strangers.is_some(), ..Log::new(quoted(log.name()), Some(log)) }));
         }
-        Ok(visible.map(|log| Log { name: quoted(log.name()), strangers: None }))
+        Ok(visible.map(|log| Log::new(quoted(log.name()), Some(log))))
     }
 
-    /// A log that the loader may not read is asked by the right of its owner.
     async fn has_files_of(
         &mut self,
         log: &Relation,
@@ -165,18 +186,42 @@ impl Session {
         catalog: &Catalog,
         client: &mut impl CopySource,
     ) -> Result<bool> {
-        let owner = catalog.access(log.id()).map(|access| access.owner);
+        let Some(log) = as_file_log(log) else { return Ok(false) };
+        let condition = format!("relname = {}", literal(&format!("{}.{}", table.schema, table.name)));
+        Ok(self.has_row(log, &condition, catalog, client).await? == Some(true))
+    }
+
+    /// A table that the loader may not read is asked by the right of its owner. Gives `None` if neither may read it.
+    async fn has_row(
+        &mut self,
+        table: &Arc<Table>,
+        condition: &str,
+        catalog: &Catalog,
+        client: &mut impl CopySource,
+    ) -> Result<Option<bool>> {
+        let owner = catalog.access(table.id).map(|access| access.owner);
         let mut roles = std::iter::once(self.current_role()).chain(owner);
-        let reader = roles.find(|&role| may_read_file_log(role, log, catalog));
-        let Some(reader) = reader else { return Ok(false) };
+        let Some(reader) = roles.find(|&role| may_read(role, table, catalog)) else { return Ok(None) };
         let other = catalog.roles().get(reader).filter(|_| reader != self.current_role());
-        let relname = literal(&format!("{}.{}", table.schema, table.name));
-        let query = format!("SELECT 1 FROM {} WHERE relname = {relname} LIMIT 1", quoted(log.name()));
-        let frame = self.enter_logs(log.as_table().into_iter().cloned().collect(), other.map(AsRef::as_ref)).await?;
+        let query = format!("SELECT 1 FROM {} WHERE {condition} LIMIT 1", quoted(&table.name));
+        let pinned = catalog.get(table.id).and_then(Relation::as_table).into_iter().cloned().collect();
+        let frame = self.enter_logs(pinned, other.map(AsRef::as_ref)).await?;
         let outcome = self.run_sql(&query, client).await;
         self.leave(frame);
-        let Outcome::Rows(mut rows, _) = outcome? else { return Ok(false) };
-        Ok(rows.next(1).await?.is_some())
+        let Outcome::Rows(mut rows, _) = outcome? else { return Ok(None) };
+        Ok(Some(rows.next(1).await?.is_some()))
+    }
+
+    /// Gives a log of release 0.2 the column of storages, if it is the loader's. Returns whether the log has it.
+    async fn add_storages_column(&mut self, log: &Log, client: &mut impl CopySource) -> Result<bool> {
+        let Some(old) = log.found.as_ref().filter(|found| !records_storages(found)) else { return Ok(true) };
+        let catalog = self.open_transaction().view().await?.catalog;
+        if log.is_strangers || !catalog.owns(self.current_role(), old.id) {
+            return Ok(false);
+        }
+        let (column, ty) = STORAGES_COLUMN;
+        self.run_sql(&format!("ALTER TABLE {} ADD COLUMN IF NOT EXISTS {column} {ty}", log.name), client).await?;
+        Ok(true)
     }
 
     /// A new log goes beside its table if it can, where every loader of the table finds it.
@@ -186,53 +231,88 @@ impl Session {
         if is_beside { quoted(&table.sibling(name)) } else { expr::quote_identifier(name) }
     }
 
-    /// Returns how many of the files it loaded, and how many rows.
+    /// Loads `files`, after which come `later_rounds`. Returns how many of the files it loaded, and how many rows.
     async fn load_round(
         &mut self,
         copy: &Parsed,
-        log: &str,
-        files: Vec<LoadFile>,
+        log: &Log,
+        files: &[LoadFile],
+        later_rounds: &[Vec<LoadFile>],
         client: &mut impl CopySource,
     ) -> Result<(usize, u64)> {
         // Resolving a statement takes its locks. Whatever the isolation level, the snapshot is taken after this wait.
-        let lock = self.parse_own(&format!("LOCK TABLE {log} IN EXCLUSIVE MODE")).await?;
+        let lock = self.parse_own(&format!("LOCK TABLE {} IN EXCLUSIVE MODE", log.name)).await?;
         self.resolve(&lock.statements[0], &[]).await?;
-        let logged = self.read_file_log(log, &files, client).await?;
-
-        let (write, view) = self.resolve_load(copy).await?;
-        let config = view.leader.config();
-        let table = format!("{}.{}", write.table.name.schema, write.table.name.name);
-        let dispatch = self.dispatch(write.query.clone(), view.clone());
-        let mut aliases = Aliases::among(logged.values());
-        let mut values = Vec::new();
-        let mut unloaded = Vec::new();
-        for file in files {
-            let entry = Entry::of(&file, &table, &config);
-            // An older log has a file under the name by which it was reached.
-            let as_reached = (entry.key.0.clone(), file.version.name.clone());
-            match logged.get(&entry.key).or(logged.get(&as_reached)) {
-                Some(earlier) => earlier.check_is(&entry, log)?,
-                None if aliases.have(&file, &entry, log, &dispatch).await? => {}
-                None => {
-                    values.push(entry.as_values());
-                    unloaded.push(file);
-                }
-            }
-        }
-        drop(dispatch);
+        let contents = self.table_contents(copy, client).await?;
+        let (unloaded, entries) = self.unloaded_files(copy, log, files, &contents, client).await?;
         if unloaded.is_empty() {
             return Ok((0, 0));
         }
-        let rows = self.load(write, view, Input::Files(unloaded), client).await?;
-        let columns = "host, filename, relname, bytes, modified_ns, loaded_at";
-        self.run_sql(&format!("INSERT INTO {log} ({columns}) VALUES {}", values.join(", ")), client).await?;
-        Ok((values.len(), rows))
+        // Once this round has committed, the later ones could not tell that the table had been emptied.
+        for later in later_rounds.iter().filter(|_| contents.is_empty) {
+            self.unloaded_files(copy, log, later, &contents, client).await?;
+        }
+
+        let (write, view) = self.resolve_load(copy).await?;
+        let table = write.table.clone();
+        let written = self.load(write, view, Input::Files(unloaded), client).await?;
+        let mut columns = vec!["host", "filename", "relname", "bytes", "modified_ns", "loaded_at"];
+        let mut values = vec!["*".to_owned(), "pg_catalog.now()".to_owned()];
+        if log.has_storages {
+            columns.push(STORAGES_COLUMN.0);
+            values.push(storages_value(&table, &written.storages));
+        }
+        let rows = entries.iter().map(Entry::as_values).join(", ");
+        let source = format!("SELECT {} FROM (VALUES {rows}) entry", values.join(", "));
+        self.run_sql(&format!("INSERT INTO {} ({}) {source}", log.name, columns.join(", ")), client).await?;
+        Ok((entries.len(), written.rows))
+    }
+
+    /// Locks the load's table, and looks for a row in it. If the loader may not, that is done by the right of the owner.
+    async fn table_contents(&mut self, copy: &Parsed, client: &mut impl CopySource) -> Result<TableContents> {
+        let (Write { table, .. }, view) = self.resolve_load(copy).await?;
+        let has_rows = self.has_row(&table, "true", &view.catalog, client).await?;
+        Ok(TableContents::new(&table, has_rows == Some(false)))
+    }
+
+    /// Those of the files that the log lacks, and the entries that they will get.
+    async fn unloaded_files(
+        &mut self,
+        copy: &Parsed,
+        log: &Log,
+        files: &[LoadFile],
+        contents: &TableContents,
+        client: &mut impl CopySource,
+    ) -> Result<(Vec<LoadFile>, Vec<Entry>)> {
+        let logged = self.read_file_log(log, files, contents, client).await?;
+        let (write, view) = self.resolve_load(copy).await?;
+        let config = view.leader.config();
+        let table = format!("{}.{}", write.table.name.schema, write.table.name.name);
+        let dispatch = self.dispatch(write.query, view);
+        let mut aliases = Aliases::among(logged.values());
+        let mut entries = Vec::new();
+        let mut unloaded = Vec::new();
+        for file in files {
+            let entry = Entry::of(file, &table, &config);
+            // An older log has a file under the name by which it was reached.
+            let as_reached = (entry.key.0.clone(), file.version.name.clone());
+            match logged.get(&entry.key).or(logged.get(&as_reached)) {
+                Some(earlier) => earlier.check_is(&entry, &log.name)?,
+                None if aliases.have(file, &entry, &log.name, &dispatch).await? => {}
+                None => {
+                    entries.push(entry);
+                    unloaded.push(file.clone());
+                }
+            }
+        }
+        Ok((unloaded, entries))
     }
 
     async fn read_file_log(
         &mut self,
-        log: &str,
+        log: &Log,
         files: &[LoadFile],
+        contents: &TableContents,
         client: &mut impl CopySource,
     ) -> Result<HashMap<(String, String), Entry>> {
         let names = files.iter().flat_map(|file| file.real_name.iter().chain([&file.version.name]));
@@ -240,7 +320,9 @@ impl Session {
         // An entry of the same time may be the same file under another name.
         let times = files.iter().map(|file| nanoseconds(file.version.modified)).unique().join(", ");
         let wanted = format!("filename IN ({names}) OR modified_ns IN ({times})");
-        let query = format!("SELECT host, filename, relname, bytes, modified_ns FROM {log} WHERE {wanted}");
+        let storages = if log.has_storages { STORAGES_COLUMN.0 } else { "NULL" };
+        let log = &log.name;
+        let query = format!("SELECT host, filename, relname, bytes, modified_ns, {storages} FROM {log} WHERE {wanted}");
         let Outcome::Rows(mut rows, _) = self.run_sql(&query, client).await? else {
             return Err(SqlError::internal("a query returned no result"));
         };
@@ -254,8 +336,9 @@ impl Session {
                         Value::Text(table),
                         Value::Int(bytes),
                         Value::Int(modified_ns),
+                        storages,
                     ],
-                ) = <[Value; 5]>::try_from(batch.row(row))
+                ) = <[Value; 6]>::try_from(batch.row(row))
                 else {
                     return Err(SqlError::new(
                         SqlState::WRONG_OBJECT_TYPE,
@@ -263,7 +346,9 @@ impl Session {
                     ));
                 };
                 let key = (host, name);
-                entries.insert(key.clone(), Entry { key, table, bytes, modified_ns });
+                let storages = if let Value::Text(list) = &storages { Some(list.as_str()) } else { None };
+                let has_lost_rows = contents.has_lost_rows_of(bytes, storages);
+                entries.insert(key.clone(), Entry { key, table, bytes, modified_ns, has_lost_rows });
             }
         }
         Ok(entries)
@@ -295,13 +380,20 @@ impl Session {
     }
 }
 
-fn may_read_file_log(role: RoleId, log: &Relation, catalog: &Catalog) -> bool {
-    let Relation::Table(table) = log else { return false };
+fn as_file_log(relation: &Relation) -> Option<&Arc<Table>> {
+    let Relation::Table(table) = relation else { return None };
     let has_column = |name: &str| table.columns.iter().any(|column| column.name == name);
-    let is_log = table.external.is_none() && has_column("relname") && has_column("modified_ns");
+    (table.external.is_none() && has_column("relname") && has_column("modified_ns")).then_some(table)
+}
+
+fn may_read(role: RoleId, table: &Table, catalog: &Catalog) -> bool {
     let may = |object, wanted| catalog.privileges(role, object).contains(wanted);
     let may_look = catalog.schema_id(&table.name.schema).is_none_or(|schema| may(schema, Privileges::USAGE));
-    is_log && may_look && may(table.id, Privileges::SELECT)
+    may_look && may(table.id, Privileges::SELECT)
+}
+
+fn may_read_file_log(role: RoleId, log: &Relation, catalog: &Catalog) -> bool {
+    as_file_log(log).is_some_and(|table| may_read(role, table, catalog))
 }
 
 /// A log that the search path does not lead to could have been planted, so its owner must be able to load the table.
@@ -334,12 +426,13 @@ impl Entry {
             table: table.to_owned(),
             bytes: file.version.bytes.into(),
             modified_ns: nanoseconds(modified),
+            has_lost_rows: false,
         }
     }
 
     fn as_values(&self) -> String {
-        let Entry { key: (host, name), table, bytes, modified_ns } = self;
-        format!("({}, {}, {}, {bytes}, {modified_ns}, pg_catalog.now())", literal(host), literal(name), literal(table))
+        let Entry { key: (host, name), table, bytes, modified_ns, .. } = self;
+        format!("({}, {}, {}, {bytes}, {modified_ns})", literal(host), literal(name), literal(table))
     }
 
     /// Unless the logged load is this very one, either to load the file or to skip it could be wrong.
@@ -349,7 +442,7 @@ impl Entry {
         let lacks_digest = plan::bucket_and_key(&self.key.1).is_some() && times.iter().any(|time| time % SECOND == 0);
         let [then, now] = times.map(|time| if lacks_digest { time / SECOND } else { time });
         if self.table == listed.table && self.bytes == listed.bytes && then == now {
-            return Ok(());
+            return check_rows_remain(self, log);
         }
         let name = &self.key.1;
         let message = if self.table == listed.table {

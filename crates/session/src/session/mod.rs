@@ -29,6 +29,7 @@ mod file_log;
 mod frames;
 mod hints;
 mod keys;
+mod loaded_rows;
 mod portals;
 mod reorganize;
 mod reshape;

@@ -155,7 +155,7 @@ impl Session {
                 Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
             }
             Statement::Write(write @ Write { verb: WriteVerb::CopyIn(_), .. }) => {
-                let rows = self.load(write, view, Input::Whole, client).await?;
+                let rows = self.load(write, view, Input::Whole, client).await?.rows;
                 Ok(Outcome::Done(Tag::Counted("COPY").spell(rows)))
             }
             Statement::Write(write) => Ok(self.write(write, view).await?.0),
@@ -282,7 +282,7 @@ impl Session {
         view: ReadView,
         input: Input,
         client: &mut impl CopySource,
-    ) -> Result<u64> {
+    ) -> Result<Written> {
         let Write { verb: WriteVerb::CopyIn(copy), table, changes, query, targets, .. } = write else {
             return Err(SqlError::internal("only a COPY is a load"));
         };
@@ -317,7 +317,7 @@ impl Session {
         for target in &targets {
             Box::pin(self.check_keys(target, &written, written.rows)).await?;
         }
-        Ok(written.rows)
+        Ok(written)
     }
 
     /// Only here is it known how many rows all the segments together left out of a load.

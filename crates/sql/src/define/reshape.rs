@@ -75,7 +75,7 @@ impl Binder<'_> {
         let mut copy = None;
         if is_rewritten {
             for partition in &mut new.partitioning.partitions {
-                partition.storage = StorageId(self.environment.fresh_id());
+                *partition = partition.rewritten_to(StorageId(self.environment.fresh_id()));
             }
             copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);

@@ -379,7 +379,7 @@ impl Binder<'_> {
     pub(super) fn emptied(&self, table: &Table) -> Table {
         let mut new = table.clone();
         for partition in &mut new.partitioning.partitions {
-            partition.storage = StorageId(self.environment.fresh_id());
+            *partition = partition.truncated_to(StorageId(self.environment.fresh_id()));
         }
         new
     }

@@ -15,6 +15,7 @@ use std::collections::HashSet;
 pub use self::bounds::{Bounds, RangeBound};
 pub use self::index::PartitionIndex;
 pub(super) use self::index::require;
+use crate::version::{self, FormatVersion};
 use crate::{ColumnNumber, ObjectId, StorageId};
 
 #[derive(Clone, Debug, Default, PartialEq)]
@@ -41,6 +42,8 @@ pub enum Strategy {
 pub struct Partition {
     pub bounds: Bounds,
     pub storage: StorageId,
+    /// The storage that its rows were in before the first rewrite that kept them all, if there has been one.
+    pub rewritten_from: Option<StorageId>,
     /// That of its [`NamedPartition`].
     pub id: Option<ObjectId>,
     /// The branch that it is directly in, if any.
@@ -75,7 +78,25 @@ pub struct Member<'a> {
 
 impl Partition {
     pub fn unnamed(bounds: Bounds, storage: StorageId) -> Self {
-        Self { bounds, storage, id: None, parent: None }
+        Self { bounds, storage, rewritten_from: None, id: None, parent: None }
+    }
+
+    /// Names the partition's contents. It changes when the partition is truncated, but not when it is rewritten.
+    pub fn first_storage(&self) -> StorageId {
+        self.rewritten_from.unwrap_or(self.storage)
+    }
+
+    /// The partition with a new storage that begins empty.
+    #[must_use]
+    pub fn truncated_to(&self, storage: StorageId) -> Self {
+        Self { storage, rewritten_from: None, ..self.clone() }
+    }
+
+    /// The partition with a new storage, into which all its rows are copied.
+    #[must_use]
+    pub fn rewritten_to(&self, storage: StorageId) -> Self {
+        let rewritten_from = version::allows(FormatVersion::V4).then(|| self.first_storage());
+        Self { storage, rewritten_from, ..self.clone() }
     }
 }
 
@@ -150,7 +171,7 @@ impl Partitioning {
     pub fn subtree(&self, id: ObjectId) -> Option<Self> {
         let Some(top) = self.branch(id) else {
             let own = self.partitions.iter().find(|partition| partition.id == Some(id))?;
-            let only = Partition { id: own.id, ..Partition::unnamed(Bounds::Default, own.storage) };
+            let only = Partition { bounds: Bounds::Default, parent: None, ..own.clone() };
             return Some(Self { partitions: vec![only], ..Self::default() });
         };
         let within = self.with_branches_below([id].into());

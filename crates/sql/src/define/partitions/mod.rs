@@ -108,7 +108,7 @@ impl Parent {
     }
 
     fn leaf(&self, id: ObjectId, bounds: Bounds, storage: StorageId) -> Partition {
-        Partition { bounds, storage, id: Some(id), parent: self.branch }
+        Partition { id: Some(id), parent: self.branch, ..Partition::unnamed(bounds, storage) }
     }
 }
 
@@ -259,7 +259,7 @@ impl Binder<'_> {
             table: root.id,
             removed: old.clone().filter_map(|partition| partition.id).collect(),
             branches: Vec::new(),
-            partitions: old.map(|old| Partition { storage: self.fresh_storage(), ..old.clone() }).collect(),
+            partitions: old.map(|old| old.truncated_to(self.fresh_storage())).collect(),
         }))
     }
 

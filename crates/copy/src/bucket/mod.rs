@@ -4,8 +4,10 @@
 //!
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
+mod listing;
+
 use std::cell::Cell;
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
@@ -25,7 +27,8 @@ use parking_lot::Mutex;
 use plan::FileVersion;
 use tokio::runtime::Handle;
 
-use crate::folder::{Listed, MAX_FILES, changed, glob_of, is_hidden, too_many_files};
+pub use self::listing::list_bucket;
+use crate::folder::changed;
 
 /// S3 takes no part below 5 MiB but the last, and no more than 10,000 parts.
 pub(crate) const PART_BYTES: usize = 8 << 20;
@@ -172,6 +175,15 @@ impl Key {
         copied.map_err(|error| MoveFailure { error, is_in_doubt: is_in_doubt.get() })
     }
 
+    /// Runs a request that replaces this object. A store or a proxy may carry it out and yet answer with a refusal, so the
+    /// failure is in doubt unless the object then looks as it did before.
+    pub fn verify_refusal(&self, replace: impl FnOnce() -> Result<(), MoveFailure>) -> Result<(), MoveFailure> {
+        // The right to write an object need not come with the right to read it. Then there is only the store's word.
+        let look = || self.find().ok();
+        let before = look();
+        replace().map_err(|failure| MoveFailure { is_in_doubt: failure.is_in_doubt || look() != before, ..failure })
+    }
+
     pub fn remove(&self) -> Result<()> {
         self.wait(self.store.delete(&self.path))
     }
@@ -206,61 +218,20 @@ fn failure(name: &str, error: object_store::Error) -> SqlError {
     SqlError::new(state, format!("could not access \"{name}\"")).detail(error.to_string())
 }
 
-/// Whether a request was sent just once and turned down, so that it surely had no effect.
+fn failed_request(error: &object_store::Error) -> Option<&RetryError> {
+    std::iter::successors(error.source(), |&cause| cause.source()).find_map(|cause| cause.downcast_ref())
+}
+
+fn is_forbidden(error: &object_store::Error) -> bool {
+    failed_request(error).and_then(RetryError::status) == Some(reqwest::StatusCode::FORBIDDEN)
+}
+
+/// Whether a request was sent just once and turned down, so that it can have no effect later.
 fn is_refusal(error: &object_store::Error) -> bool {
-    let mut causes = std::iter::successors(error.source(), |&cause| cause.source());
-    let Some(request) = causes.find_map(|cause| cause.downcast_ref::<RetryError>()) else { return false };
+    let Some(request) = failed_request(error) else { return false };
     // Only the message tells whether the client repeated the request.
     let was_repeated = request.to_string().contains(" retries");
     !was_repeated && request.status().is_some_and(|status| status.is_client_error())
-}
-
-/// The objects that a key names or a glob matches, and all those beneath the folders that it does.
-pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
-    let steps: Vec<_> = pattern.split('/').filter(|step| !step.is_empty()).collect();
-    let plain = steps.iter().take_while(|step| !step.contains(['*', '?', '['])).count();
-    let globs = steps[plain..].iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
-    let start = Key::new(bucket, &steps[..plain].join("/"))?;
-    let is_wanted = |key: &str| {
-        let mut parts = key.split('/').skip(plain);
-        let matches = |glob: &glob::Pattern| {
-            parts.next().is_some_and(|part| glob.matches(part) && (is_hidden(glob.as_str()) || !is_hidden(part)))
-        };
-        globs.iter().all(matches) && !parts.any(is_hidden)
-    };
-    let may_be_one = globs.is_empty() && plain > 0 && !pattern.ends_with('/');
-    let objects = match may_be_one.then(|| start.find()).transpose()?.flatten() {
-        Some(only) if only.size > 0 => vec![only],
-        Some(empty) => match start.beneath(MAX_FILES + 1, is_wanted) {
-            Ok(beneath) if !beneath.is_empty() => beneath,
-            // The right to read an object need not come with the right to list.
-            Err(error) if error.state != SqlState::INSUFFICIENT_PRIVILEGE => return Err(error),
-            _ => vec![empty],
-        },
-        None => start.beneath(MAX_FILES + 1, is_wanted)?,
-    };
-    if objects.len() > MAX_FILES {
-        return Err(too_many_files());
-    }
-    let listed = |object: ObjectMeta| {
-        let name = format!("s3://{bucket}/{}", object.location);
-        // A listing may give milliseconds, where asking for one object gives none.
-        let modified = std::time::UNIX_EPOCH + Duration::from_secs(object.last_modified.timestamp().max(0) as u64);
-        Listed {
-            version: FileVersion { name, bytes: object.size, modified, tag: object.e_tag },
-            inode: 0,
-            real_name: None,
-        }
-    };
-    Ok(without_bare_markers(objects).map(listed).collect())
-}
-
-/// Some programs mark a folder by an empty object of its very name, with no slash.
-fn without_bare_markers(objects: Vec<ObjectMeta>) -> impl Iterator<Item = ObjectMeta> {
-    let keys: BTreeSet<_> = objects.iter().map(|object| object.location.to_string()).collect();
-    let has_keys_beneath =
-        move |folder: String| keys.range(folder.clone()..).next().is_some_and(|key| key.starts_with(&folder));
-    objects.into_iter().filter(move |object| object.size > 0 || !has_keys_beneath(format!("{}/", object.location)))
 }
 
 /// Reads an object in windows, since each request costs as much as a megabyte or so.

@@ -1,0 +1,59 @@
+//! Finds the entries of a file log that have outlived their rows.
+//!
+//! An entry names the storages that its round wrote to. A rewrite of the table keeps those names (see
+//! [`Partition::first_storage`](model::catalog::Partition::first_storage)), and TRUNCATE, DROP, DETACH and EXCHANGE do not.
+//!
+//! To skip such a file would lose its rows. To load it again would double them if they had been moved on first, as from a
+//! staging table. So the load fails, and the user says which is meant.
+
+use std::collections::{BTreeSet, HashSet};
+
+use itertools::Itertools;
+use model::catalog::Table;
+use model::{Result, SqlError, SqlState, StorageId};
+
+use super::file_log::{Entry, literal};
+
+/// The name and type of the log's column. Logs of release 0.2 lack it.
+pub(super) const STORAGES_COLUMN: (&str, &str) = ("storages", "text");
+
+/// Where a table may have rows now.
+pub(super) struct TableContents {
+    storages: HashSet<u64>,
+    pub is_empty: bool,
+}
+
+impl TableContents {
+    pub fn new(table: &Table, is_empty: bool) -> Self {
+        Self { storages: table.partitioning.partitions.iter().map(|it| it.first_storage().0).collect(), is_empty }
+    }
+
+    /// Whether rows are known to be gone of a file of this size, whose entry has these `storages`.
+    pub fn has_lost_rows_of(&self, bytes: i128, storages: Option<&str>) -> bool {
+        let is_gone = |storage: &str| !storage.parse().is_ok_and(|id| self.storages.contains(&id));
+        let may_have_had_rows = bytes > 0 && storages != Some("");
+        may_have_had_rows && (self.is_empty || storages.is_some_and(|list| list.split(' ').any(is_gone)))
+    }
+}
+
+pub(super) fn records_storages(log: &Table) -> bool {
+    log.columns.iter().any(|column| column.name == STORAGES_COLUMN.0)
+}
+
+/// The value of the log's column for a round that wrote to these storages, as SQL.
+pub(super) fn storages_value(table: &Table, written: &BTreeSet<StorageId>) -> String {
+    let filled = table.partitioning.partitions.iter().filter(|partition| written.contains(&partition.storage));
+    literal(&filled.map(|partition| partition.first_storage().0).join(" "))
+}
+
+pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
+    if !entry.has_lost_rows {
+        return Ok(());
+    }
+    let message = format!("{} no longer has all the rows that were loaded with file \"{}\"", entry.table, entry.key.1);
+    Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
+        .detail("The table or one of its partitions has since been emptied, removed or replaced.")
+        .hint(format!(
+            "To load such files again, delete their rows from {log}. To skip them, set storages to '' there."
+        )))
+}
