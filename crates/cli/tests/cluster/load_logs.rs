@@ -274,7 +274,7 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
     let (_cluster, session, folder) = cluster_with_folder(3, 1).await;
     let load = async |table: &str, path: &str| {
         let loaded =
-            session.execute(&format!("COPY {table} FROM '{path}' (FORMAT csv, FILE_LOG public.loaded)"), &[]).await;
+            session.execute(&format!("COPY {table} FROM '{path}' (FORMAT csv, FILE_LOG 'public.loaded')"), &[]).await;
         loaded.map_err(|error| testbed::sqlstate(&error).unwrap().to_owned())
     };
     let stale = Err("55000".to_owned());

@@ -175,13 +175,18 @@ impl Key {
         copied.map_err(|error| MoveFailure { error, is_in_doubt: is_in_doubt.get() })
     }
 
-    /// Runs a request that replaces this object. A store or a proxy may carry it out and yet answer with a refusal, so the
-    /// failure is in doubt unless the object then looks as it did before.
-    pub fn verify_refusal(&self, replace: impl FnOnce() -> Result<(), MoveFailure>) -> Result<(), MoveFailure> {
-        // The right to write an object need not come with the right to read it. Then there is only the store's word.
-        let look = || self.find().ok();
-        let before = look();
-        replace().map_err(|failure| MoveFailure { is_in_doubt: failure.is_in_doubt || look() != before, ..failure })
+    /// Whether this object may be a copy of `draft`. ETags do not tell, since a copy need not have its source's.
+    pub fn may_be_copy_of(&self, draft: &Key) -> Result<bool> {
+        self.wait(async {
+            let found = match self.head(&self.path).await {
+                // Where the object may not be looked at, there is only the store's word that it made no copy.
+                Err(error) if is_refusal(&error) => None,
+                found => found?,
+            };
+            let Some(found) = found else { return Ok(false) };
+            let draft = self.head(&draft.path).await?;
+            Ok(draft.is_none_or(|draft| found.size == draft.size && found.last_modified >= draft.last_modified))
+        })
     }
 
     pub fn remove(&self) -> Result<()> {

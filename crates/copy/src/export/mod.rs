@@ -130,11 +130,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
-    let move_all = || destination.take_from(&source, &names);
-    let moved = match (&destination, &export.file_name) {
-        (Place::Remote(folder), Some(name)) => folder.join(name)?.verify_refusal(move_all),
-        _ => move_all(),
-    };
+    let moved = destination.take_from(&source, &names);
     let is_in_doubt = moved.as_ref().is_err_and(|failure| failure.is_in_doubt);
     // A lost claim is also the reason for a draft that has gone.
     let moved = claim.as_ref().map_or(Ok(()), Claim::check_is_held).and(moved.map_err(|failure| failure.error));
@@ -146,7 +142,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         false
     } else if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
-        !is_in_doubt && drafts.iter().all(|draft| source.still_has(draft))
+        !is_in_doubt && !names.iter().any(|(draft, name)| destination.may_have_taken(&source, draft, name))
     } else {
         // A copy that the store is still making fails once its draft is gone.
         let may_yet_appear = source.remove_all().is_err() && is_in_doubt;

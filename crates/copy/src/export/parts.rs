@@ -11,7 +11,7 @@ use model::{Result, SqlError, SqlState};
 use plan::Export;
 
 use crate::Listed;
-use crate::folder::{join, split_name};
+use crate::folder::split_name;
 
 const DRAFTS_PREFIX: &str = "_writing-";
 
@@ -69,16 +69,22 @@ impl SeenExports {
         }
     }
 
-    /// Leaves out the files of exports that are still being published, or whose coordinator died at that. Fails if an
-    /// export lacks files for any other reason.
+    /// Leaves out the files of exports that are still being published, or whose coordinator died at that. Fails if that
+    /// leaves nothing, or if an export lacks files for any other reason.
     pub fn only_complete(&self, files: Vec<Listed>) -> Result<Vec<Listed>> {
         let mut kept = Vec::new();
+        let mut unfinished = None;
         for file in files {
             if self.is_readable(&file.version.name)? {
                 kept.push(file);
+            } else {
+                unfinished = Some(file.version.name);
             }
         }
-        Ok(kept)
+        match unfinished.filter(|_| kept.is_empty()) {
+            Some(path) => Err(incomplete(&path).detail("It is still being published, or its coordinator has failed.")),
+            None => Ok(kept),
+        }
     }
 
     fn is_readable(&self, path: &str) -> Result<bool> {
@@ -87,18 +93,23 @@ impl SeenExports {
         // A file that is named in full is not found by listing its folder.
         let Some(export) = self.0.get(&(folder.to_owned(), token.to_owned())) else { return Ok(true) };
         let found = export.positions.len();
-        let incomplete = |detail: String| {
-            let message = format!("the export \"{}\" is incomplete", join(folder, &format!("part-{token}-*")));
-            SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message).detail(detail)
-        };
         match export.count {
             Some(count) if found >= count => Ok(true),
             Some(_) if export.has_drafts => Ok(false),
-            Some(count) => Err(incomplete(format!("Only {found} of its {count} files are there."))
+            Some(count) => Err(incomplete(path)
+                .detail(format!("Only {found} of its {count} files are there."))
                 .hint("Delete them, or rename them to read them all the same.")),
-            None if export.has_drafts => Err(incomplete(format!("Its folder \"{}\" remains.", drafts_name(token)))
+            None if export.has_drafts => Err(incomplete(path)
+                .detail(format!("Its folder \"{}\" remains.", drafts_name(token)))
                 .hint("If the export succeeded, delete that folder. If it failed, delete its files too.")),
             None => Ok(true),
         }
     }
+}
+
+fn incomplete(path: &str) -> SqlError {
+    SqlError::new(
+        SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE,
+        format!("file \"{path}\" is part of an incomplete export"),
+    )
 }

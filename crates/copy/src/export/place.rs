@@ -144,11 +144,14 @@ impl Place {
         }
     }
 
-    /// Whether a draft is still here. In a bucket it always is, since publishing copies it.
-    pub fn still_has(&self, draft: &str) -> bool {
-        match self {
-            Place::Local(path) => path.join(draft).exists(),
-            Place::Remote(_) => true,
+    /// Whether a draft may be here under `name`, though [`Place::take_from`] failed. A store, or a proxy before it, may
+    /// carry out a request and yet answer with a refusal.
+    pub fn may_have_taken(&self, other: &Place, draft: &str, name: &str) -> bool {
+        match (other.join(draft), self.join(name)) {
+            (Ok(Place::Local(draft)), _) => !draft.exists(),
+            (Ok(Place::Remote(draft)), Ok(Place::Remote(file))) => file.may_be_copy_of(&draft).unwrap_or(true),
+            // No request is sent for a name that is not a valid key.
+            _ => false,
         }
     }
 

@@ -260,7 +260,7 @@ impl Session {
         let mut values = vec!["*".to_owned(), "pg_catalog.now()".to_owned()];
         if log.has_storages {
             columns.push(STORAGES_COLUMN.0);
-            values.push(storages_value(&table, &written.storages));
+            values.push(storages_value(&table, &written));
         }
         let rows = entries.iter().map(Entry::as_values).join(", ");
         let source = format!("SELECT {} FROM (VALUES {rows}) entry", values.join(", "));

@@ -6,13 +6,14 @@
 //! To skip such a file would lose its rows. To load it again would double them if they had been moved on first, as from a
 //! staging table. So the load fails, and the user says which is meant.
 
-use std::collections::{BTreeSet, HashSet};
+use std::collections::HashSet;
 
 use itertools::Itertools;
 use model::catalog::Table;
-use model::{Result, SqlError, SqlState, StorageId};
+use model::{Result, SqlError, SqlState};
 
 use super::file_log::{Entry, literal};
+use crate::written::Written;
 
 /// The name and type of the log's column. Logs of release 0.2 lack it.
 pub(super) const STORAGES_COLUMN: (&str, &str) = ("storages", "text");
@@ -40,10 +41,12 @@ pub(super) fn records_storages(log: &Table) -> bool {
     log.columns.iter().any(|column| column.name == STORAGES_COLUMN.0)
 }
 
-/// The value of the log's column for a round that wrote to these storages, as SQL.
-pub(super) fn storages_value(table: &Table, written: &BTreeSet<StorageId>) -> String {
-    let filled = table.partitioning.partitions.iter().filter(|partition| written.contains(&partition.storage));
-    literal(&filled.map(|partition| partition.first_storage().0).join(" "))
+/// The value of the log's column for a round, as SQL.
+pub(super) fn storages_value(table: &Table, written: &Written) -> String {
+    let filled = table.partitioning.partitions.iter().filter(|partition| written.storages.contains(&partition.storage));
+    let list = filled.map(|partition| partition.first_storage().0).join(" ");
+    // Segments that have not yet heard of cluster version 4 report no storages.
+    if list.is_empty() && written.rows > 0 { "NULL".to_owned() } else { literal(&list) }
 }
 
 pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {

@@ -6,7 +6,7 @@ Cause: `publish_export` (crates/copy/src/export/mod.rs) believed a refusal witho
 import rig  # First, so that a missing package is not taken for the bug.
 import _bucket
 
-WANTED = {"new.csv": ("08007", [b"new\n"]), "old.csv": ("08007", [b"new\n"]), "folder/": ("58030", []), "untouched.csv": ("58030", [b"old\n"])}
+WANTED = {"new.csv": ("08007", [b"new\n"]), "old.csv": ("08007", [b"new\n"]), "folder/": ("58030", []), "untouched.csv": ("58030", [b"older\n"])}
 
 
 def serve(request, respond):
@@ -25,7 +25,7 @@ def contents(prefix):
 
 s3 = _bucket.start(serve)
 for name in "old.csv", "untouched.csv":
-    s3.put_object(Bucket="lake", Key=name, Body=b"old\n")
+    s3.put_object(Bucket="lake", Key=name, Body=b"older\n")
 with rig.Cluster("--bucket", "lake", hosts=3, segments_per_host=1, env=_bucket.AWS) as cluster:
     db = cluster.connect()
     got = {key: (rig.attempt(db, f"COPY (SELECT 'new') TO 's3://lake/{key}' (FORMAT csv)"), contents(key)) for key in WANTED}

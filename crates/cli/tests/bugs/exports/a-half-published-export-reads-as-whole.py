@@ -50,4 +50,4 @@ with rig.Cluster("--bucket", "lake", hosts=3, segments_per_host=1, env=_bucket.A
     is_stalling = False
     reader.execute(append)
     seen.append(counts())
-    rig.verdict(seen != [["58P01", [(9000,)]], ["58P01", [(18000,)]]], f"the reader gets {seen}")
+    rig.verdict(seen != [["55000", [(9000,)]], ["55000", [(18000,)]]], f"the reader gets {seen}")

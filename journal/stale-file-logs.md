@@ -1,0 +1,15 @@
+# A file log that outlives its rows
+
+**Problem.** After `TRUNCATE`, a load with `FILE_LOG` skipped every file and left the table empty. So it did after DROP and CREATE, or the loss of a partition.
+
+| How to notice | Verdict |
+| --- | --- |
+| DDL clears the log | A log is any table that a statement names, so DDL cannot find it, and may lack the right to change it. |
+| The table is empty | Misses a partition, and a table that has been refilled. Kept for old entries and for `DELETE`. |
+| Each entry has all the table's storages | Dropping last year's partition would make today's entries stale. |
+| **Each entry has the storages that its round wrote to** | Chosen. A rewrite also makes new storages, so a partition remembers its first. |
+
+The load then fails, and does not load the files again. A staging table that is emptied into another each night looks just like one that was truncated for a reload,
+and so does a table that was rebuilt by `CREATE TABLE AS` and a rename. Loading again would double their rows.
+
+A `DELETE` of some rows goes unnoticed. Rows do not record their files.
