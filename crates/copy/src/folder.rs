@@ -15,7 +15,8 @@ use std::path::{Component, Path, PathBuf};
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
-use crate::export::SeenExports;
+use crate::export_parts::SeenExports;
+use crate::listed::{Listed, is_hidden, is_match, join};
 use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
 
 /// The list is part of the plan, which every segment holds.
@@ -27,15 +28,6 @@ pub struct LoadFolder {
     pub host: HostId,
     /// As the configuration spells it. None if this host allows no folder.
     pub path: Option<PathBuf>,
-}
-
-#[derive(Clone, Debug)]
-pub struct Listed {
-    pub version: FileVersion,
-    /// It is the same on every host that mounts the file.
-    pub inode: u64,
-    /// Its own path inside the folder, if it was reached through a link.
-    pub real_name: Option<String>,
 }
 
 impl LoadFolder {
@@ -230,30 +222,6 @@ fn is_inside(root: &Path, real: &Path) -> bool {
 fn is_a_clusters_own(directory: &Path) -> bool {
     let holds = |name| directory.join(name).exists();
     holds("member.toml") || holds("run") && holds("secrets/member.toml")
-}
-
-pub(crate) fn join(directory: &str, entry: &str) -> String {
-    if directory.is_empty() { entry.to_owned() } else { format!("{directory}/{entry}") }
-}
-
-/// The directory and the last name of a path. It undoes [`join`].
-pub(crate) fn split_name(path: &str) -> (&str, &str) {
-    path.rsplit_once('/').unwrap_or(("", path))
-}
-
-/// Such as a file that is still being written, or Spark's `_SUCCESS`. A folder such as `_day=1` gives a column's value.
-pub(crate) fn is_hidden(name: &str, is_folder: impl FnOnce() -> bool) -> bool {
-    name.starts_with('.') || name.starts_with('_') && !(name.contains('=') && is_folder())
-}
-
-/// Each name in a file's path, and whether it is hidden.
-pub(crate) fn steps_of(path: &str) -> impl Iterator<Item = (&str, bool)> {
-    path.split_inclusive('/').map(|step| (step.trim_end_matches('/'), is_hidden(step, || step.ends_with('/'))))
-}
-
-/// A hidden name is matched only by a glob that spells its first character.
-pub(crate) fn is_match(glob: &glob::Pattern, name: &str, is_hidden: bool) -> bool {
-    glob.matches(name) && (!is_hidden || glob.as_str().starts_with(['.', '_']))
 }
 
 pub(crate) fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {

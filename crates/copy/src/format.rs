@@ -2,7 +2,7 @@
 
 use plan::FileVersion;
 
-use crate::folder::Listed;
+use crate::listed::Listed;
 
 model::formats! {
     struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V3)] 2 => real_name: Option<String> }

@@ -8,8 +8,7 @@ use std::collections::BTreeSet;
 
 use model::{Result, SqlError};
 
-use crate::Listed;
-use crate::folder::split_name;
+use crate::listed::{Listed, split_name};
 
 /// A format that keeps its log in a folder at the top of each table.
 pub(crate) struct TableFormat {

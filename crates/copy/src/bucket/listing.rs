@@ -10,8 +10,9 @@ use object_store::ObjectMeta;
 use plan::FileVersion;
 
 use super::{Key, REQUESTS_AT_ONCE};
-use crate::export::SeenExports;
-use crate::folder::{Listed, MAX_FILES, glob_of, is_match, join, split_name, steps_of, too_many_files};
+use crate::export_parts::SeenExports;
+use crate::folder::{MAX_FILES, glob_of, too_many_files};
+use crate::listed::{Listed, is_match, join, split_name, steps_of};
 use crate::table_formats::{MAX_LOG_ENTRIES, TABLE_FORMATS, TableFormat, refuse_table_formats};
 
 /// The objects that a key names or a glob matches, and all those beneath the folders that it does.

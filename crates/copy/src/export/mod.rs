@@ -2,14 +2,13 @@
 //!
 //! Writers put their files in a folder of drafts, whose name hides it from loads, from Spark and from globs. Once all
 //! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it. Readers pass over
-//! the files until all are in place: see [`parts`].
+//! the files until all are in place: see [`crate::export_parts`].
 //!
 //! Invariant: a failed attempt's files are never published, since no one reports them. And a folder that must be empty
 //! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
 
 mod claim;
 mod file;
-mod parts;
 mod place;
 mod to_parquet;
 
@@ -20,11 +19,10 @@ use plan::Export;
 
 use self::claim::Claim;
 use self::file::FileWriter;
-pub(crate) use self::parts::SeenExports;
-use self::parts::{drafts_name, part_name};
 use self::place::Place;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
+use crate::export_parts::{drafts_name, part_name};
 use crate::folder_threads::close_later;
 
 /// A file ends once it is this large, so that many can read the export at once.

@@ -10,7 +10,7 @@ use plan::bucket_and_key;
 
 use crate::LoadFolder;
 use crate::bucket::{Key, MARK_BYTES, MoveFailure, ObjectWriter, PART_BYTES};
-use crate::folder::{is_hidden, steps_of};
+use crate::listed::{is_hidden, steps_of};
 
 const BUFFER_BYTES: usize = 256 << 10;
 /// As in PostgreSQL, others may read an export, though none of the process's other files.

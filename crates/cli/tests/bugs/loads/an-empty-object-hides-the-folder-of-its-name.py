@@ -1,6 +1,6 @@
 """Some programs mark a folder in a bucket by an empty object of its very name, with no slash. A load of that folder reads only the marker,
 and succeeds with no rows. Such a marker further down fails a load of Parquet. Needs moto.
-Cause: list_bucket (crates/copy/src/bucket.rs) lists nothing beneath a key that names an object.
+Cause: list_bucket (crates/copy/src/bucket) lists nothing beneath a key that names an object.
 """
 
 import io

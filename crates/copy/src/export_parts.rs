@@ -10,16 +10,15 @@ use std::collections::{BTreeMap, BTreeSet};
 use model::{Result, SqlError, SqlState};
 use plan::Export;
 
-use crate::Listed;
-use crate::folder::split_name;
+use crate::listed::{Listed, split_name};
 
 const DRAFTS_PREFIX: &str = "_writing-";
 
-pub(super) fn drafts_name(token: &str) -> String {
+pub(crate) fn drafts_name(token: &str) -> String {
     format!("{DRAFTS_PREFIX}{token}")
 }
 
-pub(super) fn part_name(export: &Export, position: usize, count: usize) -> String {
+pub(crate) fn part_name(export: &Export, position: usize, count: usize) -> String {
     format!("part-{}-{position:05}-of-{count:05}{}", export.token, export.extension())
 }
 
