@@ -16,6 +16,7 @@ mod leader;
 mod log_writer;
 mod maintenance;
 mod raise_version;
+mod rebalance;
 mod secrets;
 mod server;
 mod status;
@@ -80,6 +81,15 @@ enum Command {
     ///
     /// A cluster at version 1 or 2 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
+    /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
+    Rebalance(rebalance::Options),
+    /// Move a host's copies and coordinator to the others, and return when the cluster is whole without it
+    Retire {
+        #[command(flatten)]
+        options: maintenance::Options,
+        #[arg(long)]
+        host: String,
+    },
     /// Run one machine of a real cluster
     Host(host::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
@@ -149,6 +159,8 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
+        Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
+        Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
         Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {

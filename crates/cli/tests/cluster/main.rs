@@ -21,6 +21,7 @@ mod migration;
 mod mirror_reads;
 mod operating;
 mod partitions;
+mod racks;
 mod random_faults;
 mod random_writes;
 mod releases;
