@@ -17,6 +17,7 @@ mod leader;
 mod log_writer;
 mod maintenance;
 mod raise_version;
+mod rebalance;
 mod secrets;
 mod server;
 mod status;
@@ -88,6 +89,15 @@ enum Command {
     /// Set up, list, verify or prune an archive
     #[command(subcommand)]
     Archive(backup::ArchiveCommand),
+    /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
+    Rebalance(rebalance::Options),
+    /// Move a host's copies and coordinator to the others, and return when the cluster is whole without it
+    Retire {
+        #[command(flatten)]
+        options: maintenance::Options,
+        #[arg(long)]
+        host: String,
+    },
     /// Run one machine of a real cluster
     Host(host::Options),
     /// Make a real cluster's secrets, certificates and first password, in a folder beside its file
@@ -160,6 +170,8 @@ fn run(command: Command) -> Result<()> {
         Command::Backup(options) => block_on(backup::backup(&options)),
         Command::Restore(options) => block_on(backup::restore(options)),
         Command::Archive(command) => block_on(backup::run(command)),
+        Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
+        Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
         Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {

@@ -15,6 +15,10 @@ use std::path::{Component, Path, PathBuf};
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
+use crate::export_parts::SeenExports;
+use crate::listed::{Listed, is_hidden, is_match, join};
+use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
+
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
 const MAX_DIRECTORIES: usize = 20_000;
@@ -26,20 +30,12 @@ pub struct LoadFolder {
     pub path: Option<PathBuf>,
 }
 
-#[derive(Clone, Debug)]
-pub struct Listed {
-    pub version: FileVersion,
-    /// It is the same on every host that mounts the file.
-    pub inode: u64,
-    /// Its own path inside the folder, if it was reached through a link.
-    pub real_name: Option<String>,
-}
-
 impl LoadFolder {
     /// The files that a path names or a glob matches, and all those beneath the directories that it does.
     pub fn list(&self, pattern: &str) -> Result<Vec<Listed>> {
         let (root, steps) = self.steps(pattern)?;
-        let mut walk = Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0 };
+        let mut walk =
+            Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0, exports: SeenExports::default() };
         let mut matches = vec![String::new()];
         for step in steps {
             matches = walk.step(&matches, &step)?;
@@ -47,7 +43,11 @@ impl LoadFolder {
         while let Some(name) = matches.pop() {
             matches.extend(walk.take(name)?);
         }
-        Ok(walk.files)
+        let is_one_named_file = walk.directories == 0;
+        if !is_one_named_file {
+            refuse_table_formats(&walk.files, |folder, format| walk.has_log(folder, format))?;
+        }
+        walk.exports.only_complete(walk.files)
     }
 
     pub(crate) fn open(&self, LoadFile { version, host, .. }: &LoadFile) -> Result<File> {
@@ -107,6 +107,7 @@ struct Walk {
     /// The name under which each file and directory was taken, by device and inode.
     seen: HashMap<(u64, u64), String>,
     directories: usize,
+    exports: SeenExports,
 }
 
 impl Walk {
@@ -117,7 +118,7 @@ impl Walk {
         for parent in parents {
             let Some(directory) = resolve(&self.root, parent)?.filter(|path| path.is_dir()) else { continue };
             if step.contains(['*', '?', '[']) {
-                let wanted = |entry: &str| glob.matches(entry) && (is_hidden(step) || !is_hidden(entry));
+                let wanted = |entry: &str, is_hidden| is_match(&glob, entry, is_hidden);
                 matches.extend(self.entries(parent, &directory, wanted)?);
             } else {
                 matches.push(join(parent, step));
@@ -138,7 +139,7 @@ impl Walk {
             return Err(matched_twice(&other, &name));
         }
         if metadata.is_dir() {
-            return self.entries(&name, &path, |entry| !is_hidden(entry));
+            return self.entries(&name, &path, |_, is_hidden| !is_hidden);
         }
         if !metadata.is_file() {
             return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{name}\" is not a regular file")));
@@ -149,12 +150,15 @@ impl Walk {
         if self.files.len() > MAX_FILES { Err(too_many_files()) } else { Ok(Vec::new()) }
     }
 
-    fn entries(&mut self, name: &str, directory: &Path, wanted: impl Fn(&str) -> bool) -> Result<Vec<String>> {
+    /// `wanted` is given each name in the directory, and whether it is hidden.
+    fn entries(&mut self, name: &str, directory: &Path, wanted: impl Fn(&str, bool) -> bool) -> Result<Vec<String>> {
         self.directories += 1;
         let mut names = Vec::new();
         for entry in fs::read_dir(directory).map_err(|error| unreadable(name, error))? {
             let entry = entry.map_err(|error| unreadable(name, error))?.file_name();
-            if wanted(&entry.to_string_lossy()) {
+            let text = entry.to_string_lossy();
+            self.exports.add(name, &text);
+            if wanted(&text, is_hidden(&text, || directory.join(&entry).is_dir())) {
                 let not_text = || unreadable(name, io::Error::other("it holds a name that is not UTF-8"));
                 names.push(join(name, entry.to_str().ok_or_else(not_text)?));
             }
@@ -163,6 +167,24 @@ impl Walk {
             }
         }
         Ok(names)
+    }
+
+    fn has_log(&self, folder: &str, format: &TableFormat) -> Result<bool> {
+        let name = join(folder, format.log_folder);
+        if self.root.join(&name).symlink_metadata().is_err() {
+            return Ok(false);
+        }
+        let Some(entries) = resolve(&self.root, &name).ok().flatten().and_then(|log| fs::read_dir(log).ok()) else {
+            // It cannot be looked into, so it counts only if its name is proof enough.
+            return Ok((format.is_log_entry)(""));
+        };
+        for entry in entries.take(MAX_LOG_ENTRIES) {
+            let entry = entry.map_err(|error| unreadable(&name, error))?;
+            if (format.is_log_entry)(&entry.file_name().to_string_lossy()) {
+                return Ok(true);
+            }
+        }
+        Ok(false)
     }
 }
 
@@ -200,15 +222,6 @@ fn is_inside(root: &Path, real: &Path) -> bool {
 fn is_a_clusters_own(directory: &Path) -> bool {
     let holds = |name| directory.join(name).exists();
     holds("member.toml") || holds("run") && holds("secrets/member.toml")
-}
-
-fn join(directory: &str, entry: &str) -> String {
-    if directory.is_empty() { entry.to_owned() } else { format!("{directory}/{entry}") }
-}
-
-/// Such as a file that is still being written, or Spark's `_SUCCESS`.
-pub(crate) fn is_hidden(name: &str) -> bool {
-    name.starts_with(['.', '_'])
 }
 
 pub(crate) fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {

@@ -11,13 +11,13 @@ use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Archive, ArchivedFile, FilesRestored, ManifestRef, RestoreFiles};
+use archive::{Archive, ArchivedFile, FilesRestored, RestoreFiles};
 use arrow::array::BooleanArray;
 use columnar::{Deleted, RowSet, VisibleFile, WriteOptions};
 use futures::TryStreamExt;
 use memory::Broker;
 use model::catalog::Table;
-use model::{CommitNumber, Result, SegmentId, StorageId, distribution};
+use model::{Result, SegmentId, StorageId, distribution};
 use parking_lot::Mutex;
 use storage::FileRecord;
 use tokio_util::sync::CancellationToken;
@@ -39,15 +39,22 @@ const LISTING_TIMEOUT: Duration = Duration::from_secs(120);
 pub struct ListingCache(Arc<Mutex<Option<Listing>>>);
 
 struct Listing {
-    of: (Vec<ManifestRef>, CommitNumber),
+    key: ListingKey,
     files: Vec<ArchivedFile>,
     _expiry: AbortOnDropHandle<()>,
+}
+
+/// The archive's segment, and the staged storages that take its files. No two restores stage the same storage.
+type ListingKey = (SegmentId, Vec<StorageId>);
+
+fn listing_key(call: &RestoreFiles) -> ListingKey {
+    (call.from, call.tables.iter().flat_map(|table| &table.storages).map(|(_, staged)| *staged).collect())
 }
 
 impl ListingCache {
     fn take(&self, call: &RestoreFiles) -> Option<Vec<ArchivedFile>> {
         let listing = self.0.lock().take()?;
-        (listing.of.0 == call.manifests && listing.of.1 == call.source.commit).then_some(listing.files)
+        (listing.key == listing_key(call)).then_some(listing.files)
     }
 
     fn keep(&self, call: &RestoreFiles, files: Vec<ArchivedFile>) {
@@ -56,8 +63,7 @@ impl ListingCache {
             tokio::time::sleep(LISTING_TIMEOUT).await;
             cache.0.lock().take();
         });
-        let of = (call.manifests.clone(), call.source.commit);
-        *self.0.lock() = Some(Listing { of, files, _expiry: AbortOnDropHandle::new(expiry) });
+        *self.0.lock() = Some(Listing { key: listing_key(call), files, _expiry: AbortOnDropHandle::new(expiry) });
     }
 }
 

@@ -46,7 +46,8 @@ impl Catalog {
                     let table = Arc::make_mut(table);
                     table.segments = table.segments.min(segments);
                     for partition in &mut table.partitioning.partitions {
-                        partition.storage = StorageId(next);
+                        // A file log names the storages that it has loaded, and must still find them.
+                        *partition = partition.rewritten_to(StorageId(next));
                         next += 1;
                     }
                 }

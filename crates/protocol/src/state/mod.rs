@@ -8,6 +8,8 @@
 
 mod archiving;
 pub(crate) mod layout_changes;
+#[cfg(test)]
+mod rack_tests;
 mod restoring;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -410,7 +412,11 @@ impl ClusterState {
         let old = self.membership(segment);
         require(old.epoch == from)?;
         require(primary.iter().chain(&mirror).all(|member| old.copies.contains(&member.place)))?;
-        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| primary.place.host != mirror.place.host)))?;
+        let may_pair = |primary: Member, mirror: Member| {
+            let is_same_pair = primary != mirror && old.has(primary) && old.has(mirror);
+            is_same_pair || self.layout.may_pair(old, primary.place, mirror.place)
+        };
+        require(mirror.is_none_or(|mirror| primary.is_some_and(|primary| may_pair(primary, mirror))))?;
         let epoch = self.epoch.next();
         let (tenure, mirrors_tenure) = if primary == old.primary {
             (old.tenure, old.mirrors_tenure.filter(|_| mirror == old.mirror))

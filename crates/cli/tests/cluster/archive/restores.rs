@@ -4,8 +4,9 @@ use std::fs;
 use std::os::unix::fs::PermissionsExt;
 use std::process::Stdio;
 
-use testbed::{Session, eventually};
+use testbed::{Cluster, Role, Session, eventually};
 use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::process::Child;
 
 use super::rig::*;
 use crate::restart::assert_mirrors_equal_primaries;
@@ -88,6 +89,37 @@ async fn a_restore_brings_back_rows_definitions_roles_and_sequences_in_any_shape
     }
 }
 
+/// Starts a restore, and returns it once it has reported the first of two passes.
+async fn after_first_pass(target: &Cluster, restore: &[&str]) -> Child {
+    let mut command = target.command(&target.dir(), restore).stdout(Stdio::piped()).spawn().unwrap();
+    let mut progress = BufReader::new(command.stdout.as_mut().unwrap()).lines();
+    while !progress.next_line().await.unwrap().unwrap().contains("Pass 1 of 2: 100%") {}
+    command
+}
+
+#[tokio::test]
+async fn a_restore_can_be_cancelled_and_rides_out_the_loss_of_the_leaders_host() {
+    let (source, folder) = start_with_folder(5).await;
+    let session = source.connect().await;
+    session.run(EVENTS).await;
+    succeeds(&source, &["backup"]).await;
+    let hung = HungFile::new(&source, &files_in(format!("{folder}/files/4"))[0]);
+    let target = start(4, None, &[]).await;
+    let restore = ["restore", "--from", &folder];
+    after_first_pass(&target, &restore).await.kill().await.unwrap();
+    target.status().await.all().kill();
+    target.up().await;
+    assert!(succeeds(&target, &["restore", "--cancel"]).await.contains("is cancelled"));
+    target.connect().await.run("CREATE TABLE allowed (n int); DROP TABLE allowed").await;
+
+    let status = target.await_health().await;
+    let mut command = after_first_pass(&target, &restore).await;
+    status.on_host(&status.one(Role::Coordinator).host).kill();
+    hung.release();
+    assert!(command.wait().await.unwrap().success());
+    assert_eq!(target.connect().await.value(EVENTS_DIGEST).await, session.value(EVENTS_DIGEST).await);
+}
+
 #[tokio::test]
 async fn a_killed_restore_shows_nothing_keeps_its_files_from_pruning_and_goes_on() {
     let (source, folder) = start_with_folder(4).await;
@@ -104,10 +136,7 @@ async fn a_killed_restore_shows_nothing_keeps_its_files_from_pruning_and_goes_on
     let hung = HungFile::new(&source, &files_in(format!("{folder}/files/3"))[0]);
     let target = start(3, None, &[]).await;
     let restore = ["restore", "--from", &folder, "--at", &moment];
-    let mut command = target.command(&target.dir(), &restore).stdout(Stdio::piped()).spawn().unwrap();
-    let mut progress = BufReader::new(command.stdout.take().unwrap()).lines();
-    while !progress.next_line().await.unwrap().unwrap().contains("Pass 1 of 2: 100%") {}
-    command.kill().await.unwrap();
+    after_first_pass(&target, &restore).await.kill().await.unwrap();
     target.status().await.all().kill();
     hung.release();
     target.up().await;
