@@ -72,6 +72,14 @@ Its lease is a restore's, moved on at each base.
 To be promoted, it writes a fence as the next record. The conditional write settles the race with the old leader, and that one already stops archiving at a record that its log does not know.
 It must then also refuse writes. The last record's `until` bounds the loss, which is why an idle cluster writes one every 40 seconds.
 
-## Not measured
+## What failed
 
-The cost to the close, the speed of a full copy and of a restore, and anything at the target's size.
+A segment keeps the replayed listing between the steps of a restore. That cache was first keyed by the manifests and the commit, so a second table of the same moment got the first one's files.
+It is now keyed by the staged storages, which no two restores share.
+
+## Measurements
+
+There is one, of a development build on a busy machine, with everything in the page cache: 1.07 GiB on two segments, with every process killed during the first copy.
+A segment's peak resident size was 51 MiB before the copy and 68 MiB after it. The restore took 2.1 s, and peaked at 74 MiB.
+
+These have not been measured: the cost to the close, the speed of a full copy and of a restore, and anything at the target's size.
