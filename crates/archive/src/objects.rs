@@ -8,12 +8,13 @@
 
 use std::collections::BTreeMap;
 use std::ops::Range;
-use std::sync::{Arc, OnceLock};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
+use memory::Global;
 use model::config::ArchiveSettings;
 use model::{Result, SqlError, SqlState};
 use object_store::local::LocalFileSystem;
@@ -28,6 +29,10 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(30);
 /// How many objects are listed or deleted in one request.
 const PAGE_OBJECTS: usize = 1000;
 
+static RUNTIME: Global<Runtime> = Global::new(|| {
+    let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("archive").enable_all().build();
+    runtime.expect("a process can start two more threads")
+});
 static OPENED: Mutex<BTreeMap<String, Archive>> = Mutex::new(BTreeMap::new());
 
 #[derive(Clone)]
@@ -80,7 +85,7 @@ impl Archive {
         let request = make(self.store.clone(), path);
         let answer = async {
             let permit = self.requests.clone().acquire_owned().await;
-            let task = runtime().spawn(async move {
+            let task = RUNTIME.spawn(async move {
                 let _permit = permit;
                 request.await
             });
@@ -205,14 +210,6 @@ impl Archive {
     }
 }
 
-fn runtime() -> &'static Runtime {
-    static RUNTIME: OnceLock<Runtime> = OnceLock::new();
-    RUNTIME.get_or_init(|| {
-        let runtime = Builder::new_multi_thread().worker_threads(2).thread_name("archive").enable_all().build();
-        runtime.expect("a process can start two more threads")
-    })
-}
-
 fn bucket_and_prefix(location: &str) -> Option<(&str, &str)> {
     location.strip_prefix("s3://").map(|url| url.split_once('/').unwrap_or((url, "")))
 }
@@ -258,7 +255,7 @@ impl Drop for Upload {
     fn drop(&mut self) {
         if !self.is_complete {
             let parts = self.parts.clone();
-            runtime().spawn(async move { parts.lock().await.abort().await });
+            RUNTIME.spawn(async move { parts.lock().await.abort().await });
         }
     }
 }
