@@ -7,11 +7,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
 use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
-use model::{
-    CommitNumber, ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
-};
+use model::{ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
 use roaring::RoaringBitmap;
 
+use crate::pending_checks::PendingChecks;
 use crate::statistics::Storages;
 
 /// Beyond so many storages, repeats included, a transaction's lists of them are merged where they overlap.
@@ -25,18 +24,7 @@ pub struct Work {
     pub catalog: Vec<CatalogChange>,
     /// Accounts for `catalog`, with one reservation for each statement that added to it.
     pub memory: Vec<Arc<Reservation>>,
-    /// The tables whose keys must be checked once more, when the transaction commits.
-    pub unconfirmed: BTreeMap<ObjectId, UnconfirmedKeys>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct UnconfirmedKeys {
-    /// The oldest snapshot at which they were checked without the table's key lock.
-    pub checked_at: Option<CommitNumber>,
-    /// How many rows the transaction has written to the table.
-    pub rows: u64,
-    /// A later statement has deleted rows. It may have stored those of another transaction again as its own.
-    pub has_deleted_since: bool,
+    pub pending_checks: PendingChecks,
 }
 
 impl Work {

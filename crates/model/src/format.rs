@@ -93,6 +93,7 @@ crate::formats! {
         0 => Statement(0 => statement: StatementNumber),
         1 => Commit(0 => commit: CommitNumber),
         #[since(V3)] 2 => Superseded,
+        #[since(V4)] 3 => OnlyStatement(0 => statement: StatementNumber),
     }
 
     enum Type {

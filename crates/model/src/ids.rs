@@ -75,6 +75,21 @@ id! {
     /// A partition's rows. TRUNCATE gives the partition new storage, so older snapshots keep reading the old one.
     StorageId(u64)
 }
+
+impl StorageId {
+    /// No term of a leader is high enough to give out an id with this bit.
+    const SCRATCH: u64 = 1 << 63;
+
+    /// A storage whose rows are never committed, so that each transaction finds only its own there.
+    pub fn scratch(owner: ObjectId) -> Self {
+        Self(Self::SCRATCH | u64::from(owner.0))
+    }
+
+    pub fn is_scratch(self) -> bool {
+        self.0 & Self::SCRATCH != 0
+    }
+}
+
 id! {
     /// A column's identity in its table. It survives renames and is never reused after a drop.
     ColumnNumber(u16)

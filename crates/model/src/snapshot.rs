@@ -39,6 +39,8 @@ pub struct OwnWrites {
 pub enum Since {
     /// The rows of the transaction's own statements, from this one on.
     Statement(StatementNumber),
+    /// The rows of this one of its statements.
+    OnlyStatement(StatementNumber),
     /// The rows that others have committed after this.
     Commit(CommitNumber),
     /// Not new rows, but those of the snapshot that others have deleted or updated since it was taken.

@@ -5,7 +5,7 @@
 //!
 //! Invariant: once a lock has been given up, its table is checked at COMMIT, whatever is rolled back to a savepoint meanwhile.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use model::ObjectId;
 
@@ -20,14 +20,21 @@ pub(crate) struct ConflictLock {
     was_given_up: bool,
 }
 
-/// By the table, or the root of its partitions.
 #[derive(Default)]
-pub(crate) struct ConflictLocks(BTreeMap<ObjectId, ConflictLock>);
+pub(crate) struct ConflictLocks {
+    /// By the table, or the root of its partitions.
+    tables: BTreeMap<ObjectId, ConflictLock>,
+    /// The locks of foreign keys that were taken before COMMIT, which may be given up in the same way.
+    pub foreign_keys: BTreeSet<ObjectId>,
+    pub has_given_up_foreign_keys: bool,
+    /// Those under which a last check has been made, and which so must be kept.
+    pub kept: BTreeSet<ObjectId>,
+}
 
 impl ConflictLocks {
     pub fn note(&mut self, table: ObjectId, lock: ObjectId, covers_hints: bool, rows: u64) {
         let new = ConflictLock { lock, covers_hints, rows: 0, is_held: true, was_given_up: false };
-        let known = self.0.entry(table).or_insert(new);
+        let known = self.tables.entry(table).or_insert(new);
         known.lock = lock;
         known.covers_hints |= covers_hints;
         known.rows += rows;
@@ -36,13 +43,20 @@ impl ConflictLocks {
 
     /// The locks that may be given up.
     pub fn spare(&self) -> Vec<ObjectId> {
-        self.0.values().filter(|it| it.is_held).map(|it| it.lock).collect()
+        self.tables
+            .values()
+            .filter(|it| it.is_held)
+            .map(|it| it.lock)
+            .chain(self.foreign_keys.difference(&self.kept).copied())
+            .collect()
     }
 
     /// Returns the locks that are now to be released.
     pub fn give_up(&mut self) -> Vec<ObjectId> {
         let spare = self.spare();
-        for known in self.0.values_mut() {
+        self.has_given_up_foreign_keys |= !self.foreign_keys.is_empty();
+        self.foreign_keys.clear();
+        for known in self.tables.values_mut() {
             known.was_given_up |= std::mem::take(&mut known.is_held);
         }
         spare
@@ -50,10 +64,11 @@ impl ConflictLocks {
 
     /// From now on, the locks that are held stay so.
     pub fn keep_all(&mut self) {
-        self.0.values_mut().for_each(|known| known.is_held = false);
+        self.tables.values_mut().for_each(|known| known.is_held = false);
+        self.foreign_keys.clear();
     }
 
     pub fn given_up(&self) -> BTreeMap<ObjectId, ConflictLock> {
-        self.0.iter().filter(|(_, it)| it.was_given_up).map(|(table, it)| (*table, *it)).collect()
+        self.tables.iter().filter(|(_, it)| it.was_given_up).map(|(table, it)| (*table, *it)).collect()
     }
 }

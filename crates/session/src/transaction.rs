@@ -165,7 +165,7 @@ impl Transaction {
     }
 
     pub(crate) fn has_unconfirmed_keys(&self) -> bool {
-        !self.work.unconfirmed.is_empty() || !self.conflict_locks.given_up().is_empty()
+        !self.work.pending_checks.is_empty() || !self.conflict_locks.given_up().is_empty()
     }
 
     /// If a wait has ended in a deadlock, gives up the key locks of ON CONFLICT. Returns whether to wait again.
@@ -366,8 +366,9 @@ impl Transaction {
             None if self.work.catalog.is_empty() => return Ok(()),
             None => self.leader.begin().await?,
         };
-        let Work { statements, changed_rows, catalog, memory: _memory, unconfirmed: _ } =
+        let Work { statements, mut changed_rows, catalog, memory: _memory, pending_checks: _ } =
             Arc::unwrap_or_clone(self.work);
+        changed_rows.retain(|storages, _| !storages.iter().any(|storage| storage.is_scratch()));
         changed_rows.iter().for_each(|(storages, rows)| writer.note_changed_rows(storages, *rows));
         let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();
         writer.commit(Changes { writes: statements, storages: storages.into_iter().collect(), catalog }).await

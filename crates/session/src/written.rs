@@ -24,6 +24,10 @@ impl Written {
         self.rejected += finished.reports.iter().map(|(_, report)| report.load.rejected).sum::<u64>();
     }
 
+    pub fn first_statement(&self) -> Option<StatementNumber> {
+        self.statements.iter().map(|(statement, _)| *statement).min()
+    }
+
     pub fn reject_summary(&self) -> String {
         format!("Rejected {} of {} rows.", self.rejected, self.rejected + self.rows)
     }

@@ -18,6 +18,8 @@ pub struct Assertion {
     pub query: Query,
     error: SqlError,
     shown: Vec<String>,
+    /// What is wrong with those values, such as `already exists`.
+    fault: String,
 }
 
 /// Whether two rows conflict in a key, given the key's columns in each.
@@ -46,7 +48,12 @@ impl Assertion {
     /// That a plan has no row.
     pub(crate) fn empty(plan: Logical, columns: Columns, error: SqlError) -> Assertion {
         let root = Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) };
-        Assertion { query: Query { root, outputs: Vec::new(), columns }, error, shown: Vec::new() }
+        Assertion {
+            query: Query { root, outputs: Vec::new(), columns },
+            error,
+            shown: Vec::new(),
+            fault: String::new(),
+        }
     }
 
     /// That no two rows are equal in a key. With `among`, only the values that those rows have are looked for, which
@@ -66,7 +73,7 @@ impl Assertion {
         let mut aggregates = vec![(count, Aggregate::count_rows())];
         let mut computed = Vec::new();
         let mut groups = Vec::new();
-        let mut texts = Vec::new();
+        let mut shown = Vec::new();
         for mut value in values {
             if expr::needs_key(value.ty) {
                 let group = expr::key_of(value.into());
@@ -78,26 +85,35 @@ impl Assertion {
             } else {
                 groups.push(value);
             }
-            let text = expr::coerce(value.into(), Type::Text, Coercion::Explicit)?;
-            let length = Expr::Literal(Value::Int(MAX_SHOWN.into()), Type::Int4);
-            texts.push((columns.add("value", Type::Text), expr::call("left", vec![text, length])?));
+            shown.push(value);
         }
         let is_repeated = expr::compare(CompareOp::Gt, count.into(), Expr::bigint(1))?;
         let repeated = plan.extend(computed).aggregate(groups, aggregates).filter(is_repeated);
 
         let message = format!("duplicate key value violates unique constraint \"{}\"", key.name);
-        let mut assertion = Assertion::empty(repeated, columns, SqlError::new(SqlState::UNIQUE_VIOLATION, message));
-        assertion.shown = stored.into_iter().map(|column| column.name).collect();
-        assertion.query.outputs = assertion.shown.iter().cloned().zip(texts.iter().map(|(text, _)| *text)).collect();
-        assertion.query.root = assertion.query.root.project(texts);
-        Ok(assertion)
+        let assertion = Assertion::empty(repeated, columns, SqlError::new(SqlState::UNIQUE_VIOLATION, message));
+        assertion.showing(&stored, &shown, "already exists".to_owned())
+    }
+
+    /// Has the error tell of the values that the row which is found has in some columns.
+    pub(crate) fn showing(mut self, stored: &[TableColumn], values: &[Column], fault: String) -> Result<Assertion> {
+        let mut texts = Vec::new();
+        for value in values {
+            let text = expr::coerce((*value).into(), Type::Text, Coercion::Explicit)?;
+            let length = Expr::Literal(Value::Int(MAX_SHOWN.into()), Type::Int4);
+            texts.push((self.query.columns.add("value", Type::Text), expr::call("left", vec![text, length])?));
+        }
+        self.shown = stored.iter().map(|column| column.name.clone()).collect();
+        self.query.outputs = self.shown.iter().cloned().zip(texts.iter().map(|(text, _)| *text)).collect();
+        self.query.root = self.query.root.project(texts);
+        Ok(Assertion { fault, ..self })
     }
 
     /// The error for the row that its query found. The row is left out if the user may not see it.
     pub fn failure(self, row: Option<&[Value]>) -> SqlError {
         let Some(row) = row.filter(|_| !self.shown.is_empty()) else { return self.error };
         let mut values = row.iter().map(|value| if let Value::Text(text) = value { text.as_str() } else { "null" });
-        self.error.detail(format!("Key ({})=({}) already exists.", self.shown.join(", "), values.join(", ")))
+        self.error.detail(format!("Key ({})=({}) {}.", self.shown.join(", "), values.join(", "), self.fault))
     }
 }
 

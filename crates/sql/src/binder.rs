@@ -377,6 +377,8 @@ impl<'a> Binder<'a> {
             Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
             Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
             Command::Validate(validation) => self.violations(validation)?,
+            Command::ReferentialAction(changes) => self.referential_action(changes)?,
+            Command::SetConstraints { names, is_deferred } => self.set_constraints(names, *is_deferred)?,
             Command::Refill(view) => self.refill_by_id(*view)?,
             Command::CreateRoutine(create) => self.create_routine(create)?,
             Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,

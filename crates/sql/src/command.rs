@@ -3,14 +3,14 @@
 use std::fmt;
 use std::sync::Arc;
 
-use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges};
+use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges, Timing};
 use model::{LockMode, ObjectId, RoleId, SqlError, Type};
 
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
-use crate::{Statement, Validation, ast};
+use crate::{KeyChanges, Statement, Validation, ast};
 
 /// The dotted parts of a name.
 pub(crate) type Name = Vec<String>;
@@ -73,6 +73,13 @@ pub(crate) enum Command {
     Refill(ObjectId),
     /// The search for rows that break a check. It has no syntax either.
     Validate(Box<Validation>),
+    /// What a foreign key does to the rows that refer to changed keys. It has no syntax either.
+    ReferentialAction(KeyChanges),
+    /// No names means ALL.
+    SetConstraints {
+        names: Vec<Name>,
+        is_deferred: bool,
+    },
     CreateRoutine(Box<CreateRoutine>),
     AlterRoutine(RoutineName, RoutineAlteration),
     GiveRoutine(RoutineName, RoleName),
@@ -286,22 +293,21 @@ pub(crate) struct ConstraintDefinition {
 }
 
 pub(crate) enum ConstraintRule {
-    Check {
-        condition: ast::Expr,
-        is_unvalidated: bool,
-        is_uninherited: bool,
-    },
+    Check { condition: ast::Expr, is_unvalidated: bool, is_uninherited: bool },
     Key(Vec<String>, Key),
     KeyUsingIndex(String, Key),
-    /// No referenced columns means those of the primary key.
-    Foreign {
-        columns: Vec<String>,
-        table: Name,
-        referenced: Vec<String>,
-        options: ForeignKeyOptions,
-        set_on_delete: Vec<String>,
-        is_unvalidated: bool,
-    },
+    Foreign(ForeignKeyDefinition),
+}
+
+pub(crate) struct ForeignKeyDefinition {
+    pub columns: Vec<String>,
+    pub table: Name,
+    /// None means the columns of the primary key.
+    pub referenced: Vec<String>,
+    pub options: ForeignKeyOptions,
+    pub set_on_delete: Vec<String>,
+    pub is_unvalidated: bool,
+    pub is_enforced: bool,
 }
 
 pub(crate) enum DistributedBy {
@@ -355,6 +361,11 @@ pub(crate) enum Alteration {
     },
     AddConstraint(ConstraintDefinition),
     ValidateConstraint(String),
+    AlterConstraint {
+        name: String,
+        timing: Option<Timing>,
+        is_enforced: Option<bool>,
+    },
     RenameConstraint {
         old: String,
         new: String,

@@ -41,7 +41,7 @@ fn fixes_a_key(table: &Table, target: &Source, on: &Expr) -> bool {
         conjuncts.iter().any(|it| matches!(it, Expr::Compare(CompareOp::Eq, a, b) if fixes(a, b) || fixes(b, a)))
     };
     let row = columns_of(&target.fields);
-    let mut keys = table.enforced_keys().filter(|key| key.timing() != Timing::Deferred);
+    let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate);
     keys.any(|key| of_key(table, key, &row).iter().all(is_fixed))
 }
 
@@ -106,7 +106,7 @@ impl Binder<'_> {
             let (plan, branch) = self.branch(split, &numbers);
             let old = branch.columns(&columns_of(&joined.sources[0].fields));
             let deleted = self.delete_rows(joined.found(plan, &branch));
-            split.add(self.refuse_referential_actions(deleted, joined.table, &old, None)?, Vec::new());
+            split.add(self.track_removed_keys(deleted, joined.table, &old, None)?, Vec::new());
         }
         Ok(())
     }

@@ -76,7 +76,7 @@ fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
             "ON CONFLICT with the key \"{}\", which is not enforced,",
             hint.name
         ))
-        .hint("Distribute the table by the key's columns, or use MERGE."));
+        .hint("Enforce it with ALTER TABLE ... ALTER CONSTRAINT, or use MERGE."));
     }
     if named.iter().any(|key| key.timing() != Timing::Immediate) {
         let message = "ON CONFLICT does not support deferrable unique constraints/exclusion constraints as arbiters";
@@ -96,6 +96,12 @@ impl Binder<'_> {
     ) -> Result<NewRows> {
         let arbiters = arbiters(table, &clause.arbiter)?;
         let Some(first) = arbiters.first() else { return self.store_rows(rows, table) };
+        let root = self.catalog.root_table(table.id).filter(|root| root.id != table.id);
+        if root.is_some_and(|root| arbiters.iter().any(|key| root.spans_partitions(key))) {
+            let refusal =
+                SqlError::unsupported("ON CONFLICT on one partition, with a key that lacks the partition key,");
+            return Err(refusal.hint("Insert into the partitioned table."));
+        }
         self.lock(table.key_lock().unwrap_or(first.id), LockMode::Modify);
         if clause.arbiter != Arbiter::Any {
             self.require_on_rows(table.id, Privileges::SELECT);

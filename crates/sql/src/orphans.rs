@@ -1,6 +1,6 @@
 //! Queries that tell whether a statement has left rows which refer to the keys that it has removed.
 //!
-//! A foreign key is not enforced, so some rows may have referred to nothing all along. One query therefore lists the values
+//! The foreign key is not enforced, so some rows may have referred to nothing all along. One query therefore lists the values
 //! that refer to nothing now, and another looks for those among the keys that were there before.
 
 use std::sync::Arc;

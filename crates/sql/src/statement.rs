@@ -8,7 +8,7 @@ use plan::logical::{CopyIn, Query};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
-use crate::{Assertion, Orphans, Parsed};
+use crate::{Assertion, KeyEvent, Orphans, Parsed, Reference};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
@@ -51,6 +51,11 @@ pub enum Statement {
     Call(Box<Invocation>),
     /// `LOCK TABLE`: taking [`crate::Bound::locks`] is all there is to do.
     Lock,
+    /// No list means ALL.
+    SetConstraints {
+        constraints: Option<Vec<ObjectId>>,
+        is_deferred: bool,
+    },
     Begin {
         tag: &'static str,
         mode: TransactionMode,
@@ -131,7 +136,7 @@ pub struct Reorganize {
     pub changes: Vec<CatalogChange>,
     /// Each query counts rows that forbid the change, which then fails with this error.
     pub violations: Vec<(Query, SqlError)>,
-    /// That the rows of a new partition keep its table's keys.
+    /// That the keys and foreign keys still hold, once the rows have moved.
     pub assertions: Vec<Assertion>,
     pub validations: Vec<Validation>,
     pub moves: Option<Write>,
@@ -170,10 +175,23 @@ pub struct Target {
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
+    /// The enforced foreign keys in which the new rows may have new values.
+    pub references: Vec<Reference>,
+    /// The enforced foreign keys to keys that the statement may delete or change.
+    pub referrers: Vec<(Reference, KeyEvent)>,
+    /// Whether referential actions may follow the statement.
+    pub may_cascade: bool,
     /// The statement must fail if it adds to any of these.
     pub orphans: Vec<Orphans>,
     /// The statement changes one row at most, and makes all of its calls before that.
     pub is_one_row: bool,
+}
+
+impl Target {
+    /// Whether the session looks at the rows again once they are stored.
+    pub fn has_checks(&self) -> bool {
+        !self.keys.is_empty() || !self.references.is_empty() || !self.referrers.is_empty()
+    }
 }
 
 /// A change to a table's definition for which its rows must be checked or stored anew.
@@ -194,6 +212,10 @@ pub struct Reshape {
     pub validations: Vec<Validation>,
     /// The enforced keys that the rows are not known to keep.
     pub keys: Vec<ObjectId>,
+    /// The same for its foreign keys.
+    pub references: Vec<Reference>,
+    /// The foreign keys to its columns whose values are computed anew.
+    pub referrers: Vec<Reference>,
 }
 
 /// That the rows which a table already has pass a CHECK. The session binds it, as the role that answers for the check.

@@ -234,8 +234,9 @@ impl Binder<'_> {
                     ast::WriteAction::Delete(search) => {
                         let found = binder.find_rows(&table, alias, search)?;
                         let old = old.insert(columns_of(&binder.level().sources[0].fields));
+                        let searched = found.table.clone();
                         let deleted = binder.delete_rows(found);
-                        binder.refuse_referential_actions(deleted, &table, old, None)?
+                        binder.track_removed_keys(deleted, &searched, old, None)?
                     }
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
@@ -335,6 +336,9 @@ impl Binder<'_> {
                 keys: Vec::new(),
                 arbiters: Vec::new(),
                 conflict_keys: Vec::new(),
+                references: Vec::new(),
+                referrers: Vec::new(),
+                may_cascade: false,
                 orphans: Vec::new(),
                 is_one_row: false,
                 deletes: false,
@@ -547,7 +551,8 @@ impl Binder<'_> {
 
     pub fn store(&mut self, plan: Logical, table: &Arc<Table>, values: Vec<Column>) -> Result<(Logical, Source)> {
         self.note_new_values(table, |_| true);
-        self.checked_insert(plan, table, values, &[])
+        let (plan, row) = self.checked_insert(plan, table, values.clone(), &[])?;
+        Ok((self.track_references(plan, table, None, &values)?, row))
     }
 
     /// `old` is the row that this one replaces, if any.
@@ -704,7 +709,8 @@ impl Binder<'_> {
         let deleted = self.delete_rows(found);
         let deleted = self.attach(deleted, late)?;
         let (plan, row) = self.checked_insert(deleted.extend(computed), table, values.clone(), &old)?;
-        Ok((self.refuse_referential_actions(plan, table, &old, Some(&values))?, row))
+        let plan = self.track_references(plan, table, Some(&old), &values)?;
+        Ok((self.track_removed_keys(plan, table, &old, Some(&values))?, row))
     }
 
     /// The values of a SET list, by the positions of their columns. The table is the level's first source.

@@ -83,7 +83,7 @@ impl Statement {
         let Listing { ids, files } = self.listing(storage)?;
         let listed = ids.iter().zip(files.iter());
         let first = match since {
-            Since::Statement(first) => first,
+            Since::Statement(first) | Since::OnlyStatement(first) => first,
             Since::Superseded => return self.superseded_files(storage),
             Since::Commit(commit) => {
                 let new: HashSet<_> = self.with_transaction(|_, manifest| {
@@ -96,6 +96,9 @@ impl Statement {
         let own = self.own()?;
         let mut statements = own.earlier.clone();
         statements.remove_range(..first.0);
+        if let Since::OnlyStatement(only) = since {
+            statements.remove_range(only.0 + 1..);
+        }
         let writes = self.writes_of(&statements, storage)?.unwrap_or_default();
         let mut older_rows = writes.older_rows_of_new_files(own.txn, self.store.pages())?;
         let narrow = |(file, older): (&VisibleFile, Arc<RowSet>)| {

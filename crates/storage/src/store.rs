@@ -278,7 +278,7 @@ impl Store {
         let work = state.work.get(&txn).ok_or_else(work_lost)?;
         let counted = work.counting(statements)?;
         drop(state);
-        let mut tables = counted.writes(|_| true, &self.pages)?;
+        let mut tables = counted.writes(|storage| !storage.is_scratch(), &self.pages)?;
         for (storage, writes) in &mut tables {
             conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
         }

@@ -1,4 +1,4 @@
-//! CHECK constraints that some writes break, and keys that Ledgerline must refuse.
+//! Checks, keys and foreign keys that some writes break, and partition keys that Ledgerline must refuse.
 
 use crate::dice::Dice;
 use crate::kind::Kind;
@@ -25,7 +25,7 @@ pub fn check(table: &Table, dice: &Dice) -> (String, String) {
     (sql, rows)
 }
 
-/// Equal documents may be written differently, so a `jsonb` cannot say where the rows of a key or a partition lie.
+/// Equal documents may be written differently, so a `jsonb` cannot say where the rows of a partition lie.
 pub fn refused_keys(table: &Table) -> Vec<String> {
     let name = &table.relation.sql;
     let columns = &table.relation.columns;
@@ -33,20 +33,62 @@ pub fn refused_keys(table: &Table) -> Vec<String> {
         return Vec::new();
     };
     let value = Kind::Jsonb.of_number("3");
-    let mut statements = vec![
-        format!("CREATE TABLE refused (LIKE {name}, UNIQUE (id, {json})) DISTRIBUTED BY ({json})"),
+    vec![
         format!(
             "CREATE TABLE refused (LIKE {name}) PARTITION BY LIST ({json}) (VALUES ({value}), DEFAULT PARTITION rest)"
         ),
         format!("CREATE TABLE refused (LIKE {name}) PARTITION BY RANGE ({json})"),
-    ];
-    let all = crate::scope::list(columns);
-    let distribute = format!("ALTER TABLE {name} SET DISTRIBUTED BY ({json})");
-    if !table.key.is_empty() {
-        statements.push(distribute);
-    } else if table.distribution.split(['(', ')', ',', ' ']).any(|word| word == json) {
-        statements.push(format!("ALTER TABLE {name} ADD UNIQUE ({all})"));
-        statements.push(format!("CREATE UNIQUE INDEX ON {name} ({all})"));
+    ]
+}
+
+/// So many tables refer to each other, named `related_0` and so on.
+pub const RELATED_TABLES: usize = 4;
+/// Their values are below this, so that they often meet.
+const VALUES: usize = 16;
+
+/// The definition of one such table, and its DISTRIBUTED clause. The first refers to itself, and each other to one earlier
+/// table. With two paths to a row, PostgreSQL's answer would depend on the order of its triggers.
+pub fn related_table(number: usize, dice: &Dice) -> (String, String) {
+    let action = || dice.pick(&["NO ACTION", "RESTRICT", "CASCADE", "CASCADE", "SET NULL", "SET DEFAULT"]);
+    let parent = format!("related_{} ({})", dice.below(number.max(1)), dice.pick(&["id", "code"]));
+    let timing = dice.pick(&["", "DEFERRABLE", "DEFERRABLE INITIALLY DEFERRED"]);
+    let foreign = format!("REFERENCES {parent} ON DELETE {} ON UPDATE {} {timing}", action(), action());
+    let columns = format!("id int PRIMARY KEY, code bigint UNIQUE, parent int DEFAULT 1 {foreign}");
+    let distribution = dice.pick(&["BY (id)", "BY (code)", "BY (parent)", "RANDOMLY", "REPLICATED"]);
+    (format!("CREATE TABLE related_{number} ({columns})"), format!("DISTRIBUTED {distribution}"))
+}
+
+/// A transaction of writes to those tables.
+pub fn related_writes(dice: &Dice) -> String {
+    let mut statements = dice.several(2, || related_write(dice));
+    if dice.chance(30) {
+        statements.insert(0, format!("SET CONSTRAINTS ALL {}", dice.pick(&["DEFERRED", "IMMEDIATE"])));
     }
-    statements
+    statements.join("; ")
+}
+
+/// None takes a key that another of its rows gives up, which PostgreSQL allows only in some orders of the rows.
+fn related_write(dice: &Dice) -> String {
+    let table = format!("related_{}", dice.below(RELATED_TABLES));
+    let value = || dice.below(VALUES);
+    let nullable = || if dice.chance(20) { "NULL::int".to_owned() } else { value().to_string() };
+    let key = dice.pick(&["id", "code"]);
+    let row = format!("({}, {}, {})", value(), nullable(), nullable());
+    let some = format!("id % 7 = {}", dice.below(7));
+    match dice.below(9) {
+        0 => format!("INSERT INTO {table} VALUES {row}"),
+        1 => format!("INSERT INTO {table} VALUES {row} ON CONFLICT ({key}) DO UPDATE SET parent = excluded.parent"),
+        2 => format!(
+            "INSERT INTO {table} SELECT i, i, NULL FROM generate_series(0, {}) i ON CONFLICT DO NOTHING",
+            value()
+        ),
+        3 => format!("UPDATE {table} SET parent = {} WHERE {some}", nullable()),
+        4 => format!("UPDATE {table} SET {key} = {} WHERE id = {}", value(), value()),
+        5 => format!("UPDATE {table} SET {key} = -{key} WHERE {key} > 0 AND {some}"),
+        6 => format!(
+            "MERGE INTO {table} USING (VALUES {row}) s (a, b, c) ON id = a \
+             WHEN MATCHED THEN DELETE WHEN NOT MATCHED THEN INSERT VALUES (a, b, c)"
+        ),
+        _ => format!("DELETE FROM {table} WHERE {some}"),
+    }
 }

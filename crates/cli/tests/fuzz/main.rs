@@ -32,6 +32,7 @@ mod overflow;
 mod partitions;
 mod patterns;
 mod query;
+mod related;
 mod round;
 mod scalar;
 mod scope;

@@ -192,6 +192,9 @@ impl Round {
         if round.is_ordered {
             round.try_dump(cluster, &mut tally).await;
         }
+        must(&mut round.reference, "SET statement_timeout = 0").await;
+        let related = crate::related::compare(seed, &mut round.ours, &mut round.reference, &mut tally).await;
+        tally.findings.extend(related.err());
         for wire in [&mut round.ours, &mut round.reference] {
             must(wire, &format!("DROP SCHEMA round_{seed} CASCADE")).await;
         }

@@ -119,7 +119,7 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
     }
     let mut key = Vec::new();
     let hashed: Vec<_> = distribution.split(['(', ')', ',', ' ']).collect();
-    // Equal documents may hash apart, so such a table is refused a key, which `constraints` checks.
+    // Equal documents may hash apart, so a key of such a table would not be local. `constraints` has keys that are not.
     let hashes_json = columns.iter().any(|column| column.kind == Kind::Jsonb && hashed.contains(&column.sql.as_str()));
     if distribution != "RANDOMLY" && !hashes_json && (rows + files) % 5 < 2 {
         let is_in_key = |column: &Column| column.kind == Kind::Jsonb || hashed.contains(&column.sql.as_str());

@@ -89,7 +89,8 @@ async fn a_foreign_key_follows_the_columns_of_a_table_that_is_attached() {
     session.run(objects).await;
     let shown = "SELECT confkey::text || pg_get_constraintdef(oid) FROM pg_constraint WHERE contype = 'f'";
     assert_eq!(session.value(shown).await, "{3,2}FOREIGN KEY (k, id) REFERENCES staging(k, id) ON DELETE CASCADE");
-    assert!(session.error("DELETE FROM p").await.starts_with("0A000"));
+    session.run("DELETE FROM p").await;
+    assert_eq!(session.value("SELECT count(*) FROM child").await, "0");
 }
 
 #[tokio::test]

@@ -5,7 +5,7 @@ use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
-async fn two_sessions() -> (Cluster, Session, Session) {
+pub async fn two_sessions() -> (Cluster, Session, Session) {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (first, second) = (cluster.connect_at("h1").await, cluster.connect().await);
     first
@@ -15,12 +15,12 @@ async fn two_sessions() -> (Cluster, Session, Session) {
     (cluster, first, second)
 }
 
-async fn assert_fails(session: &Session, sql: &str, state: &str) {
+pub async fn assert_fails(session: &Session, sql: &str, state: &str) {
     let error = session.error(sql).await;
     assert!(error.starts_with(state), "{sql}: {error}");
 }
 
-async fn await_a_waiter(session: &Session) {
+pub async fn await_a_waiter(session: &Session) {
     let waiters = "SELECT count(*) FROM pg_stat_activity WHERE wait_event_type = 'Lock'";
     eventually("a session waits for a lock", async || (session.value(waiters).await == "1").then_some(())).await;
 }
@@ -161,7 +161,7 @@ async fn writers_race_for_a_key_through_a_partition_and_through_its_table() {
 }
 
 #[tokio::test]
-async fn a_key_is_a_hint_unless_it_includes_the_distribution_key_which_it_may_choose() {
+async fn a_key_may_choose_the_distribution_and_is_enforced_under_any() {
     let (_cluster, session, _) = two_sessions().await;
     let describe = async |table: &str| {
         let enforced = format!(
@@ -173,18 +173,20 @@ async fn a_key_is_a_hint_unless_it_includes_the_distribution_key_which_it_may_ch
     session
         .run("CREATE TABLE a (x int, y int, z int UNIQUE, PRIMARY KEY (x, y), UNIQUE (y, z), t int REFERENCES t)")
         .await;
-    assert_eq!(describe("a").await, "DISTRIBUTED BY (y)|YES NO YES NO");
-    session.run("INSERT INTO a VALUES (1, 1, 7, -1), (2, 2, 7, -1)").await;
+    assert_eq!(describe("a").await, "DISTRIBUTED BY (y)|YES YES YES YES");
+    assert_fails(&session, "INSERT INTO a VALUES (1, 1, 7, 1), (2, 2, 7, 1)", "23505").await;
+    session.run("INSERT INTO a VALUES (1, 1, 7, 1), (2, 2, 8, 1)").await;
 
     session.run("CREATE TABLE b AS SELECT * FROM a; ALTER TABLE b ADD UNIQUE (x)").await;
     assert_eq!(describe("b").await, "DISTRIBUTED BY (x)|YES");
-    session
-        .run("ALTER TABLE b SET DISTRIBUTED RANDOMLY; INSERT INTO b SELECT * FROM b; ALTER TABLE b ADD UNIQUE (y)")
-        .await;
-    assert_eq!(describe("b").await, "DISTRIBUTED RANDOMLY|NO NO");
+    session.run("ALTER TABLE b SET DISTRIBUTED RANDOMLY; ALTER TABLE b ADD UNIQUE (y)").await;
+    assert_eq!(describe("b").await, "DISTRIBUTED RANDOMLY|YES YES");
+    assert_fails(&session, "INSERT INTO b SELECT * FROM b", "23505").await;
+    session.run("ALTER TABLE b ALTER CONSTRAINT b_x_key NOT ENFORCED, ALTER CONSTRAINT b_y_key NOT ENFORCED").await;
+    session.run("INSERT INTO b SELECT * FROM b; ALTER TABLE b SET DISTRIBUTED BY (x)").await;
+    assert_eq!(describe("b").await, "DISTRIBUTED BY (x)|NO NO");
     assert_eq!(session.value("SELECT count(*) FROM b JOIN b AS other USING (x)").await, "8");
-    assert_fails(&session, "ALTER TABLE b SET DISTRIBUTED BY (x)", "23505").await;
-    assert_fails(&session, "ALTER TABLE b SET DISTRIBUTED REPLICATED", "23505").await;
+    assert_fails(&session, "ALTER TABLE b ALTER CONSTRAINT b_x_key ENFORCED", "23505").await;
 }
 
 #[tokio::test]
@@ -268,7 +270,7 @@ async fn a_night_is_merged_and_checked_within_the_memory_cap() {
 #[tokio::test]
 async fn under_repeatable_read_on_conflict_fails_only_if_a_row_that_it_meets_has_changed() {
     let (_cluster, old, other) = two_sessions().await;
-    other.run("CREATE TABLE hinted (id int PRIMARY KEY, code int UNIQUE)").await;
+    other.run("CREATE TABLE hinted (id int PRIMARY KEY, code int UNIQUE NOT ENFORCED)").await;
     let begin = "BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1";
     let patch = "UPDATE t SET n = n + 1 WHERE id = $";
     let changes: [&[&str]; 4] = [
@@ -347,7 +349,9 @@ async fn what_a_volatile_function_reads_after_another_has_locked_is_from_after_t
 #[tokio::test]
 async fn a_row_that_referred_to_nothing_before_does_not_keep_others_from_being_deleted() {
     let (_cluster, session, _) = two_sessions().await;
-    session.run("CREATE TABLE tree (id int PRIMARY KEY, above int REFERENCES tree ON DELETE CASCADE)").await;
+    session
+        .run("CREATE TABLE tree (id int PRIMARY KEY, above int REFERENCES tree ON DELETE CASCADE NOT ENFORCED)")
+        .await;
     session.run("INSERT INTO tree SELECT i, -i FROM generate_series(1, 12000) i UNION ALL SELECT 0, 1").await;
     assert_fails(&session, "DELETE FROM tree WHERE id = 1", "0A000").await;
     session.run("DELETE FROM tree WHERE id < 2").await;
@@ -472,7 +476,7 @@ async fn on_conflict_gives_up_its_key_lock_to_end_a_deadlock_and_fails_only_if_t
     assert_eq!(watcher.value("SELECT count(*), count(DISTINCT id) FROM t WHERE id > 200").await, "7|7");
 
     // The same goes for a key that is a hint.
-    first.run("CREATE TABLE hinted (id int UNIQUE, n int) DISTRIBUTED RANDOMLY").await;
+    first.run("CREATE TABLE hinted (id int UNIQUE NOT ENFORCED, n int) DISTRIBUTED RANDOMLY").await;
     first.run(&format!("BEGIN; {}", upsert("hinted", 1))).await;
     second.run("BEGIN; UPDATE plain SET n = n + 1").await;
     assert_eq!(race("UPDATE plain SET n = 0".to_owned(), upsert("hinted", 1)).await, ["40001", "committed"]);

@@ -9,6 +9,7 @@ mod definitions;
 mod drivers;
 mod dump;
 mod external;
+mod foreign_keys;
 mod greenplum;
 mod keys;
 mod memory;

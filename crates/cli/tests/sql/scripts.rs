@@ -1,8 +1,8 @@
 //! Runs each file of `scripts/` on Ledgerline and on PostgreSQL, and compares the answers.
 //!
 //! A script is plain SQL, so a new test costs only its statements. Each ends with `;` at the end of a line, outside
-//! quotes. PostgreSQL gets it without its DISTRIBUTED clause. After `-- expect: CODE`, a statement goes to Ledgerline
-//! alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
+//! quotes. PostgreSQL gets it without its DISTRIBUTED clause, and without NOT ENFORCED. After `-- expect: CODE`, a statement
+//! goes to Ledgerline alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
 //!
 //! Those in `scripts/regressions/` are mended bugs. They take turns at one database, which is emptied after each, so they
 //! may use `public` and make roles. They must agree with PostgreSQL to the last digit.
@@ -193,7 +193,11 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
             {
                 Some("Ledgerline timed out".to_owned())
             }
-            None => match difference(&sql, &reference.query(&without_distribution(&sql)).await, &got) {
+            None => match difference(
+                &sql,
+                &reference.query(&without_distribution(&sql).replace(" NOT ENFORCED", "")).await,
+                &got,
+            ) {
                 None if queries == Queries::AlsoAsViews && can_be_view(&sql, &mut reference).await => {
                     match view_round_trip(&mut ours, &mut reference, &sql, &sql).await {
                         RoundTrip::Skipped => None,

@@ -111,7 +111,13 @@ crate::formats! {
         4 => key: Option<Key>,
     }
 
-    struct Key { 0 => kind: KeyKind, 1 => nulls_are_equal: bool, 2 => timing: Timing }
+    struct Key {
+        0 => kind: KeyKind,
+        1 => nulls_are_equal: bool,
+        2 => timing: Timing,
+        #[since(V4)] 3 => is_enforced: Option<bool>,
+    }
+
     enum KeyKind { 0 => Primary, 1 => Unique, 2 => Index }
     enum Timing { 0 => Immediate, 1 => Deferrable, 2 => Deferred }
 
@@ -124,6 +130,8 @@ crate::formats! {
         5 => options: ForeignKeyOptions,
         #[since(V3)] 6 => set_on_delete: Vec<ColumnNumber>,
         #[since(V3)] 7 => is_unvalidated: bool,
+        #[since(V4)] 8 => is_enforced: bool,
+        #[since(V4)] 9 => key: Option<ObjectId>,
     }
 
     struct ForeignKeyOptions {

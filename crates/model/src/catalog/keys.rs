@@ -1,9 +1,11 @@
 //! Primary, unique and foreign keys.
 //!
-//! A unique key is *enforced* if rows that are equal in it lie on one segment: it includes the distribution key, or the
-//! table is replicated. Any other key, and every foreign key, is a *hint*, which forbids no row and changes no query.
+//! A key is *enforced* unless it is declared NOT ENFORCED, which makes it a *hint*: it forbids no row and changes no query.
+//! Below cluster version 4, every foreign key is a hint, and so is a unique key whose equal rows may lie on different
+//! segments. Such keys stay hints when the version is raised.
 //!
-//! Invariant: no committed state of a table has two rows that are equal in an enforced key.
+//! Invariant: no committed state has two rows that are equal in an enforced key, or a row whose enforced and valid foreign
+//! key refers to nothing.
 
 use std::sync::Arc;
 
@@ -17,6 +19,8 @@ pub struct Key {
     /// NULLS NOT DISTINCT.
     pub nulls_are_equal: bool,
     pub timing: Timing,
+    /// Unset in a key from below cluster version 4, for which the distribution decides. See [`Table::enforces`].
+    pub is_enforced: Option<bool>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -27,7 +31,7 @@ pub enum KeyKind {
     Index,
 }
 
-/// When a key is checked. The first two both mean at the end of each statement.
+/// When a key is checked, unless SET CONSTRAINTS says otherwise. The first two both mean at the end of each statement.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Timing {
     Immediate,
@@ -46,8 +50,11 @@ pub struct ForeignKey {
     pub options: ForeignKeyOptions,
     /// The columns of `ON DELETE SET NULL (...)` or `SET DEFAULT (...)`. None means all of `columns`.
     pub set_on_delete: Vec<ColumnNumber>,
-    /// NOT VALID. Nothing is checked either way, but a dump must say so, or PostgreSQL would check the rows.
+    /// NOT VALID: the rows that the table had already were not checked.
     pub is_unvalidated: bool,
+    pub is_enforced: bool,
+    /// The unique key that it relies on. Unset below cluster version 4, and in a hint that has none.
+    pub key: Option<ObjectId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -166,10 +173,11 @@ impl Distribution {
 }
 
 impl Table {
-    /// Rows that are equal in a key lie in one partition, so a write to a partition need check no other.
+    /// A build from before cluster version 4 checks a key only in the partitions that a statement writes to.
     pub(super) fn check_keys_include(&self, partition_key: &[ColumnNumber]) -> Result<()> {
+        let is_old = |index: &&Index| index.key.is_some_and(|key| key.is_enforced.is_none());
         let includes_it = |key: &Index| partition_key.iter().all(|column| key.columns.contains(column));
-        if self.partitioning.is_declared() && !self.keys().all(includes_it) {
+        if self.partitioning.is_declared() && !self.keys().filter(is_old).all(includes_it) {
             let message = "unique constraint on partitioned table must include all partitioning columns";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
@@ -182,7 +190,28 @@ impl Table {
     }
 
     pub fn enforces(&self, index: &Index) -> bool {
-        index.key.is_some() && self.distribution.keeps_together(&index.columns)
+        index.key.is_some_and(|key| key.is_enforced.unwrap_or_else(|| self.distribution.keeps_together(&index.columns)))
+    }
+
+    /// Whether rows that are equal in a key may lie in different partitions.
+    pub fn spans_partitions(&self, key: &Index) -> bool {
+        !self.partitioning.key_columns().iter().all(|column| key.columns.contains(column))
+    }
+
+    /// The keys over just these columns, in any order. Those that a foreign key can rely on come first.
+    pub fn keys_over(&self, columns: &[ColumnNumber]) -> Vec<&Index> {
+        let is_over = |key: &&Index| {
+            key.columns.iter().all(|it| columns.contains(it)) && columns.iter().all(|it| key.columns.contains(it))
+        };
+        let mut keys: Vec<_> = self.keys().filter(is_over).collect();
+        keys.sort_by_key(|key| (key.timing() != Timing::Immediate, !self.enforces(key)));
+        keys
+    }
+
+    /// The key that a foreign key to this table relies on. ATTACH and DETACH give keys new ids, and then its columns find it.
+    pub fn key_for(&self, foreign: &ForeignKey) -> Option<&Index> {
+        let keys = self.keys_over(&foreign.referenced);
+        keys.iter().find(|key| Some(key.id) == foreign.key).or(keys.first()).copied()
     }
 
     pub fn enforced_keys(&self) -> impl Iterator<Item = &Index> {

@@ -51,7 +51,12 @@ impl Session {
 
 fn is_changed((object, mode): (ObjectId, LockMode), then: &Catalog, now: &Catalog) -> bool {
     match then.get(object) {
-        Some(relation) => now.get(object) != Some(relation),
+        // TRUNCATE, DROP and ALTER must allow for a foreign key that has come to refer to the table.
+        Some(relation) => {
+            let referrers =
+                |catalog| Catalog::foreign_keys_to(catalog, object).map(|(_, it)| it).filter(|it| it.is_enforced);
+            now.get(object) != Some(relation) || mode == LockMode::Exclusive && referrers(then).ne(referrers(now))
+        }
         // A schema, or an object that this transaction has made.
         None => {
             let names_it = |relation: &&Relation| relation.named_schemas().any(|id| id == object);

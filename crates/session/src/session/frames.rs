@@ -52,7 +52,7 @@ impl Session {
     }
 
     /// Begins what PostgreSQL calls a security-restricted operation. It can leave nothing behind in the session.
-    async fn enter_restricted(&mut self, role: RoleId, catalog: &Catalog) -> Result<Frame> {
+    pub(super) async fn enter_restricted(&mut self, role: RoleId, catalog: &Catalog) -> Result<Frame> {
         let role = catalog.roles().get(role).ok_or_else(changed_meanwhile)?;
         self.adopt_assignments().await?;
         let before = Box::new(self.settings.clone());

@@ -13,7 +13,7 @@ use crate::written::Written;
 const VALUES_AT_ONCE: usize = 10_000;
 
 fn new_rows(written: &Written) -> Option<Recent> {
-    let first = written.statements.iter().map(|(statement, _)| *statement).min()?;
+    let first = written.first_statement()?;
     Some(Recent { since: Since::Statement(first), estimated_rows: written.rows })
 }
 

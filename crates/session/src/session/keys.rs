@@ -12,7 +12,7 @@ use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use dispatch::{Delivery, Fields, ReadView, UnconfirmedKeys};
+use dispatch::{Delivery, Fields, PendingChecks, ReadView, UnconfirmedKeys};
 use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
 use plan::logical::Recent;
@@ -27,16 +27,57 @@ const FEW_ROWS: u64 = 100_000;
 /// If at least one in so many of a table's rows is new, grouping them all costs less than joining first.
 const MOSTLY_NEW: f64 = 2.0;
 
+/// Whether rows that are equal in a key lie on one segment. Equal values of some types are held, and so hashed, differently.
+fn is_local(table: &Table, key: &Index) -> bool {
+    let mut hashed = table.columns.iter().filter(|column| table.distribution.keys().contains(&column.number));
+    table.distribution.keeps_together(&key.columns) && !hashed.any(|column| expr::needs_key(column.ty))
+}
+
+fn own_rows(estimated_rows: u64) -> Recent {
+    Recent { since: Since::Statement(StatementNumber(0)), estimated_rows }
+}
+
 impl Session {
+    /// Whether the running statement is likely to be the last of its transaction.
+    pub(super) fn commits_next(&self) -> bool {
+        !self.is_in_block() && !self.script_has_several
+    }
+
+    pub(super) fn pending_checks(&mut self) -> &mut PendingChecks {
+        &mut Arc::make_mut(&mut self.open_transaction().work).pending_checks
+    }
+
+    /// SET CONSTRAINTS. Whatever is no longer deferred is checked now, and again at COMMIT under its lock.
+    pub(super) async fn set_constraints(&mut self, constraints: Option<&[ObjectId]>, is_deferred: bool) -> Result<()> {
+        if self.commits_next() {
+            let message = "SET CONSTRAINTS can only be used in transaction blocks";
+            self.notices.push(SqlError::new(SqlState::NO_ACTIVE_SQL_TRANSACTION, message));
+        }
+        self.pending_checks().set_deferred(constraints, is_deferred);
+        if is_deferred {
+            return Ok(());
+        }
+        let view = self.open_transaction().latest_view().await?;
+        let pending = &view.work.pending_checks;
+        for (id, unconfirmed) in pending.keys.iter().filter(|(_, unconfirmed)| unconfirmed.was_deferred) {
+            let Some(table) = view.catalog.get(*id).and_then(|relation| relation.as_table()) else { continue };
+            let is_due = |key: &&Index| key.timing() != Timing::Immediate && !pending.is_deferred(key.id, key.timing());
+            for key in Vec::from_iter(table.enforced_keys().filter(is_due)) {
+                self.check_key(table, key, Some(own_rows(unconfirmed.rows)), None, &view).await?;
+            }
+        }
+        self.check_undeferred_foreign_keys(&view).await
+    }
+
     /// Call once a statement's writes are part of its transaction. It inserted about `rows` into this table. Returns
     /// whether [`Rule::IncrementalKeyCheck`] fired.
     pub(super) async fn check_keys(&mut self, target: &Target, written: &Written, rows: u64) -> Result<bool> {
         let &Target { ref table, root, ref keys, ref arbiters, deletes, .. } = target;
         let work = &mut self.open_transaction().work;
-        if deletes && work.unconfirmed.contains_key(&root) {
-            Arc::make_mut(work).unconfirmed.entry(root).or_default().has_deleted_since = true;
+        if deletes && work.pending_checks.keys.contains_key(&root) {
+            Arc::make_mut(work).pending_checks.keys.entry(root).or_default().has_deleted_since = true;
         }
-        let first = written.statements.iter().map(|(statement, _)| *statement).min();
+        let first = written.first_statement();
         let conflict_keys: Vec<_> = table.keys().filter(|key| target.conflict_keys.contains(&key.id)).collect();
         if let Some(lock) = conflict_keys.first().map(|key| table.key_lock().unwrap_or(key.id)) {
             let covers_hints = conflict_keys.iter().any(|key| !table.enforces(key));
@@ -46,7 +87,7 @@ impl Session {
             return Ok(false);
         };
         // A statement that is about to commit need check only once, if it can do so without holding others up.
-        let commits_next = !self.is_in_block() && !self.script_has_several && rows <= FEW_ROWS;
+        let commits_next = self.commits_next() && !target.may_cascade && rows <= FEW_ROWS;
         let has_lock = commits_next || !arbiters.is_empty();
         if has_lock {
             self.wait_for_lock(key_lock, LockMode::Modify).await?;
@@ -63,10 +104,12 @@ impl Session {
         let mut has_deferred = false;
         for key in table.enforced_keys().filter(|key| keys.contains(&key.id)) {
             let is_arbiter = arbiters.contains(&key.id);
-            if key.timing() == Timing::Deferred {
+            if view.work.pending_checks.is_deferred(key.id, key.timing()) {
                 has_deferred = true;
             } else if !is_arbiter || had_fixed_snapshot || !self.checks_incrementally() {
-                let outcome = self.check_key(table, key, Some(new_rows), only_segment, &view).await;
+                let whole = view.catalog.root_table(root).filter(|root| root.spans_partitions(key));
+                let on = only_segment.filter(|_| is_local(table, key));
+                let outcome = self.check_key(whole.unwrap_or(table), key, Some(new_rows), on, &view).await;
                 outcome.map_err(
                     |error| if is_arbiter && had_fixed_snapshot { as_unseen_conflict(error) } else { error },
                 )?;
@@ -74,9 +117,10 @@ impl Session {
         }
         drop(view);
         if checked_at.is_some() || has_deferred {
-            let unconfirmed = Arc::make_mut(&mut self.open_transaction().work).unconfirmed.entry(root).or_default();
+            let unconfirmed = self.pending_checks().keys.entry(root).or_default();
             unconfirmed.checked_at = unconfirmed.checked_at.or(checked_at);
             unconfirmed.rows += rows;
+            unconfirmed.was_deferred |= has_deferred;
         }
         Ok(self.checks_incrementally())
     }
@@ -95,14 +139,16 @@ impl Session {
         if !self.open_transaction().has_unconfirmed_keys() {
             return Ok(());
         }
-        let unconfirmed = self.open_transaction().work.unconfirmed.clone();
+        let unconfirmed = self.open_transaction().work.pending_checks.keys.clone();
         let catalog = self.open_transaction().latest_view().await?.catalog;
         let table_of = |id: ObjectId| catalog.get(id).and_then(|relation| relation.as_table());
         let given_up = loop {
             let given_up = self.open_transaction().conflict_locks.given_up();
             let mut locks: BTreeSet<_> = unconfirmed.keys().filter_map(|id| table_of(*id)?.key_lock()).collect();
             locks.extend(given_up.iter().filter_map(|(id, it)| Some(table_of(*id)?.key_lock().unwrap_or(it.lock))));
-            match self.take_key_locks(locks.into_iter().collect()).await {
+            let mut locks: Vec<_> = locks.into_iter().map(|lock| (lock, LockMode::Modify)).collect();
+            locks.extend(super::foreign_keys::locks(&self.open_transaction().work.pending_checks.foreign_keys));
+            match self.take_key_locks(locks).await {
                 Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
                 outcome => break outcome.map(|()| given_up)?,
             }
@@ -111,40 +157,40 @@ impl Session {
         let view = self.open_transaction().latest_view().await?;
         for (id, ConflictLock { covers_hints, rows, .. }) in given_up {
             let Some(table) = table_of(id) else { continue };
-            let own_rows = Recent { since: Since::Statement(StatementNumber(0)), estimated_rows: rows };
             let keys: Vec<_> = table.keys().filter(|key| covers_hints || table.enforces(key)).collect();
             for key in keys {
-                self.check_key(table, key, Some(own_rows), None, &view).await.map_err(as_unseen_conflict)?;
+                self.check_key(table, key, Some(own_rows(rows)), None, &view).await.map_err(as_unseen_conflict)?;
             }
         }
-        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since }) in unconfirmed {
+        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since, was_deferred }) in unconfirmed {
             let Some(table) = table_of(id) else { continue };
-            let own_rows = Recent { since: Since::Statement(StatementNumber(0)), estimated_rows: rows };
             for key in table.enforced_keys() {
                 // A conflict is between a row of ours and one that has committed since, so either kind leads to it.
                 let among = match checked_at.filter(|checked_at| *checked_at < view.snapshot.commit()) {
-                    _ if key.timing() == Timing::Deferred => own_rows,
+                    _ if was_deferred && key.timing() != Timing::Immediate => own_rows(rows),
                     None => continue,
-                    Some(_) if rows <= FEW_ROWS || has_deleted_since => own_rows,
+                    Some(_) if rows <= FEW_ROWS || has_deleted_since => own_rows(rows),
                     Some(checked_at) => Recent { since: Since::Commit(checked_at), estimated_rows: FEW_ROWS },
                 };
                 self.check_key(table, key, Some(among), None, &view).await?;
             }
         }
-        Ok(())
+        self.confirm_foreign_keys(&view.work.pending_checks.foreign_keys, &view).await
     }
 
     /// Holds none of them while it waits for another. ON CONFLICT takes a key lock early, and so out of any order.
-    async fn take_key_locks(&mut self, mut locks: Vec<ObjectId>) -> Result<()> {
+    pub(super) async fn take_key_locks(&mut self, mut locks: Vec<(ObjectId, LockMode)>) -> Result<()> {
         let kept = self.open_transaction().locks();
         while let Some(&first) = locks.first() {
             self.handle.activity().waits_for_lock = true;
-            let outcome = self.take_locks_once(&[(first, LockMode::Modify)]).await;
+            let outcome = self.take_locks_once(&[first]).await;
             self.handle.activity().waits_for_lock = false;
             outcome?;
             let writer = self.open_transaction().writer().await?;
             let mut taken = 1;
-            while taken < locks.len() && writer.lock(locks[taken], LockMode::Modify, Some(Duration::ZERO)).await? {
+            while let Some(&(lock, mode)) = locks.get(taken)
+                && writer.lock(lock, mode, Some(Duration::ZERO)).await?
+            {
                 taken += 1;
             }
             if taken == locks.len() {

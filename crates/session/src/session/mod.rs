@@ -26,6 +26,7 @@ mod explain;
 mod external;
 mod file_aliases;
 mod file_log;
+mod foreign_keys;
 mod frames;
 mod hints;
 mod keys;

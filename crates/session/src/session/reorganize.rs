@@ -24,11 +24,12 @@ impl Session {
         for validation in &validations {
             self.validate(validation, None, &view).await?;
         }
-        for assertion in assertions {
-            self.assert(assertion, false, &view).await?;
-        }
         if let Some(write) = moves {
             self.write(write, view).await?;
+        }
+        for assertion in assertions {
+            let view = self.open_transaction().latest_view().await?;
+            self.assert(assertion, false, &view).await?;
         }
         Ok(Outcome::Done(tag.to_owned()))
     }

@@ -6,7 +6,7 @@
 //! Invariant: between the passes no row is deleted or moved, so the files that are new are exactly the rows that are.
 
 use dispatch::Delivery;
-use model::catalog::{Index, Timing};
+use model::catalog::Index;
 use model::{CommitNumber, LockMode, Result, Since};
 use plan::logical::{Logical, Query, Recent};
 use sql::Reshape;
@@ -30,12 +30,17 @@ impl Session {
     pub(super) async fn reshape(&mut self, reshape: &Reshape) -> Result<()> {
         let first_pass = self.reshape_rows(reshape, None).await?;
         self.wait_for_lock(reshape.table.id, LockMode::Exclusive).await?;
-        self.reshape_rows(reshape, Some(first_pass)).await.map(drop)
+        self.reshape_rows(reshape, Some(first_pass)).await?;
+        for reference in &reshape.referrers {
+            let view = self.open_transaction().latest_view().await?;
+            self.validate_foreign_key(reference, None, &view).await?;
+        }
+        Ok(())
     }
 
     /// Takes the rows that were committed `after` some point, or else all. Returns the point up to which it took them.
     async fn reshape_rows(&mut self, reshape: &Reshape, after: Option<CommitNumber>) -> Result<CommitNumber> {
-        let Reshape { table, copy, reorganizes, assertions, validations, keys, .. } = reshape;
+        let Reshape { table, copy, reorganizes, assertions, validations, keys, references, .. } = reshape;
         let mut view = self.open_transaction().latest_view().await?;
         let through = view.snapshot.commit();
         if after == Some(through) {
@@ -64,10 +69,17 @@ impl Session {
             self.validate(validation, new_rows, &view).await?;
         }
         // In new storage, COMMIT could no longer tell which rows others have added since the transaction's own check.
-        let is_unconfirmed = copy.is_some() && view.work.unconfirmed.contains_key(&table.id);
-        let is_due = |key: &&Index| keys.contains(&key.id) || is_unconfirmed && key.timing() != Timing::Deferred;
+        let is_unconfirmed = copy.is_some() && view.work.pending_checks.keys.contains_key(&table.id);
+        let is_deferred = |key: &Index| view.work.pending_checks.is_deferred(key.id, key.timing());
+        let is_due = |key: &&Index| keys.contains(&key.id) || is_unconfirmed && !is_deferred(key);
         for key in table.enforced_keys().filter(is_due) {
             self.check_key(table, key, new_rows, None, &view).await?;
+        }
+        if is_unconfirmed {
+            self.pending_checks().keys.entry(table.id).or_default().was_deferred = true;
+        }
+        for reference in references {
+            self.validate_foreign_key(reference, new_rows, &view).await?;
         }
         Ok(through)
     }

@@ -11,8 +11,9 @@ use monitor::{CopyKind, TransactionStatus as Status};
 use plan::RowOrder;
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
-use sql::{Fetch, Isolation, Statement, TransactionMode, Write, WriteVerb};
+use sql::{Fetch, Isolation, Statement, Target, TransactionMode, Write, WriteVerb};
 
+use super::foreign_keys::{Agenda, transition_storages};
 use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
 use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
@@ -167,7 +168,11 @@ impl Session {
                 Box::pin(self.move_rejected_rows(renamed, client)).await?;
                 done(tag)
             }
+            Statement::SetConstraints { constraints, is_deferred } => {
+                Box::pin(self.set_constraints(constraints.as_deref(), is_deferred)).await.and(done("SET CONSTRAINTS"))
+            }
             Statement::Reshape(mut reshape) => {
+                Box::pin(self.confirm_foreign_keys_before(&reshape, &view)).await?;
                 self.change_catalog(&view, std::mem::take(&mut reshape.changes))?;
                 drop(view);
                 Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
@@ -222,8 +227,22 @@ impl Session {
         Ok(())
     }
 
-    pub(super) async fn write(&mut self, write: Write, mut view: ReadView) -> Result<(Outcome, Finished)> {
+    pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+        let mut agenda = Agenda::default();
+        let outcome = self.store(write, view, &mut agenda).await?;
+        Box::pin(self.enforce_foreign_keys(agenda)).await?;
+        Ok(outcome)
+    }
+
+    /// Runs a write and checks its unique keys. What its foreign keys call for is added to `agenda`.
+    pub(super) async fn store(
+        &mut self,
+        write: Write,
+        mut view: ReadView,
+        agenda: &mut Agenda,
+    ) -> Result<(Outcome, Finished)> {
         let Write { verb, changes, query, returning, targets, .. } = write;
+        let transitions = transition_storages(&query);
         self.change_catalog(&view, changes)?;
         let may_miss_conflicts = !view.is_fresh && targets.iter().any(|target| !target.conflict_keys.is_empty());
         if may_miss_conflicts {
@@ -233,7 +252,7 @@ impl Session {
         let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
         let mut dispatch = self.dispatch(query, view);
         // The rows must outlast a primary while their keys are checked.
-        let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(|it| !it.keys.is_empty());
+        let is_checked = may_miss_conflicts || before.is_some() || targets.iter().any(Target::has_checks);
         dispatch.view.is_mirrored |= self.settings.mirrors_statements() && is_checked;
         let fields = fields(&dispatch.query);
         let (mut finished, drafts) = match dispatch.query.root.export().cloned() {
@@ -259,6 +278,8 @@ impl Session {
             let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
             let changed = inserted.max(deleted) / u64::from(copies);
             self.open_transaction().record_write(&written, target.table.storages().collect(), changed);
+            agenda.add(target, &written, changed);
+            self.record_transitions(&transitions, &written, changed);
             if Box::pin(self.check_keys(target, &written, changed)).await? {
                 finished.reports.iter_mut().for_each(|(_, report)| report.fired.insert(Rule::IncrementalKeyCheck));
             }
@@ -287,6 +308,7 @@ impl Session {
             return Err(SqlError::internal("only a COPY is a load"));
         };
         self.change_catalog(&view, changes)?;
+        let transitions = transition_storages(&query);
         let mut dispatch = self.dispatch(query, view);
         let gathered_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         let mut round_bytes = u64::MAX;
@@ -314,9 +336,13 @@ impl Session {
             self.settle_rejects(policy, &written)?;
         }
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
+        self.record_transitions(&transitions, &written, written.rows);
+        let mut agenda = Agenda::default();
         for target in &targets {
             Box::pin(self.check_keys(target, &written, written.rows)).await?;
+            agenda.add(target, &written, written.rows);
         }
+        Box::pin(self.enforce_foreign_keys(agenda)).await?;
         Ok(written.rows)
     }
 

@@ -52,6 +52,7 @@ pub(super) enum Pass {
     AddColumn,
     SetNotNull,
     Add,
+    AddForeignKey,
     Other,
 }
 
@@ -64,6 +65,7 @@ pub(super) fn pass_of(action: &Alteration) -> Pass {
         Alteration::SetType { .. } => Pass::SetType,
         Alteration::AddColumn { .. } => Pass::AddColumn,
         Alteration::SetNotNull(_) => Pass::SetNotNull,
+        Alteration::AddConstraint(added) if matches!(added.rule, ConstraintRule::Foreign(_)) => Pass::AddForeignKey,
         Alteration::AddConstraint(_) | Alteration::SetDefault { .. } | Alteration::AddIdentity(..) => Pass::Add,
         _ => Pass::Other,
     }
@@ -217,6 +219,8 @@ impl Binder<'_> {
             }
         }
         refuse(table.columns.is_empty(), "a table without columns")?;
+        // A foreign key may rely on a key that the same statement adds.
+        constraints.sort_by_key(|constraint| matches!(constraint.rule, ConstraintRule::Foreign(_)));
         constraints.into_iter().try_for_each(|constraint| self.add_constraint(table, constraint))?;
         others.into_iter().try_for_each(|action| self.alter_table(table, action, rows))
     }
@@ -307,6 +311,9 @@ impl Binder<'_> {
             }
             Alteration::AddConstraint(constraint) => self.add_constraint(table, constraint)?,
             Alteration::ValidateConstraint(name) => validate_constraint(table, name)?,
+            Alteration::AlterConstraint { name, timing, is_enforced } => {
+                self.alter_constraint(table, name, *timing, *is_enforced)?
+            }
             Alteration::RenameConstraint { old, new } => rename_constraint(table, old, new)?,
             Alteration::Redistribute { distribution, reorganize } => {
                 if let Some(given) = distribution {
@@ -316,8 +323,8 @@ impl Binder<'_> {
                 rows.reorganizes = *reorganize;
             }
             Alteration::DropConstraint { name, if_exists, cascade } => {
-                if *cascade && table.keys().any(|key| key.name == *name && key.as_constraint().is_some()) {
-                    self.drop_foreign_keys_relying_on(table, name)?;
+                if table.keys().any(|key| key.name == *name && key.as_constraint().is_some()) {
+                    self.drop_foreign_keys_relying_on(table, name, *cascade)?;
                 }
                 let before = cascade.then(|| table.clone());
                 drop_constraint(table, name).or_else(|missing| self.skip_or_fail(*if_exists, missing))?;

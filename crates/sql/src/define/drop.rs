@@ -100,8 +100,13 @@ impl Binder<'_> {
             }
             self.cascade_to(&dependent, cascade)?;
         }
+        // As in PostgreSQL, an enforced foreign key depends on each partition of the table that it refers to.
+        let enforced = self.catalog.tables().flat_map(|table| &table.foreign_keys).filter(|it| it.is_enforced);
+        let mut shrunk: BTreeSet<_> = enforced.map(|foreign| foreign.table).collect();
+        shrunk.retain(|table| self.catalog.descendants(*table).iter().any(|id| gone.contains(id)));
         changes.into_iter().try_for_each(|change| self.change(change))?;
-        self.drop_foreign_keys(|foreign| gone.contains(&foreign.table), None, cascade)?;
+        let loses_rows = |it: &ForeignKey| gone.contains(&it.table) || it.is_enforced && shrunk.contains(&it.table);
+        self.drop_foreign_keys(loses_rows, None, cascade)?;
         self.disown_sequences(&gone)
     }
 

@@ -133,9 +133,7 @@ impl Binder<'_> {
             let mut new = Table::clone(&old);
             let old = Relation::Table(old);
             self.require_may_drop(&old)?;
-            if cascade {
-                self.drop_foreign_keys_relying_on(&mut new, &found.name)?;
-            }
+            self.drop_foreign_keys_relying_on(&mut new, &found.name, cascade)?;
             new.indexes.retain(|index| index.name != found.name);
             self.replace(old, Relation::Table(Arc::new(new)))?;
         }

@@ -2,16 +2,17 @@
 
 use itertools::Itertools;
 use model::catalog::{
-    CheckConstraint, Constraint, Definition, Distribution, ForeignKey, ForeignKeyOptions, Index, Key, KeyKind,
-    Privileges, Table, Timing,
+    CheckConstraint, Constraint, Definition, Distribution, Index, Key, KeyKind, QualifiedName, Relation, Table, Timing,
 };
-use model::{ColumnNumber, LockMode, Result, SqlError, SqlState};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, Result, SqlError, SqlState};
 
 use super::derived_name;
+use crate::Statement;
 use crate::binder::Binder;
 use crate::column_names::{check_distinct_columns, column_position};
 use crate::scalar::check_comparable;
-use crate::syntax::{ConstraintDefinition, ConstraintRule};
+use crate::syntax::{ConstraintDefinition, ConstraintRule, Name};
 
 /// As in Greenplum: the columns that the keys share, beginning with the primary key. A key that shares none is left out.
 pub(super) fn distribution_for_keys(table: &Table) -> Option<Distribution> {
@@ -39,11 +40,11 @@ pub(super) fn column_numbers(table: &Table, names: &[String]) -> Result<Vec<Colu
     names.iter().map(|name| Ok(table.columns[column_position(table, name)?].number)).collect()
 }
 
-fn has_constraint(table: &Table, name: &str) -> bool {
+pub(super) fn has_constraint(table: &Table, name: &str) -> bool {
     table.constraints().any(|constraint| constraint.name() == name)
 }
 
-fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
+pub(super) fn check_constraint_name(table: &Table, name: &str) -> Result<()> {
     if has_constraint(table, name) {
         let message = format!("constraint \"{name}\" for relation \"{}\" already exists", table.name.name);
         return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
@@ -85,7 +86,7 @@ pub(super) fn rename_constraint(table: &mut Table, old: &str, new: &str) -> Resu
     Ok(())
 }
 
-/// A foreign key is a hint, so there is nothing in it to validate.
+/// A hint has nothing to validate.
 pub(super) fn validate_constraint(table: &mut Table, name: &str) -> Result<()> {
     let found = table.constraints().find(|constraint| constraint.name() == name);
     if let Constraint::Key(..) = found.ok_or_else(|| no_such_constraint(table, name))? {
@@ -106,7 +107,7 @@ impl Binder<'_> {
     pub(super) fn add_first_constraints(&mut self, table: &mut Table, given: Vec<&ConstraintDefinition>) -> Result<()> {
         let rank = |definition: &&ConstraintDefinition| match &definition.rule {
             ConstraintRule::Key(_, key) if key.kind != KeyKind::Primary => 1,
-            ConstraintRule::Foreign { .. } => 2,
+            ConstraintRule::Foreign(_) => 2,
             _ => 0,
         };
         for definition in given.into_iter().sorted_by_key(rank) {
@@ -144,18 +145,7 @@ impl Binder<'_> {
                 self.add_index(table, name, column_numbers(table, columns)?, Some(*key))
             }
             ConstraintRule::KeyUsingIndex(index, key) => promote_index(table, name, index, *key),
-            ConstraintRule::Foreign { columns, table: other, referenced, options, set_on_delete, is_unvalidated } => {
-                let mut foreign = self.foreign_key(table, name, columns, (other, referenced), *options)?;
-                foreign.set_on_delete = column_numbers(table, set_on_delete)?;
-                foreign.is_unvalidated = *is_unvalidated;
-                if let Some(stranger) = set_on_delete.iter().find(|name| !columns.contains(name)) {
-                    let message =
-                        format!("column \"{stranger}\" referenced in ON DELETE SET action must be part of foreign key");
-                    return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
-                }
-                table.foreign_keys.push(foreign);
-                Ok(())
-            }
+            ConstraintRule::Foreign(foreign) => self.add_foreign_key(table, name, foreign),
         }
     }
 
@@ -202,78 +192,79 @@ impl Binder<'_> {
         Ok(())
     }
 
-    fn foreign_key(
+    /// Stores in each key whether it is enforced, so that the distribution no longer decides. A new key is by default.
+    pub(super) fn settle_enforcement(old: Option<&Table>, new: &mut Table) {
+        for index in new.indexes.iter_mut().filter(|_| version::allows(FormatVersion::V4)) {
+            let before = old.and_then(|old| Some(old.enforces(old.keys().find(|key| key.id == index.id)?)));
+            if let Some(key) = &mut index.key {
+                key.is_enforced = key.is_enforced.or(before).or(Some(true));
+            }
+        }
+    }
+
+    /// ALTER CONSTRAINT. It may name a unique index too, since nothing else could make that enforced.
+    pub(super) fn alter_constraint(
         &mut self,
-        table: &Table,
-        name: Option<&str>,
-        columns: &[String],
-        (other, referenced): (&[String], &[String]),
-        options: ForeignKeyOptions,
-    ) -> Result<ForeignKey> {
-        name.map_or(Ok(()), |name| check_constraint_name(table, name))?;
-        let first = self.candidates(other)?.find(|name| *name == table.name || self.catalog.is_name_taken(name));
-        let found = if first.as_ref() == Some(&table.name) { None } else { Some(self.table(other)?) };
-        if let Some(other) = &found {
-            self.require(other.id, Privileges::REFERENCES)?;
-            self.lock(other.id, LockMode::Append);
-            if other.name.is_temporary() != table.name.is_temporary() {
-                let message = "constraints may not join a temporary table to a permanent one";
-                return Err(SqlError::new(SqlState::INVALID_TABLE_DEFINITION, message));
-            }
+        table: &mut Table,
+        name: &str,
+        timing: Option<Timing>,
+        is_enforced: Option<bool>,
+    ) -> Result<()> {
+        version::require(FormatVersion::V4, "ALTER CONSTRAINT")?;
+        if let Some(position) = table.foreign_keys.iter().position(|foreign| foreign.name == name) {
+            return self.alter_foreign_key(table, position, timing, is_enforced);
         }
-        let other = found.as_deref().unwrap_or(table);
-        let invalid = |message: String| SqlError::new(SqlState::INVALID_FOREIGN_KEY, message);
-        let referenced = match (referenced, other.primary_key()) {
-            ([], Some(key)) => key.columns.clone(),
-            ([], None) => {
-                let message = format!("there is no primary key for referenced table \"{}\"", other.name.name);
+        let position = table.indexes.iter().position(|index| index.name == name && index.key.is_some());
+        if position.is_none() && !has_constraint(table, name) {
+            return Err(no_such_constraint(table, name));
+        }
+        let (Some(position), None, Some(is_enforced)) = (position, timing, is_enforced) else {
+            let message =
+                format!("constraint \"{name}\" of relation \"{}\" is not a foreign key constraint", table.name.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
+        };
+        if !is_enforced {
+            self.drop_foreign_keys_relying_on(table, name, false).map_err(|error| {
+                SqlError::new(error.state, format!("an enforced foreign key relies on the key \"{name}\""))
+            })?;
+        }
+        table.indexes[position].key.iter_mut().for_each(|key| key.is_enforced = Some(is_enforced));
+        Ok(())
+    }
+
+    /// As in PostgreSQL, a name stands for all the constraints so called in the first schema that has any.
+    pub fn set_constraints(&mut self, names: &[Name], is_deferred: bool) -> Result<Statement> {
+        let mut constraints = Vec::new();
+        for name in names {
+            let called = |full: QualifiedName| {
+                let relations = self.catalog.relations().filter(|relation| relation.name().schema == full.schema);
+                relations.flat_map(Relation::constraints).filter(|it| it.name() == full.name).collect_vec()
+            };
+            let Some(found) = self.candidates(name)?.map(called).find(|found| !found.is_empty()) else {
+                let message = format!("constraint \"{}\" does not exist", name[name.len() - 1]);
                 return Err(SqlError::new(SqlState::UNDEFINED_OBJECT, message));
+            };
+            if let Some(fixed) = found.iter().find(|it| is_deferred && it.timing() == Timing::Immediate) {
+                let message = format!("constraint \"{}\" is not deferrable", fixed.name());
+                return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message));
             }
-            _ => column_numbers(other, referenced)?,
-        };
-        if referenced.len() != columns.len() {
-            return Err(invalid("number of referencing and referenced columns for foreign key disagree".to_owned()));
+            constraints.extend(found.iter().map(|constraint| constraint.id()));
         }
-        let derived = || derived_name(&table.name.name, columns, "fkey", |name| has_constraint(table, name));
-        let name = name.map_or_else(derived, str::to_owned);
-        let message = format!("foreign key \"{name}\" is not enforced, and its actions are not carried out");
-        self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
-        let columns = column_numbers(table, columns)?;
-        let id = self.fresh_object();
-        Ok(ForeignKey {
-            id,
-            name,
-            columns,
-            table: other.id,
-            referenced,
-            options,
-            set_on_delete: Vec::new(),
-            is_unvalidated: false,
-        })
+        Ok(Statement::SetConstraints { constraints: (!names.is_empty()).then_some(constraints), is_deferred })
     }
 
-    /// The CASCADE of a key that is about to be dropped. As in PostgreSQL, a foreign key relies on the first key over
-    /// the columns that it refers to, or on the primary key if it named none. That is not stored, so in doubt it stays.
-    pub(super) fn drop_foreign_keys_relying_on(&mut self, table: &mut Table, key: &str) -> Result<()> {
-        let mut ids = self.catalog.descendants(table.id);
-        ids.push(table.id);
-        let keys = table.keys().cloned().sorted_by_key(|key| key.timing() != Timing::Immediate).collect_vec();
-        // No foreign key relies on a deferrable key.
-        let other_primary =
-            table.primary_key().filter(|it| it.name != key && it.timing() == Timing::Immediate).cloned();
-        let relies_on_it = |foreign: &ForeignKey| {
-            let is_referenced = |key: &&Index| key.columns.iter().sorted().eq(foreign.referenced.iter().sorted());
-            let is_first = keys.iter().find(is_referenced).is_some_and(|first| first.name == key);
-            // One that named no columns has them in the order of the primary key, and is younger.
-            let is_in_doubt = other_primary.iter().any(|it| it.columns == foreign.referenced && it.id < foreign.id);
-            ids.contains(&foreign.table) && is_first && !is_in_doubt
-        };
-        table.foreign_keys.retain(|foreign| !relies_on_it(foreign));
-        self.drop_foreign_keys(relies_on_it, Some(table.id), true)
-    }
-
-    /// Tells of each key that has become a hint, and refuses one that would seem to be enforced but could not be.
-    pub(super) fn note_hints(&mut self, old: Option<&Table>, new: &Table) -> Result<()> {
+    /// Below cluster version 4, the distribution decides which keys are hints. This tells of each that has become one,
+    /// and refuses one that would seem to be enforced but could not be.
+    pub(super) fn note_hints(&mut self, old: Option<&Table>, new: &mut Table) -> Result<()> {
+        if version::allows(FormatVersion::V4) {
+            return Ok(());
+        }
+        for index in &mut new.indexes {
+            let is_declared_hint = index.key.as_mut().is_some_and(|key| key.is_enforced.take().is_some());
+            if is_declared_hint && new.distribution.keeps_together(&index.columns) {
+                version::require(FormatVersion::V4, "NOT ENFORCED on a key that includes the distribution key")?;
+            }
+        }
         // Equal values of these types may be held differently, and so lie on different segments.
         let scatters = |column: &&model::catalog::TableColumn| {
             new.distribution.keys().contains(&column.number) && expr::needs_key(column.ty)

@@ -8,6 +8,7 @@ mod comment;
 mod drop;
 mod earlier_views;
 mod external;
+mod foreign_keys;
 mod grants;
 mod index;
 mod keys;

@@ -42,11 +42,14 @@ pub(super) fn is_stored_alike(old: &TableColumn, new: &TableColumn) -> bool {
 }
 
 /// If nobody has said how a table is to be distributed, a new key may, unless an older key would lose by that.
+/// A key that includes the distribution key is checked without moving rows.
 fn let_new_key_choose(old: &Table, new: &mut Table) {
-    let is_new_hint = |key: &Index| !new.enforces(key) && old.keys().all(|other| other.id != key.id);
     let Some(chosen) = distribution_for_keys(new).filter(|_| new.has_default_distribution) else { return };
+    let is_local = |key: &&Index| new.distribution.keeps_together(&key.columns);
+    let is_declared_hint = |index: &Index| index.key.is_some_and(|key| key.is_enforced == Some(false));
+    let may_choose = |key: &&Index| !is_local(key) && !is_declared_hint(key) && old.keys().all(|it| it.id != key.id);
     let is_kept = |key: &Index| chosen.keeps_together(&key.columns);
-    if new.keys().any(|key| is_new_hint(key) && is_kept(key)) && new.enforced_keys().all(is_kept) {
+    if new.keys().filter(may_choose).any(is_kept) && new.keys().filter(is_local).all(is_kept) {
         new.distribution = chosen;
     }
 }
@@ -66,8 +69,9 @@ impl Binder<'_> {
         rows: &RowChanges,
         cascading: &[ColumnNumber],
     ) -> Result<Statement> {
+        Self::settle_enforcement(Some(&old), &mut new);
         let_new_key_choose(&old, &mut new);
-        self.note_hints(Some(&old), &new)?;
+        self.note_hints(Some(&old), &mut new)?;
         let retyped = self.retype_checks(&old, &mut new);
         let is_rewritten =
             !rows.computed.is_empty() || rows.reorganizes || moves_rows(&old.distribution, &new.distribution);
@@ -93,7 +97,11 @@ impl Binder<'_> {
         self.rename_partitions_after(new.id, &old.name.name, &new.name.name)?;
         self.follow_with_sequences(&old, &new, cascading)?;
         let validations = self.validations(&old, &new, rows);
-        if copy.is_none() && assertions.is_empty() && validations.is_empty() && keys.is_empty() {
+        let computed: Vec<_> = rows.computed.keys().copied().collect();
+        let references = self.references_to_validate(&old, &new, &computed)?;
+        let referrers = self.referrers_to_validate(&new, &computed)?;
+        let keeps_keys = keys.is_empty() && references.is_empty() && referrers.is_empty();
+        if copy.is_none() && assertions.is_empty() && validations.is_empty() && keeps_keys {
             return Ok(self.defined(tag));
         }
         self.admit_appenders(new.id);
@@ -107,6 +115,8 @@ impl Binder<'_> {
             assertions,
             validations,
             keys,
+            references,
+            referrers,
         }))
     }
 

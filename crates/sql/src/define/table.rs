@@ -8,6 +8,7 @@ use model::catalog::{
     Bounds, CatalogChange, Distribution, Part, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
     Relation, Subject, Table, TableColumn,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use super::keys::distribution_for_keys;
@@ -189,7 +190,7 @@ impl Binder<'_> {
         self.finish_write(verb, table, count, false)
     }
 
-    pub(super) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
+    pub fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
         Table {
             id,
             name,
@@ -309,7 +310,9 @@ impl Binder<'_> {
             self.add_check(table, name, condition, false, check.is_uninherited)?;
         }
         for index in model.indexes.iter().filter(|_| including.indexes) {
-            self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), index.key)?;
+            let is_hint = !model.enforces(index) && version::allows(FormatVersion::V4);
+            let key = index.key.map(|key| model::catalog::Key { is_enforced: is_hint.then_some(false), ..key });
+            self.add_index(table, None, index.columns.iter().map(|number| numbers[number]).collect(), key)?;
         }
         Ok(())
     }
@@ -350,7 +353,8 @@ impl Binder<'_> {
     ) -> Result<Arc<Table>> {
         table.distribution = given.map_or(Ok(default), |given| declared_distribution(&table, given))?;
         table.has_default_distribution = given.is_none();
-        self.note_hints(None, &table)?;
+        Self::settle_enforcement(None, &mut table);
+        self.note_hints(None, &mut table)?;
         self.partition_for_tests(&mut table);
         let table = Arc::new(table);
         self.create_relation(Relation::Table(table.clone()))?;
@@ -396,8 +400,11 @@ impl Binder<'_> {
         if cascade {
             self.add_referring_tables(&mut ids);
         }
+        ids.iter().for_each(|id| self.require_on_rows(*id, Privileges::TRUNCATE));
+        if self.denial.is_none() {
+            self.check_may_truncate(&ids)?;
+        }
         for id in ids {
-            self.require_on_rows(id, Privileges::TRUNCATE);
             let Some(old) = self.catalog.get(id).and_then(Relation::as_table).cloned() else {
                 self.truncate_partition(id)?;
                 continue;

@@ -11,4 +11,6 @@ pub(super) struct Extensions {
     pub partition_by: Option<PartitionBy>,
     pub fills_missing_fields: bool,
     pub rejects: Option<RejectClause>,
+    /// The locations of the unique keys that are NOT ENFORCED.
+    pub key_hints: Vec<i32>,
 }

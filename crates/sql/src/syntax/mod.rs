@@ -9,6 +9,7 @@
 mod extension_clauses;
 mod extensions;
 mod external_clauses;
+mod key_hints;
 mod labels;
 mod long_lists;
 mod lower;
@@ -62,7 +63,8 @@ fn parse_statement(mut text: Text) -> Result<Command> {
 }
 
 fn parse_with_grammar(mut text: Text) -> Result<Command> {
-    let extensions = extensions::take_from(&mut text)?;
+    let mut extensions = extensions::take_from(&mut text)?;
+    extensions.key_hints = key_hints::take_from(&mut text);
     let lists = long_lists::find(&text.tokens);
     let short = long_lists::shortened(&text, &lists);
     grammar::parse(&short.sql, &short.tokens, |tree| lower::statement(tree, &text, extensions, &lists))?

@@ -4,7 +4,7 @@ use model::ColumnNumber;
 use model::catalog::{Constraint, ForeignKey, KeyKind, Privileges, Relation, TableColumn, Timing};
 
 use super::{COLUMN_PRIVILEGES, System, yes_or_no};
-use crate::pg_catalog::{check_clause, referenced_key};
+use crate::pg_catalog::{check_clause, is_enforced, referenced_key};
 use crate::snapshot::constraints;
 use crate::{Module, Snapshot, relation};
 
@@ -66,11 +66,7 @@ const TABLE_CONSTRAINTS: System = relation!(information_schema.table_constraints
         },
         is_deferrable: Varchar(None) = yes_or_no(listed.timing() != Timing::Immediate),
         initially_deferred: Varchar(None) = yes_or_no(listed.timing() == Timing::Deferred),
-        enforced: Varchar(None) = yes_or_no(match listed.constraint {
-            Some(Constraint::Key(index, _)) => listed.table.as_table().is_some_and(|table| table.enforces(index)),
-            Some(Constraint::Foreign(_)) => false,
-            _ => true,
-        }),
+        enforced: Varchar(None) = yes_or_no(listed.constraint.is_none_or(|it| is_enforced(listed.table, it))),
         nulls_distinct: Varchar(None) = match listed.constraint {
             Some(Constraint::Key(_, key)) if key.kind == KeyKind::Unique => Some(yes_or_no(!key.nulls_are_equal)),
             _ => None,

@@ -31,13 +31,22 @@ fn numbers(columns: Vec<ColumnNumber>) -> Option<Value> {
     (!columns.is_empty()).then(|| array(Type::INT2_ARRAY, columns))
 }
 
-/// The key over the columns that a foreign key refers to, if there is one.
+pub fn is_enforced(table: &Relation, constraint: Constraint<'_>) -> bool {
+    match constraint {
+        Constraint::Check(_) => true,
+        Constraint::Key(index, _) => !is_hint(table, index),
+        Constraint::Foreign(foreign) => foreign.is_enforced,
+    }
+}
+
+pub fn is_hint(table: &Relation, index: &Index) -> bool {
+    index.key.is_some() && table.as_table().is_some_and(|table| !table.enforces(index))
+}
+
+/// The key that a foreign key relies on, if there is one.
 pub fn referenced_key<'a>(snapshot: &'a Snapshot, foreign: &ForeignKey) -> Option<(&'a Relation, &'a Index)> {
     let table = snapshot.catalog.get(foreign.table)?;
-    let is_it = |key: &&Index| {
-        key.columns.len() == foreign.referenced.len() && key.columns.iter().all(|it| foreign.referenced.contains(it))
-    };
-    Some((table, table.as_table()?.keys().find(is_it)?))
+    Some((table, table.as_table()?.key_for(foreign)?))
 }
 
 pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
@@ -110,7 +119,8 @@ fn definition(snapshot: &Snapshot, args: Args) -> Result<Value> {
             Timing::Deferred => " DEFERRABLE INITIALLY DEFERRED",
         };
         let is_unvalidated = as_foreign(constraint).is_some_and(|foreign| foreign.is_unvalidated);
-        Some(rule + timing + if is_unvalidated { " NOT VALID" } else { "" })
+        let enforcement = if is_enforced(table, constraint) { "" } else { " NOT ENFORCED" };
+        Some(rule + timing + enforcement + if is_unvalidated { " NOT VALID" } else { "" })
     };
     Ok(snapshot.constraint(args.object(0)).and_then(spell).into_value())
 }

@@ -69,7 +69,11 @@ fn statement(table: &Relation, index: &Index, table_name: String) -> String {
     let columns = column_names(table, index).collect::<Vec<_>>().join(", ");
     let unique = if index.key.is_some() { " UNIQUE" } else { "" };
     let nulls = if index.nulls_are_equal() { " NULLS NOT DISTINCT" } else { "" };
-    format!("CREATE{unique} INDEX {} ON {table_name} USING bloom ({columns}){nulls}", quote_identifier(&index.name))
+    let options = if super::constraints::is_hint(table, index) { " WITH (enforced='false')" } else { "" };
+    format!(
+        "CREATE{unique} INDEX {} ON {table_name} USING bloom ({columns}){nulls}{options}",
+        quote_identifier(&index.name)
+    )
 }
 
 pub(super) fn qualified(table: &Relation) -> String {

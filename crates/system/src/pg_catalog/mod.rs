@@ -22,7 +22,7 @@ mod sequences;
 mod server;
 mod types;
 
-pub(crate) use constraints::{check_clause, referenced_key};
+pub(crate) use constraints::{check_clause, is_enforced, referenced_key};
 pub(crate) use definitions::{expression, view_definition};
 pub(crate) use routine_sql::default as parameter_default;
 pub(crate) use routines::result_type;

@@ -108,7 +108,10 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relfrozenxid: Xid = 0,
         relminmxid: Xid = 0,
         relacl: ACL = snapshot.acl(relation.id()).filter(|_| index.is_none()),
-        reloptions: TEXT_ARRAY = NULL,
+        // `pg_dump` spells a key by itself, and takes only its index's options from the server.
+        reloptions: TEXT_ARRAY = index
+            .filter(|index| super::constraints::is_hint(relation, index))
+            .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"])),
         relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );

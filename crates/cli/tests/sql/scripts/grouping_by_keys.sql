@@ -7,7 +7,7 @@ SELECT id, name, code, (SELECT code || '!') FROM customer GROUP BY GROUPING SETS
 SELECT name FROM customer GROUP BY GROUPING SETS ((id), (code));
 
 -- So does one that is a hint, while the rows bear it out.
-CREATE TABLE shipper (id int PRIMARY KEY, name varchar(9), depot int, terms json, rate numeric(6, 2), tags text[]) DISTRIBUTED BY (depot);
+CREATE TABLE shipper (id int PRIMARY KEY NOT ENFORCED, name varchar(9), depot int, terms json, rate numeric(6, 2), tags text[]) DISTRIBUTED BY (depot);
 INSERT INTO shipper VALUES (1, 'a', 7, '{"a": 1}', 1.5, '{a}'), (2, NULL, 8, NULL, NULL, NULL), (5, 'e', 9, '[]', 2, '{}');
 SELECT s.*, sum(amount) FROM shipper s FULL JOIN sale ON customer = s.id GROUP BY s.id ORDER BY 1;
 SELECT id, upper(name), (SELECT count(*) FROM sale WHERE amount > depot) FROM shipper GROUP BY id, ROLLUP (rate) HAVING depot < 9 ORDER BY depot;

@@ -136,7 +136,7 @@ SELECT later FROM seat GROUP BY n;
 SELECT c FROM pair GROUP BY a, b;
 
 -- A hint determines them only where the rows bear it out, and stops nothing.
-CREATE TABLE hinted (id int PRIMARY KEY, v int) DISTRIBUTED RANDOMLY;
+CREATE TABLE hinted (id int PRIMARY KEY NOT ENFORCED, v int) DISTRIBUTED RANDOMLY;
 SELECT v FROM hinted GROUP BY id;
 -- expect: 0A000
 INSERT INTO hinted VALUES (1, 1) ON CONFLICT (id) DO NOTHING;

@@ -14,9 +14,9 @@ use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
 use super::checks::CheckComments;
 use super::create::check_same_lifetime;
+use super::keys::is_same_reference;
 use super::own_columns::columns_with;
 use super::{Edit, Parent, wrong_object};
-use crate::Assertion;
 use crate::binder::Binder;
 use crate::define::derived_name;
 use crate::partition_command::WrittenBounds;
@@ -129,7 +129,8 @@ impl Binder<'_> {
         self.comment_on_checks(id, comments)?;
         self.hand_partitions(&within, &parent.root, &table, |number| number)?;
         edit.change.removed.push(id);
-        Ok(())
+        self.apply_edit(edit)?;
+        self.check_referrers_after_loss(parent.root.id, &detached, edit)
     }
 
     /// The two keep their names, ids, grants and columns, and trade their rows, their checks and the comments on those.
@@ -144,6 +145,8 @@ impl Binder<'_> {
         self.require_owner(id)?;
         let incoming = self.incoming(parent, name, id)?;
         let table = &incoming.table;
+        let is_referenced = self.catalog.foreign_keys_to(table.id).any(|(_, foreign)| foreign.is_enforced);
+        refuse(is_referenced, "exchanging a partition with a table that a foreign key refers to")?;
         let all = &parent.root.partitioning;
         refuse(all.branch(id).is_some() || table.partitioning.is_declared(), "exchanging what has subpartitions")?;
         let bounds = all.member(id).ok_or_else(changed_meanwhile)?.bounds.clone();
@@ -164,7 +167,9 @@ impl Binder<'_> {
             if incoming.must_be_copied { self.fresh_storage() } else { table.partitioning.partitions[0].storage };
         edit.change.removed.push(id);
         edit.change.partitions.push(parent.leaf(id, bounds, storage));
-        self.take_in(&incoming, id, edit)
+        let outgoing_rows = self.partition_as_table(id)?;
+        self.take_in(&incoming, id, edit)?;
+        self.check_referrers_after_loss(id, &outgoing_rows, edit)
     }
 
     /// Applies the edit, and sees to the rows that are now those of the partition `id`.
@@ -178,15 +183,8 @@ impl Binder<'_> {
                 format!("copying the rows of \"{name}\", whose columns or distribution are not its new table's");
             self.notice(SqlState::SUCCESSFUL_COMPLETION, message);
             edit.moves = Some(self.copy_rows(&incoming.table, &self.partition_as_table(id)?)?);
-            return Ok(());
         }
-        let partition = self.partition_as_table(id)?;
-        for key in partition.enforced_keys() {
-            if !incoming.table.enforced_keys().any(|own| own.implies(key)) {
-                edit.assertions.push(Assertion::unique(&partition, key, None, None)?);
-            }
-        }
-        Ok(())
+        self.check_keys_of_new_partition(&incoming.table, &incoming.numbers, id, edit)
     }
 
     /// It must be NOT NULL wherever `model` is, which is its parent or the partition whose place it takes.
@@ -211,17 +209,14 @@ impl Binder<'_> {
             root.enforced_keys().any(|key| key.implies(&own))
         };
         refuse(!table.enforced_keys().all(is_kept), "a partition with a key that its table does not enforce")?;
-        // A partition has no foreign keys of its own. One that only forbids is a hint, whose loss changes no statement.
+        // A partition has no foreign keys of its own. The loss of a hint that only forbids changes no statement.
         let is_lost = |own: &ForeignKey| {
-            let columns: Vec<_> = own.columns.iter().map(|number| numbers[number]).collect();
-            let is_alike = |it: &ForeignKey| {
-                (&it.columns, it.table, &it.referenced, it.options)
-                    == (&columns, own.table, &own.referenced, own.options)
-            };
+            let is_alike =
+                |it: &ForeignKey| is_same_reference(own, &numbers, it) && (it.is_enforced || !own.is_enforced);
             let acts = own.options.on_delete.changes_rows() || own.options.on_update.changes_rows();
-            acts && !root.foreign_keys.iter().any(is_alike)
+            (acts || own.is_enforced) && !root.foreign_keys.iter().any(is_alike)
         };
-        refuse(table.foreign_keys.iter().any(is_lost), "a partition with a referential action that its table lacks")?;
+        refuse(table.foreign_keys.iter().any(is_lost), "a partition with a foreign key that its table lacks")?;
         let is_renumbered = numbers.iter().any(|(own, new)| own != new);
         let mut comments = Vec::new();
         if is_renumbered {

@@ -6,7 +6,7 @@ use model::catalog::{Branch, Distribution, Partitioning, Relation, Strategy, Tab
 use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::partitions::compares_as_held;
 
-use super::{Edit, Parent, invalid_definition, invalid_object, key_columns, wrong_object};
+use super::{Edit, Parent, invalid_definition, invalid_object, stored_columns, wrong_object};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::partition_command::{CreatePartition, Element, PartitionBy, PartitionKey};
@@ -45,7 +45,7 @@ impl Binder<'_> {
         let mut templates = Vec::new();
         for (written, elements) in levels {
             let key = partition_key(table, written)?;
-            let partitions = self.template(elements, &key_columns(table, &key), written.strategy)?;
+            let partitions = self.template(elements, &stored_columns(table, &key), written.strategy)?;
             templates.push(Template { key, strategy: written.strategy, partitions });
         }
         Ok(templates)
@@ -129,7 +129,7 @@ fn is_distributed_so(table: &Table, written: &DistributedBy) -> bool {
         DistributedBy::Replicated => table.distribution == Distribution::Replicated,
         DistributedBy::Randomly => table.distribution == Distribution::Random,
         DistributedBy::Columns(names) => {
-            key_columns(table, table.distribution.keys()).iter().map(|column| &column.name).eq(names)
+            stored_columns(table, table.distribution.keys()).iter().map(|column| &column.name).eq(names)
         }
     }
 }

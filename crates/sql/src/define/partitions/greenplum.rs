@@ -12,7 +12,7 @@ use model::catalog::{
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::bounds::{Planned, check_count, close_at_neighbours};
-use super::{Edit, Parent, invalid_definition, invalid_object, key_columns};
+use super::{Edit, Parent, invalid_definition, invalid_object, stored_columns};
 use crate::binder::Binder;
 use crate::partition_command::{Edge, Element, Selector, WrittenBounds};
 use crate::refusal::refuse;
@@ -87,7 +87,8 @@ impl Binder<'_> {
         let mut table = Table::clone(&parent.root);
         let no_level = || invalid_object(format!("\"{}\" has no SUBPARTITION BY at that level", parent.root.name.name));
         let template = table.partitioning.templates.get_mut(parent.depth).ok_or_else(no_level)?;
-        template.partitions = self.template(elements, &key_columns(&parent.root, &template.key), template.strategy)?;
+        template.partitions =
+            self.template(elements, &stored_columns(&parent.root, &template.key), template.strategy)?;
         self.replace(Relation::Table(parent.root.clone()), Relation::Table(Arc::new(table)))
     }
 

@@ -12,6 +12,7 @@ mod bounds;
 mod checks;
 mod create;
 mod greenplum;
+mod keys;
 mod own_columns;
 mod rows;
 
@@ -27,6 +28,7 @@ use plan::logical::Query;
 
 use crate::binder::Binder;
 use crate::column_names::column_position;
+use crate::foreign_keys::stored_columns;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
 use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule};
@@ -80,7 +82,7 @@ impl Parent {
 
     /// One of its children, which is or is to be a branch.
     fn below(&self, id: ObjectId, name: QualifiedName, key: &[ColumnNumber], strategy: Strategy) -> Parent {
-        let key = key_columns(&self.root, key);
+        let key = stored_columns(&self.root, key);
         Parent {
             root: self.root.clone(),
             branch: Some(id),
@@ -110,10 +112,6 @@ impl Parent {
     fn leaf(&self, id: ObjectId, bounds: Bounds, storage: StorageId) -> Partition {
         Partition { bounds, storage, id: Some(id), parent: self.branch }
     }
-}
-
-fn key_columns(table: &Table, key: &[ColumnNumber]) -> Vec<TableColumn> {
-    key.iter().filter_map(|number| table.columns.iter().find(|column| column.number == *number)).cloned().collect()
 }
 
 fn invalid_definition(message: impl Into<String>) -> SqlError {
@@ -166,6 +164,7 @@ impl Binder<'_> {
             }
             PartitionAction::Truncate(partition) => {
                 let id = self.select_partition(&parent, partition)?;
+                self.check_may_truncate(&[id])?;
                 self.truncate_partition(id)?;
             }
             PartitionAction::Rename(partition, label) => {
@@ -198,7 +197,7 @@ impl Binder<'_> {
         let branch = Some(id).filter(|id| *id != root.id);
         let all = &root.partitioning;
         let strategy = branch.map_or(all.strategy, |id| Some(all.branch(id)?.strategy)).ok_or_else(not_partitioned)?;
-        let key = key_columns(&root, all.key_under(branch));
+        let key = stored_columns(&root, all.key_under(branch));
         let own = self.catalog.partition(id).and_then(|partition| partition.own.clone());
         Ok(Parent { depth: all.path(id).count(), root, branch, name, key, strategy, own })
     }

@@ -4,23 +4,22 @@ use grammar::raw::{self, ConstrType};
 use model::catalog::{ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
 use model::{Result, SqlError};
 
+use super::utility::option_values;
 use super::{Lowering, malformed, non_empty, relation_name, required, strings};
-use crate::command::{ConstraintDefinition, ConstraintRule};
+use crate::command::{Alteration, ConstraintDefinition, ConstraintRule, ForeignKeyDefinition};
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
 
 impl Lowering<'_> {
-    /// `column` is the one in whose definition it stands, if any. The options of a key's index change no answer.
+    /// `column` is the one in whose definition it stands, if any. Of the options of a key's index, only `enforced` counts.
     pub(super) fn constraint(&mut self, given: &raw::Constraint, column: Option<&str>) -> Result<ConstraintDefinition> {
         refuse(given.without_overlaps || given.fk_with_period || given.pk_with_period, "a key over a period")?;
         let columns = |listed| column.map_or_else(|| strings(listed), |column| Ok(vec![column.to_owned()]));
-        let timing = match given.deferrable {
-            _ if given.initdeferred => Timing::Deferred,
-            true => Timing::Deferrable,
-            false => Timing::Immediate,
-        };
+        let timing = timing(given.deferrable, given.initdeferred);
+        let is_hint = self.extensions.key_hints.contains(&given.location) || has_hint_option(&given.options)?;
+        let is_enforced = is_hint.then_some(false);
         let key = |kind| {
-            let key = Key { kind, nulls_are_equal: given.nulls_not_distinct, timing };
+            let key = Key { kind, nulls_are_equal: given.nulls_not_distinct, timing, is_enforced };
             match non_empty(&given.indexname) {
                 Some(index) => Ok(ConstraintRule::KeyUsingIndex(index, key)),
                 None => columns(&given.keys).map(|columns| ConstraintRule::Key(columns, key)),
@@ -37,7 +36,7 @@ impl Lowering<'_> {
             },
             ConstrType::ConstrPrimary => key(KeyKind::Primary)?,
             ConstrType::ConstrUnique => key(KeyKind::Unique)?,
-            ConstrType::ConstrForeign => ConstraintRule::Foreign {
+            ConstrType::ConstrForeign => ConstraintRule::Foreign(ForeignKeyDefinition {
                 columns: columns(&given.fk_attrs)?,
                 table: relation_name(required(&given.pktable)?),
                 referenced: strings(&given.pk_attrs)?,
@@ -48,8 +47,10 @@ impl Lowering<'_> {
                     timing,
                 },
                 set_on_delete: strings(&given.fk_del_set_cols)?,
-                is_unvalidated: given.skip_validation,
-            },
+                // The grammar takes NOT ENFORCED to imply NOT VALID.
+                is_unvalidated: given.skip_validation && (given.is_enforced || self.says_not_valid(given)),
+                is_enforced: given.is_enforced,
+            }),
             ConstrType::ConstrExclusion => {
                 return Err(SqlError::unsupported("EXCLUDE").hint("Leave the constraint out."));
             }
@@ -58,13 +59,52 @@ impl Lowering<'_> {
         };
         Ok(ConstraintDefinition { name: non_empty(&given.conname), rule })
     }
+
+    fn says_not_valid(&self, given: &raw::Constraint) -> bool {
+        let words = self.text.siblings(self.text.position_at(given.location));
+        words.take_while(|at| !self.text.tokens[*at].is_comma()).any(|at| self.text.has_words(at, "not valid"))
+    }
+}
+
+fn timing(is_deferrable: bool, is_deferred: bool) -> Timing {
+    match is_deferrable {
+        _ if is_deferred => Timing::Deferred,
+        true => Timing::Deferrable,
+        false => Timing::Immediate,
+    }
+}
+
+/// Whether an index has `WITH (enforced = false)`, which is how a dump spells NOT ENFORCED.
+pub(super) fn has_hint_option(given: &[raw::Node]) -> Result<bool> {
+    let option = option_values(given)?.into_iter().find(|(name, _)| name == "enforced");
+    option.map_or(Ok(false), |(name, value)| Ok(!value.boolean(&name)?))
+}
+
+pub(super) fn alter_constraint(alter: &raw::AtAlterConstraint) -> Result<Alteration> {
+    refuse(alter.alter_inheritability, "ALTER CONSTRAINT ... INHERIT")?;
+    Ok(Alteration::AlterConstraint {
+        name: alter.conname.clone(),
+        timing: alter.alter_deferrability.then(|| timing(alter.deferrable, alter.initdeferred)),
+        is_enforced: alter.alter_enforceability.then_some(alter.is_enforced),
+    })
+}
+
+/// In a column's definition, ENFORCED or NOT ENFORCED applies to the constraint before it.
+pub(super) fn set_enforced(constraint: Option<&mut ConstraintDefinition>, enforces: bool) -> Result<()> {
+    match constraint.map(|constraint| &mut constraint.rule) {
+        Some(ConstraintRule::Key(_, key)) => key.is_enforced = (!enforces).then_some(false),
+        Some(ConstraintRule::Foreign(foreign)) => foreign.is_enforced = enforces,
+        Some(ConstraintRule::Check { .. }) => refuse(!enforces, "a CHECK that is NOT ENFORCED")?,
+        _ => return Err(syntax_error("misplaced ENFORCED or NOT ENFORCED clause")),
+    }
+    Ok(())
 }
 
 /// In a column's definition, DEFERRABLE and its kin are items of their own, which apply to the constraint before them.
 pub(super) fn set_timing(constraint: Option<&mut ConstraintDefinition>, clause: ConstrType) -> Result<()> {
     let timing = match constraint.map(|constraint| &mut constraint.rule) {
         Some(ConstraintRule::Key(_, key)) => &mut key.timing,
-        Some(ConstraintRule::Foreign { options, .. }) => &mut options.timing,
+        Some(ConstraintRule::Foreign(foreign)) => &mut foreign.options.timing,
         _ => return Err(syntax_error("misplaced DEFERRABLE or INITIALLY clause")),
     };
     match (clause, *timing) {

@@ -4,7 +4,7 @@ use grammar::raw::{self, AlterTableType, ConstrType, Node, ObjectType, OnCommitA
 use model::catalog::{Key, KeyKind, Timing};
 use model::{Result, SqlError};
 
-use super::constraints::set_timing;
+use super::constraints::{alter_constraint, has_hint_option, set_enforced, set_timing};
 use super::expression::type_name;
 use super::roles::role_name;
 use super::routines::{is_routine, routine_name};
@@ -188,6 +188,8 @@ impl Lowering<'_> {
                 | ConstrType::ConstrAttrNotDeferrable
                 | ConstrType::ConstrAttrDeferred
                 | ConstrType::ConstrAttrImmediate) => set_timing(column.constraints.last_mut(), clause)?,
+                ConstrType::ConstrAttrEnforced => set_enforced(column.constraints.last_mut(), true)?,
+                ConstrType::ConstrAttrNotEnforced => set_enforced(column.constraints.last_mut(), false)?,
                 _ => column.constraints.push(self.constraint(constraint, Some(&definition.colname))?),
             }
         }
@@ -242,6 +244,9 @@ impl Lowering<'_> {
                 Alteration::AddConstraint(self.constraint(contents!(required(&action.def)?, Constraint)?, None)?)
             }
             AlterTableType::AtValidateConstraint => Alteration::ValidateConstraint(name),
+            AlterTableType::AtAlterConstraint => {
+                alter_constraint(contents!(required(&action.def)?, AtalterConstraint)?)?
+            }
             AlterTableType::AtSetNotNull => Alteration::SetNotNull(name),
             AlterTableType::AtAlterColumnType => {
                 let definition = contents!(required(&action.def)?, ColumnDef)?;
@@ -339,16 +344,20 @@ pub(super) fn create_schema(schema: &raw::CreateSchemaStmt) -> Result<Command> {
 }
 
 /// Only one over plain columns. Its method and its orders are not kept, since every index is a Bloom filter.
-pub(super) fn create_index(index: &raw::IndexStmt) -> Result<Command> {
+pub(super) fn create_index(index: &raw::IndexStmt, is_hint: bool) -> Result<Command> {
     refuse(!index.index_including_params.is_empty(), "CREATE INDEX ... INCLUDE")?;
-    refuse(!index.options.is_empty(), "CREATE INDEX ... WITH")?;
+    let has_other_options =
+        super::options(&index.options)?.iter().any(|(name, _)| *name != "enforced" || !index.unique);
+    refuse(has_other_options, "CREATE INDEX ... WITH")?;
+    let is_enforced = (is_hint || has_hint_option(&index.options)?).then_some(false);
     refuse(!index.table_space.is_empty(), "CREATE INDEX ... TABLESPACE")?;
     refuse(index.where_clause.is_some(), "CREATE INDEX ... WHERE")?;
     let column = |node: &Node| {
         non_empty(&contents!(node, IndexElem)?.name).ok_or_else(|| SqlError::unsupported("an index on an expression"))
     };
     let columns = index.index_params.iter().map(column).collect::<Result<_>>()?;
-    let key = Key { kind: KeyKind::Index, nulls_are_equal: index.nulls_not_distinct, timing: Timing::Immediate };
+    let key =
+        Key { kind: KeyKind::Index, nulls_are_equal: index.nulls_not_distinct, timing: Timing::Immediate, is_enforced };
     Ok(Command::CreateIndex {
         name: non_empty(&index.idxname),
         if_not_exists: index.if_not_exists,

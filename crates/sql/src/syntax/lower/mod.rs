@@ -92,6 +92,9 @@ impl Lowering<'_> {
             Kind::ExplainStmt(explain) => self.explain(explain),
             Kind::DeclareCursorStmt(declare) => self.declare(declare),
             Kind::CopyStmt(copy) => self.copy(copy),
+            Kind::ConstraintsSetStmt(set) => {
+                Ok(Command::SetConstraints { names: relation_names(&set.constraints)?, is_deferred: set.deferred })
+            }
             Kind::LockStmt(lock) => utility::lock(lock),
             Kind::VacuumStmt(vacuum) => utility::vacuum(vacuum),
             Kind::ClusterStmt(cluster) => utility::cluster(cluster),
@@ -114,7 +117,7 @@ impl Lowering<'_> {
             Kind::AlterFunctionStmt(alter) => routines::alter(alter),
             Kind::CallStmt(call) => self.call_procedure(call),
             Kind::DoStmt(block) => routines::anonymous_block(block),
-            Kind::IndexStmt(index) => definition::create_index(index),
+            Kind::IndexStmt(index) => definition::create_index(index, !self.extensions.key_hints.is_empty()),
             Kind::CreateSeqStmt(create) => sequences::create(create),
             Kind::AlterSeqStmt(alter) => sequences::alter(alter),
             Kind::CreateSchemaStmt(schema) => definition::create_schema(schema),

@@ -167,7 +167,7 @@ fn parallel_workers(value: &OptionValue) -> Result<u16> {
     }
 }
 
-fn option_values(nodes: &[Node]) -> Result<Vec<(String, OptionValue)>> {
+pub(super) fn option_values(nodes: &[Node]) -> Result<Vec<(String, OptionValue)>> {
     let lower = |(name, value): (&str, Option<&Node>)| {
         let Some(value) = value else { return Ok((name.to_owned(), OptionValue::None)) };
         let value = match kind(value)? {

@@ -1,6 +1,6 @@
 -- A query that groups by a primary key that is a hint, and shows another column, fails if a group has several values of it.
 -- That test made the query count as volatile, so a function that holds it could not be called for each row.
-CREATE TABLE shipper (id int PRIMARY KEY, name text, region int) DISTRIBUTED BY (region);
+CREATE TABLE shipper (id int PRIMARY KEY NOT ENFORCED, name text, region int) DISTRIBUTED BY (region);
 INSERT INTO shipper SELECT i, 'shipper ' || i, i % 3 FROM generate_series(1, 9) i;
 CREATE TABLE charge (shipper int, amount int) DISTRIBUTED BY (shipper);
 INSERT INTO charge SELECT i % 7, i FROM generate_series(1, 30) i;

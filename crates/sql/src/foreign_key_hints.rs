@@ -1,6 +1,6 @@
-//! Refuses a DELETE or an UPDATE for which a foreign key would change other rows.
+//! Refuses a DELETE or an UPDATE for which a foreign key that is NOT ENFORCED would change other rows.
 //!
-//! A foreign key is a hint, and its actions are not carried out. So the rows that a write has removed are joined to the
+//! The actions of such a hint are not carried out. So the rows that a write has removed are joined to the
 //! tables that refer to them, and a match fails the statement. If the statement writes such a table too, it may have
 //! dealt with those rows itself. The session then looks for [`Orphans`] instead, once the statement has run.
 //!
@@ -19,7 +19,7 @@ use crate::refusal::refuse_rows;
 use crate::scalar::not;
 use crate::scope::columns_of;
 
-fn differ(old: &[Column], new: &[Column]) -> Result<Expr> {
+pub(crate) fn differ(old: &[Column], new: &[Column]) -> Result<Expr> {
     let same = |(old, new): (&Column, &Column)| expr::compare(CompareOp::NotDistinct, (*old).into(), (*new).into());
     Ok(not(Expr::all(old.iter().zip(new).map(same).collect::<Result<Vec<_>>>()?)))
 }
@@ -35,7 +35,7 @@ impl Binder<'_> {
     ) -> Result<Logical> {
         self.updated_rows.extend(new.map(|new| (new.to_vec(), old.to_vec())));
         let catalog = self.catalog.clone();
-        for (child, foreign) in catalog.foreign_keys_to(table.id) {
+        for (child, foreign) in catalog.foreign_keys_to(table.id).filter(|(_, foreign)| !foreign.is_enforced) {
             let options = foreign.options;
             let (event, action) =
                 if new.is_some() { ("UPDATE", options.on_update) } else { ("DELETE", options.on_delete) };

@@ -1,0 +1,82 @@
+//! What a transaction has yet to check about keys. It is part of its work, so a rollback to a savepoint restores it.
+
+use std::collections::BTreeMap;
+
+use model::catalog::Timing;
+use model::{CommitNumber, ObjectId};
+use plan::logical::Recent;
+
+#[derive(Clone, Default)]
+pub struct PendingChecks {
+    /// The tables whose unique keys must be checked once more, when the transaction commits.
+    pub keys: BTreeMap<ObjectId, UnconfirmedKeys>,
+    /// The same for foreign keys, each by its table's id and its own.
+    pub foreign_keys: BTreeMap<(ObjectId, ObjectId), UnconfirmedForeignKey>,
+    /// What SET CONSTRAINTS ALL last said.
+    defers_all: Option<bool>,
+    /// What SET CONSTRAINTS has said since of single constraints.
+    defers: BTreeMap<ObjectId, bool>,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct UnconfirmedKeys {
+    /// The oldest snapshot at which they were checked without the table's key lock.
+    pub checked_at: Option<CommitNumber>,
+    /// How many rows the transaction has written to the table.
+    pub rows: u64,
+    /// A later statement has deleted rows. It may have stored those of another transaction again as its own.
+    pub has_deleted_since: bool,
+    /// Some rows have not been checked in a deferrable key.
+    pub was_deferred: bool,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct UnconfirmedForeignKey {
+    /// The rows of the referencing table that may have new values in it.
+    pub new_rows: Option<Recent>,
+    /// The recorded changes to the referenced key.
+    pub removed_keys: Option<Recent>,
+    /// Some of those were under an action that may leave rows which refer to them.
+    pub may_leave_rows: bool,
+    /// The oldest snapshot at which it was checked without its lock.
+    pub checked_at: Option<CommitNumber>,
+    /// Some of the changes have not been checked at all.
+    pub was_deferred: bool,
+}
+
+impl UnconfirmedForeignKey {
+    /// Adds what a later statement did.
+    pub fn add(&mut self, later: UnconfirmedForeignKey) {
+        let both = |earlier: Option<Recent>, later: Option<Recent>| {
+            let estimated_rows = earlier.iter().chain(&later).map(|rows| rows.estimated_rows).sum();
+            earlier.or(later).map(|first| Recent { estimated_rows, ..first })
+        };
+        self.new_rows = both(self.new_rows, later.new_rows);
+        self.removed_keys = both(self.removed_keys, later.removed_keys);
+        self.may_leave_rows |= later.may_leave_rows;
+        self.checked_at = self.checked_at.or(later.checked_at);
+        self.was_deferred |= later.was_deferred;
+    }
+}
+
+impl PendingChecks {
+    pub fn is_empty(&self) -> bool {
+        self.keys.is_empty() && self.foreign_keys.is_empty()
+    }
+
+    pub fn is_deferred(&self, constraint: ObjectId, timing: Timing) -> bool {
+        let chosen = self.defers.get(&constraint).copied().or(self.defers_all);
+        timing != Timing::Immediate && chosen.unwrap_or(timing == Timing::Deferred)
+    }
+
+    /// SET CONSTRAINTS. No list means ALL.
+    pub fn set_deferred(&mut self, constraints: Option<&[ObjectId]>, is_deferred: bool) {
+        match constraints {
+            Some(constraints) => self.defers.extend(constraints.iter().map(|id| (*id, is_deferred))),
+            None => {
+                self.defers.clear();
+                self.defers_all = Some(is_deferred);
+            }
+        }
+    }
+}

@@ -1,0 +1,260 @@
+//! Enforces foreign keys, by statements that run in the transaction once a write's rows are stored.
+//!
+//! First come the actions, breadth first, until none changes a row. Then each foreign key is checked from the sides that
+//! changed: new rows must find their keys, and removed keys must be unused. As for [unique keys](super::keys), a check reads
+//! the latest snapshot and the transaction's own rows, and is made again before COMMIT if anything has committed since.
+//!
+//! The last check is made under the foreign key's *lock*. Those who only add references share it. One who removes keys
+//! holds it alone. So of two transactions that would together leave an orphan, the second to commit sees the first.
+//!
+//! Invariant: a transaction that commits new references or removes referenced keys has checked them against every earlier
+//! commit that could break them, and has held the foreign key's lock since the snapshot of that check.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use dispatch::{ReadView, UnconfirmedForeignKey};
+use model::catalog::{ReferentialAction, Table, changed_meanwhile};
+use model::{LockMode, ObjectId, Result, Since, SqlError, SqlState, StatementNumber, StorageId};
+use plan::logical::{Logical, Query, Recent};
+use sql::{KeyChanges, KeyEvent, Reference, Reshape, Statement, Target};
+
+use super::Session;
+use crate::written::Written;
+
+/// Keys that refer to each other ON UPDATE CASCADE could trade their values for ever. Deletes always come to an end.
+const MAX_UPDATE_ROUNDS: u32 = 1000;
+/// An action runs as another role, so whoever caused it must not choose what the names in that role's functions mean.
+const ACTION_SEARCH_PATH: &str = "\"$user\", public, pg_temp";
+
+/// See [`Reference::id`].
+type ReferenceId = (ObjectId, ObjectId);
+type Checks = BTreeMap<ReferenceId, UnconfirmedForeignKey>;
+
+/// What a statement and its actions have left to do.
+#[derive(Default)]
+pub(super) struct Agenda {
+    /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
+    actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
+    checks: Checks,
+}
+
+impl Agenda {
+    /// Notes that a statement has changed about so many rows of a table.
+    pub fn add(&mut self, target: &Target, written: &Written, estimated_rows: u64) {
+        let Some(first) = written.first_statement() else { return };
+        let rows = Some(Recent { since: Since::Statement(first), estimated_rows });
+        for reference in &target.references {
+            let due = UnconfirmedForeignKey { new_rows: rows, ..Default::default() };
+            self.checks.entry(reference.id()).or_default().add(due);
+        }
+        for &(ref reference, event) in &target.referrers {
+            let action = reference.action(event);
+            let may_leave_rows = !matches!(action, ReferentialAction::Cascade | ReferentialAction::SetNull);
+            let due = UnconfirmedForeignKey { removed_keys: rows, may_leave_rows, ..Default::default() };
+            self.checks.entry(reference.id()).or_default().add(due);
+            if action != ReferentialAction::NoAction {
+                let rows = Recent { since: Since::OnlyStatement(first), estimated_rows };
+                let changes = KeyChanges { reference: reference.id(), event, rows };
+                self.actions.insert((first, event, reference.foreign.id), changes);
+            }
+        }
+    }
+}
+
+/// The locks under which these checks are final.
+pub(super) fn locks(checks: &Checks) -> Vec<(ObjectId, LockMode)> {
+    let mode =
+        |due: &UnconfirmedForeignKey| if due.removed_keys.is_some() { LockMode::ShareRow } else { LockMode::Append };
+    checks.iter().map(|((_, foreign), due)| (*foreign, mode(due))).collect()
+}
+
+/// The storages of the transition tables that a write fills.
+pub(super) fn transition_storages(write: &Query) -> BTreeSet<StorageId> {
+    let mut storages = BTreeSet::new();
+    write.root.visit(&mut |node| {
+        if let Logical::Insert { table, .. } = node {
+            storages.extend(table.storages().filter(|storage| storage.is_scratch()));
+        }
+    });
+    storages
+}
+
+/// A row that is left after CASCADE or SET NULL was committed too late for the action to see it.
+fn as_unseen_referrer(error: SqlError) -> SqlError {
+    if error.state != SqlState::FOREIGN_KEY_VIOLATION {
+        return error;
+    }
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "could not serialize access due to concurrent update")
+        .detail("Another transaction has added a row that refers to a key which this one has deleted or changed.")
+        .hint("Run the transaction again.")
+}
+
+impl Session {
+    /// Tells the planner that transition tables have about so many more rows.
+    pub(super) fn record_transitions(&mut self, storages: &BTreeSet<StorageId>, written: &Written, rows: u64) {
+        for storage in storages {
+            self.open_transaction().record_write(written, vec![*storage], rows.max(1));
+        }
+    }
+
+    /// Call once a statement's writes are part of its transaction.
+    pub(super) async fn enforce_foreign_keys(&mut self, mut agenda: Agenda) -> Result<()> {
+        let mut update_rounds = BTreeMap::<ReferenceId, u32>::new();
+        while let Some((_, changes)) = agenda.actions.pop_first() {
+            let rounds = update_rounds.entry(changes.reference).or_default();
+            *rounds += u32::from(changes.event == KeyEvent::Update);
+            if *rounds > MAX_UPDATE_ROUNDS {
+                let message = format!("an update has cascaded through one foreign key {MAX_UPDATE_ROUNDS} times");
+                return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+            }
+            self.act(changes, &mut agenda).await?;
+        }
+        if agenda.checks.is_empty() {
+            return Ok(());
+        }
+        // A statement that is about to commit need check only once.
+        let has_locks = self.commits_next();
+        if has_locks {
+            self.lock_foreign_keys_early(locks(&agenda.checks)).await?;
+        }
+        let view = self.open_transaction().latest_view().await?;
+        for (id, mut due) in agenda.checks {
+            let Some(reference) = Reference::find(&view.catalog, id) else { continue };
+            due.was_deferred = view.work.pending_checks.is_deferred(id.1, reference.foreign.options.timing);
+            if !due.was_deferred {
+                self.check_foreign_key(&reference, due, &view).await?;
+                due.checked_at = (!has_locks && !reference.child.name.is_temporary()).then(|| view.snapshot.commit());
+            }
+            self.pending_checks().foreign_keys.entry(id).or_default().add(due);
+        }
+        Ok(())
+    }
+
+    /// These locks are out of any order, so they are given up if that ends a deadlock. COMMIT then checks again.
+    async fn lock_foreign_keys_early(&mut self, locks: Vec<(ObjectId, LockMode)>) -> Result<()> {
+        self.lock_foreign_keys(&locks).await?;
+        self.open_transaction().conflict_locks.foreign_keys.extend(locks.iter().map(|(lock, _)| *lock));
+        Ok(())
+    }
+
+    async fn lock_foreign_keys(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
+        loop {
+            match self.take_key_locks(locks.to_vec()).await {
+                Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
+                outcome => return outcome,
+            }
+        }
+    }
+
+    async fn act(&mut self, changes: KeyChanges, agenda: &mut Agenda) -> Result<()> {
+        let view = self.open_transaction().latest_view().await?;
+        let Some(reference) = Reference::find(&view.catalog, changes.reference) else { return Ok(()) };
+        let Reference { child, parent, foreign } = &reference;
+        let may_read_parent = view.may_read(self.current_role(), parent.id);
+        if reference.action(changes.event) == ReferentialAction::Restrict {
+            return self.assert(reference.restriction(changes)?, may_read_parent, &view).await;
+        }
+        let may_show = may_read_parent && view.may_read(self.current_role(), child.id);
+        let owner = view.catalog.access(child.id).ok_or_else(changed_meanwhile)?.owner;
+        let catalog = view.catalog.clone();
+        drop(view);
+        // With the lock, no row can come too late for the action. A longer transaction would hold up the table's writers.
+        if self.commits_next() {
+            self.wait_for_lock(child.id, LockMode::Modify).await?;
+            self.lock_foreign_keys_early(vec![(foreign.id, LockMode::ShareRow)]).await?;
+        }
+        let frame = self.enter_restricted(owner, &catalog).await?;
+        // Leaving the frame restores every setting.
+        let _ = self.settings.override_with(&[("search_path".to_owned(), ACTION_SEARCH_PATH.to_owned())], None);
+        let outcome = match Box::pin(self.resolve(&changes.action(), &[])).await {
+            Ok((Statement::Write(write), Some(view))) => Box::pin(self.store(write, view, agenda)).await.map(drop),
+            Ok(_) => Err(SqlError::internal("a referential action was bound as another statement")),
+            Err(error) => Err(error),
+        };
+        self.leave(frame);
+        // The detail may have values of the referencing table.
+        outcome.map_err(|error| {
+            if may_show || error.detail.is_none() { error } else { SqlError::new(error.state, error.message.clone()) }
+        })
+    }
+
+    async fn check_foreign_key(
+        &mut self,
+        reference: &Reference,
+        due: UnconfirmedForeignKey,
+        view: &ReadView,
+    ) -> Result<()> {
+        let role = self.current_role();
+        if let Some(rows) = due.new_rows {
+            self.assert(reference.written_rows_have_keys(rows)?, view.may_read(role, reference.child.id), view).await?;
+        }
+        let Some(changes) = due.removed_keys else { return Ok(()) };
+        let assertion = reference.removed_keys_are_unused(changes)?;
+        let outcome = self.assert(assertion, view.may_read(role, reference.parent.id), view).await;
+        if due.may_leave_rows { outcome } else { outcome.map_err(as_unseen_referrer) }
+    }
+
+    /// Checks the rows that a table has already, or some of them, against the referenced table as `view` has it.
+    pub(super) async fn validate_foreign_key(
+        &mut self,
+        reference: &Reference,
+        among: Option<Recent>,
+        view: &ReadView,
+    ) -> Result<()> {
+        let reference = Reference::find(&view.catalog, reference.id()).ok_or_else(changed_meanwhile)?;
+        let may_show = view.may_read(self.current_role(), reference.child.id);
+        self.assert(reference.rows_have_keys(among)?, may_show, view).await
+    }
+
+    /// Makes the checks that were put off, for the foreign keys that are no longer deferred.
+    pub(super) async fn check_undeferred_foreign_keys(&mut self, view: &ReadView) -> Result<()> {
+        let pending = &view.work.pending_checks;
+        for (&id, &due) in &pending.foreign_keys {
+            let Some(reference) = Reference::find(&view.catalog, id) else { continue };
+            if due.was_deferred && !pending.is_deferred(id.1, reference.foreign.options.timing) {
+                self.check_foreign_key(&reference, due, view).await?;
+                let checked =
+                    UnconfirmedForeignKey { was_deferred: false, checked_at: Some(view.snapshot.commit()), ..due };
+                self.pending_checks().foreign_keys.insert(id, checked);
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes the last check of some foreign keys. The caller took their locks before `view`, and keeps them.
+    pub(super) async fn confirm_foreign_keys(&mut self, checks: &Checks, view: &ReadView) -> Result<()> {
+        let has_lost_locks = self.open_transaction().conflict_locks.has_given_up_foreign_keys;
+        for (&id, &due) in checks {
+            let is_stale = due.checked_at.is_some_and(|checked_at| checked_at < view.snapshot.commit());
+            if (due.was_deferred || is_stale || has_lost_locks)
+                && let Some(reference) = Reference::find(&view.catalog, id)
+            {
+                self.check_foreign_key(&reference, due, view).await?;
+            }
+            self.pending_checks().foreign_keys.remove(&id);
+            self.open_transaction().conflict_locks.kept.insert(id.1);
+        }
+        Ok(())
+    }
+
+    /// A transition table cannot be read once its columns have other types, so their foreign keys are confirmed first.
+    pub(super) async fn confirm_foreign_keys_before(&mut self, reshape: &Reshape, view: &ReadView) -> Result<()> {
+        let new = &reshape.table;
+        let is_retyped = |old: &Table, numbers: &[_]| {
+            let mut columns = old.columns.iter().filter(|column| numbers.contains(&column.number));
+            view.catalog.root_table(old.id).is_some_and(|root| root.id == new.id)
+                && columns.any(|old| new.columns.iter().any(|it| it.number == old.number && it.ty != old.ty))
+        };
+        let is_affected = |it: Reference| {
+            is_retyped(&it.child, &it.foreign.columns) || is_retyped(&it.parent, &it.foreign.referenced)
+        };
+        let mut checks = view.work.pending_checks.foreign_keys.clone();
+        checks.retain(|id, _| Reference::find(&view.catalog, *id).is_some_and(is_affected));
+        if checks.is_empty() {
+            return Ok(());
+        }
+        self.lock_foreign_keys(&locks(&checks)).await?;
+        let latest = self.open_transaction().latest_view().await?;
+        self.confirm_foreign_keys(&checks, &latest).await
+    }
+}

@@ -1,0 +1,72 @@
+//! Keeps keys and foreign keys true when a whole partition of rows comes or goes, which no write sees.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use model::catalog::{ForeignKey, Index, Table, changed_meanwhile};
+use model::{ColumnNumber, LockMode, ObjectId, Result};
+
+use super::Edit;
+use crate::binder::Binder;
+use crate::{Assertion, Reference};
+
+/// For each column of a table that becomes a partition, the number that the partitioned table has for it.
+type Numbers = HashMap<ColumnNumber, ColumnNumber>;
+
+pub(super) fn is_same_reference(own: &ForeignKey, numbers: &Numbers, of_root: &ForeignKey) -> bool {
+    own.columns.iter().map(|number| &numbers[number]).eq(&of_root.columns)
+        && (own.table, &own.referenced, own.options) == (of_root.table, &of_root.referenced, of_root.options)
+}
+
+impl Binder<'_> {
+    /// Has the edit check whatever the rows of `source`, which are now those of the partition `id`, are not known to keep.
+    pub(super) fn check_keys_of_new_partition(
+        &mut self,
+        source: &Table,
+        numbers: &Numbers,
+        id: ObjectId,
+        edit: &mut Edit,
+    ) -> Result<()> {
+        let partition = self.partition_as_table(id)?;
+        let root = self.partitioned_root(id).ok_or_else(changed_meanwhile)?;
+        let renumbered =
+            |own: &Index| Index { columns: own.columns.iter().map(|it| numbers[it]).collect(), ..own.clone() };
+        for key in root.enforced_keys() {
+            if root.spans_partitions(key) {
+                // The last check of a writer to another partition would not take these rows for new ones.
+                self.lock(root.id, LockMode::ShareRow);
+                edit.assertions.push(Assertion::unique(&root, key, None, None)?);
+            } else if edit.moves.is_none() && !source.enforced_keys().any(|own| renumbered(own).implies(key)) {
+                edit.assertions.push(Assertion::unique(&partition, key, None, None)?);
+            }
+        }
+        for foreign in root.foreign_keys.iter().filter(|foreign| foreign.is_enforced) {
+            self.keep_referenced_keys(foreign);
+            let is_kept =
+                |own: &ForeignKey| own.is_enforced && !own.is_unvalidated && is_same_reference(own, numbers, foreign);
+            if !source.foreign_keys.iter().any(is_kept) {
+                edit.assertions.push(Reference::new(&self.catalog, &partition, foreign)?.rows_have_keys(None)?);
+            }
+        }
+        let referrers = Reference::all_to(&self.catalog, id)?;
+        referrers.iter().try_for_each(|it| self.check_enforceable(&it.child, &it.parent, &it.foreign))
+    }
+
+    /// Has the edit check that nothing refers to `rows`, which have left the table or partition `id`.
+    pub(super) fn check_referrers_after_loss(
+        &mut self,
+        id: ObjectId,
+        rows: &Arc<Table>,
+        edit: &mut Edit,
+    ) -> Result<()> {
+        // The rows take copies of their table's foreign keys along, which open transactions do not know of.
+        for foreign in rows.foreign_keys.iter().filter(|foreign| foreign.is_enforced) {
+            self.keep_referenced_keys(foreign);
+        }
+        for reference in Reference::all_to(&self.catalog, id)? {
+            self.lock(reference.child.id, LockMode::RowShare);
+            edit.assertions.push(reference.survives_loss_of(rows)?);
+        }
+        Ok(())
+    }
+}
