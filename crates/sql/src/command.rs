@@ -170,7 +170,7 @@ pub(crate) enum Commented {
     },
     Role(String),
     Routine(RoutineName),
-    Database,
+    Database(String),
 }
 
 pub(crate) struct Copy {
