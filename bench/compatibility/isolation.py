@@ -7,7 +7,7 @@ Ledgerline locks tables where PostgreSQL locks rows, so a step may wait longer, 
 permutation therefore passes if PostgreSQL gives the same either for the steps as they are written, or in the order in which Ledgerline
 ended them. A step that Ledgerline refuses (0A000), or fails with a retryable error, is made to fail on PostgreSQL too, so that the
 rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses, or a
-setting that Ledgerline lacks, or the columns that locate a row. PostgreSQL is not given the setup's foreign keys, and random() is a constant.
+setting that Ledgerline lacks, or the columns that locate a row. Neither is given the setup's foreign keys, and random() is a constant.
 Writers do not wait for each other's keys. The list may demand that a permutation agrees when PostgreSQL runs whole sessions in the order of their commits.
 
 It prints each difference and the count of each verdict, and exits with 1 if more of a spec's permutations differ than isolation-differences.txt allows.
@@ -101,8 +101,8 @@ def ask(connection, sql):
 
 
 class Server:
-    def __init__(self, dsn, enforces_foreign_keys):
-        self.dsn, self.enforces_foreign_keys = dsn, enforces_foreign_keys
+    def __init__(self, dsn):
+        self.dsn = dsn
         self.control = self.connect()
 
     def connect(self):
@@ -128,10 +128,9 @@ class Server:
         """`steps` are each a number and a name. Returns their answers by number, in the order of their ends, and then the tables."""
         for statement in spec.setup:
             ask(self.control, statement)
-        # Ledgerline's foreign keys are hints.
+        # The specs test the row locks of foreign keys, which Ledgerline does not take.
         for table, key in self.control.execute("SELECT conrelid::regclass::text, conname FROM pg_constraint WHERE contype = 'f'").fetchall():
-            if self.enforces_foreign_keys:
-                ask(self.control, f"ALTER TABLE {table} DROP CONSTRAINT {key}")
+            ask(self.control, f"ALTER TABLE {table} DROP CONSTRAINT {key}")
         for (role,) in self.control.execute("SELECT rolname FROM pg_roles WHERE rolname LIKE 'regress%'").fetchall():
             ask(self.control, f"GRANT {role} TO ledgerline")
         answers, running, due = {}, {}, list(steps)
@@ -249,7 +248,7 @@ def main():
         with psycopg.connect(superuser_dsn, autocommit=True) as superuser:
             superuser.execute("CREATE ROLE ledgerline LOGIN CREATEROLE IN ROLE pg_read_all_stats")
             superuser.execute("CREATE DATABASE ledgerline OWNER ledgerline")
-        ours, theirs = Server(cluster.dsn, False), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline", True)
+        ours, theirs = Server(cluster.dsn), Server(f"{superuser_dsn} user=ledgerline dbname=ledgerline")
         for file in sorted(file for file in args.specs.glob("*.spec") if not args.only or file.stem in args.only):
             text = file.read_text().replace(" tableoid::regclass, ctid,", "").replace("random()", "(0.5::float8)")
             spec, verdicts = Spec(without_unknown_settings(text, ours)), Counter()

@@ -122,7 +122,7 @@ def load_through_link(db, _):
 
 WORK = [transfer, audit, statistics, upsert, draw, lock, define, reject, load_through_link]
 CATALOG = """SELECT n.nspname, c.relname, pg_get_viewdef(c.oid), (SELECT array_agg(attname::text ORDER BY attnum) FROM pg_attribute WHERE attrelid = c.oid),
-        (SELECT array_agg(pg_get_constraintdef(k.oid) || coalesce(obj_description(k.oid, 'pg_constraint'), '') ORDER BY conname) FROM pg_constraint k WHERE conrelid = c.oid),
+        (SELECT array_agg(replace(pg_get_constraintdef(k.oid), ' NOT ENFORCED', '') || coalesce(obj_description(k.oid, 'pg_constraint'), '') ORDER BY conname) FROM pg_constraint k WHERE conrelid = c.oid),
         (SELECT array_agg(pg_get_expr(adbin, adrelid) ORDER BY adnum) FROM pg_attrdef WHERE adrelid = c.oid)
     FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace WHERE c.oid >= 16384 ORDER BY 1, 2"""
 

@@ -39,7 +39,6 @@ TOO_SLOW = "not comparable: PostgreSQL timed out"
 TOO_COMPLEX = "not comparable: a regular expression is too large for PostgreSQL to compile; the answer is known to be right"
 PRIVILEGED = "not comparable: needs a superuser in PostgreSQL"
 IN_TRANSACTION = "not comparable: PostgreSQL does nothing CONCURRENTLY in the transaction that each statement gets here"
-HINT = "not comparable: PostgreSQL enforces a key that is a hint here"
 ONLY_OURS = "not comparable: reads a system relation that only Ledgerline has; NO ROW was compared"
 PLAN = "not comparable: a function returns the text of a plan; NO ROW was compared"
 OWN_COLUMNS = "not comparable: some columns read the clock, or the server's sizes, statistics or version; the others agree"
@@ -344,12 +343,6 @@ class Pair:
             return bool(re.search(rf"\b(?:{SYSTEM_COLUMNS})\b", ours.message))
         return ours.error == "42704" or (ours.error == "42P01" and bool(re.search(r"pg_|gp_|information_schema", ours.message)))
 
-    def is_hint(self, theirs):
-        """Whether the key that PostgreSQL names is one that Ledgerline says it does not enforce."""
-        key = re.search(r'(?:constraint|index) "(\w+)"', theirs.message)
-        hints = "SELECT constraint_name FROM information_schema.table_constraints WHERE enforced = 'NO'"
-        return bool(key) and (key[1].encode(),) in self.ours.require(hints).rows
-
     def judge(self, sql, ours, theirs):
         detail = f"Ledgerline: {ours}\nPostgreSQL: {theirs}"
         is_broken = ours.error in (HANG, LOST) or ours.error[:2] in ("XX", "57", "58", "08", "40")
@@ -370,8 +363,6 @@ class Pair:
             return Outcome(IN_TRANSACTION, detail)
         if theirs.error == "42501":
             return Outcome(PRIVILEGED, detail)
-        if not ours.error and (theirs.error == "23503" or theirs.error == "23505" and self.is_hint(theirs)):
-            return Outcome(HINT, detail)
         if self.is_lacking(ours):
             return Outcome(LACKING, detail)
         if ours.error or theirs.error:

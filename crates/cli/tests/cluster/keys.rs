@@ -99,7 +99,7 @@ async fn no_key_and_no_value_of_a_sequence_comes_twice_when_hosts_die() {
 #[tokio::test]
 async fn a_hint_determines_a_column_only_where_the_rows_bear_it_out() {
     let (_cluster, session, _folder) = crate::loading::cluster_with_folder(3, 1).await;
-    session.run("CREATE TABLE hinted (id int PRIMARY KEY, v int) DISTRIBUTED RANDOMLY").await;
+    session.run("CREATE TABLE hinted (id int PRIMARY KEY NOT ENFORCED, v int) DISTRIBUTED RANDOMLY").await;
     session.run("INSERT INTO hinted VALUES (1, 1), (1, 2), (2, 1), (2, NULL), (3, 5), (3, 5)").await;
     for id in [1, 2] {
         assert!(session.error(&format!("SELECT v FROM hinted WHERE id = {id} GROUP BY id")).await.starts_with("42803"));

@@ -9,6 +9,7 @@ mod copies;
 mod damage;
 mod exports;
 mod failover;
+mod foreign_keys;
 mod keys;
 mod layout;
 mod load_logs;

@@ -38,7 +38,7 @@ fn folder_of(release: &str) -> PathBuf {
 }
 
 /// Migrates the folder only if this build asks for that. Returns once the cluster is healthy.
-async fn start(release: &str) -> Cluster {
+pub async fn start(release: &str) -> Cluster {
     let cluster = unpack(release).await;
     let files = cluster.scratch("load");
     fs::create_dir_all(&files).unwrap();
@@ -80,7 +80,9 @@ pub async fn check_contents(session: &Session, release: &str) {
     let answers = fs::read_to_string(folder_of(release).join("answers.txt")).unwrap();
     for paragraph in answers.trim_end().split("\n\n") {
         let lines: Vec<_> = paragraph.lines().collect();
-        assert_eq!(session.rows(lines[0]).await, lines[1..], "{release}: {}", lines[0]);
+        // Below version 4 every foreign key was a hint, and did not say so.
+        let rows: Vec<_> = session.rows(lines[0]).await.iter().map(|row| row.replace(" NOT ENFORCED", "")).collect();
+        assert_eq!(rows, lines[1..], "{release}: {}", lines[0]);
     }
 }
 

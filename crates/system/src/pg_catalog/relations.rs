@@ -235,6 +235,16 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
     let rule = (PG_REWRITE.heading.id, Some(relation.id()), 0);
     let mut found = vec![(own, (PG_NAMESPACE.heading.id, snapshot.schema_of(relation), 0), 'n')];
     found.extend(relation.constraints().map(|it| ((PG_CONSTRAINT.heading.id, Some(it.id()), 0), own, 'a')));
+    // A parallel restore adds a foreign key only once its key is there, and the rows of each referenced partition.
+    for foreign in relation.as_table().into_iter().flat_map(|table| &table.foreign_keys) {
+        let address = (PG_CONSTRAINT.heading.id, Some(foreign.id), 0);
+        let tables = snapshot.catalog.descendants(foreign.table).into_iter().chain([foreign.table]);
+        found.extend(tables.map(|id| (address, class(id), 'n')));
+        if let Some(key) = snapshot.catalog.root_table(foreign.table).and_then(|table| table.key_for(foreign)) {
+            let listed_in = if key.as_constraint().is_some() { PG_CONSTRAINT.heading.id } else { PG_CLASS.heading.id };
+            found.push((address, (listed_in, Some(key.id), 0), 'n'));
+        }
+    }
     for owned in relation.owned_sequences() {
         let kind = if owned.identity.is_some() { 'i' } else { 'a' };
         found.push((class(owned.sequence), (own.0, own.1, relation.attribute_number(owned.column).0), kind));

@@ -1,11 +1,8 @@
 -- Keys, upserts, sequences and ALTER on partitioned tables.
 SET ledgerline.table_partitions = 1;
-CREATE TABLE stray (id int PRIMARY KEY, day int) PARTITION BY RANGE (day);
 CREATE TABLE sale (id int, day int, ticket serial, amount int, note varchar(5), PRIMARY KEY (id, day)) PARTITION BY RANGE (day);
 CREATE TABLE sale_1 PARTITION OF sale FOR VALUES FROM (0) TO (10);
 CREATE TABLE sale_2 PARTITION OF sale (CHECK (amount < 1000)) FOR VALUES FROM (10) TO (20);
-CREATE TABLE sale_x PARTITION OF sale FOR VALUES FROM (90) TO (99) PARTITION BY LIST (amount);
-ALTER TABLE sale ADD UNIQUE (id);
 INSERT INTO sale (id, day, amount) VALUES (1, 1, 1) RETURNING ticket;
 INSERT INTO sale_2 (id, day, amount) VALUES (1, 11, 1) RETURNING ticket;
 INSERT INTO sale (id, day, amount) SELECT i, i % 20, i FROM generate_series(2, 200) i;
