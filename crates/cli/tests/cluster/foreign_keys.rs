@@ -94,7 +94,11 @@ async fn no_snapshot_has_a_repeated_key_or_an_orphan_when_writers_race_and_hosts
     assert!(failures.keys().all(|state| allowed.contains(&state.as_str())), "{failures:?}");
     assert!(failures.contains_key("23503") && failures.contains_key("23505"), "{failures:?}");
     cluster.await_health().await.assert_within_memory_caps();
-    assert_eq!(connect().await.value(AUDIT).await, "0|0|0");
+    let session = connect().await;
+    assert_eq!(session.value(AUDIT).await, "0|0|0");
+    // So far every row fitted in the log. These need files, and so do the keys that the DELETE records.
+    session.run("INSERT INTO parent SELECT i * 48271 % 2147483647, i FROM generate_series(1::bigint, 200000) i").await;
+    session.run("DELETE FROM parent WHERE id > 1000000000").await;
     assert_mirrors_equal_primaries(&cluster).await;
     cluster.assert_nothing_panicked();
 }
