@@ -14,7 +14,7 @@ Files never change and there are no trees, so a key had to be enforced some othe
 The query is `table ⋉ new rows, GROUP BY key HAVING count(*) > 1`. The only new part is a scan of "the files since statement n" or "since commit n".
 The files of a patch show only their changed rows, or every UPDATE of a key would check whole files.
 
-The query would work for any key, by moving rows. Keys without the distribution key are hints all the same: checking one would shuffle the table's column on every write.
+The query would work for any key, by moving rows. Keys without the distribution key were hints at first, for fear of shuffling the table's column on every write. [That was reversed](foreign-keys.md).
 
 ## Racing writers
 
@@ -31,7 +31,7 @@ A review found a third: an UPDATE does the same to the racer's row, so after any
 
 ## Partitions
 
-A key that lacks the partition key could have been a hint. But a write that names a partition sees a table of its own, in which that key would look enforced. So it is refused, as in PostgreSQL.
+A key that lacks the partition key could have been a hint. But a write that names a partition sees a table of its own, in which that key would look enforced. So it was refused, as in PostgreSQL, until cluster version 4, where such a key is checked in the whole table.
 All partitions share one key lock, and COMMIT checks again in the whole table. A partition may leave its table before then, so ATTACH, DETACH and EXCHANGE make that check first.
 
 ## MERGE

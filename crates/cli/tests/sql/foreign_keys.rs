@@ -150,6 +150,10 @@ async fn keys_hold_across_partitions_as_they_come_and_go() {
     first.run("ALTER TABLE p SPLIT PARTITION FOR (11) AT (13) INTO (PARTITION a, PARTITION b)").await;
     assert_eq!(first.rows("SELECT * FROM p ORDER BY id").await, ["1|15", "2|12", "3|11"]);
     assert_fails(&first, "DELETE FROM p", "23503").await;
+
+    first.run("CREATE TABLE q (id int PRIMARY KEY) PARTITION BY RANGE (id) (START (0) END (10))").await;
+    first.run("CREATE TABLE of_one (id int REFERENCES q_1_prt_1)").await;
+    assert_fails(&first, "ALTER TABLE q SPLIT PARTITION FOR (1) AT (5) INTO (PARTITION a, PARTITION b)", "0A000").await;
 }
 
 #[tokio::test]

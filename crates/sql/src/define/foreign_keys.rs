@@ -38,7 +38,11 @@ fn check_types(child: &Table, parent: &Table, foreign: &ForeignKey) -> Result<()
     let mut columns = Columns::default();
     for (own, other) in stored_columns(child, &foreign.columns).iter().zip(stored_columns(parent, &foreign.referenced))
     {
-        if all_equal(&[columns.add("own", own.ty)], &[columns.add("other", other.ty)]).is_err() {
+        // As in PostgreSQL, a key is never compared in a wider kind of number, where two keys might be equal.
+        let is_wider = !own.ty.is_integer() && (other.ty.is_integer() || !own.ty.is_exact_number());
+        if other.ty.is_exact_number() && is_wider
+            || all_equal(&[columns.add("own", own.ty)], &[columns.add("other", other.ty)]).is_err()
+        {
             let message = format!("foreign key constraint \"{}\" cannot be implemented", foreign.name);
             return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).detail(format!(
                 "Key columns \"{}\" and \"{}\" are of incompatible types: {} and {}.",
@@ -185,7 +189,7 @@ impl Binder<'_> {
     ) -> Result<Vec<Reference>> {
         let mut due = Vec::new();
         for foreign in new.foreign_keys.iter().filter(|foreign| foreign.is_enforced) {
-            let reference = Reference::new(&self.catalog, new, foreign)?;
+            let Some(reference) = Reference::find(&self.catalog, (new.id, foreign.id)) else { continue };
             check_types(new, &reference.parent, foreign)?;
             let was_valid =
                 old.foreign_keys.iter().any(|it| it.id == foreign.id && it.is_enforced && !it.is_unvalidated);

@@ -10,16 +10,15 @@ use plan::logical::{JoinKind, Logical, Recent};
 
 use super::{KeyChanges, Reference, stored_columns};
 use crate::assertion::{Assertion, scan};
-use crate::orphans::all_equal;
+use crate::orphans::{all_equal, pick};
 use crate::scalar::{is_null, not};
 
 /// A plan, and its columns that hold a value of the foreign key.
 type Keys = (Logical, Vec<Column>);
 
 fn read(table: &Arc<Table>, numbers: &[ColumnNumber], among: Option<Recent>, columns: &mut Columns) -> Result<Keys> {
-    // A foreign key may list one of its columns twice.
     let (plan, row) = scan(table, &table.columns, among, None, columns)?;
-    Ok((plan, crate::orphans::pick(table, &row, numbers)))
+    Ok((plan, pick(table, &row, numbers)))
 }
 
 fn join(kind: JoinKind, (left, values): Keys, (right, others): Keys) -> Result<Keys> {

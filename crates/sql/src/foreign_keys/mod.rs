@@ -106,7 +106,8 @@ impl Binder<'_> {
             |it: &ForeignKey| old.is_some_and(|old| pick(table, old, &it.columns) == pick(table, new, &it.columns));
         for foreign in table.foreign_keys.iter().filter(|foreign| foreign.is_enforced && !is_kept(foreign)) {
             let root = self.catalog.root_table(table.id).ok_or_else(changed_meanwhile)?;
-            let reference = Reference::new(&self.catalog, root, foreign)?;
+            // ON COMMIT DROP leaves the foreign keys to its table behind.
+            let Some(reference) = Reference::find(&self.catalog, (root.id, foreign.id)) else { continue };
             // Only a write can then take referenced keys away, and that takes the foreign key's lock before it commits.
             self.lock(foreign.table, LockMode::RowShare);
             if let Some(transition) = reference.own_transition() {

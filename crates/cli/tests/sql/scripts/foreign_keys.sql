@@ -44,6 +44,7 @@ ALTER TABLE shipper ALTER id TYPE bigint;
 DELETE FROM shipper WHERE id = 6;
 COMMIT;
 CREATE TABLE bad (name text REFERENCES shipper (name));
+CREATE TABLE bad (n numeric REFERENCES shipper);
 CREATE TABLE bad (day date REFERENCES shipper);
 CREATE TABLE bad (id int UNIQUE DEFERRABLE, other int REFERENCES bad (id));
 CREATE TABLE late (id int, other int);

@@ -179,6 +179,8 @@ impl Binder<'_> {
             PartitionAction::SetLevels(levels) => self.set_levels(&parent, levels)?,
             PartitionAction::Split { partition, at, into } => {
                 let id = self.select_partition(&parent, partition)?;
+                let is_referenced = self.catalog.foreign_keys_to(id).any(|(_, it)| it.is_enforced && it.table == id);
+                crate::refusal::refuse(is_referenced, "splitting a partition that a foreign key names")?;
                 self.split_partition(&parent, id, at, into, &mut edit)?;
             }
         }
