@@ -37,7 +37,7 @@ ALTER TABLE shipper DROP CONSTRAINT shipper_pkey;
 ALTER TABLE shipper ALTER id TYPE bigint USING id + 1000;
 ALTER TABLE load ALTER shipper TYPE int USING shipper + 1000;
 ALTER TABLE load ALTER shipper TYPE text;
-ALTER TABLE shipper ALTER id TYPE text;
+ALTER TABLE shipper ALTER code TYPE int USING id;
 BEGIN;
 DELETE FROM shipper WHERE id = 7;
 ALTER TABLE shipper ALTER id TYPE bigint;
