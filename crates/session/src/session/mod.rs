@@ -30,6 +30,7 @@ mod foreign_keys;
 mod frames;
 mod hints;
 mod keys;
+mod loaded_rows;
 mod portals;
 mod reorganize;
 mod reshape;
