@@ -65,14 +65,13 @@ pub use assertion::Assertion;
 pub use binder::{Bound, Parameters, bind};
 pub use command::Parsed;
 pub use environment::{Environment, Survey};
-pub use foreign_keys::{KeyChanges, KeyEvent, Reference};
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use routine::{callee_of, column_types, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
-    WriteVerb,
+    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, Target,
+    TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};

@@ -2,9 +2,9 @@
 
 use std::sync::Arc;
 
-use model::catalog::{CatalogChange, CheckConstraint, Table};
+use model::catalog::{CatalogChange, CheckConstraint, ForeignKey, Table};
 use model::{ObjectId, RoleId, SqlError, Type, Value};
-use plan::logical::{CopyIn, Query};
+use plan::logical::{CopyIn, Query, Recent};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
@@ -192,6 +192,31 @@ impl Target {
     pub fn has_checks(&self) -> bool {
         !self.keys.is_empty() || !self.references.is_empty() || !self.referrers.is_empty()
     }
+}
+
+/// An enforced foreign key, with the two tables that it joins.
+#[derive(Clone, Debug)]
+pub struct Reference {
+    pub child: Arc<Table>,
+    pub parent: Arc<Table>,
+    pub foreign: ForeignKey,
+}
+
+/// What has become of a referenced key.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum KeyEvent {
+    Delete,
+    Update,
+}
+
+/// The keys that one statement has deleted, or those that it has updated, as they concern one foreign key.
+#[derive(Clone, Copy, Debug)]
+pub struct KeyChanges {
+    /// See [`Reference::id`].
+    pub reference: (ObjectId, ObjectId),
+    pub event: KeyEvent,
+    /// The statement's rows in the transition table.
+    pub rows: Recent,
 }
 
 /// A change to a table's definition for which its rows must be checked or stored anew.

@@ -13,36 +13,12 @@ use std::sync::Arc;
 use expr::Column;
 use model::catalog::{Catalog, ForeignKey, ReferentialAction, Table, TableColumn, changed_meanwhile};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
-use plan::logical::{Logical, Recent};
+use plan::logical::Logical;
 
 use self::transition::Transition;
 use crate::binder::Binder;
 use crate::orphans::pick;
-
-/// An enforced foreign key, with the two tables that it joins.
-#[derive(Clone, Debug)]
-pub struct Reference {
-    pub child: Arc<Table>,
-    pub parent: Arc<Table>,
-    pub foreign: ForeignKey,
-}
-
-/// What has become of a referenced key.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum KeyEvent {
-    Delete,
-    Update,
-}
-
-/// The keys that one statement has deleted, or those that it has updated, as they concern one foreign key.
-#[derive(Clone, Copy, Debug)]
-pub struct KeyChanges {
-    /// See [`Reference::id`].
-    pub reference: (ObjectId, ObjectId),
-    pub event: KeyEvent,
-    /// The statement's rows in the transition table.
-    pub rows: Recent,
-}
+use crate::{KeyChanges, KeyEvent, Reference};
 
 pub(crate) fn stored_columns(table: &Table, numbers: &[ColumnNumber]) -> Vec<TableColumn> {
     numbers.iter().filter_map(|number| table.columns.iter().find(|column| column.number == *number)).cloned().collect()
