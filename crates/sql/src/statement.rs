@@ -8,7 +8,7 @@ use plan::logical::{CopyIn, Query, Recent};
 use plan::{CopyOptions, Export};
 
 use crate::invocation::Invocation;
-use crate::{Assertion, KeyEvent, Orphans, Parsed, Reference};
+use crate::{Assertion, Orphans, Parsed};
 
 #[derive(Clone, Debug)]
 pub enum Statement {
