@@ -208,6 +208,7 @@ async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
     let session = cluster.connect().await;
     session.run(DEFINITIONS).await;
     session.run("ALTER TABLE books.payment ADD CHECK (twice(cents) < 1000)").await;
+    session.run("ALTER TABLE books.payment ADD CONSTRAINT same FOREIGN KEY (cents) REFERENCES books.payment").await;
     // It has more files on each segment than one step of a restore takes.
     let many = "CREATE TABLE many (n int) DISTRIBUTED BY (n) PARTITION BY RANGE (n) (START (0) END (1800) EVERY (1))";
     session.run(&format!("{many}; INSERT INTO many SELECT generate_series(0, 1799)")).await;
@@ -224,7 +225,7 @@ async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
     succeeds(&cluster, &[&restore("days")[..], &["--as", "\"Old days\""]].concat()).await;
     assert_eq!(session.rows("SELECT count(*) FROM \"Old days\"; SELECT count(*) FROM late1").await, ["500", "250"]);
     session.run("ALTER TABLE books.payment RENAME TO emptied").await;
-    succeeds(&cluster, &restore("books.payment")).await;
+    assert!(succeeds(&cluster, &restore("books.payment")).await.contains("\"same\" is left out"));
     session.run("DROP TABLE books.emptied CASCADE").await;
     assert_eq!(session.value("INSERT INTO books.payment (cents) VALUES (1) RETURNING id > 100").await, "t");
     assert!(session.error("INSERT INTO books.payment (cents) VALUES (500)").await.starts_with("23514"));
