@@ -34,3 +34,6 @@ nobody asked for 4, and hosts of that release may still be running. So the leade
 | eaae187 | Killed, migrated | 100 | 0 | 0 |
 | 220bd883 | Killed, migrated | 100 | 0 | 0 |
 | eaae187, then 220bd883 and 7e1e6aaf, never raised | Killed, migrated | 100 | 0 | 0 |
+| 7e1e6aaf | Upgraded and raised during the close, in 12 s | 10,000, and 100 afterwards | 0 | 0, with 6 retries |
+
+The first rolling run had only 2,000 queries. All were right, but they ended before the raise, so the script refused the run and its default was lengthened.
