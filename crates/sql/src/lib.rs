@@ -26,6 +26,7 @@ mod earlier_writes;
 mod effects;
 mod environment;
 mod external;
+mod foreign_key_hints;
 mod foreign_keys;
 mod in_memory;
 mod invocation;
@@ -69,8 +70,8 @@ pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use routine::{callee_of, column_types, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
-    WriteVerb,
+    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, Target,
+    TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_type, without_passwords};
