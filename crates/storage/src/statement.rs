@@ -83,7 +83,7 @@ impl Statement {
         let Listing { ids, files } = self.listing(storage)?;
         let listed = ids.iter().zip(files.iter());
         let first = match since {
-            Since::Statement(first) => first,
+            Since::Statement(first) | Since::OnlyStatement(first) => first,
             Since::Superseded => return self.superseded_files(storage),
             Since::Commit(commit) => {
                 let new: HashSet<_> = self.with_transaction(|_, manifest| {
@@ -96,6 +96,9 @@ impl Statement {
         let own = self.own()?;
         let mut statements = own.earlier.clone();
         statements.remove_range(..first.0);
+        if let Since::OnlyStatement(only) = since {
+            statements.remove_range(only.0 + 1..);
+        }
         let writes = self.writes_of(&statements, storage)?.unwrap_or_default();
         let mut older_rows = writes.older_rows_of_new_files(own.txn, self.store.pages())?;
         let narrow = |(file, older): (&VisibleFile, Arc<RowSet>)| {
@@ -144,6 +147,14 @@ impl Statement {
         }
         let id = FileId { tenure: self.stamp.epoch, number: self.store.next_file_number(), txn: self.own()?.txn };
         Ok(FileBuilder { statement: self.clone(), storage, id, buffer: Vec::new(), draft: None })
+    }
+
+    /// Adds a file of [`FileBuilder::finish_copy`] to the statement's writes, without the rows in `deleted`.
+    pub fn add_copy(&self, storage: StorageId, file: Arc<FileRecord>, deleted: Arc<RowSet>) {
+        let mut writes = self.writes.lock();
+        let table = writes.entry(storage).or_default();
+        table.deleted.extend((deleted.count() > 0).then_some((file.id, deleted)));
+        table.added.push(file);
     }
 
     /// Deletes rows, by their file's position in [`Statement::files`].
@@ -201,9 +212,9 @@ impl Statement {
         Ok(Some(files))
     }
 
-    /// How many storages it has written to so far.
-    pub fn storages_written(&self) -> usize {
-        self.writes.lock().len()
+    /// The storages that it has written to so far.
+    pub fn storages_written(&self) -> Vec<StorageId> {
+        self.writes.lock().keys().copied().collect()
     }
 
     /// Hands the writes to the transaction, and returns whether there were any.
@@ -267,7 +278,8 @@ impl Statement {
         })
     }
 
-    fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
+    /// Returns a file with none of its rows deleted.
+    pub fn view(&self, file: &Arc<FileRecord>) -> VisibleFile {
         VisibleFile {
             summary: file.summary.clone(),
             bytes: self.store.files().reader(file),
@@ -371,10 +383,18 @@ impl FileBuilder {
         Ok(record)
     }
 
-    fn publish(mut self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+    fn publish(self, summary: FileSummary, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+        let statement = self.statement.clone();
+        let storage = self.storage;
+        let record = self.finish_copy(Arc::new(summary), base)?;
+        statement.writes.lock().entry(storage).or_default().added.push(record.clone());
+        Ok(record)
+    }
+
+    /// Completes the file without adding it to any table. Unless it is added later, it goes when the transaction ends.
+    pub fn finish_copy(mut self, summary: Arc<FileSummary>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
         let id = self.id;
         summary.place(self.statement.store.pages());
-        let summary = Arc::new(summary);
         let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
@@ -386,9 +406,7 @@ impl FileBuilder {
             draft.publish(id)?;
             record
         };
-        let record = Arc::new(record);
-        self.statement.writes.lock().entry(self.storage).or_default().added.push(record.clone());
-        Ok(record)
+        Ok(Arc::new(record))
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

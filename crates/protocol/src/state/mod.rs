@@ -6,9 +6,11 @@
 //! Invariant: a segment's primary holds every commit of the segment's chain, and each commit was flushed by the two
 //! processes that were the segment's members when it was applied.
 
+mod archiving;
 pub(crate) mod layout_changes;
 #[cfg(test)]
 mod rack_tests;
+mod restoring;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -19,7 +21,11 @@ use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, Slot, SqlError, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
+pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use self::layout_changes::LayoutChange;
+pub use self::restoring::{
+    FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice,
+};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -72,6 +78,8 @@ pub enum Command {
     /// Lets the forms of this version be written.
     RaiseVersion(FormatVersion),
     ChangeLayout(LayoutChange),
+    Archive(ArchiveChange),
+    Restore(RestoreChange),
 }
 
 /// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
@@ -124,6 +132,9 @@ pub struct ClusterState {
     pub(crate) sweep: u64,
     pub(crate) version: FormatVersion,
     pub(crate) draining: Option<HostId>,
+    pub(crate) archive: Option<ArchiveState>,
+    pub(crate) restore: Option<Arc<Restore>>,
+    pub(crate) finished_restore: Option<Arc<FinishedRestore>>,
 }
 
 impl ClusterState {
@@ -250,7 +261,11 @@ impl ClusterState {
             let dropped = self.dropped.iter().map(|(_, storage)| *storage);
             LiveStorages {
                 sweep: self.sweep,
-                storages: storages_of(&self.catalog).into_iter().chain(dropped).collect(),
+                storages: storages_of(&self.catalog)
+                    .into_iter()
+                    .chain(dropped)
+                    .chain(self.staged_ids().map(StorageId))
+                    .collect(),
             }
         });
         Heartbeat {
@@ -317,6 +332,8 @@ impl ClusterState {
             Command::DropCopy { segment, epoch, place } => self.drop_copy(segment, epoch, place)?,
             Command::Tidy { horizon, settled, ref except } => self.tidy(horizon, settled, except),
             Command::ChangeLayout(ref change) => self.change_layout(change).map_err(Rejection::Failed)?,
+            Command::Archive(ref change) => self.change_archive(change),
+            Command::Restore(ref change) => self.change_restore(change)?,
             Command::BeginTerm { term: begun, nonce } => {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
@@ -340,6 +357,7 @@ impl ClusterState {
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
         let (catalog, dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+        let catalog = self.take_restore_step(record).map_err(Rejection::Failed)?.unwrap_or(catalog);
 
         let commit = self.commit.next();
         self.commit = commit;
@@ -372,7 +390,7 @@ impl ClusterState {
                 known.extend(change.partitions.iter().map(|partition| partition.storage));
             }
         }
-        if !record.storages.iter().all(|storage| known.contains(storage)) {
+        if !record.storages.iter().all(|storage| known.contains(storage) || self.staged_ids().contains(&storage.0)) {
             return Err(changed_meanwhile());
         }
         let catalog = match self.version < FormatVersion::V3 {
@@ -446,7 +464,7 @@ impl ClusterState {
     }
 
     fn tidy(&mut self, horizon: CommitNumber, settled: CommitNumber, except: &RoaringBitmap) {
-        self.horizon = self.horizon.max(horizon.min(self.commit));
+        self.horizon = self.horizon.max(self.held_horizon(horizon.min(self.commit)));
         while self.dropped.front().is_some_and(|(commit, _)| *commit <= self.horizon) {
             self.dropped.pop_front();
             self.sweep += 1;
