@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use testbed::{Cluster, Role, Status};
 
-use crate::LEDGERLINE;
 use crate::restart::assert_mirrors_equal_primaries;
 use crate::workload::Workload;
+use crate::{LEDGERLINE, releases};
 
 /// Each as in "rack r0".
 async fn fatal_losses(cluster: &Cluster) -> Vec<String> {
@@ -104,4 +104,20 @@ async fn the_leaders_host_is_retired_under_writers() {
     after.on_host(&after.one(Role::Coordinator).host).kill();
     workload.await_progress().await;
     workload.finish(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_cluster_of_release_0_2_takes_racks_once_its_version_is_raised() {
+    let cluster = releases::start("0.2").await;
+    let refusal = cluster.try_up(&["--racks=3"]).await.unwrap_err();
+    assert!(refusal.contains("raise-version"), "{refusal}");
+    let file = std::fs::read_to_string(cluster.dir().join("cluster.toml")).unwrap();
+    assert!(!file.contains("rack ="), "the last release could not read this file");
+
+    cluster.ledgerline(&["raise-version"]).await.unwrap();
+    cluster.try_up(&["--racks=3"]).await.unwrap();
+    let status = cluster.await_health().await;
+    assert_nothing_shares_a_rack(&status);
+    status.in_rack("r0").kill();
+    releases::check_contents(&cluster.connect().await, "0.2").await;
 }
