@@ -34,7 +34,7 @@ impl RowType<'_> {
 
     pub fn is_visible(self, snapshot: &Snapshot) -> bool {
         let is_built_in = model::oids::TYPES.iter().any(|known| known.name == self.relation.name().name);
-        !is_built_in && snapshot.is_visible(self.relation)
+        !is_built_in && snapshot.is_row_type_visible(self.relation)
     }
 }
 

@@ -59,6 +59,14 @@ impl Snapshot {
         Some(schema == self.asker.temp_schema || self.privileges(id).contains(Privileges::USAGE))
     }
 
+    /// The first schema on the search path that has a relation or an index of this name.
+    fn first_schema_with(&self, name: &str) -> Option<&str> {
+        self.search_path(true).find(|schema| {
+            let name = QualifiedName { schema: (*schema).to_owned(), name: name.to_owned() };
+            self.relation_named(&name).is_some() || self.catalog.table_of_index(&name).is_some()
+        })
+    }
+
     fn on_search_path(&self, name: &str) -> Option<&Relation> {
         let within = |schema: &str| QualifiedName { schema: schema.to_owned(), name: name.to_owned() };
         self.search_path(true).find_map(|schema| self.relation_named(&within(schema)))
@@ -66,16 +74,17 @@ impl Snapshot {
 
     /// Whether its name alone finds it.
     pub(crate) fn is_visible(&self, relation: &Relation) -> bool {
+        self.first_schema_with(&relation.name().name) == Some(&relation.name().schema)
+    }
+
+    /// The same for its row type, which no index can hide.
+    pub(crate) fn is_row_type_visible(&self, relation: &Relation) -> bool {
         self.on_search_path(&relation.name().name).is_some_and(|found| found.id() == relation.id())
     }
 
     /// It is hidden by what has its own name, and not by what has its table's.
-    fn is_index_visible(&self, table: &Relation, name: &str) -> bool {
-        let has_name = |schema: &&str| {
-            let name = QualifiedName { schema: (*schema).to_owned(), name: name.to_owned() };
-            self.relation_named(&name).is_some() || self.catalog.table_of_index(&name).is_some()
-        };
-        self.search_path(true).find(has_name).is_some_and(|schema| schema == table.name().schema)
+    pub(crate) fn is_index_visible(&self, table: &Relation, name: &str) -> bool {
+        self.first_schema_with(name) == Some(&table.name().schema)
     }
 
     pub(crate) fn find_relation(&self, parts: &[String]) -> Result<Option<&Relation>> {
@@ -95,13 +104,9 @@ impl Snapshot {
     }
 
     fn find_index(&self, parts: &[String]) -> Option<ObjectId> {
-        let (name, qualifiers) = parts.split_last()?;
-        let within = |schema: &str| {
-            let table =
-                self.catalog.table_of_index(&QualifiedName { schema: schema.to_owned(), name: name.clone() })?;
-            Some(table.indexes.iter().find(|index| index.name == *name)?.id)
-        };
-        qualifiers.last().map_or_else(|| self.search_path(true).find_map(within), |schema| within(schema))
+        let [.., schema, name] = parts else { return None };
+        let table = self.catalog.table_of_index(&QualifiedName { schema: schema.clone(), name: name.clone() })?;
+        Some(table.indexes.iter().find(|index| index.name == *name)?.id)
     }
 
     fn find_row_type(&self, text: &str) -> Option<RowType<'_>> {
@@ -168,8 +173,14 @@ impl Snapshot {
     pub(crate) fn resolve(&self, registry: Registry, text: &str) -> Result<ObjectId> {
         let (name, found) = match registry {
             Registry::Class => {
-                let parts = split(text)?;
-                (parts.join("."), self.find_relation(&parts)?.map(Relation::id).or_else(|| self.find_index(&parts)))
+                let mut parts = split(text)?;
+                let name = parts.join(".");
+                if let [own_name] = &parts[..]
+                    && let Some(schema) = self.first_schema_with(own_name)
+                {
+                    parts.insert(0, schema.to_owned());
+                }
+                (name, self.find_relation(&parts)?.map(Relation::id).or_else(|| self.find_index(&parts)))
             }
             Registry::Namespace => simple(text).map(|name| (name.clone(), self.schema_id(&name)))?,
             Registry::Role => {

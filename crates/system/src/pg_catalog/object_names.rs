@@ -39,8 +39,10 @@ pub const MODULE: Module<Snapshot> = Module {
             Ok(schema.is_some_and(|schema| snapshot.is_others_temp_schema(schema)).into_value())
         }),
         function("pg_table_is_visible", &[Oid], Bool, |snapshot, args| {
-            let relation = snapshot.relation(args.object(0)).or_else(|| Some(snapshot.index(args.object(0))?.0));
-            Ok(relation.map(|relation| snapshot.is_visible(relation)).into_value())
+            if let Some((table, index)) = snapshot.index(args.object(0)) {
+                return Ok(snapshot.is_index_visible(table, &index.name).into_value());
+            }
+            Ok(snapshot.relation(args.object(0)).map(|relation| snapshot.is_visible(relation)).into_value())
         }),
         function("pg_type_is_visible", &[Oid], Bool, |snapshot, args| {
             let oid = args.object(0).0;
