@@ -51,6 +51,7 @@ pub(crate) fn too_many_dimensions() -> SqlError {
 
 pub(crate) fn other_lower_bound() -> SqlError {
     SqlError::unsupported("an array whose subscripts do not start at 1")
+        .hint("A slice, as in indkey[:], has the same elements and starts at 1.")
 }
 
 /// Adds an element, rounding it to its type and checking its range.

@@ -67,11 +67,17 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
             let array = array_type(element)?;
             coerce(coerce(arg, array, Coercion::Explicit)?, array, Coercion::Implicit)
         }
-        ANY_ARRAY if arg.ty().element() != Some(element) => coerce(arg, array_type(element)?, Coercion::Implicit),
+        ANY_ARRAY if arg.ty().element() != Some(element) => with_elements(arg, element),
         ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),
         _ => Ok(arg),
     };
     args.into_iter().enumerate().map(convert).collect()
+}
+
+/// Converts an array's elements, and leaves its subscripts as they are.
+fn with_elements(array: Expr, element: Type) -> Result<Expr> {
+    let coercion = if array.ty().lower_bound() == 0 { Coercion::Explicit } else { Coercion::Implicit };
+    coerce(array, array_type(element)?, coercion)
 }
 
 /// `value op ANY (array)`.
@@ -80,9 +86,7 @@ pub fn compare_any(op: CompareOp, value: Expr, array: Expr) -> Result<Expr> {
     let element = array.ty().element().unwrap_or(Type::Unknown);
     let shared = comparison_type(ty, element).ok_or_else(|| no_such_operator(op.symbol(), &[ty, element]))?;
     let shared = if shared == Type::Unknown { Type::Text } else { shared };
-    // An explicit cast leaves subscripts that start at 0 as they are.
-    let coercion = if array.ty().lower_bound() == 0 { Coercion::Explicit } else { Coercion::Implicit };
-    let args = vec![coerce(value, shared, Coercion::Implicit)?, coerce(array, array_type(shared)?, coercion)?];
+    let args = vec![coerce(value, shared, Coercion::Implicit)?, with_elements(array, shared)?];
     call(&format!("{}any", op.symbol()), args)
 }
 

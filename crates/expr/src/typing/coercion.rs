@@ -49,6 +49,10 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
         Type::Array(element) if coercion == Coercion::Explicit && from.lower_bound() == 0 => {
             Type::ZeroBasedArray(element)
         }
+        // A vector's subscripts start at 0, which a plain array cannot hold. The second cast refuses all but an empty one.
+        Type::Array(element) if matches!(from, Type::Int2Vector | Type::OidVector) => {
+            return coerce(coerce(expr, Type::ZeroBasedArray(element), coercion)?, to, coercion);
+        }
         other => other,
     };
     if from == to {
