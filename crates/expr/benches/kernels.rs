@@ -20,9 +20,9 @@ fn kernels(criterion: &mut Criterion) {
         move || Expr::Column(Column { id, ty })
     };
     let mut numbers = |ty: Type, limit: i128, null_share: f64| {
-        let draw =
+        let random_value =
             |_| if random.random_bool(null_share) { Value::Null } else { Value::Int(random.random_range(1..limit)) };
-        column(ty, Value::to_array(ty.layout(), &(0..BATCH_ROWS).map(draw).collect::<Vec<_>>()))
+        column(ty, Value::to_array(ty.layout(), &(0..BATCH_ROWS).map(random_value).collect::<Vec<_>>()))
     };
     let money = Type::Decimal { precision: 12, scale: 2 };
     let (int, bigint) = (numbers(Type::Int4, 1000, 0.0), numbers(Type::Int8, 1 << 31, 0.0));

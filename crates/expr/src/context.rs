@@ -36,7 +36,7 @@ pub trait Sequences: Send + Sync {
     /// Waits for the answer.
     fn ask(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>>;
 
-    /// Sequences that move nothing, and give what these will next, if nobody else draws and none comes to its end.
+    /// Sequences that move nothing, and give what these will next, if nobody else uses them and none comes to its end.
     fn forecast(&self) -> Arc<dyn Sequences>;
 }
 

@@ -105,7 +105,7 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
 
-    /// Whether two of its calls may move one sequence, so that it shows if another row draws between them.
+    /// Whether two of its calls may move one sequence, so that it shows if another row moves it between them.
     pub fn moves_a_sequence_twice(&self) -> bool {
         let mut sequences = Vec::new();
         self.visit(&mut |node| match node {
@@ -123,7 +123,7 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name)))
     }
 
-    /// Whether it calls `setval`. To repeat that would give out again the values that others have drawn meanwhile.
+    /// Whether it calls `setval`. To repeat that would give out again the values that others have taken meanwhile.
     pub fn sets_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if &**name == "(setval)"))
     }

@@ -207,12 +207,14 @@ fn a_period_is_the_same_whether_it_is_worked_out_looked_up_or_tested_as_a_range(
         };
         let period = period.unwrap();
         // Around a new year, in batches that move on through time.
-        let mut draw = |first_day: i128| match (random.random_range(0..10), first_day + random.random_range(0..20)) {
-            (0, _) => Value::Null,
-            (_, day) if ty == Type::Date => Value::Int(day),
-            (_, day) => Value::Int(day * 24 * HOUR + random.random_range(-1..=1)),
-        };
-        let batches = [20_070, 20_080, 20_120].map(|first_day| (0..150).map(|_| draw(first_day)).collect::<Vec<_>>());
+        let mut random_value =
+            |first_day: i128| match (random.random_range(0..10), first_day + random.random_range(0..20)) {
+                (0, _) => Value::Null,
+                (_, day) if ty == Type::Date => Value::Int(day),
+                (_, day) => Value::Int(day * 24 * HOUR + random.random_range(-1..=1)),
+            };
+        let batches =
+            [20_070, 20_080, 20_120].map(|first_day| (0..150).map(|_| random_value(first_day)).collect::<Vec<_>>());
         let Ok(mut constant) =
             one_row(&period, &[Value::Int(batches[1].iter().find_map(Value::as_int).unwrap())], &context)
         else {

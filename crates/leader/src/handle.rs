@@ -242,7 +242,7 @@ impl LeaderHandle {
         self.ask(|link| Cluster { link: link.id, table: table.clone(), session, timeout }).await.map(drop)
     }
 
-    /// Returns the values that were drawn, if any, and the sequence's position afterwards.
+    /// Returns the values that were taken, if any, and the sequence's position afterwards.
     pub async fn use_sequence(
         &self,
         sequence: SequenceRef,

@@ -291,7 +291,7 @@ requests! {
     /// Asks whether a commit whose answer was lost may be acknowledged after all.
     "leader.resolve": Resolve { txn: TxnId } -> TxnStatus = |server, _| { server.leader.resolve(txn).await }
 
-    /// Drawing values twice only skips some. Setting the count must not be repeated, since others may have drawn meanwhile.
+    /// Taking values twice only skips some. Setting the count must not be repeated, since others may have taken some meanwhile.
     "leader.count": Count {
         sequence: SequenceRef,
         operation: CounterOperation,

@@ -59,12 +59,12 @@ pub fn hash_values(keys: &[(Value, Type)]) -> Result<u64> {
 /// all between each two powers of two. Its home is its last jump, which is found by going back from the top.
 pub fn segment_of(hash: u64, segments: u16) -> SegmentId {
     let mut octaves = octaves(hash, segments);
-    let mut draws = hash;
+    let mut bits = hash;
     while octaves != 0 {
         let (floor, mut jump) = last_jump(hash, octaves);
         while jump >= segments.into() {
-            draws = xxh3_64_with_seed(&draws.to_le_bytes(), 0);
-            jump = draws as u32 & (2 * floor - 1);
+            bits = xxh3_64_with_seed(&bits.to_le_bytes(), 0);
+            jump = bits as u32 & (2 * floor - 1);
         }
         if jump >= floor {
             return SegmentId(jump as u16);

@@ -28,7 +28,7 @@ macro_rules! id {
 }
 
 id! {
-    /// Drawn at random when a cluster is made. Folders and connections carry it, so two clusters never mix.
+    /// Chosen at random when a cluster is made. Folders and connections carry it, so two clusters never mix.
     ClusterId(u64)
 }
 id! {
@@ -88,7 +88,7 @@ id! {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct TxnId {
     pub term: Term,
-    /// The low bits count, and the high ones are a nonce that the term's leader drew at random.
+    /// The low bits count, and the high ones are a nonce that the term's leader chose at random.
     pub sequence: u64,
 }
 

@@ -369,14 +369,14 @@ mod tests {
         let random = &mut StdRng::seed_from_u64(0);
         let mut answered = 0;
         for _ in 0..200_000 {
-            let mut draw = || {
+            let mut random_value = || {
                 let mantissa = match random.random_bool(0.2) {
                     true => pow10(random.random_range(0..19_u32)) as i64 + random.random_range(-1..=1),
                     false => random.random::<i64>() >> random.random_range(0..64),
                 };
                 (mantissa, random.random_range(0..=38_u8) >> random.random_range(0..4))
             };
-            let [a, b] = [draw(), draw()];
+            let [a, b] = [random_value(), random_value()];
             if let Some(quotient) = divide_narrow(a, b) {
                 let [a, b] = [a, b].map(|(mantissa, scale)| Numeric::new(mantissa.into(), scale));
                 assert_eq!(divide(&a, &b), Ok(quotient), "{a:?} / {b:?}");
