@@ -25,6 +25,14 @@ impl<'a> Piece<'a> {
         Batch::new(vec![Arc::new(line), Arc::new(bytes), Arc::new(file)], 1)
     }
 
+    /// Adds [`plan::logical::CopyIn::line`] to the rows that were parsed from it.
+    pub fn with_lines(self, rows: &Batch) -> Batch {
+        let lines = Int64Array::from_iter_values(self.first_line..self.first_line + rows.rows() as i64);
+        let mut columns = rows.columns().to_vec();
+        columns.push(Arc::new(lines));
+        Batch::new(columns, rows.rows())
+    }
+
     pub fn unpack(batch: &'a Batch, row: usize) -> Self {
         let files = batch.column(2);
         let file = || match TextDictionary::of(files) {

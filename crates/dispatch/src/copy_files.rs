@@ -20,7 +20,6 @@ use tokio::time::Instant;
 use crate::dispatcher::Dispatcher;
 use crate::query::{Dispatch, MAX_PAUSE, RETRY_FOR};
 use crate::read_view::ReadView;
-use crate::status::QueryRecord;
 
 /// The first thing that the query reads from files or from its client. A COPY FROM has only one.
 pub(crate) fn load_of(query: &Query) -> Option<&CopyIn> {
@@ -92,11 +91,8 @@ impl Dispatch {
 
     /// One round of a load, which reads `files` if it reads any. Each round after the first is a query of its own.
     pub fn round(&self, is_first: bool, files: Vec<LoadFile>) -> Dispatch {
-        let mut round = self.clone();
+        let mut round = if is_first { self.clone() } else { self.as_new_query() };
         fill_in(&mut round.query.root, &files);
-        if !is_first {
-            round.record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
-        }
         round
     }
 

@@ -16,14 +16,17 @@
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
 //! | `read_view` | says what one statement sees |
-//! | `sequences` | answers the sites of a query when they use a sequence |
+//! | `sequences`, `copy_values` | answer the sites of a query when they use a sequence |
+//! | `on_demand` | keeps the effects and errors of rows that nobody reads from happening |
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
 mod attempt;
 mod copy_files;
+mod copy_values;
 mod dispatcher;
 mod format;
 mod limits;
+mod on_demand;
 mod outlet;
 mod preemption;
 mod probes;
@@ -40,7 +43,9 @@ mod statistics;
 mod status;
 
 pub use attempt::Finished;
+pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
+pub use on_demand::has_effect;
 pub use outlet::Resumption;
 pub use preemption::{Task, preemptible};
 pub use query::{Dispatch, fields};

@@ -12,7 +12,7 @@
 //! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
 //!
 //! A retry with the same plan leaves out the work that its [`Checkpoints`] have kept. All other stages start again.
-//! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones drew before any others.
+//! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones took before any others.
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
@@ -110,6 +110,12 @@ pub fn fields(query: &Query) -> Fields {
 }
 
 impl Dispatch {
+    /// A copy that can be run too, since it has a record of its own.
+    pub(crate) fn as_new_query(&self) -> Dispatch {
+        let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        Dispatch { record, ..self.clone() }
+    }
+
     /// Starts the query in the background.
     pub fn stream(self) -> Result<Rows> {
         Rows::running(fields(&self.query), &self.memory.clone(), |outlet| async move {

@@ -5,10 +5,12 @@
 
 use std::collections::VecDeque;
 
+use futures::future::BoxFuture;
 use memory::{Account, OVERSIZE_BYTES, Reservation, SpillFile, SpillReader, SpillWriter};
 use model::{Batch, ColumnNumber, ObjectId, Result, Type, Value};
 use tokio::sync::mpsc;
 
+use crate::on_demand::{Next, OnDemand, may_be_of_row};
 use crate::outlet::Outlet;
 use crate::preemption::Task;
 
@@ -132,8 +134,17 @@ pub struct Rows {
 }
 
 enum RowsState {
-    Finished(Spool),
-    Running { pieces: mpsc::Receiver<Piece>, query: Task<Result<()>>, _memory: Reservation },
+    /// The rows, and then the outcome.
+    Finished(Spool, Result<()>),
+    OnDemand {
+        query: Box<OnDemand>,
+        part: Option<Box<Rows>>,
+    },
+    Running {
+        pieces: mpsc::Receiver<Piece>,
+        query: Task<Result<()>>,
+        _memory: Reservation,
+    },
     Ended(Result<()>),
 }
 
@@ -144,7 +155,39 @@ impl Rows {
 
     pub fn finished(fields: Fields, spool: Spool) -> Self {
         let account = spool.account.clone();
-        Self::new(fields, RowsState::Finished(spool), Some(account))
+        Self::new(fields, RowsState::Finished(spool, Ok(())), Some(account))
+    }
+
+    pub(crate) fn on_demand(fields: Fields, query: OnDemand, account: Account) -> Self {
+        Self::new(fields, RowsState::OnDemand { query: Box::new(query), part: None }, Some(account))
+    }
+
+    /// Whether reading a row may have an effect.
+    pub fn has_effect(&self) -> bool {
+        matches!(&self.source, RowsState::OnDemand { query, .. } if query.has_effect())
+    }
+
+    /// Runs the query to its end, so that it holds nothing on the segments. The effects of a row, or its error, still
+    /// wait until that row is read.
+    pub async fn materialize(&mut self, account: &Account) -> Result<()> {
+        match &mut self.source {
+            RowsState::OnDemand { query, .. } if query.has_effect() => query.input()?.spool_rest(account).await,
+            _ => self.spool_rest(account).await,
+        }
+    }
+
+    async fn spool_rest(&mut self, account: &Account) -> Result<()> {
+        let mut spool = Spool::new(account.clone());
+        let outcome = loop {
+            match self.next(usize::MAX).await {
+                Ok(Some(batch)) => spool.push(batch)?,
+                Ok(None) => break Ok(()),
+                Err(error) if may_be_of_row(&error) => break Err(error),
+                Err(error) => return Err(error),
+            }
+        };
+        *self = Self::new(self.fields.clone(), RowsState::Finished(spool, outcome), Some(account.clone()));
+        Ok(())
     }
 
     pub(crate) fn running<F>(fields: Fields, account: &Account, query: impl FnOnce(Outlet) -> F) -> Result<Self>
@@ -175,11 +218,24 @@ impl Rows {
 
     /// Like [`Rows::next`], but returns at most about `bytes` of rows.
     pub async fn next_slice(&mut self, limit: usize, bytes: usize) -> Result<Option<Batch>> {
+        self.fill(limit).await?;
+        let Some(batch) = self.batch.take() else { return Ok(None) };
+        let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
+        self.batch = Some(batch.slice(rows, batch.rows() - rows));
+        Ok(Some(batch.slice(0, rows)))
+    }
+
+    /// Returns once a row can be read, or the result has ended.
+    pub(crate) async fn wait_for_row(&mut self) -> Result<()> {
+        self.fill(1).await
+    }
+
+    /// Leaves some rows in `batch`, or `None` at the end. The reader is about to take `limit` rows.
+    async fn fill(&mut self, limit: usize) -> Result<()> {
         loop {
-            if let Some(batch) = self.batch.take().filter(|batch| batch.rows() > 0) {
-                let rows = (bytes / (batch.flat_bytes() / batch.rows() + 1)).clamp(1, batch.rows()).min(limit);
-                self.batch = Some(batch.slice(rows, batch.rows() - rows));
-                return Ok(Some(batch.slice(0, rows)));
+            self.batch.take_if(|batch| batch.rows() == 0);
+            if self.batch.is_some() {
+                return Ok(());
             }
             self.held = None;
             if let (Some(file), Some(account)) = (&mut self.file, &self.account)
@@ -192,20 +248,48 @@ impl Rows {
                 continue;
             }
             self.file = None;
-            match self.next_piece().await? {
+            match self.next_piece(limit).await? {
                 Some(Piece::Memory(batch, held)) => {
                     self.batch = Some(batch);
                     self.held = Some(held);
                 }
                 Some(Piece::Disk(file)) => self.file = Some(file.reader()),
-                None => return Ok(None),
+                None => return Ok(()),
             }
         }
     }
 
-    async fn next_piece(&mut self) -> Result<Option<Piece>> {
+    /// It is boxed because the parts of such a result are results too.
+    fn next_piece_on_demand(&mut self, limit: usize) -> BoxFuture<'_, Result<Option<Piece>>> {
+        Box::pin(async move {
+            while let RowsState::OnDemand { query, part } = &mut self.source {
+                if let Some(part) = part
+                    && let Some(piece) = part.next_piece(limit).await?
+                {
+                    return Ok(Some(piece));
+                }
+                match query.next(limit).await {
+                    Ok(Next::Part(rows)) => *part = Some(Box::new(rows)),
+                    Ok(Next::Rest(rows)) => {
+                        *self = rows;
+                        return Ok(self
+                            .batch
+                            .take()
+                            .zip(self.held.take())
+                            .map(|(rows, held)| Piece::Memory(rows, held)));
+                    }
+                    outcome => self.source = RowsState::Ended(outcome.map(drop)),
+                }
+            }
+            self.next_piece(limit).await
+        })
+    }
+
+    async fn next_piece(&mut self, limit: usize) -> Result<Option<Piece>> {
         match &mut self.source {
-            RowsState::Finished(spool) => Ok(spool.pop()),
+            RowsState::Finished(spool, outcome) if spool.is_empty() => outcome.clone().map(|()| None),
+            RowsState::Finished(spool, _) => Ok(spool.pop()),
+            RowsState::OnDemand { .. } => self.next_piece_on_demand(limit).await,
             RowsState::Ended(outcome) => outcome.clone().map(|()| None),
             RowsState::Running { pieces, query, .. } => {
                 if let Some(piece) = pieces.recv().await {

@@ -1,9 +1,9 @@
 //! Answers the sites of a running query when they use a sequence, on behalf of the query's session.
 //!
-//! A query that is run again draws no value twice over: each attempt is first given those of the attempts before it.
-//! Nor does it see what those have drawn, when it asks where a sequence stands.
+//! A query that is run again takes no value twice over: each attempt is first given those of the attempts before it.
+//! Nor does it see what those have taken, when it asks where a sequence stands.
 //!
-//! Invariant: of the attempts that were given a value, only the last can show or store it. A query that draws is never
+//! Invariant: of the attempts that were given a value, only the last can show or store it. A query that calls `nextval` is never
 //! resumed, keeps no checkpoint, and is not run again once it has had an effect or its client has seen a row.
 
 use std::collections::{HashMap, VecDeque};
@@ -17,9 +17,10 @@ use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
+use crate::copy_values::CopyValues;
 use crate::read_view::ReadView;
 
-/// Other sessions' draws can cut a query's values into any number of runs. A retry skips those beyond so many, over
+/// Other sessions' calls can cut a query's values into any number of runs. A retry skips those beyond so many, over
 /// all its sequences.
 const MAX_KEPT_RUNS: usize = 4096;
 
@@ -37,6 +38,7 @@ pub struct SequenceUser {
     pub is_read_only: bool,
     pub current_values: Arc<Mutex<CurrentValues>>,
     pub own: Arc<OwnSequences>,
+    pub copy_values: Arc<CopyValues>,
 }
 
 /// What a session's transaction has done to sequences by now. A query may be older than that, as a cursor's is, and must
@@ -63,21 +65,21 @@ struct Served {
     traces: Mutex<Traces>,
 }
 
-/// How a query's draws have changed what its session sees of sequences, so that a new attempt can start as the first did.
+/// How a query's calls of `nextval` have changed what its session sees of sequences, so that a new attempt can start as the first did.
 #[derive(Default)]
 struct Traces {
     /// The latest attempt that has started.
     attempt: u32,
-    /// For each sequence that it has drawn from, `currval` before that and after.
+    /// For each sequence that it has advanced, `currval` before that and after.
     current: HashMap<ObjectId, (Option<i64>, i64)>,
-    /// The sequence of `lastval` before its first draw.
+    /// The sequence of `lastval` before its first `nextval`.
     latest: Option<ObjectId>,
-    /// Where sequences stood when the query last read them before any draw of its own.
+    /// Where sequences stood when the query last read them before any `nextval` of its own.
     positions: HashMap<ObjectId, Position>,
 }
 
 impl Traces {
-    /// Leaves alone what another statement has drawn since, as it can beside a cursor.
+    /// Leaves alone what another statement has taken since, as it can beside a cursor.
     fn undo(&mut self, current_values: &mut CurrentValues) {
         self.current.retain(|id, (_, after)| current_values.by_sequence.get(id) == Some(after));
         if current_values.latest.is_some_and(|id| self.current.contains_key(&id)) {
@@ -171,7 +173,7 @@ impl SequenceServer {
                 let served = served.ok_or_else(has_ended)?;
                 // A site that is stopped takes its request with it, but what the leader has given must still be noted.
                 let answer = tokio::spawn(async move {
-                    served.ended.run_until_cancelled(served.answer(query.attempt, sequence, operation)).await
+                    served.ended.run_until_cancelled(served.answer(query, sequence, operation)).await
                 });
                 answer.await.ok().flatten().ok_or_else(has_ended)?
             }
@@ -209,10 +211,13 @@ fn not_yet_defined(what: &str) -> SqlError {
 }
 
 impl Served {
-    async fn answer(&self, attempt: u32, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
+    async fn answer(&self, query: QueryId, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
         let value = match operation {
+            SequenceOperation::Nth { first, count, is_for_identity } => {
+                return self.nth(query, self.for_nextval(id, is_for_identity)?, first, first + count).await;
+            }
             SequenceOperation::Next { count, is_for_identity } => {
-                return self.next(attempt, id, count, is_for_identity).await;
+                return self.next(query.attempt, self.for_nextval(id, is_for_identity)?, count).await;
             }
             SequenceOperation::Set(position) => self.set(id, position).await?,
             SequenceOperation::Current => self.current(id)?,
@@ -227,19 +232,42 @@ impl Served {
         Ok(vec![Run::of(value)])
     }
 
-    async fn next(&self, attempt: u32, id: ObjectId, count: u64, is_for_identity: bool) -> Result<Vec<Run>> {
+    fn for_nextval(&self, id: ObjectId, is_for_identity: bool) -> Result<&Arc<Sequence>> {
         let sequence = self.sequence(id, (!is_for_identity).then_some(Privileges::USAGE | Privileges::UPDATE))?;
         self.check_writable(sequence, "nextval()")?;
+        Ok(sequence)
+    }
+
+    async fn nth(&self, query: QueryId, sequence: &Arc<Sequence>, first: u64, end: u64) -> Result<Vec<Run>> {
+        let values = &self.user.copy_values;
+        let _turn = self.user.own.turn.lock().await;
+        let lacking = end.saturating_sub(values.count(sequence.id));
+        if lacking > 0 {
+            values.extend(sequence.id, &self.advance(query.attempt, sequence, lacking).await?);
+        }
+        if let Some(last) = values.last(sequence.id) {
+            self.note_allocated(query.attempt, sequence.id, last);
+        }
+        values.of_calls(query.number(), sequence.id, first, end).ok_or_else(has_ended)
+    }
+
+    async fn advance(&self, attempt: u32, sequence: &Arc<Sequence>, count: u64) -> Result<Vec<Run>> {
+        let counted = self.count(sequence, CounterOperation::Advance(count)).await;
+        counted.map(|(runs, _)| runs).map_err(|mut error| {
+            if let Some(last) = Sequence::take_last_allocated(&mut error) {
+                self.note_allocated(attempt, sequence.id, last);
+            }
+            error
+        })
+    }
+
+    async fn next(&self, attempt: u32, sequence: &Arc<Sequence>, count: u64) -> Result<Vec<Run>> {
+        let id = sequence.id;
         let _turn = self.user.own.turn.lock().await;
         let mut runs = self.allocations.lock().take_spare(attempt, id, count).ok_or_else(has_ended)?;
         let lacking = count - runs.iter().map(|run| run.count).sum::<u64>();
         if lacking > 0 {
-            let (new, _) = self.count(sequence, CounterOperation::Advance(lacking)).await.map_err(|mut error| {
-                if let Some(last) = Sequence::take_last_allocated(&mut error) {
-                    self.note_allocated(attempt, id, last);
-                }
-                error
-            })?;
+            let new = self.advance(attempt, sequence, lacking).await?;
             self.allocations.lock().note_given(id, &new);
             runs.extend(new);
         }
@@ -286,7 +314,7 @@ impl Served {
         value.ok_or_else(|| not_yet_defined(&format!("currval of sequence \"{}\"", sequence.name.name)))
     }
 
-    /// The counter has moved for the values that earlier attempts drew, and that this one has yet to be given.
+    /// The counter has moved for the values that earlier attempts took, and that this one has yet to be given.
     async fn position_for_attempt(&self, id: ObjectId) -> Result<Position> {
         let has_allocated = self.allocations.lock().sequences.contains_key(&id);
         let position = self.position(id).await?;

@@ -287,8 +287,8 @@ impl Conversation {
         if let Progress::InCursor(tag) = portal.progress {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
+        let outcome = self.session.run_portal(portal, limit.is_some(), &mut self.wire).await?;
         let limit = limit.unwrap_or(u64::MAX);
-        let outcome = self.session.run_portal(portal, &mut self.wire).await?;
         self.send_notices().await?;
         let out = &mut self.wire.outgoing;
         let tag = match outcome {

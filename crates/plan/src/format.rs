@@ -99,6 +99,7 @@ model::formats! {
         6 => rejects: Option<RejectPolicy>,
         #[skippable(V3)] 7 => partitions: Option<Box<LoadedPartitions>>,
         #[skippable(V3)] 8 => hides_values: bool,
+        #[since(V4)] 12 => line: Option<Column>,
     }
 
     struct LoadedPartitions { 0 => partitioning: Partitioning, 1 => key: Vec<usize> }

@@ -196,6 +196,14 @@ pub struct CopyIn {
     pub partitions: Option<Box<LoadedPartitions>>,
     /// Whether the files are read by another role's right, so that no error may quote them.
     pub hides_values: bool,
+    /// One more output, which rises along a client's stream: the first line of the row's piece, plus its position there.
+    pub line: Option<Column>,
+}
+
+impl CopyIn {
+    pub fn outputs(&self) -> Vec<Column> {
+        self.columns.iter().map(|(column, _)| *column).chain(self.line).collect()
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -342,7 +350,7 @@ impl Logical {
         match self {
             Scan(scan) => firsts(&scan.columns),
             SystemScan(scan) => firsts(&scan.columns),
-            CopyIn(copy) => firsts(&copy.columns),
+            CopyIn(copy) => copy.outputs(),
             CteScan { columns, .. } => firsts(columns),
             Project { exprs, .. } => firsts(exprs),
             Values { columns, .. } | UnionAll { columns, .. } | Recursive { columns, .. } => columns.clone(),

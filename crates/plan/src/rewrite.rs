@@ -156,7 +156,7 @@ impl Logical {
                 values.iter_mut().chain(ids).collect()
             }
             SystemScan(scan) => firsts(&mut scan.columns).collect(),
-            CopyIn(copy) => firsts(&mut copy.columns).collect(),
+            CopyIn(copy) => firsts(&mut copy.columns).chain(&mut copy.line).collect(),
             Series { series, .. } => firsts(&mut series.elements).chain([&mut series.column]).collect(),
             Project { exprs, .. } => firsts(exprs).collect(),
             Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![mark],

@@ -16,7 +16,7 @@ pub fn offered(operator: &Operator, inputs: &[&[Column]]) -> Vec<Column> {
         Operator::Scan(scan) => firsts(&scan.columns),
         Operator::SystemScan { scan, .. } => firsts(&scan.columns),
         Operator::ClientData | Operator::SplitFiles { .. } => Vec::new(),
-        Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } => firsts(&copy.columns),
+        Operator::ParseCopy(copy) | Operator::ReadParquet { copy, .. } => copy.outputs(),
         Operator::CteScan { columns, .. } => firsts(columns),
         Operator::Values { columns, .. } | Operator::UnionAll { columns } | Operator::Recursive { columns, .. } => {
             columns.clone()

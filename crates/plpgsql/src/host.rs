@@ -11,12 +11,15 @@ use crate::evaluator::Evaluator;
 use crate::runtime::Runtime;
 use crate::settings::Settings;
 
+/// Stands for the most rows that a loop or a cursor reads. It may be all of them, but the reader may stop at any.
+pub const ON_DEMAND: u64 = u64::MAX - 1;
+
 /// What a SQL statement has given.
 #[derive(Default)]
 pub struct Reply {
     /// They have all been computed, so the query holds nothing on the segments.
     pub rows: Option<Rows>,
-    /// The rows that it returned or wrote.
+    /// The rows that it returned or wrote. Those that are read [`ON_DEMAND`] are not counted.
     pub count: u64,
     /// Whether the rows are a RETURNING list, or those of a query with a write in its WITH.
     pub is_of_write: bool,
@@ -47,6 +50,10 @@ pub trait Host: Send {
         parameters: &'a [(Value, Type)],
         most_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>>;
+    /// Puts in force the settings that reading a row has changed.
+    fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
     fn begin_subtransaction(&mut self) -> Result<()>;
     fn end_subtransaction(&mut self, commits: bool);
     /// How many FOR loops over the rows of a write are running, here or in a caller. None may see its transaction end.

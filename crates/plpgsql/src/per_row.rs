@@ -124,10 +124,17 @@ impl System for Routines {
             }
             (
                 FunctionId::FAILURE,
-                [Value::Text(state), Value::Text(message), Value::Text(detail), Value::Text(hint)],
+                [
+                    Value::Text(state),
+                    Value::Text(message),
+                    Value::Text(detail),
+                    Value::Text(hint),
+                    Value::Text(context),
+                ],
             ) => {
                 let error = SqlError::new(SqlState::parse(state).unwrap_or(SqlState::INTERNAL_ERROR), message);
                 let error = if detail.is_empty() { error } else { error.detail(detail) };
+                let error = if context.is_empty() { error } else { error.context(context) };
                 Err(if hint.is_empty() { error } else { error.hint(hint) })
             }
             _ => self.system.call(function, args),

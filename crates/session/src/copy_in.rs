@@ -174,6 +174,7 @@ impl Load<'_> {
         });
         let outcome = round.task.await;
         let mut finished = outcome.map_err(interconnect::task_failed)??;
+        self.dispatch.sequence_user.copy_values.end_round(round.query.number());
         let partitions = finished.reports.iter().map(|(_, report)| u64::from(report.storages_written));
         self.partitions.fetch_max(partitions.max().unwrap_or(0), Relaxed);
         let rows = finished.take_row_count().await?;

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::catalog::Role;
+use model::catalog::{Role, Roles};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
 
 use crate::identity::Identity;
@@ -195,14 +195,17 @@ pub(crate) struct Overridden {
 
 impl Settings {
     /// What the client gives takes the place of what the role has.
-    pub(crate) fn at_startup(role: &Role, given: &[(String, String)]) -> Result<Self> {
+    pub(crate) fn at_startup(role: &Role, roles: &Roles, given: &[(String, String)]) -> Result<Self> {
         let mut startup: BTreeMap<_, _> = role.settings.iter().cloned().collect();
         for (name, value) in given {
             let name = name.to_lowercase();
             check_allowed(&name, role.is_superuser)?;
             startup.insert(name.clone(), canonical(&name, value)?);
         }
-        Ok(Self { startup, login: Identity::of(role), identity: Identity::of(role), ..Self::default() })
+        // As in PostgreSQL, a role that has gone, or may no longer be taken, keeps nobody from logging in.
+        let own = Identity::of(role);
+        let login = own.with_role(startup.remove("role").as_deref(), roles).unwrap_or(own);
+        Ok(Self { startup, identity: login.clone(), login, ..Self::default() })
     }
 
     pub(crate) fn identity(&self) -> &Identity {
@@ -528,7 +531,8 @@ mod tests {
     #[test]
     fn reset_goes_back_to_the_value_given_at_startup() {
         let role = Role::new(model::RoleId::BOOTSTRAP, "anyone");
-        let mut settings = Settings::at_startup(&role, &[("statement_timeout".into(), "5s".into())]).unwrap();
+        let mut settings =
+            Settings::at_startup(&role, &Roles::default(), &[("statement_timeout".into(), "5s".into())]).unwrap();
         settings.set("statement_timeout", Some("1s"), false).unwrap();
         settings.set("statement_timeout", None, false).unwrap();
         assert_eq!(settings.timeout("statement_timeout"), Some(Duration::from_secs(5)));

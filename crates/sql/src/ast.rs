@@ -128,8 +128,8 @@ pub(crate) struct Call {
     pub name: String,
     /// It was written with `pg_catalog.`, or in syntax of its own, and so cannot mean a user's function.
     pub is_built_in: bool,
-    /// In Greenplum `decode` is syntax, and a user's function of that name is called in quotes.
-    pub is_quoted_decode: bool,
+    /// It was written in syntax such as `TRIM(... FROM ...)` or `AT TIME ZONE`.
+    pub is_sql_syntax: bool,
     pub args: Vec<Expr>,
     pub star: bool,
     pub distinct: bool,

@@ -262,7 +262,7 @@ impl<'a> Binder<'a> {
         if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
             && let Some(most_rows) = parsed.most_rows
         {
-            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows, self.environment.context());
+            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
         }
         let parameter_types = match self.parameters {
             Parameters::Values(values) => values.iter().map(|(_, ty)| *ty).collect(),

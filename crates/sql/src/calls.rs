@@ -38,8 +38,6 @@ pub(crate) struct Calls {
     pub inlining: Vec<ObjectId>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
     pub closed_in_body: Option<Vec<ClosedCall>>,
-    /// The functions whose arguments keep no casts, in a check whose columns change their types.
-    pub read_as_syntax: &'static [&'static str],
     /// How many calls of VOLATILE functions have been inlined so far.
     pub volatile_inlined: usize,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.

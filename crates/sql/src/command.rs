@@ -484,11 +484,20 @@ pub struct Parsed {
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
     pub(crate) most_rows: Option<u64>,
+    /// Whether its reader may stop before its last row.
+    pub is_read_on_demand: bool,
 }
 
 impl Parsed {
     pub(crate) fn new(command: Command) -> Self {
-        Self { command: Arc::new(command), variables: None, results: Vec::new(), prepared_in: None, most_rows: None }
+        Self {
+            command: Arc::new(command),
+            variables: None,
+            results: Vec::new(),
+            prepared_in: None,
+            most_rows: None,
+            is_read_on_demand: false,
+        }
     }
 
     pub(crate) fn command(&self) -> &Command {
@@ -517,7 +526,12 @@ impl Parsed {
     /// A query then makes no call for the rows beyond these, as under a LIMIT.
     #[must_use]
     pub fn read_up_to(self, most_rows: u64) -> Self {
-        Self { most_rows: Some(most_rows), ..self }
+        Self { most_rows: Some(most_rows), ..self.read_on_demand() }
+    }
+
+    #[must_use]
+    pub fn read_on_demand(self) -> Self {
+        Self { is_read_on_demand: true, ..self }
     }
 
     /// As in PostgreSQL, PREPARE reads the literals of a statement that has a query, and not those of a definition.
@@ -528,7 +542,8 @@ impl Parsed {
             Command::Call(_) | Command::Declare { .. } | Command::Explain { .. } => true,
             _ => self.is_query_or_write(),
         };
-        Self { prepared_in: has_query.then(|| Arc::new(context.clone())), ..self }
+        let prepared_in = self.prepared_in.or_else(|| has_query.then(|| Arc::new(context.clone())));
+        Self { prepared_in, ..self }
     }
 
     /// Gives the result of the call that its last binding asked for.

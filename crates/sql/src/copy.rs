@@ -1,9 +1,10 @@
 //! COPY: in, it is an INSERT of the rows of a client or of files; out, it is a query.
 
-use expr::Column;
+use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Privileges, Table};
-use model::{LockMode, Result, SqlError, SqlState};
+use model::version::{self, FormatVersion};
+use model::{LockMode, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{CopyIn, LoadedPartitions, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, Encoding, RejectPolicy};
 
@@ -73,6 +74,9 @@ impl Binder<'_> {
             Ok((position, round_time((*column).into(), table.columns[position].second_digits)?))
         };
         let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
+        let mut row = self.with_defaults(&table, values)?;
+        let keeps_order = origin == CopyOrigin::Client && version::allows(FormatVersion::V4);
+        let line = if keeps_order { self.number_by_line(&mut row, 1 + i64::from(options.header))? } else { None };
         let copy = CopyIn {
             table_name: table.name.name.clone(),
             columns,
@@ -83,11 +87,46 @@ impl Binder<'_> {
             rejects,
             partitions,
             hides_values: false,
+            line,
         };
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
-        let (plan, _) = self.store_with_defaults(Logical::CopyIn(copy), &table, values)?;
+        let names = table.columns.iter().map(|column| column.name.as_str());
+        let (plan, row) = self.project(Logical::CopyIn(copy), names.zip(row))?;
+        let (plan, _) = self.store(plan, &table, row)?;
         let count = self.count_rows(plan);
         self.finish_write(verb, table, count, false)
+    }
+
+    /// Gives each `nextval` in a row its number among all the load's calls for that sequence, so that the values rise
+    /// along the lines, whichever segment comes to them first. Returns the column for the line, if there is such a call.
+    fn number_by_line(&mut self, row: &mut [Expr], first_line: i64) -> Result<Option<Column>> {
+        // `currval` must follow each call, so such rows are computed one at a time.
+        if row.iter().any(|value| value.reads_sequence() || value.sets_sequence()) {
+            return Ok(None);
+        }
+        let calls = row.iter_mut().flat_map(arguments_of_nextval).into_group_map_by(|args| args[0].clone());
+        if calls.is_empty() {
+            return Ok(None);
+        }
+        let line = self.columns.add("line", Type::Int8);
+        let earlier_rows = expr::call("-", vec![line.into(), Expr::bigint(first_line)])?;
+        for of_sequence in calls.into_values() {
+            let earlier_calls = expr::call("*", vec![earlier_rows.clone(), Expr::bigint(of_sequence.len() as i64)])?;
+            for (args, position) in of_sequence.into_iter().zip(0..) {
+                args.push(expr::call("+", vec![earlier_calls.clone(), Expr::bigint(position)])?);
+            }
+        }
+        Ok(Some(line))
+    }
+}
+
+/// The arguments of each call of `nextval` whose sequence is a constant.
+fn arguments_of_nextval(value: &mut Expr) -> Vec<&mut Vec<Expr>> {
+    let is_such_a_call = matches!(value, Expr::Call { name, args, .. }
+        if matches!(&**name, "(nextval)" | "(identity)") && matches!(args[..], [Expr::Literal(Value::Int(_), _)]));
+    match (is_such_a_call, value) {
+        (true, Expr::Call { args, .. }) => vec![args],
+        (_, other) => other.children_mut().into_iter().flat_map(arguments_of_nextval).collect(),
     }
 }
 

@@ -132,6 +132,7 @@ impl Binder<'_> {
             rejects: self.reject_policy(table, external)?,
             partitions: None,
             hides_values,
+            line: None,
         };
         let named = values.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (plan, values) = self.project(Logical::CopyIn(load), named)?;

@@ -67,7 +67,8 @@ pub use environment::{Environment, Survey};
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
-pub use routine::{callee_of, column_types, refuse_row_type};
+pub use prepared_literals::read_literals;
+pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, Reorganize, Reshape, Statement, Target, TransactionMode, Validation, Write,
     WriteVerb,

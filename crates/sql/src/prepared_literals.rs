@@ -62,3 +62,15 @@ impl PreparedLiterals {
         outcome
     }
 }
+
+/// Gives all the dates and times that are written in a plan the values that they have in a context.
+pub fn read_literals(plan: &mut Logical, context: Context) -> Result<()> {
+    let mut texts = HashSet::new();
+    let mut note = |part: &Expr| {
+        if let Expr::Literal(Value::Text(text), Type::Unknown) = part {
+            texts.insert(text.clone());
+        }
+    };
+    plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    PreparedLiterals { context: Some(Arc::new(context)), texts }.read_in_plan(plan)
+}

@@ -67,9 +67,9 @@ impl SequenceUses {
     }
 }
 
-/// Keeps a sequence from being moved, or a list from failing, for rows that nobody will read.
+/// Keeps a sequence from being moved for rows that nobody will read.
 /// Any other query is just stopped, and keeps its plan.
-pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64, context: &expr::Context) {
+pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64) {
     if has_write(plan) {
         // A WITH query that writes is run to its end. So the outputs and their limit go into the body, where a written one is.
         if !plan.has_at_most_one_row()
@@ -81,49 +81,15 @@ pub(crate) fn spare_unread_rows(plan: &mut Logical, most_rows: u64, context: &ex
             *plan = input.take();
         }
         if let Logical::With { body, .. } = plan {
-            spare_unread_rows(body, most_rows, context);
+            spare_unread_rows(body, most_rows);
         }
         return;
     }
     let mut moves_sequence = false;
     plan.visit(&mut |node| moves_sequence |= node.exprs().into_iter().any(Expr::moves_sequence));
-    if (moves_sequence || can_fail_for_listed_rows(plan, context)) && !plan.has_at_most_one_row() {
+    if moves_sequence && !plan.has_at_most_one_row() {
         *plan = Logical::Limit { input: Box::new(plan.take()), offset: 0, limit: Some(most_rows) };
     }
-}
-
-/// Whether it computes something that can fail from a series or a VALUES list, whose first rows are the same as in PostgreSQL.
-fn can_fail_for_listed_rows(plan: &Logical, context: &expr::Context) -> bool {
-    let mut is_listed = true;
-    let mut can_fail = false;
-    plan.visit(&mut |node| match node {
-        Logical::Project { exprs, .. } => can_fail |= exprs.iter().any(|(_, value)| value.can_fail()),
-        Logical::Values { .. } | Logical::Series { .. } | Logical::Filter { .. } => {}
-        Logical::Sort { keys, .. } if keys.is_empty() => {}
-        _ => is_listed = false,
-    });
-    is_listed && can_fail && !may_have_failing_constant(plan, context)
-}
-
-/// PostgreSQL fails for such a constant as it plans, whichever rows are read. One may also come of merging an inner list.
-fn may_have_failing_constant(plan: &Logical, context: &expr::Context) -> bool {
-    let is_constant = |value: &Expr| value.columns().is_empty();
-    let mut is_found = false;
-    plan.visit(&mut |node| {
-        let is_merged = match node {
-            Logical::Project { .. } => !std::ptr::eq(node, plan),
-            Logical::Values { rows, .. } => rows.len() == 1,
-            _ => false,
-        };
-        for value in node.exprs() {
-            is_found |= is_merged && is_constant(value);
-            if value.can_fail() {
-                let simple = expr::simplify(value.clone(), context);
-                simple.visit(&mut |part| is_found |= is_constant(part) && part.can_fail());
-            }
-        }
-    });
-    is_found
 }
 
 fn makes_calls(node: &Logical) -> bool {

@@ -111,7 +111,7 @@ impl Statement {
         }
     }
 
-    pub(crate) fn query_mut(&mut self) -> Option<&mut Query> {
+    pub fn query_mut(&mut self) -> Option<&mut Query> {
         match self {
             Statement::Query(query)
             | Statement::CopyOut { query, .. }

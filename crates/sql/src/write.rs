@@ -165,7 +165,24 @@ impl Binder<'_> {
 
     pub fn write_in_with(&mut self, write: &ast::Write) -> Result<Rows> {
         self.has_writes_in_with = true;
-        Ok(self.nested(|binder| binder.written_rows(write))?.1)
+        let (_, rows) = self.nested(|binder| binder.written_rows(write))?;
+        self.evaluate_returning(rows)
+    }
+
+    /// Has each RETURNING value that can fail computed for every row, even if nothing reads it. Its error undoes the write.
+    fn evaluate_returning(&mut self, rows: Rows) -> Result<Rows> {
+        let can_fail: Vec<_> = rows.outputs.iter().map(|(_, it)| it.can_fail() || self.has_deferred(it)).collect();
+        if !can_fail.contains(&true) {
+            return Ok(rows);
+        }
+        let (plan, fields) = self.materialize(rows)?;
+        // Each test holds for any value, but the planner cannot tell that, and so keeps the value.
+        let mut tests = Vec::new();
+        for (field, _) in fields.iter().zip(can_fail).filter(|(_, can_fail)| *can_fail) {
+            let nulls = expr::call("num_nulls", vec![field.column.into()])?;
+            tests.push(expr::compare(expr::CompareOp::GtEq, nulls, Expr::bigint(0))?);
+        }
+        Ok(Rows::new(plan.fenced().filter(Expr::all(tests)).fenced(), fields))
     }
 
     /// Outputs the RETURNING list, or else the number of rows.

@@ -5,7 +5,7 @@ use testbed::Cluster;
 use crate::LEDGERLINE;
 
 #[tokio::test]
-async fn decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users() {
+async fn decode_guards_its_arguments_as_case_does_and_gives_way_to_a_users_function() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
     let session = cluster.connect().await;
     session
@@ -31,14 +31,20 @@ async fn decode_guards_its_arguments_as_case_does_and_in_quotes_is_the_users() {
     assert_eq!(session.value(arms).await, "7");
 
     assert_eq!(session.value(r#"SELECT "decode"(2, 2, 3)"#).await, "3");
+    session.run("CREATE VIEW earlier AS SELECT decode(2, 2, 3) AS own").await;
     session.run("CREATE FUNCTION decode(int, int, int) RETURNS int LANGUAGE sql AS 'SELECT $1 * $2 * $3'").await;
-    session.run(r#"CREATE VIEW v AS SELECT decode(2, 2, 3) AS own, "decode"(2, 2, 3) AS users"#).await;
-    assert_eq!(
-        session.value(r#"SELECT ARRAY[decode(2, 2, 3), "decode"(2, 2, 3), own, users] FROM v"#).await,
-        "{3,12,3,12}"
-    );
-    assert_eq!(session.value(r#"SELECT "decode"(2, 2, note(3))"#).await, "12");
-    assert!(session.value("SELECT pg_get_viewdef('v')").await.contains(r#""decode"(2, 2, 3) AS users"#));
+    session.run("CREATE VIEW v AS SELECT pg_catalog.decode(2, 2, 3) AS named, decode(2, 2, 3) AS users").await;
+    let all = r#"SELECT ARRAY[decode(2, 2, 3), "decode"(2, 2, 3), own, named, users] FROM earlier, v"#;
+    assert_eq!(session.value(all).await, "{12,12,3,3,12}");
+    assert_eq!(session.value("SELECT decode(2, 2, note(3))").await, "12");
+    assert!(session.value("SELECT pg_get_viewdef('v')").await.contains(" decode(2, 2, 3) AS users"));
+    assert!(session.value("SELECT pg_get_viewdef('earlier')").await.contains("pg_catalog.decode(2, 2, 3)"));
+
+    // A user's function that cannot take the arguments leaves the name to Greenplum's.
+    session.run("TRUNCATE notes; CREATE FUNCTION median(numeric[]) RETURNS int LANGUAGE sql AS 'SELECT 0'").await;
+    assert_eq!(session.value("SELECT decode(note(1), 1, true)").await, "t");
+    assert_eq!(session.rows("SELECT n FROM notes").await, ["1"]);
+    assert_eq!(session.value("SELECT median(n) FROM generate_series(1, 3) n").await, "2");
 }
 
 #[tokio::test]

@@ -1,5 +1,6 @@
 //! Tests of what clients get from a healthy cluster, most of them by comparison with a real PostgreSQL.
 
+mod as_written;
 mod catalogs;
 mod checkpoints;
 mod clients;

@@ -79,6 +79,16 @@ async fn every_exchange_goes_as_it_does_with_postgresql() {
         vec![execute("p", 3), execute("p", 3), SYNC],
         vec![query("COMMIT")],
         vec![execute("p", 1), SYNC],
+        // Under a row limit, only the rows that are sent have their effects and their errors.
+        vec![query("BEGIN; CREATE SEQUENCE mark")],
+        vec![parse("", "SELECT setval('mark', i) FROM generate_series(1, 9) i", &[]), bind("p", "", 0, &[]), SYNC],
+        vec![execute("p", 2), SYNC],
+        vec![query("SELECT last_value FROM mark")],
+        vec![parse("", "SELECT 6 / (3 - i) FROM generate_series(1, 9) i", &[]), bind("q", "", 0, &[]), SYNC],
+        vec![execute("q", 2), execute("p", 3), SYNC],
+        vec![query("SELECT last_value FROM mark")],
+        vec![execute("q", 1), SYNC],
+        vec![query("ROLLBACK")],
         // A portal that is older than a savepoint outlives it, and sees nothing that was written after its Bind.
         vec![query("BEGIN")],
         vec![parse("", "SELECT n FROM t ORDER BY n", &[]), bind("old", "", 0, &[]), SYNC],

@@ -46,15 +46,18 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
 
 pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
     let mut parser = Parser::new(copy, &local.context)?;
+    let has_lines = copy.line.is_some();
     let outputs = outputs(node, copy)?;
     let mut rejects = Rejects::new(local, node, copy)?;
     let rows = stream::generate(|output| async move {
         while let Some(batch) = input.try_next().await? {
             for row in 0..batch.rows() {
+                let piece = Piece::unpack(&batch, row);
                 let parsed = match &mut rejects {
-                    Some(rejects) => parser.sift(Piece::unpack(&batch, row), &mut |row| rejects.add(row))?,
-                    None => parser.parse(Piece::unpack(&batch, row))?,
+                    Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
+                    None => parser.parse(piece)?,
                 };
+                let parsed = if has_lines { piece.with_lines(&parsed) } else { parsed };
                 for rows in usual_batches(parsed.project(&outputs)) {
                     output.emit(rows).await;
                 }
@@ -123,5 +126,5 @@ fn share_of(local: &SiteContext, files: &[LoadFile]) -> Result<(LoadFolder, Vec<
 }
 
 fn outputs(node: &Node, copy: &CopyIn) -> Result<Vec<usize>> {
-    positions(&node.columns, &copy.columns.iter().map(|(column, _)| column.id).collect::<Vec<_>>())
+    positions(&node.columns, &copy.outputs().iter().map(|column| column.id).collect::<Vec<_>>())
 }

@@ -16,6 +16,10 @@ pub const FUNCTIONS: &[Overload] = &[
         .volatile(),
     overload("(identity)", &[Oid], Int8, Definition::Batch(|call, args, rows| next(call, &args[0], rows, true)))
         .volatile(),
+    overload("(nextval)", &[Oid, Int8], Int8, Definition::Batch(|call, args, rows| nth(call, args, rows, false)))
+        .volatile(),
+    overload("(identity)", &[Oid, Int8], Int8, Definition::Batch(|call, args, rows| nth(call, args, rows, true)))
+        .volatile(),
     function("(setval)", &[Oid, Int8, Bool], Int8, |r| {
         let is_called = r.count() < 3 || r.cell(2) == true.into();
         ok(one_value(r, SequenceOperation::Set(Position { last_value: r.int(1), is_called }))?)
@@ -29,10 +33,14 @@ pub const FUNCTIONS: &[Overload] = &[
 ];
 
 fn ask(call: &Call, sequence: i64, operation: SequenceOperation) -> Result<impl Iterator<Item = i64> + use<>> {
+    Ok(ask_for_runs(call, sequence, operation)?.into_iter().flat_map(Run::values))
+}
+
+fn ask_for_runs(call: &Call, sequence: i64, operation: SequenceOperation) -> Result<Vec<Run>> {
     let while_binding =
         || SqlError::unsupported("using a sequence in a value that is needed before the statement runs");
     let sequences = call.clock.sequences.as_ref().ok_or_else(while_binding)?;
-    Ok(sequences.ask(ObjectId(sequence as u32), operation)?.into_iter().flat_map(Run::values))
+    sequences.ask(ObjectId(sequence as u32), operation)
 }
 
 fn one_value(r: Row, operation: SequenceOperation) -> Result<Option<i64>> {
@@ -55,4 +63,22 @@ fn next(call: &Call, sequences: &View, rows: usize, is_for_identity: bool) -> Re
         row += count;
     }
     Ok(Arc::new(values.finish()))
+}
+
+/// The calls of a COPY. Every row names the same sequence, and has the number of its call in the whole load.
+fn nth(call: &Call, args: &[View], rows: usize, is_for_identity: bool) -> Result<ArrayRef> {
+    let numbers = || (0..rows).map(|row| args[1].int(row) as u64);
+    let Some((first, last)) = numbers().min().zip(numbers().max()) else {
+        return Ok(Arc::new(Int64Array::from_iter_values([])));
+    };
+    let operation = SequenceOperation::Nth { first, count: last - first + 1, is_for_identity };
+    let runs = ask_for_runs(call, args[0].int(0), operation)?;
+    let starts: Vec<_> =
+        runs.iter().scan(first, |next, run| Some(std::mem::replace(next, *next + run.count))).collect();
+    let value = |number: u64| {
+        let run = starts.partition_point(|start| *start <= number) - 1;
+        let position = number - starts[run];
+        runs[run].slice(position, position + 1).first
+    };
+    Ok(Arc::new(Int64Array::from_iter_values(numbers().map(value))))
 }

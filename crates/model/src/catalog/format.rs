@@ -166,6 +166,7 @@ crate::formats! {
         3 => Latest,
         4 => LastValue,
         5 => IsCalled,
+        #[since(V4)] 6 => Nth { 0 => first: u64, 1 => count: u64, 2 => is_for_identity: bool },
     }
 
     struct TableColumn {

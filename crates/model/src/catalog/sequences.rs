@@ -85,6 +85,12 @@ pub enum SequenceOperation {
     /// The two parts of its position.
     LastValue,
     IsCalled,
+    /// The results of some of a COPY's calls of `nextval`, which are numbered from 0 in the order of its lines.
+    Nth {
+        first: u64,
+        count: u64,
+        is_for_identity: bool,
+    },
 }
 
 impl Run {
@@ -96,6 +102,12 @@ impl Run {
     #[must_use]
     pub fn following(self, count: u64) -> Run {
         Run { first: self.first.wrapping_add(self.step.wrapping_mul(self.count as i64)), step: self.step, count }
+    }
+
+    /// Its values from position `start` up to, and not including, position `end`.
+    #[must_use]
+    pub fn slice(self, start: u64, end: u64) -> Run {
+        Run { count: start, ..self }.following(end - start)
     }
 
     /// The distance from the first value may not fit in 64 bits, but each value does.

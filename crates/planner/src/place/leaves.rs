@@ -276,7 +276,7 @@ impl Planner<'_> {
 
     /// Whoever has the data only cuts it into pieces, and all the segments parse them. Parquet comes ready cut.
     pub(super) fn copy_in(&mut self, mut copy: CopyIn) -> Choices {
-        let outputs = copy.columns.iter().map(|(column, _)| *column).collect_vec();
+        let outputs = copy.outputs();
         // An external table may be joined, and then it matters that it is small.
         let least_rows = if matches!(copy.origin, CopyOrigin::External { .. }) { 1.0 } else { COPY_ROWS };
         let (source, sites, rows) = match &mut copy.origin {

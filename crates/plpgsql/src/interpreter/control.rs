@@ -10,6 +10,7 @@ use super::cursor::Cursor;
 use super::frame::Slot;
 use super::{Flow, Interpreter, on_a_deep_stack};
 use crate::conditions::Exception;
+use crate::host::ON_DEMAND;
 use crate::program::*;
 
 type Outcome<'p> = Result<Flow<'p>, Exception>;
@@ -244,7 +245,7 @@ impl Interpreter<'_> {
                 Remaining::Numbers { variable, next, last, step: if *is_reversed { -step } else { step } }
             }
             Iteration::Rows { targets, source } => {
-                Remaining::Rows { targets: targets.clone(), cursor: self.open(source, u64::MAX).await? }
+                Remaining::Rows { targets: targets.clone(), cursor: self.open(source, ON_DEMAND).await? }
             }
             Iteration::Cursor { record, cursor } => {
                 let cursor = self.open_bound(cursor).await?;
@@ -289,7 +290,7 @@ impl Interpreter<'_> {
                 *next += *step;
             }
             Remaining::Rows { targets, cursor } => {
-                let Some(row) = cursor.next().await? else { return Ok(false) };
+                let Some(row) = cursor.fetch(self.host).await? else { return Ok(false) };
                 self.assign_row(targets, row).await?;
             }
             Remaining::Elements { target, values, ty, .. } => {

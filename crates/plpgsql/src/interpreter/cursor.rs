@@ -6,7 +6,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
 use crate::evaluator::Row;
-use crate::host::Reply;
+use crate::host::{Host, Reply};
 
 pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
@@ -51,6 +51,16 @@ impl Cursor {
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
         };
         Ok(values.map(|values| self.named(values)))
+    }
+
+    /// The next row of a loop or a declared cursor, whose effects happen now.
+    pub async fn fetch(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
+        let has_effect = matches!(&self.source, Source::Rows(rows) if rows.has_effect());
+        let row = self.next().await?;
+        if has_effect {
+            host.adopt_settings().await?;
+        }
+        Ok(row)
     }
 
     /// What a target gets when there is no row.

@@ -19,7 +19,7 @@ use self::frame::{Frame, Typed, convert, literal_of, text_of};
 use self::stack::on_a_deep_stack;
 use crate::conditions::Exception;
 use crate::evaluator::Evaluator;
-use crate::host::{Host, Reply};
+use crate::host::{Host, ON_DEMAND, Reply};
 use crate::program::{Expression, Source};
 
 /// What a call takes besides its values, mostly in futures.
@@ -144,7 +144,8 @@ impl Interpreter<'_> {
     /// Runs a statement that may name the variables.
     async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
         let statement = statement.with_variables(self.frame.variables.clone());
-        let statement = if matches!(most_rows, 0 | u64::MAX) { statement } else { statement.read_up_to(most_rows) };
+        let statement =
+            if matches!(most_rows, 0 | ON_DEMAND | u64::MAX) { statement } else { statement.read_up_to(most_rows) };
         self.host.run(statement, &[], most_rows).await
     }
 

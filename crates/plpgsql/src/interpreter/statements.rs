@@ -11,6 +11,7 @@ use super::cursor::Cursor;
 use super::frame::{Row, convert, literal_of};
 use super::{Flow, Interpreter};
 use crate::conditions::{Exception, state_named};
+use crate::host::ON_DEMAND;
 use crate::program::*;
 
 fn wrong_structure() -> SqlError {
@@ -88,15 +89,18 @@ impl Interpreter<'_> {
                     ));
                 }
                 let rows = match source {
-                    Some(source) => self.open(source, u64::MAX).await?,
+                    Some(source) => self.open(source, ON_DEMAND).await?,
                     None => self.open_bound(cursor).await?,
                 };
                 self.frame.slots[position].cursor = Some(rows);
                 self.frame.slots[position].subtransactions_before = self.subtransactions_begun;
             }
             Statement::Fetch { cursor, targets } => {
-                let rows = self.open_cursor(cursor)?.as_mut().expect("the cursor is open");
-                let row = rows.next().await?.ok_or_else(|| rows.nulls());
+                let mut rows = self.open_cursor(cursor)?.take().expect("the cursor is open");
+                let row = rows.fetch(self.host).await.map(|row| row.ok_or_else(|| rows.nulls()));
+                let (position, _) = self.frame.find(cursor)?;
+                self.frame.slots[position].cursor = Some(rows);
+                let row = row?;
                 self.note_count(row.is_ok().into())?;
                 self.assign_row(targets, row.unwrap_or_else(|nulls| nulls)).await?;
             }
@@ -278,7 +282,7 @@ impl Interpreter<'_> {
         // Its query sees only the variables that were declared before it.
         let all = self.frame.variables.clone();
         Arc::make_mut(&mut self.frame.variables).list.truncate(position);
-        let rows = self.query(&query, u64::MAX).await;
+        let rows = self.query(&query, ON_DEMAND).await;
         self.frame.variables = all;
         rows
     }

@@ -19,15 +19,15 @@ fn is_advisory_call(expr: &Expr) -> bool {
 }
 
 /// The calls that are items of the SELECT lists over a single row, in the order in which they are to be made.
-fn calls_made_once(plan: &mut Logical) -> Option<Vec<&mut Expr>> {
+pub(super) fn calls_made_once(plan: &mut Logical, is_wanted: fn(&Expr) -> bool) -> Option<Vec<&mut Expr>> {
     match plan {
         Logical::Project { input, exprs } => {
-            let mut calls = calls_made_once(input)?;
-            calls.extend(exprs.iter_mut().map(|(_, expr)| operand(expr)).filter(|expr| is_advisory_call(expr)));
+            let mut calls = calls_made_once(input, is_wanted)?;
+            calls.extend(exprs.iter_mut().map(|(_, expr)| operand(expr)).filter(|expr| is_wanted(expr)));
             Some(calls)
         }
         // A filter above the calls does not keep them from being made.
-        Logical::Filter { input, .. } => calls_made_once(input).filter(|calls| !calls.is_empty()),
+        Logical::Filter { input, .. } => calls_made_once(input, is_wanted).filter(|calls| !calls.is_empty()),
         _ => (*plan == Logical::unit()).then(Vec::new),
     }
 }
@@ -48,7 +48,9 @@ impl Session {
             return Ok(());
         }
         let context = self.context_at(view);
-        for call in calls_made_once(root).filter(|calls| calls.len() == count).ok_or_else(misplaced)? {
+        for call in
+            calls_made_once(root, is_advisory_call).filter(|calls| calls.len() == count).ok_or_else(misplaced)?
+        {
             let Expr::SystemFunctionCall { function, args, .. } = &*call else { continue };
             if args.iter().any(|arg| !arg.columns().is_empty()) {
                 return Err(misplaced());

@@ -18,6 +18,23 @@ pub(crate) struct Environment<'a> {
     pub supply: Supply<'a>,
     pub view: &'a ReadView,
     pub context: expr::Context,
+    /// The settings as the statement's own calls have left them. Its names are still looked up by the session's.
+    pub present: &'a Settings,
+}
+
+impl Environment<'_> {
+    fn search_path_of(&self, settings: &Settings, user: RoleId) -> Vec<String> {
+        settings.search_path(&self.view.catalog.roles().name_of(user), &self.session.temp_schema)
+    }
+
+    fn usable_by(&self, user: RoleId, mut schemas: Vec<String>) -> Vec<String> {
+        let catalog = &self.view.catalog;
+        schemas.retain(|name| {
+            *name == self.session.temp_schema
+                || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
+        });
+        schemas
+    }
 }
 
 impl sql::Environment for Environment<'_> {
@@ -59,15 +76,11 @@ impl sql::Environment for Environment<'_> {
         let catalog = self.catalog();
         let user = self.current_role();
         let temp_schema = &self.session.temp_schema;
-        let mut schemas = match &self.session.portal_names {
+        let schemas = match &self.session.portal_names {
             Some(names) => Settings::schemas_of(&names.search_path, &catalog.roles().name_of(names.role), temp_schema),
-            None => self.session.settings.search_path(&catalog.roles().name_of(user), temp_schema),
+            None => self.search_path_of(&self.session.settings, user),
         };
-        schemas.retain(|name| {
-            name == temp_schema
-                || catalog.schema_id(name).is_none_or(|id| catalog.privileges(user, id).contains(Privileges::USAGE))
-        });
-        schemas
+        self.usable_by(user, schemas)
     }
 
     fn temp_schema(&self) -> String {
@@ -131,19 +144,21 @@ impl sql::Environment for Environment<'_> {
         let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
         let identifier = |name: Option<String>| (name.map_or(Value::Null, Value::Text), Type::Name);
         let session = self.session;
+        let identity = self.present.identity();
         Some(Ok(match (name, args) {
             ("version", []) => {
                 text(Some(format!("PostgreSQL {SERVER_VERSION} (Ledgerline {})", env!("CARGO_PKG_VERSION"))))
             }
-            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(session.current_role()))),
-            ("session_user", []) => identifier(Some(self.catalog().roles().name_of(self.session_role()))),
+            ("current_user", []) => identifier(Some(self.catalog().roles().name_of(identity.current_role()))),
+            ("session_user", []) => identifier(Some(self.catalog().roles().name_of(identity.session_role()))),
             ("current_database" | "current_catalog", []) => identifier(Some(session.database.clone())),
             ("current_schema", []) => {
                 let is_system = |schema: &str| matches!(schema, "pg_catalog" | "information_schema");
                 let exists = |schema: &String| {
                     is_system(schema) || *schema == session.temp_schema || self.catalog().has_schema(schema)
                 };
-                identifier(self.search_path().into_iter().find(exists))
+                let user = identity.current_role();
+                identifier(self.usable_by(user, self.search_path_of(self.present, user)).into_iter().find(exists))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),

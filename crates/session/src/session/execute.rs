@@ -151,7 +151,10 @@ impl Session {
             Some(view) if let Some((owner, rest)) = statement.as_owner() => {
                 Box::pin(self.run_restricted(owner, &rest, view, client)).await
             }
-            Some(view) => self.run_on_tables(statement, view, client).await,
+            Some(view) => match statement {
+                Statement::Query(query) => self.select(query, view, parsed.is_read_on_demand).await,
+                statement => self.run_on_tables(statement, view, client).await,
+            },
             None => self.run_on_session(statement).await,
         }
     }
@@ -238,7 +241,8 @@ impl Session {
             if let Some(call) = bound.call.take() {
                 let settings = self.settings.clone();
                 let called = called.get_or_insert_with(|| Called {
-                    parsed: parsed.clone(),
+                    // Its literals keep their values, though a call may change the time zone.
+                    parsed: parsed.clone().prepared_in(&self.context),
                     settings,
                     locks: Vec::new(),
                     view: view.clone(),
@@ -273,6 +277,7 @@ impl Session {
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
             }
+            Box::pin(self.make_setting_calls(&mut bound.statement, &view)).await?;
             self.notices.extend(bound.notices);
             self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);
@@ -291,13 +296,14 @@ impl Session {
         let parameters = Parameters::Values(parameters);
         let Some(called) = called else { return self.bind(parsed, view, parameters, provisions) };
         std::mem::swap(&mut self.settings, &mut called.settings);
-        let bound = self.bind(&called.parsed, view, parameters, provisions);
+        let bound = self.bind_with(&called.settings, &called.parsed, view, parameters, provisions);
         std::mem::swap(&mut self.settings, &mut called.settings);
         bound
     }
 
     pub(super) fn begin_statement(&mut self, statement: Option<&Statement>) -> Result<()> {
         self.context = self.next_context();
+        self.settings_in_use.clear();
         if self.transaction.is_none() {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
@@ -345,12 +351,23 @@ impl Session {
         parameters: Parameters,
         provisions: &Provisions,
     ) -> (Result<(Bound, Reservation)>, Option<Shortage>) {
+        self.bind_with(&self.settings, parsed, view, parameters, provisions)
+    }
+
+    fn bind_with(
+        &self,
+        present: &Settings,
+        parsed: &Parsed,
+        view: &ReadView,
+        parameters: Parameters,
+        provisions: &Provisions,
+    ) -> (Result<(Bound, Reservation)>, Option<Shortage>) {
         let txn = self.transaction.as_ref().and_then(Transaction::id);
         let mut shortage = None;
         let bound = self.memory.reservation().weigh(|| {
             let supply = provisions.supply(txn);
             let context = self.context_at(view);
-            let environment = Environment { session: self, supply, view, context };
+            let environment = Environment { session: self, supply, view, context, present };
             let bound = sql::bind(parsed, &environment, parameters);
             shortage = environment.supply.shortage();
             bound
@@ -449,7 +466,7 @@ impl Session {
         let provisions = Provisions::default();
         let supply = provisions.supply(None);
         plpgsql::SessionFacts::of(
-            &Environment { session: self, supply, view, context: context.clone() },
+            &Environment { session: self, supply, view, context: context.clone(), present: &self.settings },
             self.settings.of_plpgsql(),
         )
     }
@@ -467,8 +484,10 @@ impl Session {
         };
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
-        let settings =
-            StatementSettings::new(self.settings.clone(), self.assignments.clone(), |name| self.show(name).ok());
+        let in_use = self.settings_in_use.clone();
+        let settings = StatementSettings::new(self.settings.clone(), in_use, self.assignments.clone(), |name| {
+            self.show(name).ok()
+        });
         let layout_change = (!self.is_in_block()).then(|| self.layout_change.clone());
         let exports = self.transaction.as_ref().and_then(Transaction::exports);
         let dispatcher = self.warehouse.dispatcher.clone();

@@ -356,8 +356,13 @@ impl Session {
 
     fn search_path_at(&self, view: &dispatch::ReadView) -> Vec<String> {
         let provisions = Provisions::default();
-        let environment =
-            Environment { session: self, supply: provisions.supply(None), view, context: self.context.clone() };
+        let environment = Environment {
+            session: self,
+            present: &self.settings,
+            supply: provisions.supply(None),
+            view,
+            context: self.context.clone(),
+        };
         sql::Environment::search_path(&environment)
     }
 

@@ -30,12 +30,14 @@ mod frames;
 mod hints;
 mod keys;
 mod loaded_rows;
+mod on_demand;
 mod portals;
 mod reorganize;
 mod reshape;
 mod roles;
 mod routines;
 mod sequences;
+mod setting_calls;
 mod statements;
 
 use std::collections::HashMap;
@@ -82,6 +84,8 @@ pub struct Session {
     settings: Settings,
     /// The changes that `set_config` has asked for, and that the session has not yet made.
     assignments: Assignments,
+    /// The settings that the statement relies on, and would not see a change of.
+    settings_in_use: Vec<&'static str>,
     layout_change: PendingLayoutChange,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
@@ -154,8 +158,9 @@ impl Session {
         settings: &[(String, String)],
     ) -> Result<Self> {
         let leader = warehouse.leader().await?;
-        let role = login.role_in(&database, leader.snapshot().await?.catalog())?.clone();
-        let settings = Settings::at_startup(&role, settings)?;
+        let catalog = leader.snapshot().await?.catalog().clone();
+        let role = login.role_in(&database, &catalog)?.clone();
+        let settings = Settings::at_startup(&role, catalog.roles(), settings)?;
         let seat = leader.open_session(&role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
@@ -176,6 +181,7 @@ impl Session {
             settings,
             handle,
             assignments: Assignments::default(),
+            settings_in_use: Vec::new(),
             layout_change: PendingLayoutChange::default(),
             transaction: None,
             advisory: AdvisoryLocks::default(),

@@ -144,13 +144,19 @@ impl Session {
     }
 
     /// Begins a portal, or goes on with it. It can never run again unless the caller gives its rows back.
-    pub async fn run_portal(&mut self, portal: &mut Portal, client: &mut impl CopySource) -> Result<Outcome> {
+    pub async fn run_portal(
+        &mut self,
+        portal: &mut Portal,
+        has_row_limit: bool,
+        client: &mut impl CopySource,
+    ) -> Result<Outcome> {
         let statement = portal.prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
         let outcome = match std::mem::replace(&mut portal.progress, Progress::Done) {
             Progress::NotStarted => {
                 self.return_to_bind(portal.start.view.take(), portal.start.names.take());
                 self.arm();
-                self.execute(statement, &portal.parameters, client).await?
+                let limited = has_row_limit.then(|| statement.clone().read_on_demand());
+                self.execute(limited.as_ref().unwrap_or(statement), &portal.parameters, client).await?
             }
             Progress::Reading(rows, tag) => {
                 self.resume_portal(statement).await?;
@@ -171,7 +177,7 @@ impl Session {
     }
 
     /// Sequences and roles are not read as of a snapshot, so a portal follows what its transaction has done to them since
-    /// its Bind. It would otherwise draw from a counter that has been replaced, or wait for its own transaction's lock.
+    /// its Bind. It would otherwise advance a counter that has been replaced, or wait for its own transaction's lock.
     fn caught_up(&mut self, mut view: ReadView) -> ReadView {
         let transaction = self.open_transaction();
         view.txn = transaction.id();
@@ -245,7 +251,7 @@ impl Session {
         }
         let portal = self.portals.get_mut(name).expect("the caller has found it");
         let prepared = portal.prepared.clone();
-        let statement = prepared.statement.as_ref().ok_or_else(cannot_be_run)?;
+        let statement = &prepared.statement.clone().ok_or_else(cannot_be_run)?.read_on_demand();
         let parameters = std::mem::take(&mut portal.parameters);
         let identity = portal.start.identity.clone();
         let search_path = portal.start.search_path.clone();

@@ -16,12 +16,13 @@ use model::{Batch, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, V
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
-use plpgsql::{Evaluator, Host, Notices, Reply, Runtime};
+use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, Reply, Runtime};
 use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
+use crate::system_views::pg_settings::Assignments;
 
 const MAX_NESTING: usize = 200;
 /// No user's savepoint can have this name.
@@ -210,6 +211,7 @@ impl Session {
             self.make_advisory_calls(&mut effect.query.root, view).await?;
             let result = self.only_row(effect.query, view).await?.remove(0);
             self.adopt_assignments().await?;
+            self.follow_settings();
             return Ok((CallResult::Effect(effect.number, result), None));
         }
         // A call that may not be needed could recur for ever.
@@ -310,7 +312,7 @@ impl Session {
         scope.has_owners_rights |= is_security_definer;
         scope.callers_of_definers.extend(is_security_definer.then(|| self.current_role()));
         scope.may_end_transaction &= !is_security_definer && settings.is_empty();
-        let context = self.context.clone();
+        let statement_start = self.context.statement_start;
         let frame = self.enter_function(scope, settings, owner.map(|it| &**it)).await?;
 
         let may_have_own_path = *is_security_definer || !settings.is_empty();
@@ -320,13 +322,15 @@ impl Session {
                 let types = inputs.map(|input| input.ty.given(callee.element)).collect::<Result<Vec<_>>>()?;
                 Box::pin(self.name_anew(std::slice::from_mut(&mut arguments), &types)).await?;
             }
-            let mut host = SessionHost { session: self, evaluator: None, subtransactions: Vec::new() };
+            let mut host =
+                SessionHost { session: self, evaluator: None, subtransactions: Vec::new(), of_cursors: Vec::new() };
             plpgsql::call(&mut host, callee, arguments).await
         }
         .await;
 
         self.leave(frame);
-        self.context = expr::Context { transaction_start: self.context.transaction_start, ..context };
+        self.context.statement_start = statement_start;
+        self.follow_settings();
         let (mut rows, memory) = outcome?;
         if may_have_own_path || callee.routine.volatility == Volatility::Volatile {
             let types = Vec::from_iter(callee.columns.iter().map(|(_, ty)| *ty));
@@ -388,6 +392,8 @@ impl Session {
         } else {
             let guard = self.guard();
             let run = async {
+                let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
+                let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
                 self.reply_to(outcome, most_rows).await
             };
@@ -412,6 +418,10 @@ impl Session {
                 return Ok(Reply { count: count.unwrap_or(0), ..Reply::default() });
             }
         };
+        if most_rows == ON_DEMAND {
+            Box::pin(rows.materialize(&self.memory)).await?;
+            return Ok(Reply { rows: Some(rows), is_of_write, ..Reply::default() });
+        }
         let wanted = if most_rows == 0 { u64::MAX } else { most_rows };
         let mut spool = Spool::new(self.memory.clone());
         let mut count = 0;
@@ -433,6 +443,18 @@ struct SessionHost<'a> {
     evaluator: Option<Arc<Evaluator>>,
     /// The positions of this routine's savepoints.
     subtransactions: Vec<usize>,
+    /// Where the queries of its loops and cursors leave what `set_config` asks for.
+    of_cursors: Vec<Assignments>,
+}
+
+impl SessionHost<'_> {
+    /// A result that is yet to have its effects keeps the assignments that its query began with.
+    fn note_reply(&mut self, reply: &Reply) {
+        if reply.rows.as_ref().is_some_and(Rows::has_effect) {
+            self.of_cursors.retain(|assignments| Arc::strong_count(assignments) > 1);
+            self.of_cursors.push(std::mem::take(&mut self.session.assignments));
+        }
+    }
 }
 
 impl Host for SessionHost<'_> {
@@ -472,7 +494,9 @@ impl Host for SessionHost<'_> {
         most_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
-        Box::pin(async move { self.session.run_in_routine(&statement, parameters, most_rows).await })
+        Box::pin(async move {
+            self.session.run_in_routine(&statement, parameters, most_rows).await.inspect(|reply| self.note_reply(reply))
+        })
     }
 
     fn run_text<'a>(
@@ -482,8 +506,8 @@ impl Host for SessionHost<'_> {
         most_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>> {
         self.evaluator = None;
-        let session = &mut *self.session;
         Box::pin(async move {
+            let session = &mut *self.session;
             let script = session.parse_own(text).await?;
             let may_end_transaction = std::mem::take(&mut session.routines.scope.may_end_transaction);
             let mut reply = Ok(Reply::default());
@@ -495,8 +519,16 @@ impl Host for SessionHost<'_> {
                 }
             }
             session.routines.scope.may_end_transaction = may_end_transaction;
-            reply
+            reply.inspect(|reply| self.note_reply(reply))
         })
+    }
+
+    fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
+        self.evaluator = None;
+        for assignments in &self.of_cursors {
+            self.session.assignments.lock().append(&mut assignments.lock());
+        }
+        Box::pin(self.session.adopt_assignments())
     }
 
     fn begin_subtransaction(&mut self) -> Result<()> {

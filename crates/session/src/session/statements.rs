@@ -109,6 +109,7 @@ impl Session {
                 is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
                 current_values: self.current_values.clone(),
                 own: self.own_sequences.clone(),
+                copy_values: Arc::default(),
             },
             force_mirrors: self.settings.forces_mirrors(),
             memory: self.memory.clone(),
@@ -138,14 +139,7 @@ impl Session {
         client: &mut impl CopySource,
     ) -> Result<Outcome> {
         match statement {
-            Statement::Query(mut query) => {
-                // Unlike a client, a routine reads its rows in a window's order: it takes the first, or returns them in turn.
-                if self.routines.is_running() && query.root.row_order() == RowOrder::Windowed {
-                    query.root = query.root.take().keeping_order();
-                }
-                self.make_advisory_calls(&mut query.root, &view).await?;
-                Ok(Outcome::Rows(self.start_query(query, view).await?, Tag::Counted("SELECT")))
-            }
+            Statement::Query(query) => self.select(query, view, false).await,
             Statement::CopyOut { query, options } => {
                 self.handle().activity().begin_copy(CopyKind::ToClient, None);
                 Ok(Outcome::CopyOut(self.start_query(query, view).await?, options))
@@ -193,6 +187,19 @@ impl Session {
             Statement::Declare { cursor, query, hold } => self.declare(cursor, query, hold, view).await,
             other => self.run_on_session(other).await,
         }
+    }
+
+    pub(super) async fn select(&mut self, mut query: Query, view: ReadView, is_on_demand: bool) -> Result<Outcome> {
+        // Unlike a client, a routine reads its rows in a window's order: it takes the first, or returns them in turn.
+        if self.routines.is_running() && query.root.row_order() == RowOrder::Windowed {
+            query.root = query.root.take().keeping_order();
+        }
+        self.make_advisory_calls(&mut query.root, &view).await?;
+        let rows = match is_on_demand {
+            true => Box::pin(self.start_on_demand(query, view)).await?,
+            false => self.start_query(query, view).await?,
+        };
+        Ok(Outcome::Rows(rows, Tag::Counted("SELECT")))
     }
 
     /// Sorting takes many transactions of its own, which must see the order and must not wait for this one's locks. So
@@ -338,12 +345,15 @@ impl Session {
         self.check_cursor_name_is_free(&name)?;
         let assignments = Assignments::default();
         let rows = if hold {
+            if self.is_in_block() {
+                self.refuse_effects(&query, &view, "a cursor WITH HOLD in a transaction block")?;
+            }
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
             self.keep_rows(query, view).await?
         } else {
             self.require_block_or_script("DECLARE CURSOR")?;
             let sessions_own = std::mem::replace(&mut self.assignments, assignments.clone());
-            let rows = self.start_query(query, view).await;
+            let rows = self.start_on_demand(query, view).await;
             self.assignments = sessions_own;
             rows?
         };
@@ -530,7 +540,11 @@ impl Session {
         }
         let view = self.open_transaction().view().await?;
         let identity = match setting {
-            "role" => self.settings.identity().with_role(name, view.catalog.roles())?,
+            "role" => {
+                let login = self.settings.login();
+                let at_login = login.show("role").filter(|_| login.session_role() == self.session_role());
+                self.settings.identity().with_role(name.or(at_login), view.catalog.roles())?
+            }
             _ => self.settings.login().with_session_user(name, view.catalog.roles())?,
         };
         self.settings_to_change().set_identity(identity, local);

@@ -17,8 +17,8 @@ use super::Live;
 use crate::settings::{self, Kind, Settings};
 
 /// The functions that read and write a setting. This module both declares them and orders their calls.
-const CURRENT_SETTING: &str = "current_setting";
-const SET_CONFIG: &str = "set_config";
+pub(crate) const CURRENT_SETTING: &str = "current_setting";
+pub(crate) const SET_CONFIG: &str = "set_config";
 /// One statement may make so many. Each has been checked to be of a bounded size.
 const MAX_ASSIGNMENTS: usize = 100;
 /// These settings are kept by the transaction, and not in [`Settings`].
@@ -74,14 +74,21 @@ pub(crate) type Assignments = Arc<Mutex<Vec<Assignment>>>;
 /// The settings as one statement has them.
 pub(crate) struct StatementSettings {
     current: Mutex<Settings>,
+    /// Those that it may not change, since the rest of it would go on with their old values.
+    in_use: Vec<&'static str>,
     of_transaction: [Option<String>; 2],
     assignments: Assignments,
 }
 
 impl StatementSettings {
     /// `show` gives the value of a setting that belongs to the transaction.
-    pub(crate) fn new(settings: Settings, assignments: Assignments, show: impl Fn(&str) -> Option<String>) -> Self {
-        Self { current: Mutex::new(settings), of_transaction: OF_TRANSACTION.map(show), assignments }
+    pub(crate) fn new(
+        settings: Settings,
+        in_use: Vec<&'static str>,
+        assignments: Assignments,
+        show: impl Fn(&str) -> Option<String>,
+    ) -> Self {
+        Self { current: Mutex::new(settings), in_use, of_transaction: OF_TRANSACTION.map(show), assignments }
     }
 }
 
@@ -113,7 +120,12 @@ fn set_config(live: &Live, args: Args) -> Result<Value> {
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     settings::check_allowed(&name, settings.is_on("is_superuser"))?;
+    let in_use = live.settings.in_use.contains(&&*name).then(|| settings.text(&name).to_owned());
     settings.set(&name, value, is_local)?;
+    if in_use.is_some_and(|before| before != settings.text(&name)) {
+        return Err(SqlError::unsupported(format!("changing {name} in the middle of a query that depends on it"))
+            .hint("Change it in a statement of its own."));
+    }
     let shown = settings.get(&name)?.into_value();
     assignments.push(Assignment { name, value: value.map(str::to_owned), is_local });
     Ok(shown)
@@ -188,7 +200,7 @@ fn merge_projection(outputs: &mut [(Column, Expr)], input: &mut Logical) -> bool
 }
 
 /// The setting that each call names, if that is a constant.
-fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
+pub(crate) fn names_passed_to(function_name: &str, root: &Logical) -> Vec<Option<String>> {
     let mut names = Vec::new();
     let mut note = |part: &Expr| match part {
         Expr::SystemFunctionCall { function, args, .. } if function.name == function_name => {

@@ -97,6 +97,9 @@ impl Binder<'_> {
         if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() || query.with.is_some() {
             return Ok(None);
         }
+        if self.in_level(Default::default(), |binder| binder.overrides_borrowed_name(call))? {
+            return Ok(None);
+        }
         // Only a session can change a table. An interpreter that is refused here hands the statement to its session.
         refuse(!self.environment.runs_calls(), "gp_truncate_error_log in a function that is called for each row")?;
         let name = self.standalone(Clause::Argument, name)?;

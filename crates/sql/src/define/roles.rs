@@ -10,6 +10,7 @@ use std::sync::Arc;
 use expr::{Coercion, Expr};
 use model::catalog::{CatalogChange, Role, RoleMembership, no_such_role};
 use model::scram::{self, Verifier};
+use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
@@ -86,7 +87,14 @@ impl Binder<'_> {
             // Whatever only a superuser may set, only a superuser may take away.
             None => role.settings.retain(|(name, _)| self.environment.check_setting(name, None).is_err()),
             Some(name) => {
-                let value = self.environment.check_setting(name, value)?;
+                let value = match value {
+                    // As in PostgreSQL, the role is looked up, and membership is checked, when a session begins.
+                    Some(other) if name == "role" => {
+                        version::require(FormatVersion::V4, "a role to begin in")?;
+                        Some(other.to_owned())
+                    }
+                    _ => self.environment.check_setting(name, value)?,
+                };
                 role.settings.retain(|(other, _)| other != name);
                 role.settings.extend(value.map(|value| (name.to_owned(), value)));
             }

@@ -73,7 +73,9 @@ pub(super) struct Grouped {
 impl Grouped {
     pub fn choose_keys_of(&self, window: &mut Window) {
         for key in window.partition_by.iter_mut().chain(window.order_by.iter_mut().map(|key| &mut key.expr)) {
-            if let Some((_, shown)) = self.window_keys.iter().find(|(written, _)| written == key) {
+            // As a whole key of a window, even a constant stands for the key that equals it.
+            let constants = self.replacements.iter().filter(|(key, _)| matches!(key, Expr::Literal(..)));
+            if let Some((_, shown)) = self.window_keys.iter().chain(constants).find(|(written, _)| written == key) {
                 *key = shown.clone();
             }
         }
@@ -142,6 +144,14 @@ impl Binder<'_> {
                 self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), first: None });
             }
         }
+    }
+
+    /// Takes a value that depends on the session or the catalog. If it is a key of grouping sets, it must not pass for a
+    /// constant, which no set turns into NULL, merely because binding has computed it.
+    pub fn stable_key(&self, node: &ast::Expr, value: Expr) -> Expr {
+        let level = self.levels.last().filter(|level| level.mentions.is_kept && matches!(value, Expr::Literal(..)));
+        let is_key = level.is_some_and(|level| level.written_keys.iter().any(|key| key.syntax == *node));
+        if is_key { Expr::Coalesce(vec![value]) } else { value }
     }
 
     /// Gives every copy of a key that holds a subquery the value of the first. The others are bound all the same,

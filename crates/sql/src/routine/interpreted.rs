@@ -27,8 +27,9 @@ fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<E
 
 fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     let text = |text: &str| Expr::Literal(Value::Text(text.to_owned()), Type::Text);
-    let [detail, hint] = [&error.detail, &error.hint].map(|it| it.as_deref().unwrap_or_default());
-    let args = [error.state.as_str(), &error.message, detail, hint].map(text).into();
+    let [detail, hint, context] =
+        [&error.detail, &error.hint, &error.context].map(|it| it.as_deref().unwrap_or_default());
+    let args = [error.state.as_str(), &error.message, detail, hint, context].map(text).into();
     system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
 }
 

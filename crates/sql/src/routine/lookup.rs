@@ -7,6 +7,7 @@ use itertools::Itertools;
 use model::catalog::{Catalog, Parameter, Privileges, Returns, Routine, SignatureType, TableColumn};
 use model::{ColumnNumber, Registry, Result, SqlError, SqlState, Type, Value};
 
+use super::borrowed::is_borrowed;
 use crate::Environment;
 use crate::binder::{Binder, Parameters};
 use crate::invocation::Callee;
@@ -309,6 +310,12 @@ impl Binder<'_> {
         best_of(name, candidates.filter(|it| it.is_closest(name, &types)).collect(), &types)
     }
 
+    pub(super) fn has_routine_for(&self, name: &str, types: &[Type]) -> Result<bool> {
+        let names = vec![None; types.len()];
+        let mut routines = self.candidate_routines(name)?.into_iter();
+        Ok(routines.any(|(routine, place)| Candidate::of(routine, place, &names, types).is_some()))
+    }
+
     pub fn is_built_in_replaced(&mut self, name: &str, values: &[Expr]) -> Result<bool> {
         Ok(self.replacement(name, values)?.is_some())
     }
@@ -335,7 +342,8 @@ impl Binder<'_> {
         let candidates = self.candidate_routines(name)?.into_iter();
         let candidates = candidates.filter_map(|(routine, place)| Candidate::of(routine, place, &names, &types));
         let best = best_of(name, candidates.collect(), &types);
-        if !name.contains('.') && names.iter().all(Option::is_none) {
+        let is_overridden = is_borrowed(name, args.len()) && !matches!(best, Ok(None));
+        if !is_overridden && !name.contains('.') && names.iter().all(Option::is_none) {
             match (self.scalar_function(name, values.clone()), &best) {
                 (Ok(built_in), Ok(Some(best)))
                     if beats_built_in(best, self.precedes_built_ins(&best.routine), &built_in, name, &types)? => {}
@@ -345,6 +353,12 @@ impl Binder<'_> {
             }
         }
         let best = best?.ok_or_else(|| no_such_function(name, &values))?;
+        if is_overridden && !self.is_trusted_here(&best.routine) {
+            return Err(SqlError::unsupported(format!(
+                "choosing between the built-in {name} and another role's, in a function,"
+            ))
+            .hint("Write the schema of the one that is meant."));
+        }
         self.call_of(name, &best, values, is_procedure).map(Resolved::Routine)
     }
 

@@ -3,6 +3,7 @@
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
 //! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
 
+mod borrowed;
 mod earlier_effects;
 mod inline;
 mod interpreted;
@@ -10,6 +11,7 @@ mod lookup;
 mod once;
 mod volatility;
 
+pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};

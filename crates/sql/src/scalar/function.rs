@@ -16,6 +16,27 @@ use crate::syntax::ast::{self, Call};
 use crate::type_name;
 
 impl Call {
+    /// How it is spelled, if it was written in SQL's own syntax: each argument's position, after the words that precede it.
+    /// A closing parenthesis follows the last.
+    pub fn sql_syntax(&self) -> Option<&'static [(&'static str, usize)]> {
+        let parts: &[_] = match (self.name.as_str(), self.args.len()) {
+            ("timezone", 2) => &[("(", 1), (" AT TIME ZONE ", 0)],
+            ("btrim", 1) => &[("TRIM(BOTH FROM ", 0)],
+            ("btrim", 2) => &[("TRIM(BOTH ", 1), (" FROM ", 0)],
+            ("ltrim", 1) => &[("TRIM(LEADING FROM ", 0)],
+            ("ltrim", 2) => &[("TRIM(LEADING ", 1), (" FROM ", 0)],
+            ("rtrim", 1) => &[("TRIM(TRAILING FROM ", 0)],
+            ("rtrim", 2) => &[("TRIM(TRAILING ", 1), (" FROM ", 0)],
+            ("substring", 2) => &[("SUBSTRING(", 0), (" FROM ", 1)],
+            ("substring", 3) => &[("SUBSTRING(", 0), (" FROM ", 1), (" FOR ", 2)],
+            ("position", 2) => &[("POSITION(", 1), (" IN ", 0)],
+            ("overlay", 3) => &[("OVERLAY(", 0), (" PLACING ", 1), (" FROM ", 2)],
+            ("overlay", 4) => &[("OVERLAY(", 0), (" PLACING ", 1), (" FROM ", 2), (" FOR ", 3)],
+            _ => return None,
+        };
+        self.is_sql_syntax.then_some(parts)
+    }
+
     /// The first of its parts that only an aggregate may have.
     pub fn aggregate_syntax(&self) -> Option<&'static str> {
         let parts = [
@@ -45,6 +66,13 @@ impl Binder<'_> {
             return Ok(interval);
         }
         let name = call.name.as_str();
+        if self.overrides_borrowed_name(call)? {
+            // Unlike `decode`, a function evaluates all of its arguments.
+            if self.is_made_once(call) {
+                call.args.iter().for_each(|arg| self.note_computed_once(arg));
+            }
+            return self.user_function(name, &call.args)?.ok_or_else(|| SqlError::internal("a function has vanished"));
+        }
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }
@@ -56,10 +84,6 @@ impl Binder<'_> {
             self.scalar_function(name, args)?;
             return Err(wrong_use(format!("{part} specified, but {name} is not an aggregate function")));
         }
-        let is_users_decode = call.is_quoted_decode && self.may_be_users(name)?;
-        if is_users_decode && self.is_made_once(call) {
-            call.args.iter().for_each(|arg| self.note_computed_once(arg));
-        }
         match (name, call.args.as_slice()) {
             ("overlaps", [start1, end1, start2, end2]) => self.overlaps([start1, end1], [start2, end2]),
             // They look through domains, of which there are none.
@@ -67,9 +91,7 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
-            ("decode", [value, cases @ ..]) if cases.len() >= 2 && !is_users_decode => {
-                self.decode(value, cases, self.is_made_once(call))
-            }
+            ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases, self.is_made_once(call)),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
                 self.path_of_array(name, operator, json, path)
@@ -218,7 +240,9 @@ impl Binder<'_> {
             {
                 let ty = type_name::by_name(name, &[])?.ty;
                 self.modifiers.note_cast(arg.ty(), ty);
-                return expr::coerce(args.remove(0), ty, Coercion::Explicit);
+                let missing = no_such_function(name, &args);
+                let cast = expr::coerce(args.remove(0), ty, Coercion::Explicit);
+                return cast.map_err(|error| if error.state == SqlState::CANNOT_COERCE { missing } else { error });
             }
             ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             ("nullif", [a, b])

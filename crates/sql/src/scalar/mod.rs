@@ -106,6 +106,7 @@ impl Binder<'_> {
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);
+        let value = if self.modifiers.stable_values > stable_values { self.stable_key(expr, value) } else { value };
         Ok(self.sharing_keys(expr, value))
     }
 

@@ -420,7 +420,7 @@ impl Writer {
         let ast::Call {
             name,
             is_built_in: _,
-            is_quoted_decode: _,
+            is_sql_syntax: _,
             args,
             star,
             distinct,
@@ -429,6 +429,16 @@ impl Writer {
             filter,
             over,
         } = call;
+        if let Some(parts) = call.sql_syntax() {
+            let is_like_operator = matches!(name.as_str(), "timezone" | "position");
+            let loosest = if is_like_operator { Precedence::Atom } else { Precedence::Or };
+            for (words, position) in parts {
+                self.sql(words);
+                self.operand(&args[*position], loosest)?;
+            }
+            self.sql(")");
+            return Ok(());
+        }
         if call.aggregate_syntax().is_none() && over.is_none() {
             return self.function(name, args);
         }

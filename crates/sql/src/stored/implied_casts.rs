@@ -7,7 +7,7 @@
 //! Only operations on the changed columns are rewritten. A check stays as it is if the new types imply the same casts.
 
 use expr::Expr as Bound;
-use itertools::Itertools;
+use itertools::{Itertools, izip};
 use model::catalog::{Definition, Table};
 use model::oids::TYPES;
 use model::{Result, Type};
@@ -21,26 +21,13 @@ use crate::syntax::parse_expr;
 use crate::type_name;
 use crate::write::row_of;
 
-type Names = &'static [&'static str];
-
-/// PostgreSQL prints SQL's own syntax for these without the casts of their arguments. A stored check does not tell that
-/// syntax from a plain call, which is rarer.
-const HAVE_SYNTAX: [&str; 7] = ["btrim", "ltrim", "rtrim", "substring", "position", "overlay", "timezone"];
-/// A check that has no meaning if TRIM and SUBSTRING are read as syntax is read again, with those as plain calls.
-const ARE_NEVER_CALLS: [&str; 3] = ["position", "overlay", "timezone"];
-
 impl Binder<'_> {
     /// What a check of `old` is for `new`, which has the same columns. It fails if the check has no meaning there.
     pub fn retyped_check(&self, old: &Table, new: &Table, check: &Definition) -> Result<Definition> {
-        let reading = |syntax: Names| self.retyped_as(old, new, check, syntax);
-        reading(&HAVE_SYNTAX).or_else(|error| reading(&ARE_NEVER_CALLS).map_err(|_| error))
-    }
-
-    fn retyped_as(&self, old: &Table, new: &Table, check: &Definition, syntax: Names) -> Result<Definition> {
         let pairs = old.columns.iter().zip(&new.columns);
         let changed: Vec<_> = pairs.filter(|(old, new)| old.ty != new.ty).map(|(old, _)| old.name.as_str()).collect();
         let written = parse_expr(&exact_sql(&self.catalog, check, &old.columns)?)?;
-        let with_casts = |table: &Table, condition: &Expr| self.with_implied_casts(table, &changed, condition, syntax);
+        let with_casts = |table: &Table, condition: &Expr| self.with_implied_casts(table, &changed, condition);
         // An earlier release may have left the check without a meaning, which this change restores.
         let Ok(carried) = with_casts(old, &written) else { return with_casts(new, &written).map(|_| check.clone()) };
         let meant = with_casts(new, &carried)?;
@@ -58,9 +45,8 @@ impl Binder<'_> {
         self.recorder = Some(Box::new(Recorder { is_of_stored_text: true, ..Recorder::default() }));
     }
 
-    fn with_implied_casts(&self, table: &Table, changed: &[&str], condition: &Expr, syntax: Names) -> Result<Expr> {
+    fn with_implied_casts(&self, table: &Table, changed: &[&str], condition: &Expr) -> Result<Expr> {
         let mut binder = self.describing();
-        binder.calls.read_as_syntax = syntax;
         binder.calls.are_only_defined = true;
         let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
         binder.row_condition(condition, row_of(table, &values))?;
@@ -120,6 +106,15 @@ impl Binder<'_> {
                 )?;
             }
             Expr::Array(items) => self.cast_alike(items.iter_mut().collect())?,
+            // PostgreSQL prints SQL's own syntax with no casts but those of quoted literals.
+            Expr::Call(call) if call.sql_syntax().is_some() => {
+                let types: Vec<_> = call.args.iter().map(|arg| self.type_of(arg)).try_collect()?;
+                for (arg, from, to) in izip!(&mut call.args, &types, expr::operand_types(&call.name, &types)) {
+                    if *from == Type::Unknown {
+                        cast(arg, *from, to);
+                    }
+                }
+            }
             Expr::Call(call) => match (call.name.as_str(), call.args.as_mut_slice()) {
                 ("coalesce" | "greatest" | "least", args) => self.cast_alike(args.iter_mut().collect())?,
                 ("nullif", [left, right]) => self.cast_arguments("=", vec![left, right])?,
@@ -167,9 +162,7 @@ impl Binder<'_> {
         }
         let types: Vec<_> = args.iter().map(|arg| self.type_of(arg)).try_collect()?;
         for ((arg, from), to) in args.into_iter().zip(&types).zip(expr::operand_types(name, &types)) {
-            if *from == Type::Unknown || !self.calls.read_as_syntax.contains(&name) {
-                cast(arg, *from, to);
-            }
+            cast(arg, *from, to);
         }
         Ok(())
     }

@@ -122,11 +122,7 @@ impl Printer<'_> {
                     } else if !self.reader.is_on_search_path(*id) {
                         sql += &format!("{}.", quote_identifier(&name.schema));
                     }
-                    // Without quotes, this name is Greenplum's syntax.
-                    match name.name.as_str() {
-                        "decode" => sql += "\"decode\"",
-                        name => sql += &quote_identifier(name),
-                    }
+                    sql += &quote_identifier(&name.name);
                 }
                 Term::Constant(Value::Int(oid), Type::Reg(registry)) => {
                     sql += &self.object(*registry, ObjectId(*oid as u32));

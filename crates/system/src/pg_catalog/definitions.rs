@@ -56,7 +56,9 @@ impl sql::Reader for Snapshot {
     }
 
     fn hides_built_in(&self, function: &str) -> bool {
-        let earlier = || self.search_path(true).take_while(|schema| *schema != crate::listing::PG_CATALOG.0);
+        let is_borrowed = sql::is_borrowed(function, usize::MAX);
+        let earlier =
+            || self.search_path(true).take_while(|schema| is_borrowed || *schema != crate::listing::PG_CATALOG.0);
         self.catalog.routines_named(function).any(|routine| earlier().any(|schema| schema == routine.name.schema))
     }
 

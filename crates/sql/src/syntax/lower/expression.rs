@@ -194,7 +194,7 @@ impl Lowering<'_> {
         let mut lowered = Call {
             name: builtin_name(&call.funcname)?,
             is_built_in: matches!(strings(&call.funcname)?.as_slice(), [schema, _] if schema == "pg_catalog"),
-            is_quoted_decode: self.text.has_words(self.text.position_at(call.location), "\"decode\""),
+            is_sql_syntax: call.funcformat() == raw::CoercionForm::CoerceSqlSyntax,
             args: self.exprs(&call.args)?,
             star: call.agg_star,
             distinct: call.agg_distinct,

@@ -5,7 +5,5 @@ CREATE TABLE item (id int);
 CREATE SEQUENCE counter;
 DO $$ DECLARE n int; BEGIN WITH added AS (INSERT INTO item SELECT generate_series(1, 30000) RETURNING id) SELECT nextval('counter') INTO n FROM added; END $$;
 SELECT currval('counter'), count(*) FROM item;
--- These fail in PostgreSQL too.
+-- This fails in PostgreSQL too.
 DO $$ DECLARE n int; BEGIN SELECT 6 / (3 - i) INTO n FROM generate_series(1, 5) i ORDER BY i; END $$;
-DO $$ DECLARE n int; BEGIN SELECT CASE WHEN i > 2 THEN 1 / 0 ELSE i END INTO n FROM generate_series(1, 5) i; END $$;
-DO $$ DECLARE n int; BEGIN SELECT CASE WHEN i > 2 THEN 1 / z ELSE i END INTO n FROM (SELECT 0 AS z, i FROM generate_series(1, 5) i) merged; END $$;

@@ -1,0 +1,108 @@
+//! Lets a statement see its own changes of the settings that expressions depend on, such as the time zone.
+//!
+//! Those settings travel with the plan, and cannot change while it runs. A function that the session calls beforehand can
+//! change them, and so can a `set_config` that is an item of a SELECT without FROM, which is made beforehand too. Any other
+//! `set_config` fails if it changes a setting that the query uses.
+
+use dispatch::ReadView;
+use expr::Expr;
+use expr::system::FunctionId;
+use model::{Result, Type};
+use plan::logical::{Logical, Query};
+use sql::Statement;
+
+use super::Session;
+use super::advisory_calls::calls_made_once;
+use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to};
+
+const TIME_ZONE: &str = "timezone";
+const DATE_STYLE: &str = "datestyle";
+const QUOTING: &str = "quote_all_identifiers";
+
+fn is_setting_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::SystemFunctionCall { function, .. } if [SET_CONFIG, CURRENT_SETTING].contains(&&*function.name))
+}
+
+fn is_routine_call(expr: &Expr) -> bool {
+    matches!(expr, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE)
+}
+
+fn may_hold_instant(ty: Type) -> bool {
+    ty.element().unwrap_or(ty) == Type::TimestampTz || ty.has_records()
+}
+
+fn may_hold_moment(ty: Type) -> bool {
+    may_hold_instant(ty) || matches!(ty.element().unwrap_or(ty), Type::Date | Type::Time | Type::Timestamp)
+}
+
+/// The settings on which one node of an expression may depend.
+fn settings_of(expr: &Expr) -> &'static [&'static str] {
+    let has_moment = || may_hold_moment(expr.ty()) || expr.children().iter().any(|it| may_hold_moment(it.ty()));
+    match expr {
+        _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING],
+        Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
+        Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
+        Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => &[TIME_ZONE, DATE_STYLE],
+        _ => &[],
+    }
+}
+
+fn visit_parts(plan: &Logical, mut visit: impl FnMut(&Expr)) {
+    plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| visit(part))));
+}
+
+fn settings_in_use(query: &Query) -> Vec<&'static str> {
+    let shows_instant = query.outputs.iter().any(|(_, column)| may_hold_instant(column.ty));
+    let mut names = Vec::from_iter(shows_instant.then_some(TIME_ZONE));
+    visit_parts(&query.root, |part| names.extend(settings_of(part)));
+    names.sort_unstable();
+    names.dedup();
+    names
+}
+
+impl Session {
+    /// Has the rest of the statement use the settings as they are now.
+    pub(super) fn follow_settings(&mut self) {
+        let expr::Context { transaction_start, statement_start, .. } = self.context;
+        self.context = expr::Context { transaction_start, statement_start, ..self.next_context() };
+    }
+
+    pub(super) async fn make_setting_calls(&mut self, statement: &mut Statement, view: &ReadView) -> Result<()> {
+        self.settings_in_use.clear();
+        let runs_at_once = matches!(statement, Statement::Query(_));
+        let Some(query) = statement.query_mut() else { return Ok(()) };
+        let written = names_passed_to(SET_CONFIG, &query.root);
+        let mut calls_routine = false;
+        visit_parts(&query.root, |part| calls_routine |= is_routine_call(part));
+        if written.is_empty() && !calls_routine {
+            return Ok(());
+        }
+        let in_use = settings_in_use(query);
+        let may_be_written = |used: &&str| written.iter().any(|name| name.as_deref().is_none_or(|name| name == *used));
+        if runs_at_once && in_use.iter().any(may_be_written) {
+            self.make_calls_of_one_row(&mut query.root, view).await?;
+        }
+        self.settings_in_use = in_use;
+        Ok(())
+    }
+
+    /// Puts their results in the places of a plan's calls for settings, if all of them can be made beforehand.
+    async fn make_calls_of_one_row(&mut self, root: &mut Logical, view: &ReadView) -> Result<()> {
+        let mut others = 0;
+        visit_parts(root, |part| others += usize::from(is_setting_call(part)));
+        let calls = calls_made_once(root, is_setting_call).unwrap_or_default();
+        calls.iter().for_each(|call| call.visit(&mut |part| others -= usize::from(is_setting_call(part))));
+        let needs_query = |call: &Expr| !call.columns().is_empty() || call.moves_sequence() || call.reads_sequence();
+        if others > 0 || calls.iter().any(|call| needs_query(call)) {
+            return Ok(());
+        }
+        let at_start = self.context.clone();
+        for call in calls {
+            let context = self.context_at(view);
+            *call = Expr::Literal(self.memory.guarded(|| expr::evaluate_constant(call, &context))?, call.ty());
+            self.adopt_assignments().await?;
+            self.follow_settings();
+        }
+        self.memory.guarded(|| sql::read_literals(root, at_start))
+    }
+}
