@@ -46,6 +46,7 @@ pub fn copy_in(types: &[Type], format: CopyFormat) -> CopyIn {
     CopyIn {
         partitions: None,
         hides_values: false,
+        line: None,
         table_name: "t".to_owned(),
         columns: (0..).zip(types).map(column).collect(),
         not_null: Vec::new(),

@@ -15,6 +15,12 @@ DO $$ DECLARE c CURSOR FOR SELECT setval('mark', 99); BEGIN OPEN c; END $$;
 SELECT last_value FROM mark;
 DO $$ DECLARE s text; BEGIN SELECT note(id) INTO s FROM item ORDER BY id DESC; END $$;
 SHOW app.last;
+CREATE TABLE visited (id int);
+DO $$ DECLARE n int; BEGIN
+    INSERT INTO visited VALUES (0);
+    FOR n IN SELECT setval('mark', id) FROM item WHERE id < 4 ORDER BY id LOOP INSERT INTO visited VALUES (n); COMMIT; END LOOP;
+END $$;
+SELECT last_value, (SELECT sum(id) FROM visited) FROM mark;
 
 -- The body of a loop sees the setting of its own row, also after a block has been rolled back.
 DO $$ DECLARE s text; seen text := ''; BEGIN
