@@ -3,6 +3,7 @@
 // A conversation's future holds those of a whole statement, and a release build lays it out in this crate too.
 #![recursion_limit = "256"]
 
+mod backup;
 mod declare_lost;
 mod demo;
 mod down;
@@ -81,6 +82,13 @@ enum Command {
     ///
     /// A cluster at version 1 or 2 must be stopped, and this migrates its folders. A later one must be running.
     RaiseVersion(maintenance::Options),
+    /// Return when all that has been committed is in the archive
+    Backup(backup::BackupOptions),
+    /// Fill an empty cluster from an archive, or bring back one table, as of any moment
+    Restore(backup::RestoreOptions),
+    /// Set up, list, verify or prune an archive
+    #[command(subcommand)]
+    Archive(backup::ArchiveCommand),
     /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
     Rebalance(rebalance::Options),
     /// Move a host's copies and coordinator to the others, and return when the cluster is whole without it
@@ -159,6 +167,9 @@ fn run(command: Command) -> Result<()> {
         Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
         Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
+        Command::Backup(options) => block_on(backup::backup(&options)),
+        Command::Restore(options) => block_on(backup::restore(options)),
+        Command::Archive(command) => block_on(backup::run(command)),
         Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
         Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
         Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
