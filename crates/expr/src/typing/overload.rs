@@ -44,26 +44,7 @@ pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
         let others = [args[1].ty(), args[0].ty()];
         args = args.into_iter().zip(others).map(|(term, other)| scale::beside(term, other)).collect();
     }
-    let call = Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args };
-    let is_arithmetic = matches!(overload.meaning, Some(Meaning::NumericSum | Meaning::NumericProduct));
-    Ok(if is_arithmetic { with_room_for_constant(call) } else { call })
-}
-
-/// A constant, such as a routine's variable, passes for a `Decimal` only because that is quicker. So a sum or product of
-/// constants that outgrows every `Decimal` is a `Numeric`.
-fn with_room_for_constant(call: Expr) -> Expr {
-    let may_overflow = matches!(call.ty(), Type::Decimal { precision: Type::MAX_PRECISION, .. });
-    if !may_overflow || !call.columns().is_empty() || !call.is_immutable() {
-        return call;
-    }
-    match (crate::evaluate_constant(&call, &Default::default()), call) {
-        (Ok(value), call) => Expr::Literal(value, call.ty()),
-        (Err(error), Expr::Call { name, args, .. }) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
-            let widen = |arg| Expr::Cast { input: Box::new(arg), to: Type::Numeric, explicit: false };
-            Expr::Call { name, args: args.into_iter().map(widen).collect(), ty: Type::Numeric }
-        }
-        (Err(_), call) => call,
-    }
+    Ok(Expr::Call { name: name.to_owned(), ty: overload.result_type(&args), args })
 }
 
 /// Writes out the cast by which PostgreSQL gives a `varchar` to whatever takes `text`. Here none is needed.
