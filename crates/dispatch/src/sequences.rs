@@ -214,7 +214,9 @@ impl Served {
     async fn answer(&self, query: QueryId, id: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
         let value = match operation {
             SequenceOperation::Nth { first, count, is_for_identity } => {
-                return self.nth(query, self.for_nextval(id, is_for_identity)?, first, first + count).await;
+                return self
+                    .nth(query, self.for_nextval(id, is_for_identity)?, first, first.saturating_add(count))
+                    .await;
             }
             SequenceOperation::Next { count, is_for_identity } => {
                 return self.next(query.attempt, self.for_nextval(id, is_for_identity)?, count).await;

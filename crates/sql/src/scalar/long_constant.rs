@@ -15,7 +15,8 @@ pub(super) fn without_overflow(value: Expr) -> Expr {
     if !is_arithmetic || !value.columns().is_empty() || !value.is_immutable() {
         return value;
     }
-    let computed = |call: &Expr| expr::evaluate_constant(call, &Context::default()).map(|it| Expr::Literal(it, call.ty()));
+    let computed =
+        |call: &Expr| expr::evaluate_constant(call, &Context::default()).map(|it| Expr::Literal(it, call.ty()));
     match computed(&value) {
         Err(error) if error.state == SqlState::NUMERIC_VALUE_OUT_OF_RANGE => {
             let widen = |arg: &Expr| Expr::Cast { input: Box::new(arg.clone()), to: Type::Numeric, explicit: false };

@@ -6,6 +6,7 @@ mod comparison;
 mod function;
 mod json;
 mod literal;
+mod long_constant;
 mod naming;
 mod record;
 mod statistics;
