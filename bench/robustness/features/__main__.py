@@ -52,6 +52,14 @@ def fail_after_an_export(record, kind, cause):
     line.update(tag=None, error={"code": "08007", "message": message})
 
 
+def read_of_an_export(record):
+    return first(record, lambda line: line.get("was_published") and "loaded" in line)
+
+
+def miss_an_export(record):
+    read_of_an_export(record).update(error={"code": "58P01", "message": "no file in the load folder matches"})
+
+
 def refuse_a_free_key(record):
     first(record, lambda line: code_of(line) == "23505").update(keys=[1, 2])
 
@@ -66,6 +74,8 @@ DOCTORS = [
     ("a procedure commits in order", lambda record: committed(record, "call_procedure")["steps"][0].update(number=1_000_000)),
     ("a sequence gives no value twice", lambda record: having(record, "drawn")["drawn"].extend(having(record[::-1], "drawn")["drawn"])),
     ("each row is exported and loaded once", lambda record: having(record, "loaded")["loaded"].reverse()),
+    ("each row is exported and loaded once", lambda record: read_of_an_export(record).update(loaded=[1, 1, 1])),
+    ("errors have the contract's SQLSTATEs", miss_an_export),
     ("an imported snapshot is the exported one", lambda record: having(record, "imported_rows").update(imported_rows=record[-1]["rows"])),
     ("a key is refused only if another writer has committed it", refuse_a_free_key),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "23505")),

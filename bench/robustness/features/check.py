@@ -28,6 +28,7 @@ PROMISES = {
 }
 NO_SUCH_SNAPSHOT = {"22023", "42704"}
 IO_ERROR = "58030"
+NOT_YET_PUBLISHED = re.compile(r"58P01 no file in|55000 (hosts .* do not see the same|file .* is part of an incomplete export)")
 FAILED_AFTER_EXPORT = re.compile(r"the transaction failed after it had exported files\nDETAIL:  It failed with: (.*) \((\w{5})\)\.\n")
 
 
@@ -133,6 +134,8 @@ def check_failures(record, faults, verdict):
         if line["op"] == "import" and code_of(line) in NO_SUCH_SNAPSHOT:
             exporter = exporters[line["snapshot"]]
             return "error" in exporter or any(exporter["via"] in it["drops"] or line["via"] in it["drops"] for it in faults_during(line))
+        if line["op"] == "read export" and NOT_YET_PUBLISHED.match(f"{code_of(line)} {line['error']['message']}"):
+            return not line["was_published"]
         if code_of(line) == IO_ERROR:
             # The load folder has no mirror to turn to, so the truth is all that an export can tell.
             return is_exporting(line) and any(it.get("fails_a_disk") and it["at"] <= line["ended"] and line["began"] <= it["until"] for it in faults)

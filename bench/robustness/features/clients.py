@@ -1,4 +1,4 @@
-"""One of each writer, a reader and an exporter of snapshots on every coordinator. They never leave it, and judge nothing."""
+"""One of each writer, a reader, a reader of exports and an exporter of snapshots on every coordinator. They never leave it, and judge nothing."""
 
 import itertools
 import time
@@ -81,6 +81,18 @@ def keep_reading(client):
             line["rows"] = everything(client)
 
 
+def read_exports(client, writer):
+    """Reads the folder that `writer` is exporting to, before, while and after its files are published."""
+    for _ in client.turns(0.2):
+        export = client.recording.in_flight.get(writer, {})
+        if "folder" not in export:
+            continue
+        with client.operation("read export", folder=export["folder"], was_published="is_published" in export) as line:
+            client.connection.execute(f"BEGIN; CREATE EXTERNAL TEMP TABLE exported (n int) LOCATION ('{export['folder']}') FORMAT '{export['form']}'")
+            line["loaded"] = work.totals(client.connection.execute, "exported")
+            client.connection.execute("ROLLBACK")
+
+
 def share_snapshots(client):
     """The import is recorded as an operation of its own, on any coordinator."""
     importers = [Client(client.recording, f"{client.name} to {host}", [(host, port)]) for host, port in client.recording.addresses]
@@ -121,6 +133,7 @@ class Features(Recording):
         for number, address in enumerate(self.addresses):
             self.start(f"reader {number}", [address], keep_reading)
             self.start(f"exporter {number}", [address], share_snapshots)
+            self.start(f"reader of exports {number}", [address], read_exports, f"export_and_load {(number + 1) % len(self.addresses)}")
             for writer in work.WRITERS:
                 self.start(f"{writer.__name__} {number}", [address], keep_writing, writer, number)
         return self

@@ -207,22 +207,29 @@ def refresh_view(write):
         write.run("REFRESH MATERIALIZED VIEW feature_view")
 
 
+def totals(run, table):
+    return list(map(int, run(f"SELECT count(*), count(DISTINCT n), coalesce(sum(n), 0) FROM {table}").fetchone()))
+
+
 def export_and_load(write):
     how, form = write.choose("COPY", "external tables"), write.random.choice(["csv", "parquet"])
     folder, table = f"{write.number}/", f"feature_loaded_{write.number}"
+    write.line |= {"folder": folder, "form": form}
     if how == "COPY":
         write.run(f"COPY (SELECT n FROM feature_source) TO '{folder}' (FORMAT {form})")
     with write.transaction():
         write.run(f"CREATE TABLE {table} (n int)")
         if how == "COPY":
+            write.line["is_published"] = True
             write.run(f"COPY {table} FROM '{folder}' (FORMAT {form})")
         else:
             for kind in ("WRITABLE", "READABLE"):
                 write.run(f"CREATE {kind} EXTERNAL TABLE {table}_{kind} (n int) LOCATION ('{folder}') FORMAT '{form}'")
             write.run(f"INSERT INTO {table}_writable SELECT n FROM feature_source")
+            write.line["is_published"] = True
             write.run(f"INSERT INTO {table} SELECT n FROM {table}_readable")
             write.run(f"DROP EXTERNAL TABLE {table}_writable, {table}_readable")
-        write.line["loaded"] = list(map(int, write.run(f"SELECT count(*), count(DISTINCT n), coalesce(sum(n), 0) FROM {table}").fetchone()))
+        write.line["loaded"] = totals(write.run, table)
         write.run(f"DROP TABLE {table}")
 
 
