@@ -284,6 +284,7 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
     let create = "CREATE TABLE p (LIKE t) PARTITION BY RANGE (id);
         CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
         CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20)";
+    let attach = "ALTER TABLE p ATTACH PARTITION low FOR VALUES FROM (0) TO (10)";
     let refill = "INSERT INTO p VALUES (2), (12)";
     for (change, [low_stays, high_stays]) in [
         (format!("TRUNCATE p; {refill}"), [false, false]),
@@ -294,6 +295,8 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
         (format!("{rewrite}; TRUNCATE low; {refill}; {rewrite}"), [false, true]),
         (format!("{rewrite}; ALTER TABLE p ALTER note TYPE char(5)"), [true, true]),
         ("BEGIN; TRUNCATE p; ROLLBACK".to_owned(), [true, true]),
+        (format!("{rewrite}; ALTER TABLE p DETACH PARTITION high"), [true, true]),
+        (format!("{rewrite}; ALTER TABLE p DETACH PARTITION low; {attach}"), [true, true]),
     ] {
         session.run(&format!("DROP TABLE IF EXISTS p, loaded; DROP TABLE IF EXISTS low; {create}")).await;
         assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(1)]);
@@ -311,4 +314,21 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
     assert_eq!(session.value("SELECT count(storages) FROM loaded").await, "0");
     session.run("TRUNCATE p").await;
     assert_eq!(load("p", "low.csv").await, stale);
+}
+
+#[tokio::test]
+async fn an_emptied_staging_table_can_keep_its_file_log_at_cluster_version_3() {
+    let cluster = crate::releases::start("0.2").await;
+    let session = cluster.connect().await;
+    let folder = cluster.scratch("load");
+    let load = "COPY staging FROM 'inbox' (FORMAT csv, FILE_LOG staged)";
+    session.run("CREATE TABLE staging (id int)").await;
+    write(&folder, "inbox/monday.csv", "1\n");
+    assert_eq!(session.execute(load, &[]).await.unwrap(), 1);
+
+    session.run("TRUNCATE staging").await;
+    write(&folder, "inbox/tuesday.csv", "2\n3\n");
+    assert!(session.error(load).await.starts_with("55000"));
+    session.run("UPDATE staged SET storages = ''").await;
+    assert_eq!(session.execute(load, &[]).await.unwrap(), 2);
 }

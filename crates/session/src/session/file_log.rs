@@ -13,7 +13,6 @@ use std::time::{Duration, SystemTime};
 use itertools::Itertools;
 use model::catalog::{Catalog, Privileges, QualifiedName, Relation, Table};
 use model::config::ClusterConfig;
-use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Value};
 use plan::LoadFile;
 use sql::{Parsed, Statement, Write};
@@ -77,9 +76,7 @@ impl Session {
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
         let (rounds, mut log) = self.guard().run(self.plan_rounds(copy, log, client)).await?;
-        if version::allows(FormatVersion::V4) {
-            log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
-        }
+        log.has_storages = self.guard().run(self.add_storages_column(&log, client)).await?;
         self.commit().await?;
         let mut rows = 0;
         let mut skipped = 0;

@@ -55,8 +55,9 @@ pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
     }
     let message = format!("{} no longer has all the rows that were loaded with file \"{}\"", entry.table, entry.key.1);
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .detail("The table or one of its partitions has since been emptied, removed or replaced.")
+        .detail("The table or one of its partitions has since been emptied, removed, split or replaced.")
         .hint(format!(
-            "To load such files again, delete their rows from {log}. To skip them, set storages to '' there."
+            "To skip such files, set storages to '' in {log}. To load them again, delete their entries there, \
+             and any of their rows that the table still has."
         )))
 }

@@ -75,21 +75,20 @@ impl Binder<'_> {
         self.make_room(parent, &table.name.name, &bounds, edit)?;
 
         let own = &table.partitioning;
-        let storage = |binder: &Self, own| if incoming.must_be_copied { binder.fresh_storage() } else { own };
+        let taken_in = |it: &Partition| {
+            if incoming.must_be_copied { it.rewritten_to(self.fresh_storage()) } else { it.clone() }
+        };
         let renumbered = |key: &[ColumnNumber]| key.iter().map(|number| incoming.numbers[number]).collect();
         let under = |parent: Option<ObjectId>| parent.or(Some(table.id));
         if let Some(strategy) = own.strategy {
             let top = Branch { id: table.id, parent: parent.branch, bounds, key: renumbered(&own.key), strategy };
             let moved = |it: &Branch| Branch { parent: under(it.parent), key: renumbered(&it.key), ..it.clone() };
             edit.change.branches.extend([top].into_iter().chain(own.branches.iter().map(moved)));
-            let moved = |it: &Partition| Partition {
-                parent: under(it.parent),
-                storage: storage(self, it.storage),
-                ..it.clone()
-            };
+            let moved = |it: &Partition| Partition { parent: under(it.parent), ..taken_in(it) };
             edit.change.partitions.extend(own.partitions.iter().map(moved));
         } else {
-            edit.change.partitions.push(parent.leaf(table.id, bounds, storage(self, own.partitions[0].storage)));
+            let leaf = Partition { id: Some(table.id), parent: parent.branch, bounds, ..taken_in(&own.partitions[0]) };
+            edit.change.partitions.push(leaf);
         }
         let within = self.catalog.descendants(table.id);
         let label = self.catalog.comment(Subject::Object(table.id, Part::PartitionLabel)).map(str::to_owned);
@@ -292,7 +291,9 @@ impl Binder<'_> {
     fn standing_alone(&mut self, partition: ObjectId, id: ObjectId, name: &QualifiedName) -> Result<Table> {
         let mut table = Table { id, name: name.clone(), ..Table::clone(&*self.partition_as_table(partition)?) };
         if let Some(storage) = table.partitioning.only_storage() {
+            let rewritten_from = table.partitioning.partitions[0].rewritten_from;
             table.partitioning = Partitioning::single(storage);
+            table.partitioning.partitions[0].rewritten_from = rewritten_from;
         }
         table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());
