@@ -19,4 +19,4 @@ Twelve more reads gave 55000, because hosts listed the folder at different momen
 
 **A refusal is checked.** A store may copy a file and then answer 400. The first fix looked at the object before and after the copy. That cost every export a request, and failed
 the reproduction of [a refused export](bugs/a-refused-export-of-one-object-is-said-to-be-in-doubt.md), whose one lost answer went to the first look.
-Now the object is compared with its draft, by size and time, and only after a refusal.
+Now the object is compared with its draft, by size and time, and only after a refusal. If the store refuses that look too, the object is sought in a listing.

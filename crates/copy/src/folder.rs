@@ -180,7 +180,7 @@ impl Walk {
         };
         for entry in entries.take(MAX_LOG_ENTRIES) {
             let entry = entry.map_err(|error| unreadable(&name, error))?;
-            if (format.is_log_entry)(&entry.file_name().to_string_lossy()) {
+            if (format.is_log_entry)(&entry.file_name().to_string_lossy()) && !entry.path().is_dir() {
                 return Ok(true);
             }
         }

@@ -14,7 +14,7 @@ use crate::listed::{Listed, split_name};
 pub(crate) struct TableFormat {
     name: &'static str,
     pub log_folder: &'static str,
-    /// Whether a name in that folder shows it to be this format's log.
+    /// Whether the name of a file in that folder shows it to be this format's log.
     pub is_log_entry: fn(&str) -> bool,
 }
 

@@ -107,7 +107,7 @@ impl SeenKeys {
             let mut objects = log.store.list(Some(&log.path)).take(MAX_LOG_ENTRIES);
             while let Some(object) = objects.next().await {
                 match object {
-                    Err(error) if super::is_forbidden(&error) => break,
+                    Err(error) if super::is_unlistable(&error) => break,
                     // The client cannot spell some key there, and no table format writes such a key.
                     Err(object_store::Error::InvalidPath { .. }) => break,
                     object => seen.borrow_mut().add(bucket, object?.location.as_ref()),

@@ -99,6 +99,16 @@ impl Key {
         }
     }
 
+    async fn find_by_listing(&self) -> object_store::Result<Option<ObjectMeta>> {
+        let folder: Path = self.path.parts().take(self.depth().saturating_sub(1)).collect();
+        let key = self.path.as_ref();
+        // A listing starts after its offset, so that is the key without its last character.
+        let offset = Path::parse(key.strip_suffix(|_| true).unwrap_or(key)).unwrap_or_else(|_| folder.clone());
+        let objects = self.store.list_with_offset(Some(&folder), &offset);
+        let mut rest = objects.try_filter(|object| std::future::ready(object.location >= self.path));
+        Ok(rest.try_next().await?.filter(|object| object.location == self.path))
+    }
+
     /// Gives `None` for the marker of a folder: an empty object whose key ends in a slash, or in Hadoop's suffix.
     /// The client lists keys without their last slash, so only asking for the key tells a marker from an empty file.
     async fn unless_marker(&self, listed: ObjectMeta) -> object_store::Result<Option<ObjectMeta>> {
@@ -178,8 +188,12 @@ impl Key {
     /// Whether this object may be a copy of `draft`. ETags do not tell, since a copy need not have its source's.
     pub fn may_be_copy_of(&self, draft: &Key) -> Result<bool> {
         self.wait(async {
-            let found = match self.head(&self.path).await {
-                // Where the object may not be looked at, there is only the store's word that it made no copy.
+            let mut found = self.head(&self.path).await;
+            if found.as_ref().is_err_and(is_refusal) {
+                found = self.find_by_listing().await;
+            }
+            let found = match found {
+                // Where the object may be neither read nor listed, there is only the store's word that it made no copy.
                 Err(error) if is_refusal(&error) => None,
                 found => found?,
             };
@@ -227,8 +241,10 @@ fn failed_request(error: &object_store::Error) -> Option<&RetryError> {
     std::iter::successors(error.source(), |&cause| cause.source()).find_map(|cause| cause.downcast_ref())
 }
 
-fn is_forbidden(error: &object_store::Error) -> bool {
-    failed_request(error).and_then(RetryError::status) == Some(reqwest::StatusCode::FORBIDDEN)
+/// Whether a store will not list a prefix. S3 says so with 403, and a gateway may use any of these.
+fn is_unlistable(error: &object_store::Error) -> bool {
+    let status = failed_request(error).and_then(RetryError::status);
+    status.is_some_and(|status| matches!(status.as_u16(), 400 | 401 | 403 | 404))
 }
 
 /// Whether a request was sent just once and turned down, so that it can have no effect later.

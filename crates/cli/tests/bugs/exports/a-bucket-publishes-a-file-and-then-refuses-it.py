@@ -7,10 +7,13 @@ import rig  # First, so that a missing package is not taken for the bug.
 import _bucket
 
 WANTED = {"new.csv": ("08007", [b"new\n"]), "old.csv": ("08007", [b"new\n"]), "folder/": ("58030", []), "untouched.csv": ("58030", [b"older\n"])}
+# Every request for this key is refused, so only a listing shows the file.
+WANTED["hidden/new.csv"] = ("08007", [b"new\n"])
 
 
 def serve(request, respond):
-    if "HTTP_X_AMZ_COPY_SOURCE" not in request:
+    is_refused = "HTTP_X_AMZ_COPY_SOURCE" in request or request["PATH_INFO"] == "/lake/hidden/new.csv"
+    if not (is_refused and request["HTTP_USER_AGENT"].startswith("object_store")):
         return _bucket.moto(request, respond)
     if "untouched" not in request["PATH_INFO"]:
         list(_bucket.moto(request, lambda *_: None))

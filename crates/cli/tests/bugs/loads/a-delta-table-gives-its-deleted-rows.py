@@ -20,16 +20,19 @@ FORMATS = {
     "Hive": "data/day=1/delta_0000001_0000001_0000/000000_0",
     "DuckLake": "data/day=1/ducklake-0b9c5e1c-7a53-4b7e-9d0e-2f6a1c3d4e5f.parquet",
 }
-PLAIN = ["late.csv", "_day=1/a.csv", "_day=2/a.csv", "metadata/a.metadata.json", "snapshot/a.csv", "delta_2025_03/a.csv"]
+PLAIN = ["late.csv", "_day=1/a.csv", "_day=2/a.csv", "metadata/a.metadata.json", "snapshot/a.csv", "snapshot/snapshot-20250301/a.csv", "delta_2025_03/a.csv"]
 HIDDEN = ["_day=3.csv", "_temporary/day=1/a.csv", ".day=1/a.csv"]
-WANTED = {"plain": "COPY 6", "plain/*=*": "COPY 2", "Delta/data/day=1/a.csv": "COPY 1", "closed/open": "COPY 1"}
+WANTED = {"plain": "COPY 7", "plain/*=*": "COPY 2", "Delta/data/day=1/a.csv": "COPY 1"}
+# Of each of these folders only `open` may be listed.
+REFUSALS = ["400", "401", "403", "404"]
+WANTED |= {f"{status}/open": "COPY 1" for status in REFUSALS}
 WANTED |= {path: f"0A000 {name}" for name in FORMATS for path in (name, f"{name}/data/day=1", f"{name}/*/day=*", f"{name}*/data")}
 
 
 def serve(request, respond):
     prefix = request["QUERY_STRING"].partition("prefix=")[2]
-    if prefix.startswith("closed") and "open" not in prefix:
-        respond("403 Forbidden", [])
+    if prefix[:3] in REFUSALS and "open" not in prefix:
+        respond(f"{prefix[:3]} Refused", [])
         return []
     return _bucket.moto(request, respond)
 
@@ -44,7 +47,7 @@ def load(path):
 s3 = _bucket.start(serve)
 with tempfile.TemporaryDirectory() as folder, rig.Cluster("--load-folder", folder, "--bucket", "lake", hosts=3, segments_per_host=1, env=_bucket.AWS) as cluster:
     tables = [f"{name}/{file}" for name, mark in FORMATS.items() for file in (mark, "data/day=1/a.csv")]
-    for key in [*tables, *(f"plain/{file}" for file in PLAIN + HIDDEN), "closed/open/a.csv"]:
+    for key in [*tables, *(f"plain/{file}" for file in PLAIN + HIDDEN), *(f"{status}/open/a.csv" for status in REFUSALS)]:
         Path(folder, key).parent.mkdir(parents=True, exist_ok=True)
         Path(folder, key).write_text("1\n")
         s3.put_object(Bucket="lake", Key=key, Body=b"1\n")
