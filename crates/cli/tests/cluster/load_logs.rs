@@ -298,7 +298,7 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
         (format!("{rewrite}; ALTER TABLE p DETACH PARTITION high"), [true, true]),
         (format!("{rewrite}; ALTER TABLE p DETACH PARTITION low; {attach}"), [true, true]),
     ] {
-        session.run(&format!("DROP TABLE IF EXISTS p, loaded; DROP TABLE IF EXISTS low; {create}")).await;
+        session.run(&format!("DROP TABLE IF EXISTS p, loaded; DROP TABLE IF EXISTS low, high; {create}")).await;
         assert_eq!([load("p", "low.csv").await, load("high", "high.csv").await], [Ok(1), Ok(1)]);
         session.run(&change).await;
         let expected = [low_stays, high_stays].map(|stays| if stays { Ok(0) } else { stale.clone() });
