@@ -1,5 +1,6 @@
 //! The vocabulary that every other crate shares. Nothing here touches a socket or a clock.
 
+mod archive_settings;
 pub mod batch;
 pub mod bits;
 mod byte_size;
@@ -43,3 +44,6 @@ pub use rules::{Rule, RuleSet, Rules};
 pub use snapshot::{OwnWrites, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
+
+/// PostgreSQL cuts a name to this length.
+pub const MAX_NAME_BYTES: usize = 63;
