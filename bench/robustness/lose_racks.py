@@ -73,9 +73,14 @@ class Close:
         return self.problems + ([f"the close had wrong or failed answers {checked.stderr[-200:]}"] if checked.returncode else [])
 
 
+def most_on_a_host(processes: list[dict[str, object]], *roles: str) -> int:
+    return max(Counter(process["host"] for process in processes if process["role"] in roles).values())
+
+
 class RackLoss(Fault):
     def lose_numbered_rack(self, number: str, how: str) -> None:
         self.line["limit"] = MAX_OUTAGE_SECONDS
+        self.line["primaries_before"] = most_on_a_host(self.processes, "primary")
         self.lose_hosts(self.rig.racks[int(number)], how)
 
     def endure(self, at_least: float = 0) -> None:
@@ -86,8 +91,8 @@ class RackLoss(Fault):
             raise Stuck("some segment did not get two whole copies while the rack was away")
         if len({(copy["segment"], copy["rack"]) for copy in copies}) < len(copies):
             raise Stuck("both copies of a segment are in one rack")
-        self.line["most_copies"] = max(Counter(copy["host"] for copy in copies).values())
-        self.line["most_primaries"] = max(Counter(copy["host"] for copy in copies if copy["role"] == "primary").values())
+        self.line["most_copies"] = most_on_a_host(copies, "primary", "mirror")
+        self.line["most_primaries"] = most_on_a_host(copies, "primary")
 
     def whole_copies(self) -> list[dict[str, object]] | None:
         processes = self.rig.status(avoiding=self.line["on"])["processes"]
@@ -126,7 +131,8 @@ def report(path: Path) -> None:
     for number, (fault, reads, commits) in enumerate(verdict["outages"]):
         had_leader = "yes" if fault.get("hits_leader") else "no"
         recovery = fault.get("healthy", float("nan")) - fault["until"]
-        print(f"{number:4}{had_leader:>16}{reads:13.1f}{commits:15.1f}{recovery:19.1f}{fault.get('most_copies', '-'):>13}{fault.get('most_primaries', '-'):>16}")
+        primaries = f"{fault['primaries_before']} to {fault.get('most_primaries', '-')}"
+        print(f"{number:4}{had_leader:>16}{reads:13.1f}{commits:15.1f}{recovery:19.1f}{fault.get('most_copies', '-'):>13}{primaries:>16}")
     print(f"{verdict['tally'].get('write ok', 0)} commits and {verdict['tally'].get('read ok', 0)} reads were held against the promises")
     print("peak MiB:", ", ".join(f"{role} {peak >> 20}" for role, peak in verdict["peaks"].items()))
     print(*verdict["problems"], f"{len(verdict['problems'])} problems", sep="\n")
