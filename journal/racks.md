@@ -55,6 +55,7 @@ The first try at this never ended: the log refused the new epoch, because its tw
 
 The close's 5,919 answers were right, and the record of 825 commits and 919 reads broke no promise. No host ran more than 10 copies. The peaks were 134 MiB for a coordinator and 79 MiB for a segment.
 
-The plan gives a host at most 5 primaries, and the first loss of each run did. Later ones gave up to 7. The likely cause is that the next loss begins as soon as the cluster is healthy, which does not wait for primaries to switch back. That was not checked.
+The plan gives a host at most 5 primaries, and the first loss of each run did. Later ones gave up to 7. The next loss begins as soon as the cluster is healthy, which does not wait for primaries to switch back.
+A third run, at 1cfc0fd0 with each rack paused, counted them beforehand too. The fullest host went from 4 to 5 twice, stayed at 5 twice, and went from 5 to 6 twice. Reads stopped for 1.4 to 2.2 s and commits for 2.4 to 4.2 s, and its 3,721 answers were right.
 
 Two changes to the timeouts were made together with the rest, and were not measured alone: a silent rack counts as one late host, and a new leader gives up on its predecessor's whole rack as early as on its host.
