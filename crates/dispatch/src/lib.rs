@@ -6,7 +6,6 @@
 //! |---|---|
 //! | `query` | plans a query, and decides whether to run it again after a failure |
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
-//! | `limits` | computes beforehand a LIMIT that a subquery gives, if it decides how many calls are made |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
 //! | `replay` | keeps a client's COPY data, so that a round of the load can be run again |
@@ -23,7 +22,6 @@ mod attempt;
 mod copy_files;
 mod dispatcher;
 mod format;
-mod limits;
 mod outlet;
 mod preemption;
 mod probes;

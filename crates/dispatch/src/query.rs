@@ -127,22 +127,12 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
-        let run = async {
-            match Box::pin(self.with_known_limits()).await? {
-                Some((statement, _memory)) => Box::pin(statement.run_as_written(delivery, client_data)).await,
-                None => self.run_as_written(delivery, client_data).await,
-            }
-        };
-        let outcome = run.await;
+        let outcome = self.run_as_written(delivery, client_data).await;
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
 
-    pub(crate) async fn run_as_written(
-        &self,
-        delivery: &Delivery<'_>,
-        client_data: Option<ClientStream>,
-    ) -> Result<Finished> {
+    async fn run_as_written(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome
@@ -469,7 +459,7 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
 }
 
-pub(crate) fn is_of_cluster(error: &SqlError) -> bool {
+fn is_of_cluster(error: &SqlError) -> bool {
     SQLSTATE_CLASSES_OF_CLUSTER.iter().any(|class| error.state.as_str().starts_with(class))
 }
 

@@ -35,9 +35,6 @@ pub struct Context {
 pub trait Sequences: Send + Sync {
     /// Waits for the answer.
     fn ask(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>>;
-
-    /// Sequences that move nothing, and give what these will next, if nobody else draws and none comes to its end.
-    fn forecast(&self) -> Arc<dyn Sequences>;
 }
 
 impl fmt::Debug for dyn Sequences {

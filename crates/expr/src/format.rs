@@ -46,7 +46,7 @@ model::formats! {
         #[advisory(V3)] 5 => quotes_all_identifiers: bool; system, sleep, sequences
     }
 
-    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile }
+    struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state }
     newtype ColumnId(u32)
     struct Column { 0 => id: ColumnId, 1 => ty: Type }
     enum CompareOp { 0 => Eq, 1 => NotEq, 2 => Lt, 3 => LtEq, 4 => Gt, 5 => GtEq, 6 => NotDistinct }

@@ -98,24 +98,22 @@ impl Expr {
     /// Whether it must be evaluated even if nothing uses its value, because it or a subquery that it reads has an effect
     /// or moves a sequence.
     pub fn runs_even_if_unused(&self) -> bool {
-        self.has_effect() || self.moves_sequence() || self.any_node(Expr::is_stand_in)
+        self.has_effect() || self.moves_sequence() || self.has_stand_in()
     }
 
     pub fn moves_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(nextval)", "(setval)"].contains(&&**name)))
     }
 
-    /// Whether two of its calls may move one sequence, so that it shows if another row draws between them.
-    pub fn moves_a_sequence_twice(&self) -> bool {
-        let mut sequences = Vec::new();
-        self.visit(&mut |node| match node {
-            Expr::Call { name, args, .. } if ["(nextval)", "(setval)"].contains(&&**name) => {
-                sequences.push(args[0].clone());
-            }
-            _ => {}
-        });
-        let differ = |a: &Expr, b: &Expr| matches!((a, b), (Expr::Literal(a, _), Expr::Literal(b, _)) if a != b);
-        sequences.iter().enumerate().any(|(position, a)| sequences[..position].iter().any(|b| !differ(a, b)))
+    /// Whether a needless call would do harm, as one of `setval`, `set_config` or `pg_terminate_backend` would, or of a
+    /// user's function that calls those. A needless `nextval` only leaves a gap.
+    pub fn changes_state(&self) -> bool {
+        self.sets_sequence()
+            || self.any_node(|node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.changes_state))
+    }
+
+    pub fn has_stand_in(&self) -> bool {
+        self.any_node(Expr::is_stand_in)
     }
 
     /// Whether it calls `currval` or `lastval`.

@@ -92,10 +92,13 @@ pub struct SystemFunction {
     /// Set for a user's function that is declared VOLATILE, even if it has been found only to compute. Like the id, this
     /// is never sent.
     pub is_declared_volatile: bool,
+    /// See [`crate::Expr::changes_state`]. This is never sent either.
+    pub changes_state: bool,
 }
 
 impl SystemFunction {
     pub fn new(id: FunctionId, name: &str, is_volatile: bool) -> Self {
-        Self { id, name: name.to_owned(), is_volatile, is_declared_volatile: false }
+        let changes_state = is_volatile && id != FunctionId::STAND_IN;
+        Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false }
     }
 }

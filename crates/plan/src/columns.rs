@@ -19,25 +19,9 @@ pub struct Columns {
     /// The modifier of each column that has one in PostgreSQL. A column's own type may have a scale or a length that it
     /// only happens to have, and never has the digits of a second.
     pub modifiers: HashMap<ColumnId, Modifier>,
-    /// The marks that stand for ANY or ALL over an array. PostgreSQL tests those as it does any expression.
-    pub array_tests: HashSet<ColumnId>,
     /// The results of the SQL functions and set operations that PostgreSQL does not merge into their reader. It computes
     /// them all, whichever are read.
     pub always_computed: HashSet<ColumnId>,
-    /// The results of the windows of each query whose select list has an effect or moves a sequence.
-    pub windows_beside_calls: HashSet<ColumnId>,
-    /// The operands and marks that are made beforehand for a correlated select list. They are still part of that list.
-    pub of_correlated_lists: HashSet<ColumnId>,
-    /// Likewise, those that are made for a condition that uses an outer value.
-    pub of_correlated_conditions: HashSet<ColumnId>,
-    /// The operands and subqueries that are made beforehand for any condition.
-    pub made_for_conditions: HashSet<ColumnId>,
-    /// The columns that a volatile WHERE or ON reads. The binder's other filters are tested only where they stand.
-    pub read_by_volatile_conditions: HashSet<ColumnId>,
-    /// The columns that enter or leave a query which PostgreSQL plans by itself, though no node here shows that.
-    pub around_unmerged_queries: HashSet<ColumnId>,
-    /// The outputs of the queries in FROM, other than a function's, that PostgreSQL forgets if nothing reads them.
-    pub dropped_if_unread: HashSet<ColumnId>,
     /// The NOT MATERIALIZED queries that are stored here, though PostgreSQL merges them into each of their readers.
     pub merged_ctes: HashSet<CteId>,
     /// The literals and tests that the binder has made of what PostgreSQL's planner takes for no constant, such as `current_user`.
@@ -58,27 +42,10 @@ impl Columns {
     pub fn add_like(&mut self, column: Column) -> Column {
         let new = self.add(self.name(column.id).to_owned(), column.ty);
         self.set_modifier(new, self.modifier(column));
-        for set in [
-            &mut self.array_tests,
-            &mut self.always_computed,
-            &mut self.windows_beside_calls,
-            &mut self.of_correlated_lists,
-            &mut self.of_correlated_conditions,
-            &mut self.made_for_conditions,
-            &mut self.read_by_volatile_conditions,
-            &mut self.around_unmerged_queries,
-            &mut self.dropped_if_unread,
-        ] {
-            if set.contains(&column.id) {
-                set.insert(new.id);
-            }
+        if self.always_computed.contains(&column.id) {
+            self.always_computed.insert(new.id);
         }
         new
-    }
-
-    /// Keeps volatile conditions on these columns where they were written. See [`Columns::around_unmerged_queries`].
-    pub fn note_unmerged(&mut self, columns: Vec<Column>) {
-        self.around_unmerged_queries.extend(columns.iter().map(|column| column.id));
     }
 
     pub fn modifier(&self, column: Column) -> Option<Modifier> {

@@ -104,7 +104,7 @@ pub enum Operator {
         keys: Vec<SortKey>,
         limit: Option<u64>,
     },
-    /// Counts on each site by itself. One that counts nothing is a [gate](Operator::GATE).
+    /// Counts on each site by itself.
     Limit {
         offset: u64,
         limit: Option<u64>,
@@ -456,14 +456,6 @@ pub enum HotKeys {
 }
 
 impl Operator {
-    /// Lies beneath calls that have effects. The nearest limit, top-N sort or partition top-N above it may keep from them
-    /// the rows that it has no use for, since those come in its order.
-    pub const GATE: Operator = Operator::Limit { offset: 0, limit: None };
-
-    pub fn is_gate(&self) -> bool {
-        matches!(self, Operator::Limit { offset: 0, limit: None })
-    }
-
     /// The run-time filters that it makes of its second input, for its first.
     pub fn runtime_filters(&self) -> &[RuntimeFilter] {
         match self {
@@ -631,7 +623,7 @@ impl NodeObservation {
 /// The outcome of trying a scan's filters, without its run-time filters, on a few blocks.
 #[derive(Clone, Copy, Debug)]
 pub struct ScanSample {
-    /// The rows on this site from which those that were tried were drawn.
+    /// The rows on this site from which those that were tried were sampled.
     pub population: u64,
     pub tried: u64,
     pub passed: u64,

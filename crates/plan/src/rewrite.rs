@@ -50,10 +50,15 @@ impl Logical {
         self.exprs().into_iter().any(Expr::reads_sequence) || self.inputs().into_iter().any(Logical::reads_sequence)
     }
 
-    /// The same rows, behind a node that no filter sinks through. It is SQL's `OFFSET 0`.
+    /// The same rows, behind a *fence*: a node that no condition from above passes, written or derived. It is SQL's
+    /// `OFFSET 0`. The planner's census checks it, and it costs nothing at run time.
     #[must_use]
     pub fn fenced(self) -> Logical {
         Logical::Limit { input: Box::new(self), offset: 0, limit: None }
+    }
+
+    pub fn is_fence(&self) -> bool {
+        matches!(self, Logical::Limit { offset: 0, limit: None, .. })
     }
 
     /// Whether this node itself changes a table.
@@ -122,6 +127,15 @@ impl Logical {
             }
         });
         (copy, renamed)
+    }
+
+    /// Becomes a scan, with the same columns, of a new WITH query, which it returns.
+    pub fn store(&mut self, columns: &mut Columns) -> (CteId, Logical) {
+        let (definition, renamed) = self.duplicate(columns);
+        let cte = columns.add_cte();
+        let columns = self.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
+        *self = Logical::CteScan { cte, columns };
+        (cte, definition)
     }
 
     /// The columns that this node makes, rather than passes on.

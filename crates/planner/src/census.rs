@@ -7,6 +7,7 @@
 //! - No pass may copy a call.
 //! - Once subqueries are joins, none may hoist one above a join, where it would be made for other rows.
 //! - None may drop a call that has an effect, but those that look for what no row reaches.
+//! - Pushdown may not take a condition that calls a function beneath a [fence](Logical::fenced).
 //!
 //! It does not see a call that passes a filter or a limit, nor one that is shared among the outer rows of a subquery.
 
@@ -18,6 +19,7 @@ use plan::logical::{CteId, Logical};
 use plan::physical::{Node, Operator};
 
 use crate::dataflow;
+use crate::rewrite::contains;
 
 /// What a pass is allowed to do to calls.
 #[derive(Clone, Copy, PartialEq)]
@@ -27,6 +29,10 @@ pub enum Licence {
     Drop,
     /// It may also give them the rows of an outer query.
     Decorrelate,
+    /// Like `Drop`, for the pass that moves conditions. Its fences are checked too.
+    PushDown,
+    /// It makes a new plan for part of the statement, and the census starts again.
+    Rebuild,
 }
 
 /// The aliases of scans.
@@ -44,20 +50,28 @@ struct Calls {
 pub struct Census {
     functions: BTreeMap<String, Calls>,
     ctes: HashMap<CteId, Tables>,
+    /// The functions that are called beneath any limit, of which a pass may make a fence.
+    limited: BTreeSet<String>,
+    /// Those that conditions call beneath a fence.
+    tested_beneath_fences: BTreeSet<String>,
+    /// Whether the plan has a volatile call or a fence. No pass gives the first to a plan that has neither.
+    is_needed: bool,
 }
 
 impl Census {
     pub fn of(plan: &Logical) -> Census {
-        let mut census = Census::default();
-        if plan.is_volatile() {
+        let is_needed = plan.is_volatile() || contains(plan, &Logical::is_fence);
+        let mut census = Census { is_needed, ..Census::default() };
+        if is_needed {
             census.add_logical(plan);
+            census.add_fences(plan, false, false);
         }
         census
     }
 
     /// Checks what a pass has made of the plan, and becomes its census.
     pub fn follow(&mut self, pass: &str, licence: Licence, plan: &Logical) -> Result<()> {
-        if !self.functions.is_empty() {
+        if self.is_needed {
             let later = Census::of(plan);
             self.compare(pass, licence, &later)?;
             *self = later;
@@ -74,14 +88,20 @@ impl Census {
     }
 
     fn compare(&self, pass: &str, licence: Licence, later: &Census) -> Result<()> {
+        if licence == Licence::PushDown
+            && let Some(name) = later.tested_beneath_fences.difference(&self.limited).next()
+        {
+            return Err(SqlError::internal(format!("bad plan: {pass} takes a call of {name} past a fence")));
+        }
         let none = Calls::default();
         for name in self.functions.keys().chain(later.functions.keys()) {
             let before = self.functions.get(name).unwrap_or(&none);
             let after = later.functions.get(name).unwrap_or(&none);
             let is_new = |place: &Tables| !before.places.iter().any(|earlier| place.is_subset(earlier));
             let fault = match licence {
+                Licence::Rebuild => continue,
                 _ if after.count > before.count => "copies",
-                Licence::None | Licence::Drop if after.places.iter().any(is_new) => "hoists",
+                Licence::None | Licence::Drop | Licence::PushDown if after.places.iter().any(is_new) => "hoists",
                 Licence::None if after.count < before.with_effect => "drops",
                 _ => continue,
             };
@@ -104,6 +124,25 @@ impl Census {
         };
         self.add(node.exprs(), &tables, !matches!(node, Logical::Join { .. }));
         tables
+    }
+
+    fn add_fences(&mut self, node: &Logical, is_limited: bool, is_fenced: bool) {
+        let is_condition = matches!(node, Logical::Filter { .. } | Logical::Join { .. });
+        for expr in node.exprs().into_iter().filter(|_| is_limited) {
+            expr.visit(&mut |part| {
+                let name = match part {
+                    Expr::Call { name, .. } => name.to_string(),
+                    Expr::SystemFunctionCall { function, .. } => function.name.clone(),
+                    _ => return,
+                };
+                if is_fenced && is_condition {
+                    self.tested_beneath_fences.insert(name.clone());
+                }
+                self.limited.insert(name);
+            });
+        }
+        let is_limited = is_limited || matches!(node, Logical::Limit { .. });
+        node.inputs().into_iter().for_each(|input| self.add_fences(input, is_limited, is_fenced || node.is_fence()));
     }
 
     fn add_physical(&mut self, node: &Node) -> Tables {
@@ -159,6 +198,14 @@ mod tests {
         let before = "SELECT * FROM (SELECT random() AS x FROM a) q WHERE x < 0.5";
         let after = "SELECT random() FROM a WHERE random() < 0.5";
         assert_eq!(verdict(Licence::Decorrelate, before, after), "bad plan: it copies a call of random");
+    }
+
+    #[test]
+    fn a_condition_may_not_pass_a_fence() {
+        let before = "SELECT * FROM (SELECT k FROM a OFFSET 0) q WHERE abs(k) = 1";
+        let after = "SELECT k FROM a WHERE abs(k) = 1 OFFSET 0";
+        assert_eq!(verdict(Licence::PushDown, before, after), "bad plan: it takes a call of abs past a fence");
+        assert_eq!(verdict(Licence::PushDown, before, before), "ok");
     }
 
     #[test]

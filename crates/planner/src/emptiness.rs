@@ -66,7 +66,7 @@ impl Prober {
             if let Some(mut root) = self.query_of(&probe) {
                 prune(&mut root, ColumnSet::new(), rules);
                 let columns = self.plan.columns.clone();
-                return Some((probe, Rewritten { root, outputs: Vec::new(), columns, limits_read_streams: false }));
+                return Some((probe, Rewritten { root, outputs: Vec::new(), columns }));
             }
         }
     }

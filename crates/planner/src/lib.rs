@@ -2,40 +2,31 @@
 //!
 //! A plan goes through these steps, in the order in which to read them:
 //!
-//! 1. [`constant_errors`] fails on the likes of `1/0`, [`recursion_limits`] ends a recursion when its readers have enough,
-//!    [`unread_correlations`] finds the volatile subqueries that only seem to use the outer row,
-//!    [`volatile_conditions`] takes a condition that draws to the one FROM item whose columns it reads,
-//!    [`joins_before_laterals`] spares a volatile LATERAL item the rows that a later join drops,
-//!    [`conditions_before_calls`] and [`calls_on_demand`] spare the calls of rows that are dropped or never read,
+//! 1. [`constant_errors`] fails on the likes of `1/0`. Then the first of the [`passes`] settle what the statement means:
+//!    [`recursion_limits`] ends a recursion when its readers have enough, [`volatile`] fixes the rows of each volatile call,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
-//! 2. [`rewrite`] makes the changes that are always good, such as sinking predicates.
+//! 2. The other passes [`rewrite`] the plan in ways that are always good, such as sinking predicates.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
 //! 4. [`finish`] turns the best path into a physical plan, and [`runtime_filter`] wires joins to scans.
 //!    [`empty_build`] marks the joins whose probe side may be skipped, and [`capped_broadcast`] limits the broadcasts whose
 //!    size is in doubt. [`checkpoints`] marks the work that is to outlive a failure.
-//! 5. [`validate`] checks the result. All along, a [`census`] checks that no volatile call is copied, hoisted or dropped.
+//! 5. [`validate`] checks the result. All along, a [`census`] checks that no volatile call is copied, hoisted or dropped,
+//!    and that no condition passes a fence.
 //!
 //! Whatever is optional in steps 2 to 4 is a [`model::Rule`]. For a statement that proves slow, [`emptiness`] makes the
 //! queries that can show parts of step 2's result to be empty. For one whose estimates prove wrong, [`feedback`] corrects
-//! them for another pass through steps 3 to 5. Before step 1, [`computed_limits`] makes the queries for counts that
-//! decide how many calls are made.
+//! them for another pass through steps 3 to 5.
 //!
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
-mod calls_beside_windows;
-mod calls_on_demand;
 mod capped_broadcast;
 mod census;
 mod checkpoints;
-mod computed_limits;
-mod condition;
-mod conditions_before_calls;
 mod constant_errors;
 mod cost;
-mod counts;
 mod dataflow;
 mod decorrelate;
 mod emptiness;
@@ -48,10 +39,10 @@ mod feedback;
 mod finish;
 mod format;
 mod join;
-mod joins_before_laterals;
 mod locus;
 mod observed;
 mod outline;
+mod passes;
 mod path;
 mod place;
 mod planned;
@@ -60,9 +51,8 @@ mod rewrite;
 mod runtime_filter;
 mod scalar;
 mod subquery_joins;
-mod unread_correlations;
 mod validate;
-mod volatile_conditions;
+mod volatile;
 mod written_order;
 
 use expr::{Column, Context};
@@ -71,10 +61,9 @@ use model::{Result, SegmentId};
 use plan::Columns;
 use plan::logical::{Logical, Query};
 
-use census::{Census, Licence};
+use census::Census;
 
 pub use actuals::NodeActuals;
-pub use computed_limits::ComputedLimit;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
@@ -104,7 +93,6 @@ pub struct Rewritten {
     root: Logical,
     outputs: Vec<Column>,
     columns: Columns,
-    limits_read_streams: bool,
 }
 
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
@@ -116,35 +104,16 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
-    unread_correlations::drop(&mut root, &columns);
-    volatile_conditions::place(&mut root, &columns, context);
-    if options.exact_subqueries {
-        joins_before_laterals::anticipate(&mut root, &mut columns);
-    }
-    let mut census = Census::of(&root);
-    rewrite::carry_only_changes(&mut root, &context.rules);
-    if recursion_limits::end_recursions(&mut root, &mut columns) {
-        census = Census::of(&root);
-    }
-    conditions_before_calls::sink(&mut root, &wanted, &mut columns, &context.rules);
-    written_order::drop_unread_windows(&mut root, &wanted, &mut columns);
-    calls_on_demand::limit_to_demand(&mut root, &mut columns);
-    let limits_read_streams = calls_on_demand::limits_read_streams(&root);
-    let turns = decorrelate::Turns::assign(&mut root, &mut columns);
-    written_order::make_explicit(&mut root, &mut columns);
-    let root = decorrelate::decorrelate(root, &wanted, turns, &mut columns, context, options)?;
-    census.follow("decorrelation", Licence::Decorrelate, &root)?;
-    let mut root = rewrite::rewrite(root, &wanted, &mut columns, context)?;
-    calls_on_demand::stream_to_limits(&mut root);
-    Ok(Rewritten { root, outputs, columns, limits_read_streams })
+    passes::run(&mut root, &wanted, &mut columns, context, options)?;
+    Ok(Rewritten { root, outputs, columns })
 }
 
 pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
-    let Rewritten { root, outputs, mut columns, limits_read_streams } = query;
+    let Rewritten { root, outputs, mut columns } = query;
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
     let census = Census::of(&root);
-    let path = place::place(root, &outputs, &mut columns, environment, join::plan, limits_read_streams)?;
+    let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
     let (plan, trace) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;

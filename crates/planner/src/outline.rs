@@ -1,4 +1,4 @@
-//! A plan's shape without its expressions: small enough to keep for every query, and to draw.
+//! A plan's shape without its expressions: small enough to keep for every query, and to display.
 
 use plan::physical::{Gang, Node, NodeId, Operator};
 

@@ -17,13 +17,13 @@ pub fn columns_of<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> ColumnSet {
 
 /// Whether it shows the order in which it is evaluated for its rows, as `nextval` does.
 pub fn is_swayed_by_order(expr: &Expr) -> bool {
-    draws_from_sequence(expr) || expr.runs_even_if_unused()
+    advances_sequence(expr) || expr.runs_even_if_unused()
 }
 
-pub fn draws_from_sequence(expr: &Expr) -> bool {
-    let mut draws_identity = false;
-    expr.visit(&mut |part| draws_identity |= matches!(part, Expr::Call { name, .. } if &**name == "(identity)"));
-    draws_identity || expr.moves_sequence()
+pub fn advances_sequence(expr: &Expr) -> bool {
+    let mut has_identity = false;
+    expr.visit(&mut |part| has_identity |= matches!(part, Expr::Call { name, .. } if &**name == "(identity)"));
+    has_identity || expr.moves_sequence()
 }
 
 pub fn size(expr: &Expr) -> usize {

@@ -272,7 +272,7 @@ impl<'a> Binder<'a> {
                 .collect(),
         };
         // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
-        // locks one only when it draws from it.
+        // locks one only when it calls `nextval` on it.
         let catalog = self.environment.catalog();
         self.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
         self.locks.dedup();

@@ -40,8 +40,6 @@ pub(crate) struct Calls {
     pub closed_in_body: Option<Vec<ClosedCall>>,
     /// The functions whose arguments keep no casts, in a check whose columns change their types.
     pub read_as_syntax: &'static [&'static str],
-    /// How many calls of VOLATILE functions have been inlined so far.
-    pub volatile_inlined: usize,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.
     pub only_computing: HashSet<Expr>,
     /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with

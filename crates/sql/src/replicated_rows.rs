@@ -1,6 +1,6 @@
 //! Has all copies of a replicated table change the same rows, when a volatile subquery chooses them.
 //!
-//! A row id means nothing in another copy, so each copy usually runs the whole search by itself. One that draws would then
+//! A row id means nothing in another copy, so each copy usually runs the whole search by itself. A volatile one would then
 //! choose other rows in each. So that search runs once, and each copy finds the chosen rows again by their values.
 //!
 //! Rows that are alike in every column are numbered, and the number is one more value. Each copy numbers them in the
@@ -26,7 +26,7 @@ impl Binder<'_> {
         table: &Arc<Table>,
         address: RowAddress,
     ) -> Result<(Logical, RowAddress)> {
-        if table.distribution != Distribution::Replicated || !has_correlated_draw(&search) {
+        if table.distribution != Distribution::Replicated || !has_correlated_call(&search) {
             return Ok((search, address));
         }
         let (own_rows, _, own_address) = self.scan_to_change(table, None)?;
@@ -67,10 +67,10 @@ impl Binder<'_> {
 }
 
 /// Whether a subquery or LATERAL item that reads the rows of a search is volatile.
-fn has_correlated_draw(search: &Logical) -> bool {
-    let draws =
+fn has_correlated_call(search: &Logical) -> bool {
+    let has_call =
         matches!(search, Logical::Join { right, .. } if right.is_volatile() && !right.free_columns().is_empty());
-    draws || search.inputs().first().is_some_and(|input| has_correlated_draw(input))
+    has_call || search.inputs().first().is_some_and(|input| has_correlated_call(input))
 }
 
 /// Values that are equal for two rows only if the column is the same in both. `1.0` is not the same as `1.00`.

@@ -144,8 +144,10 @@ pub(crate) struct Level {
     /// Equal subqueries are bound to different columns, as are equal volatile aggregates. So an output that has one is
     /// recognised by its syntax.
     pub outputs_with_subqueries: Vec<(ast::Expr, usize)>,
-    /// The outputs that call a VOLATILE function, which shows no more once it is inlined.
-    pub outputs_declared_volatile: Vec<usize>,
+    /// The FROM items of a subquery that are volatile, and mention no outer column.
+    pub uncorrelated_volatile_items: Vec<plan::logical::Logical>,
+    /// The volatile conditions that a LATERAL item has on earlier items alone, with the column for their verdict.
+    pub lateral_tests: Vec<(Column, Vec<Expr>)>,
     pub written_keys: Vec<WrittenKey>,
     pub mentions: MentionLog,
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,

@@ -40,7 +40,7 @@ impl Binder<'_> {
         match name {
             "nextval" => self.sequence_uses.advanced.push(sequence),
             "currval" | "lastval" => self.sequence_uses.read.push(sequence),
-            _ => self.sequence_uses.sets_any = true,
+            _ => self.sequence_uses.set.push(sequence),
         }
         let call = expr::call(&format!("({name})"), args);
         call.map_err(|error| if error.state == SqlState::UNDEFINED_FUNCTION { unknown } else { error })

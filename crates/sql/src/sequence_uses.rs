@@ -1,10 +1,13 @@
 //! Where a statement uses sequences, for the few cases in which the order of evaluation would show.
 
+use std::collections::HashMap;
+
 use expr::{Aggregate, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};
-use plan::logical::{CteId, Logical, Query};
+use plan::logical::{CteId, JoinKind, Logical, Query};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 
+use crate::binder::Binder;
 use crate::refusal::refuse_rows;
 
 /// The sequences that a statement advances, and those whose `currval` it reads. `None` may be any.
@@ -12,40 +15,95 @@ use crate::refusal::refuse_rows;
 pub(crate) struct SequenceUses {
     pub advanced: Vec<Option<Value>>,
     pub read: Vec<Option<Value>>,
-    /// Whether it calls `setval`.
-    pub sets_any: bool,
-    /// The WITH queries that read any.
-    pub reading_ctes: Vec<CteId>,
-    /// Whether a set operation has begun. A limit may never read its later branches, so less is computed beforehand.
-    pub has_branches: bool,
-    /// How many queries enclose what is being bound.
-    pub depth: usize,
-    /// Whether that is in an item of FROM, a WITH query, or a VALUES list of several rows.
-    pub is_inner: bool,
+    /// Those for which it calls `setval`.
+    pub set: Vec<Option<Value>>,
+}
+
+/// How many nodes of a plan move a sequence, and how many read one.
+#[derive(Clone, Copy, Default)]
+struct UseCounts {
+    moves: usize,
+    reads: usize,
+}
+
+impl UseCounts {
+    /// A WITH query counts at each of its scans. The counts of each subquery in an expression are added to `subqueries`.
+    fn of(node: &Logical, ctes: &mut HashMap<CteId, UseCounts>, subqueries: &mut Vec<UseCounts>) -> UseCounts {
+        match node {
+            Logical::CteScan { cte, .. } => return ctes.get(cte).copied().unwrap_or_default(),
+            Logical::With { cte, definition, body } => {
+                let counts = UseCounts::of(definition, ctes, subqueries);
+                ctes.insert(*cte, counts);
+                return UseCounts::of(body, ctes, subqueries);
+            }
+            _ => {}
+        }
+        let count = |test: fn(&Expr) -> bool| usize::from(node.exprs().into_iter().any(test));
+        let inputs: Vec<_> = node.inputs().into_iter().map(|input| UseCounts::of(input, ctes, subqueries)).collect();
+        if let Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, .. } = node {
+            subqueries.push(inputs[1]);
+        }
+        UseCounts {
+            moves: inputs.iter().map(|it| it.moves).fold(count(Expr::moves_sequence), usize::saturating_add),
+            reads: inputs.iter().map(|it| it.reads).fold(count(Expr::reads_sequence), usize::saturating_add),
+        }
+    }
+}
+
+fn out_of_turn() -> SqlError {
+    SqlError::unsupported(
+        "currval or lastval beside nextval or setval, with one of them in a subquery or a SQL function's argument,",
+    )
+    .hint("Call nextval in FROM, and read its column.")
+}
+
+impl Binder<'_> {
+    /// An operand that is used twice is computed before its whole list, which `currval` must not show.
+    pub fn check_order_of_operands<'e>(&self, list: impl Iterator<Item = &'e Expr> + Clone) -> Result<()> {
+        if !self.sequence_uses.reads_what_it_moves() {
+            return Ok(());
+        }
+        let overtakes = |early: fn(&Expr) -> bool, late: fn(&Expr) -> bool| {
+            list.clone().skip_while(|output| !late(output)).any(|output| self.waits_for(output, early))
+        };
+        if overtakes(Expr::moves_sequence, Expr::reads_sequence)
+            || overtakes(Expr::reads_sequence, Expr::moves_sequence)
+        {
+            return Err(out_of_turn());
+        }
+        Ok(())
+    }
 }
 
 impl SequenceUses {
     /// Whether it may read a sequence that it advances.
     pub fn overlap(&self) -> bool {
-        let may_be_advanced = |read: &Option<Value>| {
-            self.advanced.iter().any(|advanced| advanced.is_none() || read.is_none() || advanced == read)
-        };
-        self.read.iter().any(may_be_advanced)
+        self.reads_any_of(&self.advanced)
     }
 
-    /// Whether a list of one row must make its calls in turn, because it may read a sequence that it advances or sets.
-    pub fn take_turns(&self) -> bool {
-        let reads_what_is_set = self.sets_any && !self.read.is_empty() && self.is_outermost_list();
-        (self.overlap() || reads_what_is_set) && !self.has_branches
+    fn reads_what_it_moves(&self) -> bool {
+        self.overlap() || self.reads_any_of(&self.set)
     }
 
-    /// Whether the list that is being bound is the statement's own. A join or a limit may never ask for any other.
-    pub fn is_outermost_list(&self) -> bool {
-        self.depth <= 1 && !self.is_inner && !self.has_branches
+    fn reads_any_of(&self, moved: &[Option<Value>]) -> bool {
+        self.read.iter().any(|read| moved.iter().any(|moved| moved.is_none() || read.is_none() || moved == read))
+    }
+
+    /// A subquery is computed before the expression around it, which `currval` must not show.
+    fn check_subqueries(&self, plan: &Logical) -> Result<()> {
+        if !self.reads_what_it_moves() {
+            return Ok(());
+        }
+        let mut subqueries = Vec::new();
+        let all = UseCounts::of(plan, &mut HashMap::new(), &mut subqueries);
+        let is_apart =
+            |own: &UseCounts| own.reads > 0 && own.moves < all.moves || own.moves > 0 && own.reads < all.reads;
+        if subqueries.iter().any(is_apart) { Err(out_of_turn()) } else { Ok(()) }
     }
 
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
     pub fn check_order(&self, query: &mut Query) -> Result<()> {
+        self.check_subqueries(&query.root)?;
         if !self.overlap() {
             return Ok(());
         }

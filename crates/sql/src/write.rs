@@ -99,7 +99,7 @@ fn is_always_generated(table: &Table, position: usize) -> bool {
 }
 
 /// Whether a column's default comes from a sequence.
-fn is_drawn(table: &Table, position: usize, default: &Expr) -> bool {
+fn takes_default_in_turn(table: &Table, position: usize, default: &Expr) -> bool {
     table.identity(table.columns[position].number).is_some() || default.moves_sequence()
 }
 
@@ -374,7 +374,7 @@ impl Binder<'_> {
                     _ => BTreeMap::new(),
                 };
                 let mut rows = if values.len() > 1 && self.may_use_sequences(query)? {
-                    self.rows_with_their_draws(table, columns, &mut positions, values)?
+                    self.rows_with_their_defaults(table, columns, &mut positions, values)?
                 } else {
                     self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
                         Some(bound) => Ok(bound),
@@ -480,35 +480,35 @@ impl Binder<'_> {
         })
     }
 
-    /// Binds several rows of VALUES, each followed by the defaults that it draws from sequences, as PostgreSQL computes
+    /// Binds several rows of VALUES, each followed by the defaults that it takes from sequences, as PostgreSQL computes
     /// them. The columns of those are added to `positions`.
-    fn rows_with_their_draws(
+    fn rows_with_their_defaults(
         &mut self,
         table: &Table,
         columns: &ast::InsertColumns,
         positions: &mut Vec<usize>,
         values: &[Vec<ast::Expr>],
     ) -> Result<Vec<Vec<Expr>>> {
-        let mut drawn = Vec::new();
+        let mut omitted = Vec::new();
         for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
             let default = self.default_in(table, &table.columns[position])?;
-            drawn.extend(is_drawn(table, position, &default).then_some(position));
+            omitted.extend(takes_default_in_turn(table, position, &default).then_some(position));
         }
-        let mut draws = Vec::new();
+        let mut defaults = Vec::new();
         let mut rows = self.value_rows(values, |binder, n, value| {
             let value = binder.value_in_turn(table, positions[n], columns.overriding, value)?;
             if n + 1 == positions.len() {
-                let draw = |position: &usize| binder.value_in_turn(table, *position, None, &ast::Expr::Default);
-                draws.push(drawn.iter().map(draw).collect::<Result<Vec<_>>>()?);
+                let default = |position: &usize| binder.value_in_turn(table, *position, None, &ast::Expr::Default);
+                defaults.push(omitted.iter().map(default).collect::<Result<Vec<_>>>()?);
             }
             Ok(value)
         })?;
-        rows.iter_mut().zip(draws).for_each(|(row, draws)| row.extend(draws));
-        positions.extend(drawn);
+        rows.iter_mut().zip(defaults).for_each(|(row, defaults)| row.extend(defaults));
+        positions.extend(omitted);
         Ok(rows)
     }
 
-    /// A value of VALUES. If it is a default that moves a sequence, it is drawn before the interpreted calls that follow.
+    /// A value of VALUES. If it is a default that moves a sequence, it is computed before the interpreted calls that follow.
     fn value_in_turn(
         &mut self,
         table: &Table,
@@ -517,7 +517,9 @@ impl Binder<'_> {
         written: &ast::Expr,
     ) -> Result<Expr> {
         let value = self.inserted_value(table, position, overriding, written)?;
-        let is_effect = *written == ast::Expr::Default && is_drawn(table, position, &value) && !self.has_writes_in_with;
+        let is_effect = *written == ast::Expr::Default
+            && takes_default_in_turn(table, position, &value)
+            && !self.has_writes_in_with;
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 

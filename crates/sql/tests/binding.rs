@@ -95,9 +95,9 @@ fn a_with_query_is_kept_only_if_it_is_read_twice_or_is_volatile() {
     assert_eq!(kept("WITH t AS (SELECT random()) SELECT * FROM t"), 1);
 }
 
-/// Each default that is drawn in turn costs another binding of the whole statement.
+/// Each default that is computed in turn costs another binding of the whole statement.
 #[test]
-fn the_defaults_of_several_rows_are_drawn_in_turn_only_for_a_function_that_may_use_a_sequence() {
+fn the_defaults_of_several_rows_are_computed_in_turn_only_for_a_function_that_may_use_a_sequence() {
     let mut environment = InMemory::new();
     environment.define("CREATE TABLE t (id serial, n int)").unwrap();
     environment.define("CREATE FUNCTION f() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN 1; END'").unwrap();

@@ -15,9 +15,6 @@ use crate::rowset::columns::{ids, position, positions};
 use crate::rowset::oversize::{self, BatchSizeCheck};
 use crate::stream::{self, Rows};
 
-/// How many rows draw one by one before their worker yields. Each draw is a round trip to the coordinator.
-const ROWS_PER_TURN: usize = 64;
-
 /// Keeps the columns at these positions.
 pub fn select(workers: Vec<Rows>, positions: &[usize]) -> Vec<Rows> {
     let select = |rows| {
@@ -69,30 +66,21 @@ pub fn values(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Con
     Ok(stream::pull(move || batches.as_mut().map(Iterator::next).map_err(|error| error.clone())))
 }
 
-/// Computes each row only when it is asked for, so that a limit spares the calls of the others.
-pub fn values_on_demand(node: &Node, columns: &[Column], rows: &[Vec<Expr>], context: &Context) -> Result<Rows> {
-    let wanted = positions(&node.columns, &ids(columns))?;
-    let columns = columns.to_vec();
-    let context = context.clone();
-    let mut rows = Vec::from(rows).into_iter();
-    Ok(stream::pull(move || rows.next().map(|row| batch_of_values(&columns, &wanted, &[row], &context)).transpose()))
-}
-
 fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], context: &Context) -> Result<Batch> {
     let value = |expr: &Expr| match expr {
         Expr::Literal(value, _) => Ok(value.clone()),
         _ => expr::evaluate_constant(expr, context),
     };
     // As in PostgreSQL, one row makes all its calls before the next makes any.
-    let mut drawn = HashMap::new();
+    let mut called = HashMap::new();
     for (number, row) in rows.iter().enumerate() {
         for (position, expr) in row.iter().enumerate().filter(|(it, expr)| expr.is_volatile() && wanted.contains(it)) {
-            drawn.insert((number, position), value(expr)?);
+            called.insert((number, position), value(expr)?);
         }
     }
     let column = |&position: &usize| {
-        let cell = |(number, row): (usize, &Vec<Expr>)| match drawn.remove(&(number, position)) {
-            Some(drawn) => Ok(drawn),
+        let cell = |(number, row): (usize, &Vec<Expr>)| match called.remove(&(number, position)) {
+            Some(called) => Ok(called),
             None => value(&row[position]),
         };
         let values = rows.iter().enumerate().map(cell).collect::<Result<Vec<_>>>()?;
@@ -103,38 +91,9 @@ fn batch_of_values(columns: &[Column], wanted: &[usize], rows: &[Vec<Expr>], con
 
 pub fn filter(node: &Node, predicate: &Expr, context: &Context, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let available = node.inputs[0].column_ids();
-    let draws_twice = predicate.moves_a_sequence_twice();
     let predicate = Evaluator::new(predicate, &available, context)?;
     let outputs = positions(&node.columns, &available)?;
-    if draws_twice {
-        return Ok(filter_row_by_row(predicate, &outputs, input));
-    }
     Ok(evaluate_all(input, move |batch| keep(batch.project(&outputs), predicate.select(batch)?)))
-}
-
-/// As in PostgreSQL, one row makes all its calls before the next makes any. So the workers take turns.
-fn filter_row_by_row(predicate: Evaluator, outputs: &[usize], workers: Vec<Rows>) -> Vec<Rows> {
-    let predicate = Arc::new(tokio::sync::Mutex::new(predicate));
-    let worker = |mut rows: Rows| {
-        let predicate = predicate.clone();
-        let outputs = outputs.to_vec();
-        stream::generate(|output| async move {
-            while let Some(batch) = rows.try_next().await? {
-                for start in (0..batch.rows()).step_by(ROWS_PER_TURN) {
-                    let piece = batch.slice(start, ROWS_PER_TURN.min(batch.rows() - start));
-                    let passed = {
-                        let predicate = predicate.lock().await;
-                        let test = |row| Ok(predicate.select(&piece.slice(row, 1))?.value(0));
-                        (0..piece.rows()).map(test).collect::<Result<BooleanBuffer>>()?
-                    };
-                    output.emit(keep(piece.project(&outputs), passed)?).await;
-                }
-                output.still_working().await;
-            }
-            Ok(())
-        })
-    };
-    workers.into_iter().map(worker).collect()
 }
 
 /// How a projection makes one of its columns.

@@ -122,7 +122,6 @@ impl Executor {
                 coordinator: address.clone(),
                 network: self.network.clone(),
                 runtime: tokio::runtime::Handle::current(),
-                latest: Default::default(),
             };
             Arc::new(client) as _
         });

@@ -47,18 +47,11 @@ impl Run {
     }
 
     fn paced(&self, node: &Node, input: Vec<Rows>) -> Vec<Rows> {
-        let pacers = self.paces.lock().remove(&node.id).unwrap_or_default();
-        input.into_iter().map(|rows| pacers.iter().fold(rows, |rows, pacer| pacer.clone().pace(rows))).collect()
-    }
-
-    /// Opens the only input of `reader`, which paces the gates beneath it, if there are any.
-    pub fn open_for(self: &Arc<Self>, reader: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
-        let input = &reader.inputs[0];
-        let Some(mut gates) = limit::Gates::of(reader, &self.local.context)? else {
-            return self.open(input, gang, width);
-        };
-        self.paces.lock().extend(gates.pacers.drain(..).map(|(gate, pacer)| (gate, vec![Arc::new(pacer)])));
-        Ok(self.open(input, gang, 1)?.into_iter().map(|rows| gates.count(rows)).collect())
+        let limits = self.paces.lock().remove(&node.id).unwrap_or_default();
+        input
+            .into_iter()
+            .map(|rows| limits.iter().fold(rows, |rows, progress| limit::pace(progress.clone(), rows)))
+            .collect()
     }
 
     fn open_operator(self: &Arc<Self>, node: &Node, gang: Gang, width: usize) -> Result<Vec<Rows>> {
@@ -78,9 +71,6 @@ impl Run {
                     fetch::fetch(node, plan, cursor, setup.memory.reservation(), rows)
                 };
                 input(0)?.into_iter().map(worker).collect()
-            }
-            Operator::Values { columns, rows } if self.paces.lock().remove(&node.id).is_some() => {
-                Ok(vec![rowwise::values_on_demand(node, columns, rows, context)?])
             }
             Operator::Values { columns, rows } => Ok(vec![rowwise::values(node, columns, rows, context)?]),
             Operator::SystemScan { scan, allowed } => self.open_system_scan(node, scan, allowed),
@@ -105,22 +95,20 @@ impl Run {
             Operator::Project(exprs) => {
                 rowwise::project(node, exprs, &self.local.seen_numerics.columns, context, self.paced(node, input(0)?))
             }
-            operator if operator.is_gate() => {
-                let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-                Ok(self.paced(node, rowwise::select(input(0)?, &outputs)))
-            }
             Operator::Limit { offset, limit } => {
                 let progress = limit::Progress::new(*offset, *limit);
-                if let Some((paced, pacer)) = limit::Pacer::of(node, &progress, context) {
-                    self.paces.lock().entry(paced).or_default().push(Arc::new(pacer));
+                let paced = limit.and_then(|_| limit::node_to_pace(node));
+                if let Some(paced) = paced {
+                    self.paces.lock().entry(paced).or_default().push(progress.clone());
                 }
-                limit::limit(node, *offset, *limit, progress, self.open_for(node, gang, width)?)
+                // Two workers would each ask for all the rows that the limit lacks.
+                let width = if paced.is_some() { 1 } else { width };
+                limit::limit(node, *offset, *limit, progress, self.open(&node.inputs[0], gang, width)?)
             }
             Operator::Join(_) => {
                 let Prepared::Join(built) = self.take_prepared(node)? else { unreachable!("a join is built") };
                 let probe = match built.stores_probe_side().then(|| self.open_messages(&node.inputs[0], gang, width)) {
                     Some(Some(workers)) => workers.into_iter().map(ProbeInput::Messages).collect(),
-                    _ if limit::is_paced(&node.inputs[0]) => input(0)?.into_iter().map(ProbeInput::Rows).collect(),
                     _ => input(0)?.into_iter().map(coalesce).map(ProbeInput::Rows).collect(),
                 };
                 if built.outputs_nothing()
@@ -150,7 +138,7 @@ impl Run {
                 self.with_scan_totals(node, workers.into_iter().map(partial).collect::<Result<_>>()?)
             }
             Operator::PartitionTopN(plan) => {
-                let workers = self.open_for(node, gang, width)?;
+                let workers = input(0)?;
                 let lists = partition_top_n::partition_top_n(node, plan, &self.local.setup(node, workers.len()))?;
                 Ok(workers.into_iter().zip(lists).map(|(rows, list)| stream::transform(coalesce(rows), list)).collect())
             }

@@ -59,8 +59,8 @@ pub struct Run {
     /// A node takes its entry when it is opened, so that the memory goes when its rows end.
     pub prepared: Mutex<HashMap<NodeId, Prepared>>,
     pub filters: Mutex<HashMap<RuntimeFilterId, join::ReadyFilter>>,
-    /// A limit leaves its pacer here for the node that it paces, which is opened next.
-    pub paces: Mutex<HashMap<NodeId, Vec<Arc<limit::Pacer>>>>,
+    /// A limit leaves its progress here for the node that it paces, which is opened next.
+    pub paces: Mutex<HashMap<NodeId, Vec<limit::Progress>>>,
     pub phases_done: AtomicUsize,
     /// Each scan that has been opened, with the number of rows that it had to read.
     pub scans: Mutex<HashMap<NodeId, (Weak<columnar::Scan>, u64)>>,
@@ -150,7 +150,7 @@ impl Run {
                     let input = match self.open_messages(phase.input, phase.gang, width) {
                         Some(workers) => Input::Messages(workers),
                         None if let Sink::Breaker(node, BreakerKind::Sort) = phase.sink => {
-                            Input::Rows(self.open_for(node, phase.gang, width)?)
+                            Input::Rows(self.open(&node.inputs[0], phase.gang, width)?)
                         }
                         None => Input::Rows(self.open(phase.input, phase.gang, width)?),
                     };

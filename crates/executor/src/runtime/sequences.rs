@@ -3,7 +3,6 @@
 //! A batch asks once, for exactly the values that it needs, so none is left over when a statement ends. An expression
 //! cannot give its thread up, so the worker waits for that one round trip. If that is slow, its thread leaves the pool.
 
-use std::collections::HashMap;
 use std::sync::Arc;
 use std::sync::mpsc::{RecvTimeoutError, channel};
 use std::time::Duration;
@@ -12,7 +11,6 @@ use interconnect::Network;
 use model::call::{Address, Call, TrafficClass};
 use model::catalog::{Run, SequenceOperation};
 use model::{ObjectId, QueryId, Result, SqlError};
-use parking_lot::Mutex;
 use tokio::runtime::Handle;
 use tokio::task::AbortHandle;
 
@@ -37,26 +35,6 @@ pub(super) struct SequenceClient {
     pub coordinator: Address,
     pub network: Arc<Network>,
     pub runtime: Handle,
-    pub latest: LatestRuns,
-}
-
-/// The values that were last drawn from each sequence. Asked for more, it counts on from those.
-#[derive(Default)]
-pub(super) struct LatestRuns(Mutex<HashMap<ObjectId, Run>>);
-
-impl expr::Sequences for LatestRuns {
-    fn ask(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
-        let mut runs = self.0.lock();
-        let (Some(run), SequenceOperation::Next { count, .. }) = (runs.get_mut(&sequence), operation) else {
-            return Err(SqlError::unsupported("a forecast of this use of a sequence"));
-        };
-        *run = run.following(count);
-        Ok(vec![*run])
-    }
-
-    fn forecast(&self) -> Arc<dyn expr::Sequences> {
-        Arc::new(LatestRuns(Mutex::new(self.0.lock().clone())))
-    }
 }
 
 struct AbortOnDrop(AbortHandle);
@@ -69,20 +47,6 @@ impl Drop for AbortOnDrop {
 
 impl expr::Sequences for SequenceClient {
     fn ask(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
-        let runs = self.call(sequence, operation)?;
-        if let (SequenceOperation::Next { .. }, Some(last)) = (operation, runs.last()) {
-            self.latest.0.lock().insert(sequence, *last);
-        }
-        Ok(runs)
-    }
-
-    fn forecast(&self) -> Arc<dyn expr::Sequences> {
-        self.latest.forecast()
-    }
-}
-
-impl SequenceClient {
-    fn call(&self, sequence: ObjectId, operation: SequenceOperation) -> Result<Vec<Run>> {
         // The runtime outlives the query, so the memory guard must not unwind a change to it.
         memory::charge_to_process(|| {
             let call = UseSequence { query: self.query, sequence, operation };

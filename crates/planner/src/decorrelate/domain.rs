@@ -23,7 +23,7 @@ use super::gate::rows_that_ask;
 use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
 use super::turns::order_of_calls;
-use super::volatile::{is_drawn_anew, is_drawn_for_each_row};
+use super::volatile::{is_evaluated_anew, varies_by_outer_row};
 use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
@@ -45,7 +45,7 @@ type Pushed = (Logical, Vec<Column>);
 
 impl Domain<'_> {
     fn reaches(&self, plan: &Logical) -> bool {
-        self.is_read_by(plan) || is_drawn_anew(plan)
+        self.is_read_by(plan) || is_evaluated_anew(plan)
     }
 
     fn is_read_by(&self, plan: &Logical) -> bool {
@@ -136,7 +136,7 @@ impl Decorrelator<'_> {
         let is_total = kind == JoinKind::Inner && condition == Expr::TRUE && has_exactly_one_row(&right);
         let kind = if is_total { JoinKind::Left } else { kind };
         let mut columns = outer.columns.clone();
-        if !columns.is_empty() && is_drawn_for_each_row(&right, outer) {
+        if !columns.is_empty() && varies_by_outer_row(&right, outer) {
             columns.push(self.number_rows(&mut left));
         }
         let outer = &Outer { columns, guard: outer.guard.clone(), is_exact: outer.is_exact };
@@ -322,8 +322,8 @@ impl Decorrelator<'_> {
             unreachable!("the caller matched a join")
         };
         // One that uses only outer values is computed once for each outer row, and not for each row that it is joined to.
-        let is_drawn_once = is_subquery(kind) && right.is_volatile() && correlated_columns(left, right).is_empty();
-        if is_drawn_once && *condition == Expr::TRUE && domain.is_read_by(right) {
+        let is_evaluated_once = is_subquery(kind) && right.is_volatile() && correlated_columns(left, right).is_empty();
+        if is_evaluated_once && *condition == Expr::TRUE && domain.is_read_by(right) {
             let stored = self.store(right)?;
             return self.push(stored.around(plan), domain);
         }

@@ -15,7 +15,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::reuse::can_be_copied;
 use super::{Decorrelator, Outer};
-use crate::scalar::{ColumnSet, columns_of, ids};
+use crate::scalar::ids;
 use crate::subquery_joins::is_gate;
 
 /// Whether some row could make this node raise an error.
@@ -42,7 +42,7 @@ impl Decorrelator<'_> {
             && let Logical::Filter { input, predicate } = node
         {
             let (early, late) = split_at_correlation(predicate, input);
-            if !late.iter().all(|conjunct| reads_call(input, &conjunct.columns())) {
+            if !late.is_empty() {
                 *node = self.gated(input.take().filter(Expr::all(early)), domain)?.filter(Expr::all(late));
             }
         }
@@ -89,19 +89,6 @@ fn remove_gates(node: &mut Logical) {
             node.inputs_mut().into_iter().for_each(remove_gates);
         }
         _ => {}
-    }
-}
-
-/// Whether a call that is made for each outer row gives one of these columns. A condition on it cannot sink beneath that
-/// call, so it needs no gate of its own, and one would keep a limit from pacing the calls.
-fn reads_call(node: &Logical, columns: &ColumnSet) -> bool {
-    match node {
-        Logical::Project { input, exprs } => {
-            let read = || exprs.iter().filter(|(column, _)| columns.contains(&column.id)).map(|(_, expr)| expr);
-            read().any(Expr::runs_even_if_unused) || reads_call(input, &columns_of(read()))
-        }
-        Logical::Filter { input, .. } | Logical::Limit { input, offset: 0, limit: None } => reads_call(input, columns),
-        _ => false,
     }
 }
 

@@ -48,7 +48,7 @@ use gate::node_can_fail;
 use lift::Lifted;
 pub use reuse::is_repeatable;
 pub use turns::Turns;
-use volatile::{is_drawn_anew, is_drawn_for_each_row, joins_effect, joins_sequence_read};
+use volatile::{is_evaluated_anew, joins_effect, joins_sequence_read, varies_by_outer_row};
 
 use crate::Options;
 use crate::rewrite::{self, Pushdown, contains};
@@ -86,12 +86,11 @@ pub fn decorrelate(
     if contains(&root, &joins_subquery) {
         // Folding constants shows which expressions cannot fail after all, and which subqueries are never read.
         rewrite::simplify(&mut root, context);
-        decorrelator.draw_joined_sources_once(&mut root)?;
         if !speculates {
             decorrelator.inline_fallible_ctes(&mut root)?;
             root = sink_filters(root, context);
         }
-        rewrite::prune_with_subqueries(&mut root, outputs.clone(), decorrelator.columns, &context.rules);
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
         root = postpone::postpone_subqueries(
             root,
             outputs,
@@ -100,7 +99,6 @@ pub fn decorrelate(
             &context.rules,
             !speculates,
         );
-        root.visit_mut(&mut volatile::fence_calls_beside_stand_ins);
         root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
         root.visit_mut(&mut filter_before_lateral);
         // A filter that has sunk onto a mark's join need not be the mark's only reader.
@@ -112,14 +110,14 @@ pub fn decorrelate(
         decorrelator.gate_effects_of_ctes(&mut root)?;
     } else if root.runs_even_if_unused() {
         root.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(Expr::remove_stand_ins));
-        rewrite::prune_with_subqueries(&mut root, outputs.clone(), decorrelator.columns, &context.rules);
+        rewrite::prune_with_subqueries(&mut root, outputs.clone(), &context.rules);
     }
     decorrelator.rewrite(&mut root)?;
     Ok(root)
 }
 
 /// Folding an empty input may take a subquery's last outer column with it. If that subquery is volatile it would then be
-/// drawn once for all outer rows, so such a plan is left as it was written.
+/// computed once for all outer rows, so such a plan is left as it was written.
 fn sink_filters(root: Logical, context: &Context) -> Logical {
     let volatile_joins = |plan: &Logical, is_correlated: bool| {
         let mut count = 0;
@@ -250,8 +248,8 @@ impl Decorrelator<'_> {
             }
         }
         // A guard among its expressions would have it computed for each row.
-        let is_drawn_once = || right.is_volatile() && correlated_columns(&left, &right).is_empty();
-        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) && !is_drawn_once() {
+        let is_evaluated_once = || right.is_volatile() && correlated_columns(&left, &right).is_empty();
+        if kind == JoinKind::Left && guard != Expr::TRUE && has_no_from(&right) && !is_evaluated_once() {
             guard_expressions(&mut right, &std::mem::replace(&mut guard, Expr::TRUE));
         }
 
@@ -283,14 +281,14 @@ impl Decorrelator<'_> {
     /// A dependent cross join.
     fn lateral(&mut self, left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
         // A domain would evaluate a volatile expression once for all the outer rows that have the same values.
-        let is_volatile = is_drawn_for_each_row(&right, outer);
+        let is_volatile = varies_by_outer_row(&right, outer);
         let rules = self.rules;
         let flattens = || is_volatile || rules.try_fire(Rule::LateralFlattening);
         Ok(match right {
             Logical::Values { columns, mut rows } if rows.len() == 1 && flattens() => {
                 left.extend(columns.into_iter().zip(rows.remove(0)).collect())
             }
-            mut right if !outer.is_used_in(&right) && !is_drawn_anew(&right) => {
+            mut right if !outer.is_used_in(&right) && !is_evaluated_anew(&right) => {
                 self.rewrite(&mut right)?;
                 left.join(JoinKind::Inner, right, Expr::TRUE)
             }
@@ -338,7 +336,7 @@ impl Decorrelator<'_> {
         mut condition: Expr,
         outer: &Outer,
     ) -> Result<Logical> {
-        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !is_drawn_for_each_row(&right, outer);
+        let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !varies_by_outer_row(&right, outer);
         let lifted = may_lift.then(|| self.lift(right.clone(), outer)).flatten();
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);
@@ -456,6 +454,12 @@ fn for_existence(plan: Logical) -> Logical {
     match plan {
         // The binder has already dropped the effects that PostgreSQL does.
         _ if plan.exprs().into_iter().any(Expr::runs_even_if_unused) => plan,
+        // A volatile subquery stays correlated, though only its select list mentions the outer row.
+        Logical::Project { ref input, .. }
+            if is_evaluated_anew(input) && input.free_columns().is_empty() && !plan.free_columns().is_empty() =>
+        {
+            plan
+        }
         Logical::Aggregate { ref keys, .. } if keys.is_empty() && plan.runs_even_if_unused() => plan,
         Logical::Aggregate { keys, .. } if keys.is_empty() => Logical::unit(),
         Logical::Limit { input, offset: 0, limit: None | Some(1..) }

@@ -14,8 +14,6 @@ use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use super::reuse::{Kept, is_repeatable};
-use super::turns::correlate;
-use super::volatile::draws_any_of;
 use super::{Turns, pass_on};
 use crate::rewrite::{contains, prune_with_subqueries};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
@@ -37,11 +35,11 @@ pub(super) fn postpone_subqueries(
     }
     let mut postponed = postponer.settled(root.clone());
     // A subquery that was copied into a join's condition may have no reader left where it was.
-    prune_with_subqueries(&mut postponed, outputs.clone(), postponer.columns, rules);
+    prune_with_subqueries(&mut postponed, outputs.clone(), rules);
     if postponer.has_two_versions(&postponed) {
         postponer.may_copy_what_varies = false;
         postponed = postponer.settled(root);
-        prune_with_subqueries(&mut postponed, outputs.clone(), postponer.columns, rules);
+        prune_with_subqueries(&mut postponed, outputs.clone(), rules);
     }
     postponed
 }
@@ -177,7 +175,7 @@ impl Partial {
 enum Goal {
     None,
     FilterOrJoin,
-    /// The join of a LATERAL item that draws for each outer row. PostgreSQL may drop such a row before it runs the item.
+    /// The join of a LATERAL item that makes calls for each outer row. PostgreSQL may drop such a row before it runs the item.
     LateralJoin,
     Limit,
 }
@@ -231,10 +229,7 @@ impl Postponer<'_> {
             }
             Logical::Filter { input, predicate } => self.postpone(*input, Goal::FilterOrJoin).filter(predicate),
             Logical::Sort { input, keys } if goal == Goal::Limit => {
-                let draws_in_list = contains(&input, &|node| draws_any_of(node, &self.columns.of_correlated_lists));
-                let outer = if draws_in_list { input.free_columns() } else { Vec::new() };
-                let mut input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
-                self.keep_correlated(&mut input.plan, outer);
+                let input = self.postpone(*input, goal).attach(columns_of(keys.iter().map(|key| &key.expr)));
                 input.map(|input| Logical::Sort { input: Box::new(input), keys })
             }
             Logical::Limit { input, offset, limit: limit @ Some(_) }
@@ -283,28 +278,15 @@ impl Postponer<'_> {
     }
 
     fn right_side(&mut self, kind: &JoinKind, right: Logical) -> Partial {
-        let outer = right.free_columns();
-        let draws_in_list = |node: &Logical| {
-            let has_calls = matches!(node, Logical::Project { .. }) && node.exprs().into_iter().any(Expr::is_volatile);
-            has_calls && node.free_columns().iter().any(|column| outer.contains(column))
-                || draws_any_of(node, &self.columns.of_correlated_lists)
-        };
-        if outer.is_empty() || !contains(&right, &draws_in_list) {
-            return self.postpone(right, Goal::FilterOrJoin);
+        let has_volatile_list =
+            |node: &Logical| matches!(node, Logical::Project { .. }) && node.exprs().into_iter().any(Expr::is_volatile);
+        if right.free_columns().is_empty() || !contains(&right, &has_volatile_list) {
+            self.postpone(right, Goal::FilterOrJoin)
+        } else if *kind == JoinKind::Inner {
+            self.postpone(right, Goal::LateralJoin)
+        } else {
+            Partial::complete(self.settled(right))
         }
-        if *kind != JoinKind::Inner {
-            return Partial::complete(self.settled(right));
-        }
-        let mut right = self.postpone(right, Goal::LateralJoin);
-        self.keep_correlated(&mut right.plan, outer);
-        right
-    }
-
-    /// A subquery that leaves a correlated list might take its only outer columns along. The list's calls are still to
-    /// be made for each outer row, so it is given those columns again.
-    fn keep_correlated(&mut self, plan: &mut Logical, mut outer: Vec<Column>) {
-        outer.retain(|column| !plan.free_columns().contains(column));
-        correlate(plan, &outer, self.columns);
     }
 
     /// A subquery in an outer join's condition is asked about pairs of rows, and those exist only inside the join.

@@ -16,7 +16,7 @@ use plan::{Columns, RowOrder, RowOrders, Window, WindowCall, WindowFunction};
 
 use super::postpone::expose_order;
 use super::reuse::Kept;
-use super::volatile::{add_row_number, is_drawn_anew, is_drawn_for_each_row};
+use super::volatile::{add_row_number, is_evaluated_anew, varies_by_outer_row};
 use super::{Decorrelator, Outer, pass_on, used_among, uses_any};
 use crate::rewrite::{compute_arguments_first, contains};
 use crate::scalar::{is_swayed_by_order, only_if};
@@ -108,7 +108,7 @@ fn needs_turns(subquery: &Logical) -> bool {
         return false;
     }
     let outer = Outer { columns: subquery.free_columns(), guard: Expr::TRUE, is_exact: false };
-    !outer.columns.is_empty() && is_drawn_for_each_row(subquery, &outer)
+    !outer.columns.is_empty() && varies_by_outer_row(subquery, &outer)
 }
 
 /// Has a subquery read these outer columns. Pruning keeps such a column of a volatile subquery, though nothing uses it.
@@ -187,10 +187,8 @@ fn ascending(expr: Expr) -> SortKey {
 
 impl Decorrelator<'_> {
     /// Makes a LATERAL item of the right side of each left join whose condition shows the order of its calls.
-    ///
-    /// No filter can sink beneath such an item later, so [`crate::conditions_before_calls`] has put them there.
     pub(super) fn call_in_right_sides(&mut self, node: &mut Logical, outer: &Outer) -> Result<()> {
-        if !outer.is_used_in(node) && !is_drawn_anew(node) {
+        if !outer.is_used_in(node) && !is_evaluated_anew(node) {
             return Ok(());
         }
         // An inner subquery has a domain of its own, and a WITH query that uses no outer value is computed once.
@@ -208,7 +206,7 @@ impl Decorrelator<'_> {
         let mut kept = Kept::NOTHING;
         // Its own calls must not be made again for each left row.
         if right.is_volatile() && correlated_columns(left, right).is_empty() {
-            if is_drawn_anew(right) {
+            if is_evaluated_anew(right) {
                 correlate(right, &self.turns.among(&outer.columns), self.columns);
             }
             kept = self.store(right)?;
@@ -220,7 +218,7 @@ impl Decorrelator<'_> {
         Ok(())
     }
 
-    /// Gives the turns in a domain to a subquery that is joined to the rows which carry it, if that draws for each row.
+    /// Gives the turns in a domain to a subquery that is joined to the rows which carry it, if that makes calls for each row.
     pub(super) fn hand_turns_to(&mut self, subquery: &mut Logical, rows: &Logical, carried: &[Column]) {
         if needs_turns(subquery) && !correlated_columns(rows, subquery).is_empty() {
             correlate(subquery, &self.turns.among(carried), self.columns);

@@ -34,7 +34,7 @@ pub struct Profile {
 #[derive(Clone, Debug)]
 pub struct ColumnProfile {
     pub distinct: f64,
-    /// How many values the distinct ones are drawn from. Only a predicate on this very column makes it smaller, so
+    /// How many values the distinct ones come from. Only a predicate on this very column makes it smaller, so
     /// `distinct / domain` is the share of a foreign key's rows that still find a match.
     pub domain: f64,
     pub null_fraction: f64,
@@ -105,7 +105,7 @@ impl ColumnProfile {
         }
     }
 
-    /// How many values two columns that are equated draw theirs from.
+    /// How many values two columns that are equated take theirs from.
     ///
     /// That is the larger domain, with one exception. A dimension often has far more keys than its facts use, as a
     /// calendar of two centuries has. A query that picks out a few of them surely picks some that are in use.
@@ -142,7 +142,7 @@ impl ColumnProfile {
     fn bitmap_words(&self) -> Option<f64> {
         let (low, high) = self.range?;
         let all = (high - low) / 64.0 + 1.0;
-        let scattered = drawn(all, self.distinct);
+        let scattered = expected_distinct(all, self.distinct);
         // What a filter leaves of a clustered column is likely to be one stretch of it.
         let together = (all * self.distinct / self.domain).min(scattered);
         Some(scattered + (together - scattered) * self.clustering)
@@ -344,13 +344,13 @@ pub fn combinations<'a>(columns: impl IntoIterator<Item = &'a ColumnProfile>, ro
         }
     }
     let possible: f64 = origins.iter().map(|(origin, values)| values.min(origin.rows)).product();
-    drawn(possible, rows).max(largest).min(rows).max(1.0)
+    expected_distinct(possible, rows).max(largest).min(rows).max(1.0)
 }
 
-/// How many of so many equally likely values turn up in so many draws.
-pub fn drawn(values: f64, draws: f64) -> f64 {
+/// How many of so many equally likely values turn up in so many samples.
+pub fn expected_distinct(values: f64, samples: f64) -> f64 {
     let values = values.min(1e30);
-    -values * (-draws / values).exp_m1()
+    -values * (-samples / values).exp_m1()
 }
 
 /// How many of a column's values are left when its rows are thinned at random.

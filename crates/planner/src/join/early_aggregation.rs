@@ -15,7 +15,7 @@ use plan::logical::JoinKind;
 use super::graph::{Graph, Relation};
 use super::{Set, is_within};
 use crate::cost::{self, Volume};
-use crate::estimate::{ColumnProfile, combinations, drawn};
+use crate::estimate::{ColumnProfile, combinations, expected_distinct};
 use crate::place::PendingAggregate;
 use crate::scalar::{ColumnSet, equal_means_same};
 
@@ -50,7 +50,7 @@ pub struct Point {
 
 /// What each segment would make of its own rows, if that is clearly worth it.
 pub fn local_reduction(groups: Volume, local_rows: f64) -> Option<Volume> {
-    let local = Volume { rows: drawn(groups.rows, local_rows).max(1.0), ..groups };
+    let local = Volume { rows: expected_distinct(groups.rows, local_rows).max(1.0), ..groups };
     (local.rows * MIN_REDUCTION <= local_rows && cost::fits_partial_aggregate(local)).then_some(local)
 }
 

@@ -12,7 +12,7 @@ use plan::physical::{Gang, HotKeys, Operator};
 
 use super::{Joined, PendingAggregate, Planner};
 use crate::cost::{self, Volume};
-use crate::estimate::{ColumnProfile, Profile, combinations, drawn};
+use crate::estimate::{ColumnProfile, Profile, combinations, expected_distinct};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
@@ -113,7 +113,7 @@ impl Planner<'_> {
         let finer_groups = |argument: &Expr| {
             let argument = grouping.input.of(argument);
             let columns = keys.iter().map(|key| &grouping.input.columns[&key.id]).chain([&argument]);
-            drawn(combinations(columns, grouping.input.rows), local_rows)
+            expected_distinct(combinations(columns, grouping.input.rows), local_rows)
         };
         // What is cut out of a text, such as the domain of an address, may well have only a few values.
         let is_guessed = |key: &Column| key.ty.is_string() && grouping.input.columns[&key.id].is_computed;
@@ -229,7 +229,7 @@ impl Planner<'_> {
         let Combination { partial: aggregates, combining, .. } = combine(aggregates, false, self.columns);
         let gathered = self.gather_by_hubs(partial, grouping.home, width, |path| {
             let input = Volume { rows: path.rows / hubs, width };
-            let groups = Volume { rows: drawn(grouping.output.rows, input.rows).max(1.0), width };
+            let groups = Volume { rows: expected_distinct(grouping.output.rows, input.rows).max(1.0), width };
             let operator = Operator::Aggregate { keys: grouping.keys.to_vec(), aggregates, partial: true };
             path.then(operator, groups.rows * hubs, cost::aggregate(input, groups))
         });
@@ -298,7 +298,7 @@ impl Planner<'_> {
     pub fn local_groups(&self, input: &Path, keys: &[Column], grouped: &Profile) -> LocalGroups {
         let rows = self.rows_per_site(input);
         let width = grouped.width();
-        let scattered = Volume { rows: drawn(grouped.rows, rows).max(1.0), width };
+        let scattered = Volume { rows: expected_distinct(grouped.rows, rows).max(1.0), width };
         let clustering = widest(keys, grouped).map_or(0.0, |key| key.clustering);
         let fits = cost::fits_partial_aggregate(scattered);
         // Clustered keys were loaded together. Whether they went to one segment is not known, so split the difference.

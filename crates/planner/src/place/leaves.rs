@@ -191,8 +191,8 @@ impl Planner<'_> {
 
     fn exaggeration_of(&self, table: &str) -> f64 {
         let seed = self.environment.options.exaggeration;
-        let drawn = BuildHasherDefault::<DefaultHasher>::default().hash_one((seed, table));
-        if seed == 0 { 1.0 } else { 30_f64.powi((drawn % 4) as i32) }
+        let hash = BuildHasherDefault::<DefaultHasher>::default().hash_one((seed, table));
+        if seed == 0 { 1.0 } else { 30_f64.powi((hash % 4) as i32) }
     }
 
     fn stored_locus(&self, scan: &Scan, filters: &[Expr]) -> Result<Locus> {

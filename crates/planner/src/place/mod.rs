@@ -20,7 +20,6 @@ mod join_tree;
 mod leaves;
 mod motion;
 mod order;
-mod paced;
 mod percentiles;
 mod ranges;
 mod totals;
@@ -76,8 +75,6 @@ pub struct Planner<'a> {
     limited_series: ColumnSet,
     /// Set by a limit, and taken by the grouping beneath it.
     first_groups: Option<first_groups::FirstGroups>,
-    /// Whether calls may be [`paced`]. See [`crate::calls_on_demand::limits_read_streams`].
-    limits_read_streams: bool,
 }
 
 /// The cheapest path that brings the outputs to the coordinator.
@@ -90,7 +87,6 @@ pub fn place(
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
-    limits_read_streams: bool,
 ) -> Result<Path> {
     digests::digest_long_keys(&mut root, outputs, columns, environment);
     let drops_rows =
@@ -98,8 +94,7 @@ pub fn place(
     let may_fetch = environment.rules().is_enabled(Rule::LateMaterialization)
         && rewrite::contains(&root, &drops_rows)
         && !rewrite::contains(&root, &|node| matches!(node, Logical::Delete { .. }));
-    let mut place =
-        |root, deferred| place_once(root, outputs, columns, environment, search_joins, limits_read_streams, deferred);
+    let mut place = |root, deferred| place_once(root, outputs, columns, environment, search_joins, deferred);
     if !may_fetch {
         return Ok(place(root, None)?.0);
     }
@@ -118,7 +113,6 @@ fn place_once(
     columns: &mut Columns,
     environment: &Environment,
     search_joins: JoinSearch,
-    limits_read_streams: bool,
     deferred: Option<ColumnSet>,
 ) -> Result<(Path, ColumnSet)> {
     let touches_tables = rewrite::contains(&root, &|node| matches!(node, Logical::Scan(_)) || node.writes());
@@ -151,7 +145,6 @@ fn place_once(
         wide_scans: Vec::new(),
         deferred: deferred.unwrap_or_default(),
         first_groups: None,
-        limits_read_streams,
     };
     let Choices { profile, paths } = planner.plan_towards(root, Sites::Coordinator)?;
     let width = profile.width_of(ids(outputs));
@@ -262,7 +255,9 @@ impl<'a> Planner<'a> {
         if exprs.clone().into_iter().any(Expr::needs_coordinator) {
             let width = Profile::unknown(&path.columns, path.rows).width();
             self.gather(path, Sites::Coordinator, width)
-        } else if path.is_sorted_on_each_segment() && exprs.clone().into_iter().any(is_swayed_by_order) {
+        } else if path.is_sorted_on_each_segment() && exprs.clone().into_iter().any(is_swayed_by_order)
+            || path.locus.sites == Sites::Spread && exprs.clone().into_iter().any(Expr::changes_state)
+        {
             let width = Profile::unknown(&path.columns, path.rows).width();
             self.gather(path, self.cluster.worker, width)
         } else if exprs.into_iter().any(Expr::is_volatile) {
@@ -273,12 +268,7 @@ impl<'a> Planner<'a> {
     }
 
     pub fn filter(&self, path: Path, predicate: &Expr, kept: f64) -> Path {
-        let mut path = self.fit_to_evaluate(path, [predicate]);
-        // Another segment would draw between the calls of a row.
-        if path.locus.sites == Sites::Spread && predicate.moves_a_sequence_twice() {
-            let width = Profile::unknown(&path.columns, path.rows).width();
-            path = self.gather(path, self.cluster.worker, width);
-        }
+        let path = self.fit_to_evaluate(path, [predicate]);
         let cost = self.rows_per_site(&path) * self.expression_cost(predicate);
         let rows = path.rows * kept;
         path.then(Operator::Filter(predicate.clone()), rows, cost)

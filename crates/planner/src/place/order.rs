@@ -78,9 +78,7 @@ impl Planner<'_> {
         self.limited_series.extend(series_beneath(&input));
         let wanted = limit.map(|limit| limit.saturating_add(offset));
         let waits_for_all = wanted.is_some() && makes_all_calls_first(&input);
-        let paced = wanted.map(|rows| self.paced_for_limit(&input, rows)).transpose()?.flatten();
         let Choices { mut profile, paths } = match self.wanting_first_groups(input, wanted) {
-            _ if let Some(paced) = paced => paced,
             Logical::Sort { input, keys } => {
                 let kept = wanted.filter(|_| self.rules().try_fire(Rule::TopNSort));
                 self.sort(*input, keys, kept, home)?

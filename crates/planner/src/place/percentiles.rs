@@ -13,7 +13,7 @@ use super::Planner;
 use super::aggregate::Grouping;
 use super::ranges::only_where;
 use crate::cost;
-use crate::estimate::{Profile, drawn};
+use crate::estimate::{Profile, expected_distinct};
 use crate::path::Path;
 use crate::rewrite::{Combination, combine};
 
@@ -87,7 +87,7 @@ impl Planner<'_> {
         let partition_by = grouping.keys.iter().map(|key| Expr::from(*key)).collect_vec();
         // Coarsening does little for small groups, so only those that are about as large as the largest count.
         let largest_share: f64 = partition_by.iter().map(|key| profile.of(key).largest_share()).product();
-        let fine_groups = drawn(profile.of(value).distinct / largest_share, profile.rows);
+        let fine_groups = expected_distinct(profile.of(value).distinct / largest_share, profile.rows);
         let are_many = fine_groups > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
         let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening))
         else {

@@ -17,8 +17,8 @@ use super::Planner;
 use crate::cost;
 use crate::estimate::Profile;
 use crate::locus::Sites;
+use crate::passes::rewrite;
 use crate::path::{Choices, Path};
-use crate::rewrite::rewrite;
 use crate::scalar::{any, equal_means_same, ids};
 
 /// A smaller partition is sorted before the segments could agree where to cut it.

@@ -15,8 +15,8 @@ use plan::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, Wi
 
 use super::Planner;
 use crate::estimate::{Profile, combinations};
+use crate::passes::rewrite;
 use crate::path::Choices;
-use crate::rewrite::rewrite;
 use crate::scalar::{equal_means_same, ids, rename};
 
 /// With fewer input rows than this, sorting them is quicker than starting another stage.

@@ -66,7 +66,7 @@ impl Planner<'_> {
     }
 }
 
-/// The inputs are taken to draw their values from one domain, as the same column of similar tables does.
+/// The inputs are taken to have their values from one domain, as the same column of similar tables does.
 fn united(columns: &[Column], inputs: &[Profile], input_columns: &[Vec<Column>]) -> Profile {
     let mut profile = Profile::unknown(&[], inputs.iter().map(|input| input.rows).sum());
     for (index, column) in columns.iter().enumerate() {

@@ -26,11 +26,6 @@ const MIN_TOP_N_ROWS: f64 = 10_000.0;
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
     pub(super) fn window(&mut self, input: Logical, window: Window, filter: &Expr) -> Result<Choices> {
-        if let Some(last_rank) = last_wanted_rank(&window, filter)
-            && let Some(paced) = self.paced_for_window(&input, &window, last_rank)?
-        {
-            return Ok(self.place_window(paced, &window, None, false));
-        }
         let outputs = input.outputs();
         let repeatable = is_cheap_to_repeat(&input).then(|| input.clone());
         let choices = self.plan(input)?;

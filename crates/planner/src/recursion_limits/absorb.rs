@@ -112,7 +112,7 @@ impl Absorbed {
         if !value.is_volatile() {
             return Some(value);
         }
-        let column = columns.add("drawn", value.ty());
+        let column = columns.add("value", value.ty());
         let value = only_if(&self.is_kept, value);
         self.add_column(column, [value.clone(), value], columns);
         Some(column.into())

@@ -17,43 +17,26 @@ mod sums;
 mod updates;
 
 use expr::{Column, Context, Expr};
-use model::{Result, Rule};
-use plan::Columns;
+use model::Rule;
 use plan::logical::{Logical, ScanColumn};
 
 pub use aggregates::{
-    Combination, bitmap_word, combine, compute_arguments_first, expand_postponed, is_postponed, may_be_single_stage,
+    Combination, bitmap_word, combine, compute_arguments_first, expand_postponed, is_postponed,
+    lower as lower_aggregates, may_be_single_stage,
 };
-pub use outer_joins::full_to_left;
+pub use ctes::inline as inline_ctes;
+pub use dependent_keys::eliminate as eliminate_dependent_keys;
+pub use first_elements::shorten_arrays;
+pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
+pub use set_operations::as_joins as set_operations_as_joins;
+pub use sum_offsets::factor as factor_sum_offsets;
+pub use sums::without_zeros as sums_without_zeros;
 pub use updates::carry_only_changes;
 
-use crate::census::{Census, Licence};
 use crate::scalar::{ColumnSet, ids, substitute};
 use crate::subquery_joins::is_subquery;
-
-pub fn rewrite(root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
-    let rules = &context.rules;
-    let mut census = Census::of(&root);
-    let root = set_operations::as_joins(root, rules);
-    let mut root = sums::without_zeros(root, columns, rules);
-    census.follow("rewriting set operations and sums", Licence::None, &root)?;
-    simplify(&mut root, context);
-    census.follow("simplification", Licence::Drop, &root)?;
-    let root = sum_offsets::factor(root, columns, rules);
-    let root = first_elements::shorten_arrays(root, columns, rules);
-    let root = aggregates::lower(root, columns, rules);
-    let mut root = ctes::inline(root, columns, rules);
-    outer_joins::strengthen(&mut root, Vec::new(), rules);
-    census.follow("rewriting aggregates, CTEs and outer joins", Licence::None, &root)?;
-    let mut root = Pushdown { context, has_subqueries: false }.normalise(root);
-    census.follow("pushdown", Licence::Drop, &root)?;
-    prune(&mut root, outputs.clone(), rules);
-    dependent_keys::eliminate(&mut root, outputs, rules);
-    census.follow("pruning", Licence::None, &root)?;
-    Ok(root)
-}
 
 pub fn simplify(node: &mut Logical, context: &Context) {
     node.inputs_mut().into_iter().for_each(|input| simplify(input, context));

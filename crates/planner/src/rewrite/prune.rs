@@ -8,7 +8,6 @@ use std::collections::HashMap;
 
 use expr::{CompareOp, Expr};
 use model::{Rule, Rules, Value};
-use plan::Columns;
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 use plan::{CopyOrigin, WindowCall, WindowFunction};
 
@@ -18,29 +17,13 @@ use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner {
-        rules,
-        has_subqueries: false,
-        columns: None,
-        outer: ColumnSet::new(),
-        lateral: ColumnSet::new(),
-        read: HashMap::new(),
-    }
-    .prune(root, wanted);
+    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
-pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, columns: &mut Columns, rules: &Rules) {
-    Pruner {
-        rules,
-        has_subqueries: true,
-        columns: Some(columns),
-        outer: ColumnSet::new(),
-        lateral: ColumnSet::new(),
-        read: HashMap::new(),
-    }
-    .prune(root, wanted);
+pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
+    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -75,19 +58,15 @@ fn is_distinct_by_clause(plan: &Logical, columns: &ColumnSet) -> bool {
 struct Pruner<'a> {
     rules: &'a Rules,
     has_subqueries: bool,
-    /// Only a plan with subqueries can need a new column.
-    columns: Option<&'a mut Columns>,
-    /// The outer columns of the volatile subqueries around the node. Without them those would be computed only once.
+    /// The outer columns of the volatile subqueries around the node. Their [anchors](crate::volatile) are kept.
     outer: ColumnSet,
-    /// Those of them that a LATERAL item takes from the items before it.
-    lateral: ColumnSet,
     /// The columns of each CTE that the scans seen so far read.
     read: HashMap<CteId, ColumnSet>,
 }
 
 impl Pruner<'_> {
     fn is_kept_unused(&self, expr: &Expr) -> bool {
-        expr.runs_even_if_unused() || !self.outer.is_empty() && !expr.columns().is_disjoint(&self.outer)
+        expr.runs_even_if_unused() || expr.as_column().is_some_and(|column| self.outer.contains(&column.id))
     }
 
     /// Whether a join changes none of the rows and columns that are wanted, and need not be run for its calls.
@@ -106,21 +85,6 @@ impl Pruner<'_> {
             // PostgreSQL drops such a written join, and with it the calls there.
             (false, true) => self.has_subqueries && is_distinct_by_clause(right, &equated()),
             (false, false) => is_unique(right, &equated()) && self.rules.try_fire(Rule::JoinElimination),
-        }
-    }
-
-    /// Gives the left side of a dropped join the outer columns that only the rest of that join used.
-    fn with_outer_columns_of(&mut self, rest: &Logical, left: Logical) -> Logical {
-        let Some(columns) = self.columns.as_deref_mut().filter(|_| !self.outer.is_empty()) else { return left };
-        let (mut lost, kept) = (rest.free_columns(), left.free_columns());
-        // PostgreSQL drops an unread subquery before it asks whether the subquery around that is correlated.
-        let is_of_subquery = matches!(rest, Logical::Join { kind, .. } if is_subquery(kind));
-        let outer = if is_of_subquery { &self.lateral } else { &self.outer };
-        lost.retain(|column| outer.contains(&column.id) && !kept.contains(column));
-        if lost.is_empty() {
-            left
-        } else {
-            left.extend(lost.into_iter().map(|it| (columns.add_like(it), it.into())).collect())
         }
     }
 
@@ -161,24 +125,19 @@ impl Pruner<'_> {
             }
             Logical::Join { kind, left, right, condition } => {
                 if self.may_drop_join(kind, right, condition, &wanted) {
-                    let kept = left.take();
-                    *node = self.with_outer_columns_of(node, kept);
+                    *node = left.take();
                     return self.prune(node, wanted);
                 }
                 wanted.extend(condition.columns());
                 if let JoinKind::Mark { test, .. } = kind {
                     wanted.extend(test.columns());
                 }
-                let around = (self.outer.clone(), self.lateral.clone());
+                let around = self.outer.clone();
                 if self.has_subqueries && right.is_volatile() {
-                    let free = ids(&right.free_columns());
-                    if !is_subquery(kind) {
-                        self.lateral.extend(ids(&left.outputs()).intersection(&free));
-                    }
-                    self.outer.extend(free);
+                    self.outer.extend(ids(&right.free_columns()));
                 }
                 self.prune(right, wanted.clone());
-                (self.outer, self.lateral) = around;
+                self.outer = around;
                 wanted.extend(ids(&right.free_columns()));
                 return self.prune(left, wanted);
             }

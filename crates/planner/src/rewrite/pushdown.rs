@@ -2,7 +2,7 @@
 //!
 //! A predicate that the query wrote sinks wherever PostgreSQL would let it, even if it can fail; those that reach
 //! one filter keep the order in which the query applied them. A volatile one stays where
-//! [`crate::volatile_conditions`] has left it.
+//! the binder has put it, and none passes a [fence](Logical::fenced).
 
 use std::collections::HashSet;
 

@@ -27,10 +27,10 @@ use plan::{Columns, RowOrder, RowOrders};
 pub use self::unread_windows::drop_unread_windows;
 use crate::decorrelate::filter_before_lateral;
 use crate::rewrite::contains;
-use crate::scalar::{columns_of, draws_from_sequence, is_swayed_by_order, size, substitute};
+use crate::scalar::{advances_sequence, columns_of, is_swayed_by_order, size, substitute};
 use crate::subquery_joins::{is_subquery, joins_subquery};
 
-/// A VALUES list of so few rows draws from a sequence in order without a sort.
+/// A VALUES list of so few rows calls `nextval` in order without a sort.
 const MAX_UNSORTED_VALUES: usize = 1000;
 /// Nested projections could otherwise double a condition or a key at each level.
 const MAX_COPIED_EXPRESSION: usize = 1000;
@@ -268,7 +268,7 @@ impl Pass<'_> {
                     && match self.orders.of(input) {
                         RowOrder::Written | RowOrder::Windowed => true,
                         RowOrder::Positional => {
-                            node.exprs().into_iter().any(draws_from_sequence) && may_be_shuffled(input)
+                            node.exprs().into_iter().any(advances_sequence) && may_be_shuffled(input)
                         }
                         RowOrder::Unspecified => false,
                     }

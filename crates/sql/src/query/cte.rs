@@ -56,7 +56,7 @@ impl Binder<'_> {
             let write = if let ast::Body::Write(write) = &query.body { Some(write) } else { None };
             let earlier_calls = self.calls.declared_volatile;
             let read = |it: &mut Self| {
-                if *recursive { it.recursive_definition(alias, query) } else { it.in_inner_list(|it| it.query(query)) }
+                if *recursive { it.recursive_definition(alias, query) } else { it.query(query) }
             };
             let (rows, denial) = match write {
                 Some(write) if may_write => (self.write_in_with(write)?, None),
@@ -83,7 +83,6 @@ impl Binder<'_> {
             if *materialized == Some(false) && write.is_none() && !is_volatile {
                 self.columns.merged_ctes.insert(id);
             }
-            self.sequence_uses.reading_ctes.extend(plan.reads_sequence().then_some(id));
             definitions.push((id, plan, *materialized == Some(true), write.is_some()));
         }
         let mut rows = bind(self)?;

@@ -25,13 +25,13 @@ impl Binder<'_> {
         self.level().sources[..targets].iter_mut().for_each(|source| source.is_off_limits = true);
         let mut plan = target;
         for item in items {
-            let item = self.in_inner_list(|binder| binder.table_reference(item))?;
+            let item = self.table_reference(item)?;
             check_distinct_names(&self.level().sources, &item.sources)?;
             self.level().sources.extend(item.sources);
             plan = Some(match plan {
                 Some(left) => {
                     self.count_join()?;
-                    left.join(JoinKind::Inner, item.plan, Expr::TRUE)
+                    self.answer_lateral_tests(left)?.join(JoinKind::Inner, item.plan, Expr::TRUE)
                 }
                 None => item.plan,
             });
@@ -51,6 +51,14 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
+        let item = self.bind_item(item)?;
+        if self.levels.len() > 1 && item.plan.is_volatile() && item.plan.free_columns().is_empty() {
+            self.level().uncorrelated_volatile_items.push(item.plan.clone());
+        }
+        Ok(item)
+    }
+
+    fn bind_item(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let alias = item.alias.as_ref();
         let start = self.recorded_so_far();
         let (mut plan, source) = match &item.source {
@@ -72,7 +80,6 @@ impl Binder<'_> {
                 let rows =
                     if *lateral { self.query(query) } else { self.seeing(Vec::new(), |binder| binder.query(query)) }?;
                 let (plan, fields) = self.materialize(rows)?;
-                self.note_droppable_outputs(query, &fields);
                 if !lateral {
                     self.note_constants(query, &fields);
                 }
@@ -91,13 +98,13 @@ impl Binder<'_> {
         Ok(FromItem { plan, sources: vec![source.aliased(alias)?] })
     }
 
-    /// A function is called with its arguments whatever it reads of them, and a DISTINCT keeps all its columns.
-    fn note_droppable_outputs(&mut self, query: &ast::Query, fields: &[Field]) {
-        let is_plain = matches!(&query.body, ast::Body::Select(select) if select.distinct.is_none());
-        if is_plain && self.calls.inlining.is_empty() {
-            let outputs = fields.iter().map(|field| field.column.id);
-            let own = outputs.filter(|id| !self.columns.around_unmerged_queries.contains(id));
-            self.columns.dropped_if_unread.extend(own);
+    /// Has each volatile FROM item that mentions no outer column computed once, so that all outer rows meet the same rows.
+    pub(super) fn store_items(&mut self, plan: &mut Logical, items: &[Logical]) {
+        if items.contains(plan) {
+            let (cte, definition) = plan.store(&mut self.columns);
+            *plan = plan.take().after(cte, definition);
+        } else {
+            plan.inputs_mut().into_iter().for_each(|input| self.store_items(input, items));
         }
     }
 

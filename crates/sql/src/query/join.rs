@@ -6,6 +6,7 @@ use model::{Result, SqlError, SqlState};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, WindowFunction};
 
+use super::conditions::{Role, effect_beside_join, is_lateral};
 use super::from::FromItem;
 use crate::binder::Binder;
 use crate::modifiers::agreed;
@@ -133,17 +134,25 @@ impl Binder<'_> {
         preserved: Preserved,
         condition: Expr,
     ) -> Result<Logical> {
-        if preserved != Preserved::Both {
-            self.note_volatile_condition(&condition);
+        if self.changes_state(&condition) {
+            return Err(effect_beside_join());
         }
+        let left = self.answer_lateral_tests(left)?;
         let (kind, mut left, mut right) = match preserved {
             Preserved::Neither => (JoinKind::Inner, left, right),
             Preserved::Left => (JoinKind::Left, left, right),
             Preserved::Right => (JoinKind::Left, right, left),
             Preserved::Both => (JoinKind::Full, left, right),
         };
+        let mut conjuncts = condition.into_conjuncts();
+        let role = Role { drops_rows: kind == JoinKind::Inner, repeats: !right.has_at_most_one_row() };
+        self.test_on_items(&mut left, &mut conjuncts, role)?;
+        if !is_lateral(&left, &right) {
+            let role = Role { drops_rows: kind != JoinKind::Full, repeats: !left.has_at_most_one_row() };
+            self.test_on_items(&mut right, &mut conjuncts, role)?;
+        }
         let (with_subqueries, mut plain): (Vec<_>, Vec<_>) =
-            condition.into_conjuncts().into_iter().partition(|part| self.has_deferred(part));
+            conjuncts.into_iter().partition(|part| self.has_deferred(part));
         if kind == JoinKind::Inner {
             return self.filter(left.join(kind, right, Expr::all(plain)), Expr::all(with_subqueries));
         }
@@ -172,7 +181,7 @@ impl Binder<'_> {
             }
             if is_placed { plain.push(conjunct) } else { about_both.push(conjunct) }
         }
-        // A subquery draws for its outer rows in their order, which only the filter of an inner join can keep.
+        // A subquery calls `nextval` for its outer rows in their order, which only the filter of an inner join can keep.
         let is_in_subquery = self.levels.len() > 1;
         if kind == JoinKind::Full && is_in_subquery {
             about_both.extend(plain.extract_if(.., |part| part.moves_sequence()));
@@ -192,12 +201,9 @@ impl Binder<'_> {
     fn full_join_by_pairs(&mut self, left: Logical, right: Logical, condition: Expr) -> Result<Logical> {
         let mut definitions = Vec::new();
         let [(left, left_number), (right, right_number)] = [left, right].map(|side| {
-            let (side, number) = self.number_rows(side, WindowFunction::RowNumber, Vec::new(), Vec::new());
-            let (definition, renamed) = side.duplicate(&mut self.columns);
-            let columns = side.outputs().into_iter().map(|column| (column, renamed[&column.id].id)).collect();
-            let cte = self.columns.add_cte();
-            definitions.push((cte, definition));
-            (Logical::CteScan { cte, columns }, number)
+            let (mut side, number) = self.number_rows(side, WindowFunction::RowNumber, Vec::new(), Vec::new());
+            definitions.push(side.store(&mut self.columns));
+            (side, number)
         });
         let pairs = self.filter(left.clone().join(JoinKind::Inner, right.clone(), Expr::TRUE), condition)?;
         let (pairs, numbers) = self.project(pairs, [("left", left_number.clone()), ("right", right_number.clone())])?;

@@ -3,6 +3,7 @@
 //! A query is bound to [`Rows`]: a plan, and an expression for each output. The last projection is left to whoever
 //! uses the rows, because a quoted literal or NULL in a select list takes its type from the UNION or INSERT around it.
 
+mod conditions;
 mod cte;
 mod from;
 mod grouping;
@@ -42,15 +43,7 @@ impl Rows {
 impl Binder<'_> {
     pub fn query(&mut self, query: &ast::Query) -> Result<Rows> {
         let body = |binder: &mut Self| binder.with_ctes(query.with.as_ref(), |binder| binder.ordered_body(query));
-        self.sequence_uses.depth += 1;
-        let rows = self.nested(|binder| binder.record_query(body));
-        self.sequence_uses.depth -= 1;
-        let rows = rows?;
-        let locks_rows = matches!(&query.body, ast::Body::Select(select) if select.locks_rows);
-        if (query.with.is_some() || locks_rows || !query.ordering.is_empty()) && rows.plan.is_volatile() {
-            self.columns.note_unmerged(rows.plan.free_columns());
-        }
-        Ok(rows)
+        self.nested(|binder| binder.record_query(body))
     }
 
     fn ordered_body(&mut self, query: &ast::Query) -> Result<Rows> {
@@ -124,21 +117,8 @@ impl Binder<'_> {
         if !rows.iter().flatten().any(|value| self.has_deferred(value)) {
             return Ok(Logical::Values { columns, rows });
         }
-        let has_several = rows.len() > 1;
-        let input = |row: Vec<Expr>| {
-            let project = |it: &mut Self| it.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
-            if has_several { self.in_inner_list(project) } else { project(self) }
-        };
+        let input = |row: Vec<Expr>| self.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
         Ok(Logical::UnionAll { columns, inputs: rows.into_iter().map(input).collect::<Result<_>>()? })
-    }
-
-    /// Binds what is not the statement's own list, even if no query encloses it: an item of FROM, a WITH query,
-    /// or one of several rows.
-    fn in_inner_list<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
-        let was_inner = std::mem::replace(&mut self.sequence_uses.is_inner, true);
-        let bound = bind(self);
-        self.sequence_uses.is_inner = was_inner;
-        bound
     }
 
     /// Computes each expression into a column of its own, and drops all other columns.
@@ -147,12 +127,11 @@ impl Binder<'_> {
         plan: Logical,
         exprs: impl IntoIterator<Item = (&'n str, Expr)>,
     ) -> Result<(Logical, Vec<Column>)> {
-        let mut exprs: Vec<_> = exprs.into_iter().collect();
-        self.keep_order_of_calls(&plan, &mut exprs);
+        let exprs: Vec<_> = exprs.into_iter().collect();
+        self.check_order_of_operands(exprs.iter().map(|(_, expr)| expr))?;
         // A mark is renamed, so that the planner can take a filter right above its join for its only use.
         let is_mark = |column: &Column| self.deferred.get(&column.id).is_some_and(Deferred::is_mark);
         let marks: Vec<_> = exprs.iter().filter_map(|(_, expr)| expr.as_column()).filter(is_mark).collect();
-        let drawn: Vec<_> = exprs.iter().flat_map(|(_, expr)| self.drawn_beforehand(expr)).collect();
         let plan = self.attach(plan, exprs.iter().map(|(_, expr)| expr))?;
         let inputs = plan.outputs();
         let mut unclaimed: HashSet<_> = inputs.iter().copied().filter(|input| !marks.contains(input)).collect();
@@ -163,9 +142,6 @@ impl Binder<'_> {
         let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
         let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();
         let plan = if columns == inputs { plan } else { plan.project(exprs) };
-        if !drawn.is_empty() && !plan.free_columns().is_empty() {
-            self.columns.of_correlated_lists.extend(drawn);
-        }
         Ok((plan, columns))
     }
 

@@ -16,7 +16,7 @@ use crate::syntax::ast::{self, Ordering};
 use crate::syntax::syntax_error;
 
 /// All that a query computes for each row: its outputs, then what it only sorts by.
-/// Other clauses name these by position, so that `SELECT random() ... ORDER BY 1` draws once.
+/// Other clauses name these by position, so that `SELECT random() ... ORDER BY 1` makes one call.
 pub(super) struct Targets {
     pub exprs: Vec<Expr>,
     /// Of the outputs.
@@ -229,11 +229,7 @@ impl Binder<'_> {
             let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && is_interpreted(output);
             // PostgreSQL does not look for calls inside a subquery, but that too may be costly.
             let is_volatile = if ordering.limit.is_some() { Expr::is_volatile } else { makes_volatile_call };
-            // Only a sort would have it computed before the calls to its left.
-            let follows_calls = targets.order_by.is_empty()
-                && self.waits_for_currval(output)
-                && postponed.iter().any(|(_, earlier)| self.moves_sequence(earlier));
-            let goes_along = all_come_last && (follows_calls || self.any_operand(output, is_volatile));
+            let goes_along = all_come_last && self.any_operand(output, is_volatile);
             let comes_last = output.has_effect() || is_spared || goes_along;
             if comes_last && !targets.is_key(target) {
                 postponed.push((target, std::mem::replace(&mut targets.exprs[target], Expr::TRUE)));
@@ -371,12 +367,7 @@ impl Binder<'_> {
         let sorted =
             |plan| if keys.is_empty() { plan } else { Logical::Sort { input: Box::new(plan), keys: keys.clone() } };
         match (known_offset, known_limit) {
-            (Some(None), Some(None)) => {
-                if ordering.limit.is_some() || ordering.offset.is_some() {
-                    self.columns.note_unmerged(plan.outputs());
-                }
-                Ok((sorted(plan), Skipped::First(0)))
-            }
+            (Some(None), Some(None)) => Ok((sorted(plan), Skipped::First(0))),
             (Some(offset), Some(limit)) if !ordering.with_ties || limit == Some(0) => {
                 let offset = offset.unwrap_or(0);
                 let kept = if keeps_skipped && limit != Some(0) { offset } else { 0 };

@@ -1,6 +1,6 @@
-//! TABLESAMPLE. Each row is kept or not by a draw of its own, for SYSTEM as for BERNOULLI.
+//! TABLESAMPLE. Each row is kept or not by a random number of its own, for SYSTEM as for BERNOULLI.
 //!
-//! Compaction moves rows unasked, so a REPEATABLE draw cannot go by where a row lies. It goes by the row's values, and by
+//! Compaction moves rows unasked, so a REPEATABLE sample cannot go by where a row lies. It goes by the row's values, and by
 //! its number among equal rows, which would otherwise be kept or dropped together.
 
 use expr::{Coercion, CompareOp, Expr};
@@ -40,19 +40,19 @@ impl Binder<'_> {
         } else {
             self.infer_from(&fraction);
         }
-        let (plan, draw) = match &sample.seed {
+        let (plan, chance) = match &sample.seed {
             None => (plan, expr::call("random", Vec::new())?),
             Some(seed) => {
                 let seed = self.sample_argument("REPEATABLE", seed, Type::Float8)?;
                 let of_values = expr::call("(sample_draw)", [vec![seed], values].concat())?;
-                let column = self.columns.add("draw", Type::Float8);
+                let column = self.columns.add("chance", Type::Float8);
                 let plan = self.attach(plan, [&of_values])?.extend(vec![(column, of_values)]);
                 partition_by.push(column.into());
                 let (plan, number) = self.number_rows(plan, WindowFunction::RowNumber, partition_by, Vec::new());
                 (plan, expr::call("(sample_draw)", vec![column.into(), number])?)
             }
         };
-        Ok(FromItem { plan: self.filter(plan, expr::compare(CompareOp::Lt, draw, fraction)?)?, sources })
+        Ok(FromItem { plan: self.filter(plan, expr::compare(CompareOp::Lt, chance, fraction)?)?, sources })
     }
 
     fn sample_argument(&mut self, construct: &str, argument: &ast::Expr, ty: Type) -> Result<Expr> {

@@ -51,7 +51,9 @@ impl Binder<'_> {
                 let named = binder.usage.relations[earlier..].to_vec();
                 binder.lock_rows_of(&plan, &named);
             }
-            let mut plan = binder.where_clause(plan, select.condition.as_ref())?;
+            let mut conjuncts = binder.where_conjuncts(select.condition.as_ref())?;
+            let lateral_tests = binder.take_lateral_tests(&mut conjuncts);
+            let mut plan = binder.filter_items(plan, conjuncts)?;
 
             binder.level().clause = Clause::Select;
             binder.note_written_keys(select);
@@ -88,7 +90,7 @@ impl Binder<'_> {
                 presences,
                 has_users_set,
                 offset_error,
-                outputs_declared_volatile,
+                uncorrelated_volatile_items,
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, mentions, ..Level::default() };
@@ -106,6 +108,28 @@ impl Binder<'_> {
                     if binder.any_operand(output, Expr::runs_even_if_unused) && !binder.moves_sequence(output) {
                         *output = Expr::null(output.ty());
                     }
+                }
+            }
+            // A LATERAL query or an EXISTS that only joins and filters is part of the join around it.
+            let has_plain_list = |it: &Self| {
+                !targets.exprs.iter().any(|output| output.is_volatile() || it.waits_for(output, Expr::is_volatile))
+            };
+            if !lateral_tests.is_empty() {
+                let test = match is_simple && has_plain_list(binder) {
+                    true => binder.hand_out_lateral_tests(lateral_tests),
+                    false => Expr::all(lateral_tests),
+                };
+                plan = binder.filter(plan, test)?;
+            }
+            if !uncorrelated_volatile_items.is_empty() {
+                let is_semi_join = only_exists
+                    && !counts_rows
+                    && windows.is_empty()
+                    && sets.is_empty()
+                    && !plan.free_columns().is_empty();
+                if is_semi_join || is_simple && has_plain_list(binder) && binder.is_lateral_query(&plan, &targets.exprs)
+                {
+                    binder.store_items(&mut plan, &uncorrelated_volatile_items);
                 }
             }
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan, &mut binder.columns))?;
@@ -135,10 +159,6 @@ impl Binder<'_> {
             if let Some(error) = offset_error {
                 plan = failing_rows(plan.outputs(), &error)?;
             }
-            if !windows.is_empty() && targets.exprs.iter().any(|it| binder.any_operand(it, Expr::runs_even_if_unused)) {
-                let results = windows.iter().flat_map(|window| &window.calls).map(|(result, _)| result.id);
-                binder.columns.windows_beside_calls.extend(results);
-            }
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
             }
@@ -150,7 +170,6 @@ impl Binder<'_> {
                 }
             }
             let rows = binder.deliver(plan, targets, ordering)?;
-            binder.note_declared_volatile(&rows, &outputs_declared_volatile);
             // An output may be a column of FROM, of which nothing else can be seen from here on.
             for ((_, output), (modifier, folded)) in rows.outputs.iter().zip(modifiers) {
                 if let Some(column) = output.as_column() {
@@ -164,47 +183,13 @@ impl Binder<'_> {
     }
 
     pub fn where_clause(&mut self, plan: Logical, condition: Option<&ast::Expr>) -> Result<Logical> {
-        let Some(condition) = condition else { return Ok(plan) };
-        let condition = self.condition(Clause::Where, condition)?;
-        self.note_volatile_condition(&condition);
-        self.filter(plan, condition)
+        let conjuncts = self.where_conjuncts(condition)?;
+        self.filter_items(plan, conjuncts)
     }
 
-    /// PostgreSQL inlines a VOLATILE function only after it has declined to merge the query, or to drop that output.
-    fn note_declared_volatile(&mut self, rows: &Rows, positions: &[usize]) {
-        let outputs = positions.iter().filter_map(|position| rows.outputs.get(*position)?.1.as_column());
-        self.columns.note_unmerged(outputs.collect());
-        if !positions.is_empty() && rows.plan.is_volatile() {
-            self.columns.note_unmerged(rows.plan.free_columns());
-        }
-    }
-
-    /// Lets the planner test a WHERE or an ON on one side of a join, though it is volatile.
-    /// A function that only computes keeps the same rows above the join, where it is interpreted for no row that is dropped.
-    pub fn note_volatile_condition(&mut self, condition: &Expr) {
-        if self.draws(condition) {
-            let read = self.columns_needed_by(condition);
-            self.columns.read_by_volatile_conditions.extend(read);
-        }
-    }
-
-    /// Conjuncts without subqueries go first, so that no subquery is asked about a row that they reject.
-    pub fn filter(&mut self, plan: Logical, predicate: Expr) -> Result<Logical> {
-        let (later, first): (Vec<_>, Vec<_>) =
-            predicate.into_conjuncts().into_iter().partition(|part| self.has_deferred(part));
-        let mut plan = plan.filter(Expr::all(first));
-        for conjunct in later {
-            let drawn = self.drawn_beforehand(&conjunct);
-            let made = self.columns_needed_by(&conjunct).into_iter().filter(|id| self.deferred.contains_key(id));
-            self.columns.made_for_conditions.extend(made);
-            plan = self.attach(plan, [&conjunct])?;
-            if !drawn.is_empty() && !conjunct.columns().is_subset(&plan.outputs().iter().map(|made| made.id).collect())
-            {
-                self.columns.of_correlated_conditions.extend(drawn);
-            }
-            plan = plan.filter(conjunct);
-        }
-        Ok(plan)
+    fn where_conjuncts(&mut self, condition: Option<&ast::Expr>) -> Result<Vec<Expr>> {
+        let Some(condition) = condition else { return Ok(Vec::new()) };
+        Ok(self.condition(Clause::Where, condition)?.into_conjuncts())
     }
 
     /// An output whose modifier is not that of a column of the table is computed in a column of its own, which has it.
@@ -260,13 +245,9 @@ impl Binder<'_> {
     fn output(&mut self, item: &ast::Expr, position: usize) -> Result<Expr> {
         let unshared_calls = self.unshared_calls;
         let effects = self.calls.effects;
-        let volatile_inlined = self.calls.volatile_inlined;
         let (bound, mentions) = self.with_mentions(|binder| binder.scalar(item))?;
         self.level().mentions.of_targets.insert(position, mentions);
         self.infer_from(&bound);
-        if self.calls.volatile_inlined > volatile_inlined {
-            self.level().outputs_declared_volatile.push(position);
-        }
         if self.has_deferred(&bound) || self.unshared_calls > unshared_calls || self.calls.effects > effects {
             self.level().outputs_with_subqueries.push((item.clone(), position));
         }

@@ -25,7 +25,6 @@ impl Binder<'_> {
         operations: &[ast::SetOperation],
         mut is_merged: bool,
     ) -> Result<Rows> {
-        self.sequence_uses.has_branches = true;
         // The operations so far are the union of `arms`.
         let mut arms = vec![self.query(first)?];
         let mut distinct = false;

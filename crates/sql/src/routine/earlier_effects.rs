@@ -30,7 +30,7 @@ impl Binder<'_> {
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 
-    /// Whether the defaults of an INSERT of one row may have to be drawn before one of its calls.
+    /// Whether the defaults of an INSERT of one row may have to be computed before one of its calls.
     pub fn may_call_after_defaults(&self) -> bool {
         !self.calls.made_once.is_empty() && !self.has_writes_in_with
     }

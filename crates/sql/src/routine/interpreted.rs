@@ -21,7 +21,11 @@ use crate::syntax::Command;
 
 fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
     let is_declared_volatile = routine.volatility == Volatility::Volatile;
-    let function = SystemFunction { is_declared_volatile, ..SystemFunction::new(id, &routine.name.name, is_volatile) };
+    let function = SystemFunction {
+        is_declared_volatile,
+        changes_state: false,
+        ..SystemFunction::new(id, &routine.name.name, is_volatile)
+    };
     Expr::SystemFunctionCall { function: Box::new(function), args, ty }
 }
 
@@ -59,10 +63,14 @@ impl Binder<'_> {
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {
-                let is_volatile = self.may_draw(&call.callee.routine)?;
+                let is_volatile = self.may_vary(&call.callee.routine)?;
                 let is_condition = matches!(self.level().clause, Clause::Where | Clause::On);
                 let only_computes = is_volatile && is_condition && self.only_computes(&call.callee.routine)?;
-                let value = for_each_row(call, is_volatile);
+                let changes_state = is_volatile && self.may_change_state(&call.callee.routine)?;
+                let mut value = for_each_row(call, is_volatile);
+                if let Expr::SystemFunctionCall { function, .. } = &mut value {
+                    function.changes_state = changes_state;
+                }
                 if only_computes {
                     self.calls.only_computing.insert(value.clone());
                 }

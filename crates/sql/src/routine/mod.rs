@@ -80,10 +80,7 @@ impl Binder<'_> {
             return self.interpreted_set(call);
         }
         match self.inline_value(&call)? {
-            Some(value) => {
-                self.calls.volatile_inlined += usize::from(call.callee.routine.volatility == Volatility::Volatile);
-                Ok(value)
-            }
+            Some(value) => Ok(value),
             None => self.interpreted_value(call),
         }
     }
@@ -142,7 +139,6 @@ impl Binder<'_> {
                 let row_type = call.callee.routine.row_type();
                 let (plan, mut columns) = inlined.map_or_else(|| self.interpreted_rows(call), Ok)?;
                 let plan = self.as_declared(plan, &mut columns, row_type)?;
-                self.columns.note_unmerged([plan.free_columns(), columns.clone()].concat());
                 (plan, columns, names)
             }
         };

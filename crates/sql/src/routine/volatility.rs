@@ -17,13 +17,13 @@ use crate::environment::Survey;
 use crate::scope::Clause;
 use crate::syntax::ast;
 
-fn may_draw_default(routine: &Routine) -> bool {
+fn may_have_volatile_default(routine: &Routine) -> bool {
     routine.volatility == Volatility::Volatile && routine.parameters.iter().any(|it| it.default.is_some())
 }
 
 impl Binder<'_> {
     /// Whether it may show how often a function is called for the same arguments.
-    pub(super) fn may_draw(&self, routine: &Arc<Routine>) -> Result<bool> {
+    pub(super) fn may_vary(&self, routine: &Arc<Routine>) -> Result<bool> {
         if routine.volatility != Volatility::Volatile {
             return Ok(false);
         }
@@ -37,8 +37,14 @@ impl Binder<'_> {
 
     /// Whether it gives the same result, or error, whenever it is called for the same arguments and settings.
     pub(super) fn only_computes(&self, routine: &Arc<Routine>) -> Result<bool> {
-        let draws = |name: &str| name != "current_setting" && self.may_name_volatile(name);
-        Ok(!self.survey_with_callees(routine, draws)?.has_effect)
+        let varies = |name: &str| name != "current_setting" && self.may_name_volatile(name);
+        Ok(!self.survey_with_callees(routine, varies)?.has_effect)
+    }
+
+    /// Whether it names a function that [changes state](Expr::changes_state).
+    pub(super) fn may_change_state(&self, routine: &Arc<Routine>) -> Result<bool> {
+        let called = self.survey_with_callees(routine, |_| false)?.called;
+        Ok(called.iter().any(|name| name == "setval" || self.names_volatile_system_function(name)))
     }
 
     /// Whether a call in the rows of a VALUES may move a sequence, or see that one has moved.
@@ -73,7 +79,8 @@ impl Binder<'_> {
             all.raises |= own.raises;
             all.named.extend(own.named);
             for name in own.called.into_iter().filter(|name| all.called.insert(name.clone())) {
-                all.has_effect |= is_effect(&name) || self.catalog.routines_named(&name).any(|it| may_draw_default(it));
+                all.has_effect |=
+                    is_effect(&name) || self.catalog.routines_named(&name).any(|it| may_have_volatile_default(it));
                 pending.extend(self.catalog.routines_named(&name));
             }
         }
@@ -94,9 +101,13 @@ impl Binder<'_> {
 
     /// Whether it may name a volatile built-in function.
     fn may_name_volatile(&self, name: &str) -> bool {
-        let system = self.environment.context().system.as_ref();
         uses_session_state(name)
             || Expr::Call { name: name.into(), args: Vec::new(), ty: Type::Unknown }.is_volatile()
-            || system.is_some_and(|system| system.overloads(name).iter().any(|(_, it)| it.is_volatile))
+            || self.names_volatile_system_function(name)
+    }
+
+    fn names_volatile_system_function(&self, name: &str) -> bool {
+        let system = self.environment.context().system.as_ref();
+        system.is_some_and(|system| system.overloads(name).iter().any(|(_, it)| it.is_volatile))
     }
 }

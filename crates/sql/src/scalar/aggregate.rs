@@ -304,7 +304,7 @@ impl Binder<'_> {
             return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
         }
         let filter = filter.map(|filter| self.evaluated_once(filter));
-        self.draw_keys_apart(&mut args, &mut order_by, call.distinct);
+        self.compute_keys_apart(&mut args, &mut order_by, call.distinct);
         let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),
             None if call.within_group.is_empty() => {

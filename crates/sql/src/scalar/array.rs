@@ -186,13 +186,7 @@ impl Binder<'_> {
         let (plan, _) = self.plan_sets(Logical::unit(), vec![set], false)?;
         let value = self.evaluated_once(value);
         let test = self.quantified_rows(vec![value], symbol, plan, vec![element], all)?;
-        Ok(self.as_array_test(test))
-    }
-
-    /// Notes that the mark in an ANY or ALL was written with an array.
-    pub(super) fn as_array_test(&mut self, test: Expr) -> Expr {
-        self.columns.array_tests.extend(test.columns());
-        test
+        Ok(test)
     }
 }
 

@@ -157,7 +157,7 @@ impl Binder<'_> {
             let items = self.scalars(items)?;
             let items = expr::items_of_in(value.ty(), items, |item| self.is_fixed(item))?;
             let is_volatile = value.is_volatile() || self.waits_for(&value, Expr::is_volatile);
-            return if is_volatile { self.in_list_with_draws(value, items) } else { self.in_list(value, items) };
+            return if is_volatile { self.in_list_with_calls(value, items) } else { self.in_list(value, items) };
         }
         let value = self.row(value)?;
         let equal = |item| {
@@ -182,7 +182,7 @@ impl Binder<'_> {
 
     /// PostgreSQL computes the value once for all the items that use no column of their own query, if there are several.
     /// Then it computes it again for each other item, until one is equal.
-    fn in_list_with_draws(&mut self, value: Expr, mut items: Vec<Expr>) -> Result<Expr> {
+    fn in_list_with_calls(&mut self, value: Expr, mut items: Vec<Expr>) -> Result<Expr> {
         let are_listed = items.iter().filter(|item| self.is_fixed(item)).count() > 1;
         let listed: Vec<_> = items.extract_if(.., |item| are_listed && self.is_fixed(item)).collect();
         let mut tests = Vec::new();
@@ -228,7 +228,7 @@ impl Binder<'_> {
                 // A row is one value here, as an element is.
                 let fields = row_fields(value).filter(|_| self.row_reading.is_earlier());
                 let test = self.quantified_subquery(value, fields, symbol, query, all)?;
-                Ok(self.as_array_test(test))
+                Ok(test)
             }
             ast::QuantifiedSet::Array(array) => {
                 let value = self.scalar(value)?;

@@ -1,7 +1,7 @@
 //! A uniform sample of one segment's keys, of bounded size, taken without knowing how many rows will come.
 //!
 //! One row is picked from each run of `stride` rows. When the sample is full, one of each two is dropped and the stride
-//! doubles. The draws are pseudo-random, so that data with a period cannot hide from them.
+//! doubles. The choices are pseudo-random, so that data with a period cannot hide from them.
 
 use std::sync::Arc;
 

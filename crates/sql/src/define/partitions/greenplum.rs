@@ -270,7 +270,7 @@ impl Binder<'_> {
         };
         let NamedPartition { mut checks, own, .. } = NamedPartition::clone(&*self.named_partition(id)?);
         checks.iter_mut().for_each(|check| check.id = self.fresh_object());
-        // Its id is drawn last, since an earlier build would not note the checks' ids as taken.
+        // Its id is taken last, since an earlier build would not note the checks' ids as taken.
         let new = self.create_child(parent, id, name, first_label)?;
         let bare = self.named_partition(new)?;
         let twin = NamedPartition { checks, own, ..NamedPartition::clone(&bare) };

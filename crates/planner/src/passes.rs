@@ -1,0 +1,108 @@
+//! The passes over the logical plan, in their order.
+//!
+//! All have one signature, and the [census](crate::census) checks the result of each against what that pass may do.
+
+use expr::Context;
+use model::{Result, Rules};
+use plan::Columns;
+use plan::logical::Logical;
+
+use crate::census::{Census, Licence};
+use crate::decorrelate::{self, Turns};
+use crate::rewrite::{self, Pushdown};
+use crate::scalar::ColumnSet;
+use crate::{Options, recursion_limits, volatile, written_order};
+
+/// What a pass is given besides the plan.
+struct PassContext<'a> {
+    /// The columns that the client gets.
+    outputs: &'a ColumnSet,
+    columns: &'a mut Columns,
+    context: &'a Context,
+    rules: &'a Rules,
+    options: Options,
+    /// Filled by `assign_turns`, and taken by `decorrelate`.
+    turns: Turns,
+}
+
+struct Pass {
+    name: &'static str,
+    licence: Licence,
+    run: fn(&mut Logical, &mut PassContext) -> Result<()>,
+}
+
+/// Each entry is a pass's name, its [`Licence`], and its body.
+macro_rules! passes {
+    (|$root:ident, $cx:ident| $($name:ident, $licence:ident => $body:expr;)*) => {
+        &[$(Pass {
+            name: stringify!($name),
+            licence: Licence::$licence,
+            run: |$root, #[allow(unused_variables)] $cx| {
+                $body;
+                Ok(())
+            },
+        }),*]
+    };
+}
+
+const PASSES: &[Pass] = passes! { |root, cx|
+    // These settle what the statement means: the rows of its calls, and the order of its rows.
+    carry_only_changes, Rebuild => rewrite::carry_only_changes(root, cx.rules);
+    end_recursions, Rebuild => recursion_limits::end_recursions(root, cx.columns);
+    anchor_outer_columns, None => volatile::anchor_outer_columns(root, cx.columns);
+    fence_calls, Drop => volatile::fence_calls(root)?;
+    drop_unread_windows, Decorrelate => written_order::drop_unread_windows(root, cx.outputs, cx.columns);
+    assign_turns, None => cx.turns = Turns::assign(root, cx.columns);
+    make_order_explicit, Decorrelate => written_order::make_explicit(root, cx.columns);
+    decorrelate, Decorrelate => {
+        let turns = std::mem::take(&mut cx.turns);
+        *root = decorrelate::decorrelate(root.take(), cx.outputs, turns, cx.columns, cx.context, cx.options)?;
+    };
+    // These are good whatever the data.
+    set_operations_as_joins, None => *root = rewrite::set_operations_as_joins(root.take(), cx.rules);
+    sums_without_zeros, None => *root = rewrite::sums_without_zeros(root.take(), cx.columns, cx.rules);
+    simplify, Drop => rewrite::simplify(root, cx.context);
+    factor_sum_offsets, None => *root = rewrite::factor_sum_offsets(root.take(), cx.columns, cx.rules);
+    shorten_arrays, None => *root = rewrite::shorten_arrays(root.take(), cx.columns, cx.rules);
+    lower_aggregates, None => *root = rewrite::lower_aggregates(root.take(), cx.columns, cx.rules);
+    inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.rules);
+    strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
+    push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
+    prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);
+    eliminate_dependent_keys, None => rewrite::eliminate_dependent_keys(root, cx.outputs, cx.rules);
+    stream_to_limits, None => volatile::stream_to_limits(root);
+};
+
+pub fn run(
+    root: &mut Logical,
+    outputs: &ColumnSet,
+    columns: &mut Columns,
+    context: &Context,
+    options: Options,
+) -> Result<()> {
+    run_passes(PASSES, root, outputs, columns, context, options)
+}
+
+/// Runs the passes that follow decorrelation, on a plan that placement has made.
+pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
+    let passes = PASSES.rsplit(|pass| pass.licence == Licence::Decorrelate).next().unwrap_or_default();
+    run_passes(passes, &mut root, outputs, columns, context, Options::default())?;
+    Ok(root)
+}
+
+fn run_passes(
+    passes: &[Pass],
+    root: &mut Logical,
+    outputs: &ColumnSet,
+    columns: &mut Columns,
+    context: &Context,
+    options: Options,
+) -> Result<()> {
+    let mut cx = PassContext { outputs, columns, context, rules: &context.rules, options, turns: Turns::default() };
+    let mut census = Census::of(root);
+    for pass in passes {
+        (pass.run)(root, &mut cx)?;
+        census.follow(pass.name, pass.licence, root)?;
+    }
+    Ok(())
+}
