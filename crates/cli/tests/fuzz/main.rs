@@ -3,7 +3,8 @@
 //! A seed decides a [round](round): its cluster, tables, switches and statements. Each statement has exactly one
 //! right answer, which for some is [an error](errors). One on which the systems differ is shrunk, and printed with its
 //! seed and a script. Rules are disabled at random, and a long run fails unless it sees every rule fire.
-//! A round ends with statements that read [a subquery's order and count their calls](ordered), and with [a dump](dump).
+//! A round ends with statements that read [a subquery's order and count their calls](ordered) or that test
+//! [the rules of volatile calls](volatile), and with [a dump](dump).
 //!
 //! ```text
 //! FUZZ_SEED=1000 FUZZ_ROUNDS=220 cargo test --workspace --test fuzz -- --nocapture
@@ -38,6 +39,7 @@ mod scope;
 mod syntax;
 mod tables;
 mod tally;
+mod volatile;
 mod window;
 mod write;
 

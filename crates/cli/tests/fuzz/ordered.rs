@@ -5,7 +5,7 @@
 //! function logs its own, so [`CHECK`] shows what a statement has done besides answering.
 //!
 //! Invariant: `id` is unique in a stream, so no sort has ties. Every step and reader uses `v`, since PostgreSQL drops a window
-//! that nothing reads, and its order with it. At most one place draws from each sequence, and no limit is above a draw.
+//! that nothing reads, and its order with it. At most one place advances each sequence, and no limit is above a call.
 
 use std::cell::Cell;
 
@@ -43,7 +43,7 @@ pub fn schema(dice: &Dice) -> Vec<(String, String)> {
         &format!(
             "CREATE FUNCTION interpreted(int) {rows} LANGUAGE plpgsql STABLE AS 'BEGIN RETURN QUERY {sorted}; END'"
         ),
-        "CREATE FUNCTION draw() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('calls') $$",
+        "CREATE FUNCTION next_call() RETURNS bigint LANGUAGE sql AS $$ SELECT nextval('calls') $$",
         "CREATE FUNCTION twice(n bigint) RETURNS bigint LANGUAGE sql IMMUTABLE AS 'SELECT n + n'",
         "CREATE FUNCTION same(n bigint) RETURNS bigint LANGUAGE plpgsql IMMUTABLE AS 'BEGIN RETURN n; END'",
         "CREATE FUNCTION logged(t text) RETURNS int LANGUAGE plpgsql AS 'BEGIN INSERT INTO log VALUES (t); RETURN 1; END'",
@@ -59,14 +59,14 @@ pub fn for_reference(sql: &str) -> String {
 
 pub struct Streams<'a> {
     dice: &'a Dice,
-    has_drawn: Cell<bool>,
+    has_call: Cell<bool>,
     /// The client is not promised the order of a window.
     has_window_order: Cell<bool>,
 }
 
 impl<'a> Streams<'a> {
     pub fn new(dice: &'a Dice) -> Self {
-        Streams { dice, has_drawn: false.into(), has_window_order: false.into() }
+        Streams { dice, has_call: false.into(), has_window_order: false.into() }
     }
 
     /// A statement, and whether its own rows must come in order.
@@ -85,8 +85,8 @@ impl<'a> Streams<'a> {
             ),
             3 => format!("SELECT md5(jsonb_agg({text}) FILTER (WHERE k <> 2)::text), sum(v) FROM {from}"),
             4 => format!("SELECT md5(ARRAY(SELECT {text} FROM {from})::text)"),
-            5 if !self.has_drawn.get() => format!("SELECT {COLUMNS} FROM {from} {}", self.limit()),
-            6 if !self.has_drawn.get() => {
+            5 if !self.has_call.get() => format!("SELECT {COLUMNS} FROM {from} {}", self.limit()),
+            6 if !self.has_call.get() => {
                 format!(
                     "SELECT f.id, (SELECT {text} FROM {from} WHERE s.k = f.k LIMIT 1 OFFSET {}) FROM few f",
                     dice.below(3)
@@ -103,7 +103,7 @@ impl<'a> Streams<'a> {
             ),
             // Beside a volatile call, one that writes is refused.
             10 if !from.contains("called(") => format!("SELECT logged((SELECT {digest} FROM {from}))"),
-            11 if !self.has_drawn.get() => format!(
+            11 if !self.has_call.get() => format!(
                 "DO $$ DECLARE r record; n int := 0; BEGIN FOR r IN SELECT {text} AS t FROM {from} LOOP \
                  n := n + logged(n || ' ' || r.t); EXIT WHEN n = 3; END LOOP; END $$"
             ),
@@ -182,15 +182,15 @@ impl<'a> Streams<'a> {
     fn step(&self, input: &str, most_steps: usize) -> String {
         let dice = self.dice;
         let from = format!("({input}) s");
-        let has_drawn = self.has_drawn.get();
+        let has_call = self.has_call.get();
         match dice.below(14) {
-            // PostgreSQL moves a filter beneath a draw or leaves it above, as its plan suits.
-            1 | 2 if !has_drawn => format!("SELECT {COLUMNS} FROM {from} WHERE {}", self.condition()),
+            // PostgreSQL moves a filter beneath a call or leaves it above, as its plan suits.
+            1 | 2 if !has_call => format!("SELECT {COLUMNS} FROM {from} WHERE {}", self.condition()),
             3 => format!("SELECT id, k, {} AS v FROM {from}", self.value()),
-            4 | 5 if !has_drawn => format!("SELECT {COLUMNS} FROM {from} {}", self.limit()),
+            4 | 5 if !has_call => format!("SELECT {COLUMNS} FROM {from} {}", self.limit()),
             6 => {
                 let name = dice.name("w");
-                let also = if has_drawn {
+                let also = if has_call {
                     ""
                 } else {
                     dice.pick(&["", " + (SELECT id FROM $ LIMIT 1)", " + (SELECT count(*) FROM $)"])
@@ -218,10 +218,14 @@ impl<'a> Streams<'a> {
                 ]);
                 format!("SELECT id, k, v + {call} AS v FROM {from}")
             }
-            11 | 12 if !has_drawn => {
-                self.has_drawn.set(true);
-                let call =
-                    dice.pick(&["nextval('calls')", "draw()", "twice(draw())", "CASE WHEN k > 2 THEN draw() END"]);
+            11 | 12 if !has_call => {
+                self.has_call.set(true);
+                let call = dice.pick(&[
+                    "nextval('calls')",
+                    "next_call()",
+                    "twice(next_call())",
+                    "CASE WHEN k > 2 THEN next_call() END",
+                ]);
                 let condition = dice.clause(30, || format!("WHERE {}", self.condition()));
                 let limit = dice.clause(30, || format!("LIMIT {}", 1 + dice.below(50)));
                 format!("SELECT id, k, coalesce(v, 0) + {call} AS v FROM {from}{condition}{limit}")

@@ -24,7 +24,9 @@ use crate::tally::{OVER_38_DIGITS, Tally, UNNEEDED_OVERFLOW};
 
 const STATEMENTS: usize = 500;
 /// So many [`ordered`] ones follow them.
-const ORDERED_STATEMENTS: usize = 100;
+const ORDERED_STATEMENTS: usize = 125;
+/// One in so many of those tests a rule of [volatile](crate::volatile) calls instead.
+const VOLATILE_ONE_IN: u64 = 5;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
 const STATEMENTS_PER_PROBING: usize = 100;
@@ -401,7 +403,11 @@ impl Round {
     fn statement(&self, seed: u64, pruned: &[Part]) -> Statement {
         let dice = Dice::new(seed, pruned);
         if self.is_ordered {
-            let (sql, is_in_order) = Streams::new(&dice).statement();
+            let (sql, is_in_order) = match seed.is_multiple_of(VOLATILE_ONE_IN) {
+                // The gaps that it leaves are not compared.
+                true => (format!("{}; {}", crate::volatile::statement(&dice), ordered::RESET), false),
+                false => Streams::new(&dice).statement(),
+            };
             return Statement {
                 purpose: if is_in_order { Purpose::OrderedAnswer } else { Purpose::Answer },
                 parts: dice.parts(),

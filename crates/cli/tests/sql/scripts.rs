@@ -2,7 +2,8 @@
 //!
 //! A script is plain SQL, so a new test costs only its statements. Each ends with `;` at the end of a line, outside
 //! quotes. PostgreSQL gets it without its DISTRIBUTED clause. After `-- expect: CODE`, a statement goes to Ledgerline
-//! alone, and must fail with that SQLSTATE. Each script has a schema of its own. `SCRIPT=name` picks some by name.
+//! alone, and must fail with that SQLSTATE, or with `true` give just that value.
+//! Each script has a schema of its own. `SCRIPT=name` picks some by name.
 //!
 //! Those in `scripts/regressions/` are mended bugs. They take turns at one database, which is emptied after each, so they
 //! may use `public` and make roles. They must agree with PostgreSQL to the last digit.
@@ -182,6 +183,11 @@ async fn run_script(name: &str, script: &str, mut ours: Wire, mut reference: Wir
         let sql = std::mem::take(&mut sql);
         let got = ours.query(&sql).await;
         let problem = match expected_code.take() {
+            Some("true") => {
+                let rows: Vec<_> =
+                    got.iter().filter(|reply| matches!(reply, Reply::Row(_) | Reply::Error { .. })).collect();
+                (rows != [&Reply::Row(vec![Some(b"t".to_vec())])]).then(|| format!("expected true, got {got:?}"))
+            }
             Some(expected) => {
                 let is_expected =
                     |reply: &Reply| matches!(reply, Reply::Error { code, .. } if expected.starts_with(code));
