@@ -50,7 +50,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     carry_only_changes, Rebuild => rewrite::carry_only_changes(root, cx.rules);
     end_recursions, Rebuild => recursion_limits::end_recursions(root, cx.columns);
     anchor_outer_columns, None => volatile::anchor_outer_columns(root, cx.columns);
-    fence_calls, Drop => volatile::fence_calls(root)?;
+    fence_calls, Decorrelate => volatile::fence_calls(root, cx.columns)?;
     drop_unread_windows, Decorrelate => written_order::drop_unread_windows(root, cx.outputs, cx.columns);
     assign_turns, None => cx.turns = Turns::assign(root, cx.columns);
     make_order_explicit, Decorrelate => written_order::make_explicit(root, cx.columns);

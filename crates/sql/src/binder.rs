@@ -121,6 +121,8 @@ pub(crate) struct Binder<'a> {
     pub continued_sequences: Vec<Arc<Sequence>>,
     pub locks_rows: bool,
     pub sequence_uses: SequenceUses,
+    /// The outputs of queries that have one value in all their rows.
+    pub constant_columns: std::collections::HashSet<ColumnId>,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     pub modifiers: Modifiers,
@@ -178,6 +180,7 @@ impl<'a> Binder<'a> {
             relied_on: Vec::new(),
             continued_sequences: Vec::new(),
             sequence_uses: SequenceUses::default(),
+            constant_columns: Default::default(),
             recorder: None,
             modifiers: Modifiers::default(),
             dropped_at_commit: None,

@@ -174,7 +174,7 @@ impl Binder<'_> {
     /// The conjuncts of a whole condition become filters, which guard the subqueries of later ones by lying beneath them.
     pub fn guard_conjuncts(&mut self, conjuncts: Vec<Expr>) -> Expr {
         // A guard would tie an operand to the FROM items that earlier conjuncts read.
-        if matches!(self.level().clause, Clause::Where | Clause::On) {
+        if matches!(self.level().clause, Clause::Where | Clause::On) && conjuncts.iter().any(|it| self.varies(it)) {
             return Expr::And(conjuncts);
         }
         self.guard(Expr::And(conjuncts), false)

@@ -104,12 +104,13 @@ impl SequenceUses {
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.
     pub fn check_order(&self, query: &mut Query) -> Result<()> {
         self.check_subqueries(&query.root)?;
-        if !self.overlap() {
+        if !self.reads_what_it_moves() {
             return Ok(());
         }
-        let refusal =
-            SqlError::unsupported("currval or lastval beside nextval, in a write or in a query of many rows,")
-                .hint("Call nextval in a subquery, or use RETURNING.");
+        let refusal = SqlError::unsupported(
+            "currval or lastval beside nextval or setval, in a write or in a query of many rows,",
+        )
+        .hint("Call nextval in a subquery, or use RETURNING.");
         let plan = &query.root;
         if !plan.has_at_most_one_row() || has_write(plan) {
             return Err(refusal);

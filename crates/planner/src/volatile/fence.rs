@@ -15,20 +15,22 @@ use std::collections::HashMap;
 use expr::{Column, Expr, SortKey};
 use model::{Result, SqlError};
 use plan::logical::{CteId, JoinKind, Logical};
-use plan::{RowOrder, Window};
+use plan::{Columns, RowOrder, Window};
 
-use crate::rewrite::writes;
-use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute, tells_equal_values_apart};
+use crate::decorrelate::{can_fail, is_repeatable};
+use crate::rewrite::{contains, writes};
+use crate::scalar::{ColumnSet, ids, rejects_nulls, rename, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 /// Nested projections could otherwise double a condition at each level.
 const MAX_GROWTH: usize = 100;
 
-pub fn fence_calls(root: &mut Logical) -> Result<()> {
+pub fn fence_calls(root: &mut Logical, columns: &mut Columns) -> Result<()> {
     if !root.runs_even_if_unused() {
         return Ok(());
     }
-    Fencer::default().visit(root, Reader::default())
+    Fencer { columns, outer: ColumnSet::new(), constants: Vec::new(), scans: HashMap::new() }
+        .visit(root, Reader::default())
 }
 
 /// How many rows are taken, of those that meet the conditions. Of two demands, the greater serves both.
@@ -123,15 +125,17 @@ impl Reader {
     }
 }
 
-#[derive(Default)]
-struct Fencer {
+struct Fencer<'a> {
+    columns: &'a mut Columns,
+    /// The uncorrelated subqueries above the node that a condition can take along, each joined to one row of no columns.
+    constants: Vec<Logical>,
     /// The columns that the subqueries around the node take from outside.
     outer: ColumnSet,
     /// What the scans visited so far ask of each WITH query.
     scans: HashMap<CteId, Demand>,
 }
 
-impl Fencer {
+impl Fencer<'_> {
     fn visit(&mut self, node: &mut Logical, mut reader: Reader) -> Result<()> {
         let is_lasting = |expr: &Expr| expr.moves_sequence() || expr.changes_state() || expr.has_stand_in();
         let needs_fence = reader.needs_fence && matches!(node, Logical::Project { .. }) && calls(node, is_lasting);
@@ -142,14 +146,43 @@ impl Fencer {
             )
             .hint("Choose the rows in a subquery, and make the call in the outermost select list."));
         }
+        let constants = self.constants.len();
+        let stored = self.note_constant(node, &reader);
         self.visit_inputs(node, reader.clone())?;
+        self.constants.truncate(constants);
         if calls(node, Expr::runs_even_if_unused) {
             self.keep_taken_rows(node, reader);
         }
         if needs_fence {
             *node = node.take().fenced();
         }
+        if let Some((cte, definition)) = stored {
+            *node = node.take().after(cte, definition);
+        }
         Ok(())
+    }
+
+    /// If the node joins in a subquery that has one value, lets conditions take that along. One whose copies might
+    /// disagree is stored, and its definition returned.
+    fn note_constant(&mut self, node: &mut Logical, reader: &Reader) -> Option<(CteId, Logical)> {
+        let Logical::Join { kind, left, right, .. } = node else { return None };
+        let results = match kind {
+            JoinKind::Single => ids(&right.outputs()),
+            JoinKind::Mark { mark, test } if *test == Expr::TRUE => ids(&[*mark]),
+            _ => return None,
+        };
+        let is_read = reader.conditions.iter().any(|test| !test.columns().is_disjoint(&results));
+        if !is_read || !left.runs_even_if_unused() || !correlated_columns(left, right).is_empty() {
+            return None;
+        }
+        let must_store = !is_repeatable(right);
+        // A stored subquery has no guard.
+        if must_store && can_fail(right) {
+            return None;
+        }
+        let stored = must_store.then(|| right.store(self.columns));
+        self.constants.push(Logical::unit().join(kind.clone(), Logical::clone(right), Expr::TRUE));
+        stored
     }
 
     fn visit_inputs(&mut self, node: &mut Logical, mut reader: Reader) -> Result<()> {
@@ -168,10 +201,17 @@ impl Fencer {
                 of_right.may_take_fewer |= !is_subquery(kind)
                     && !correlated_columns(left, right).is_empty()
                     && !self.takes_known_rows(left, &reader);
-                self.visit(left, reader)?;
+                let has_calls = condition.runs_even_if_unused();
+                self.visit(left, reader.clone())?;
+                if has_calls {
+                    self.repeat_conditions(left, &mut reader);
+                }
                 let around = self.outer.clone();
                 self.outer.extend(ids(&right.free_columns()));
-                self.visit(right, of_right)?;
+                self.visit(right, of_right.clone())?;
+                if has_calls {
+                    self.repeat_conditions(right, &mut of_right);
+                }
                 self.outer = around;
             }
             Logical::With { cte, definition, body } => {
@@ -201,7 +241,25 @@ impl Fencer {
 
     /// Whether a condition can be repeated on these rows.
     fn can_repeat(&self, test: &Expr, rows: &Logical) -> bool {
-        !test.is_volatile() && test.columns().is_subset(&(&ids(&rows.outputs()) | &self.outer))
+        let mut known = &ids(&rows.outputs()) | &self.outer;
+        known.extend(self.constants.iter().flat_map(|constant| ids(&constant.outputs())));
+        !test.is_volatile() && test.columns().is_subset(&known)
+    }
+
+    /// Each is tested right above copies of the subqueries that it reads, as the binder would have it.
+    fn repeat_conditions(&mut self, rows: &mut Logical, reader: &mut Reader) {
+        reader.retain(|test| self.can_repeat(test, rows));
+        for mut test in reader.conditions.drain(..) {
+            for constant in &self.constants {
+                if !test.columns().is_disjoint(&ids(&constant.outputs())) {
+                    let (mut join, renamed) = constant.duplicate(self.columns);
+                    *join.inputs_mut()[0] = rows.take();
+                    *rows = join;
+                    rename(&mut test, &renamed);
+                }
+            }
+            *rows = rows.take().filter(test);
+        }
     }
 
     /// Whether the node will make its calls for just the rows that are taken.
@@ -219,13 +277,12 @@ impl Fencer {
     }
 
     /// Repeats the reader's conditions and limit beneath a node's calls, as far as they can be.
-    fn keep_taken_rows(&self, node: &mut Logical, mut reader: Reader) {
+    fn keep_taken_rows(&mut self, node: &mut Logical, mut reader: Reader) {
         if let (Logical::Values { rows, .. }, Demand::First(count)) = (&mut *node, reader.demand) {
             rows.truncate(count.try_into().unwrap_or(usize::MAX));
         }
         let Some(rows) = node.inputs_mut().into_iter().next().filter(|rows| !writes(rows)) else { return };
-        reader.retain(|test| self.can_repeat(test, rows));
-        *rows = rows.take().filter(Expr::all(reader.conditions));
+        self.repeat_conditions(rows, &mut reader);
         if let Demand::First(count) = reader.demand
             && !rows.has_at_most_one_row()
         {
@@ -241,7 +298,7 @@ fn calls(node: &Logical, is_such: impl Fn(&Expr) -> bool) -> bool {
     match node {
         Logical::Join { kind, .. } if !is_subquery(kind) => false,
         Logical::Join { left, right, .. } if !correlated_columns(left, right).is_empty() => {
-            evaluates(node) || crate::rewrite::contains(right, &evaluates)
+            evaluates(node) || contains(right, &evaluates)
         }
         _ => evaluates(node),
     }
@@ -256,10 +313,9 @@ fn pass(node: &Logical, reader: &mut Reader) {
         }
         Logical::Filter { predicate, .. } => {
             reader.add(predicate);
-            let own = predicate.clone().into_conjuncts();
-            reader.retain(|test| !(test.runs_even_if_unused() && own.contains(test)));
-            // The filter tests its other conjuncts before those calls.
+            // A filter tests its other conjuncts before its own calls.
             if predicate.runs_even_if_unused() {
+                let own = predicate.clone().into_conjuncts();
                 reader.retain(|test| !own.contains(test));
             }
         }

@@ -12,6 +12,7 @@ use std::collections::BTreeSet;
 
 use expr::{Column, ColumnId, Expr};
 use model::{Result, SqlError, Type};
+use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
@@ -36,6 +37,8 @@ struct ItemPath {
     columns: ColumnSet,
     /// Whether an outer join on the way may put NULLs in the item's place.
     is_nullable: bool,
+    /// The conjuncts of the filters and inner joins on the way, lowest first.
+    conditions: Vec<Expr>,
 }
 
 fn ids(plan: &Logical) -> ColumnSet {
@@ -44,14 +47,20 @@ fn ids(plan: &Logical) -> ColumnSet {
 
 impl ItemPath {
     /// Leads beneath the lowest join that may repeat the rows which have these columns. It is empty if there is none.
-    fn to(read: &ColumnSet, mut node: &Logical) -> ItemPath {
-        let mut found = ItemPath { steps: Vec::new(), columns: ids(node), is_nullable: false };
+    fn to(read: &ColumnSet, mut node: &Logical, columns: &Columns) -> ItemPath {
+        let mut found = ItemPath { steps: Vec::new(), columns: ids(node), is_nullable: false, conditions: Vec::new() };
+        let mut conditions = Vec::new();
         let mut steps = Vec::new();
         let mut is_nullable = false;
         loop {
             let inputs = node.inputs();
             let Some(step) = inputs.iter().position(|input| read.is_subset(&ids(input))) else { return found };
             steps.push(step);
+            if let Logical::Filter { predicate: test, .. }
+            | Logical::Join { kind: JoinKind::Inner, condition: test, .. } = node
+            {
+                conditions.splice(..0, test.clone().into_conjuncts());
+            }
             match node {
                 Logical::Join {
                     kind: kind @ (JoinKind::Inner | JoinKind::Left | JoinKind::Full), left, right, ..
@@ -61,11 +70,19 @@ impl ItemPath {
                         return found;
                     }
                     if !inputs[1 - step].has_at_most_one_row() {
-                        found = ItemPath { steps: steps.clone(), columns: ids(inputs[step]), is_nullable };
+                        found = ItemPath {
+                            steps: steps.clone(),
+                            columns: ids(inputs[step]),
+                            is_nullable,
+                            conditions: conditions.clone(),
+                        };
                     }
                 }
-                // A projection that drops columns is the select list of an item.
-                Logical::Project { input, .. } if ids(input).is_subset(&ids(node)) => {}
+// A function's rows are an item, whatever its body joins.
+Logical::Project { .. } if node.new_columns().iter().any(|it| columns.always_computed.contains(&it.id)) => return found,
+                // A view that only joins is part of the join around it.
+                Logical::Project { input, exprs }
+                    if ids(input).is_subset(&ids(node)) || !exprs.iter().any(|(_, expr)| expr.is_volatile()) => {}
                 Logical::Join { .. } | Logical::Filter { .. } if step == 0 => {}
                 _ => return found,
             }
@@ -85,10 +102,10 @@ fn change_at(node: &mut Logical, steps: &[usize], change: impl FnOnce(Logical) -
         *node = change(node.take())?;
         return Ok(());
     };
+    let earlier = ids(node.inputs()[*step]);
     change_at(node.inputs_mut().swap_remove(*step), rest, change)?;
-    let passed = ids(node);
     if let Logical::Project { input, exprs } = node {
-        let gained = input.outputs().into_iter().filter(|column| !passed.contains(&column.id));
+        let gained = input.outputs().into_iter().filter(|column| !earlier.contains(&column.id));
         exprs.extend(gained.map(|column| (column, column.into())));
     }
     Ok(())
@@ -103,7 +120,7 @@ impl Binder<'_> {
     /// Plain conjuncts go first, so that no subquery or call is asked about a row that they reject. Effects go last.
     pub fn filter(&mut self, mut plan: Logical, predicate: Expr) -> Result<Logical> {
         let mut conjuncts = predicate.into_conjuncts();
-        conjuncts.sort_by_cached_key(|it| (self.changes_state(it), self.has_deferred(it) || self.varies(it)));
+        conjuncts.sort_by_cached_key(|it| (self.changes_state(it), self.has_deferred(it) || it.is_volatile()));
         let later = conjuncts.split_off(conjuncts.iter().take_while(|it| !self.has_deferred(it)).count());
         plan = plan.filter(Expr::all(conjuncts));
         for conjunct in later {
@@ -130,7 +147,7 @@ impl Binder<'_> {
             if read.is_empty() || !read.is_subset(&ids(rows)) {
                 continue;
             }
-            let path = ItemPath::to(&read, rows);
+            let path = ItemPath::to(&read, rows, &self.columns);
             if path.steps.is_empty() && !role.repeats {
                 continue;
             }
@@ -139,7 +156,8 @@ impl Binder<'_> {
             }
             let drops_rows = role.drops_rows && !path.is_nullable;
             // The item's other conditions go along, since they may be there to protect this one.
-            let mut tests = Vec::new();
+            let mut tests = path.conditions.clone();
+            tests.retain(|test| !test.is_volatile() && test.columns().is_subset(&path.columns));
             for (other, guard) in conjuncts.iter_mut().enumerate() {
                 let may_go = !self.has_deferred(guard) || other < position && !path.is_nullable;
                 if may_go
@@ -186,11 +204,11 @@ impl Binder<'_> {
         around.iter().flat_map(|level| &level.sources).flat_map(|it| &it.fields).map(|it| it.column.id).collect()
     }
 
-    /// Whether a query with these rows and outputs uses any of them.
-    pub(super) fn is_lateral_query(&self, rows: &Logical, outputs: &[Expr]) -> bool {
-        let mut read: ColumnSet = outputs.iter().flat_map(|output| self.columns_needed_by(output)).collect();
-        read.extend(rows.free_columns().iter().map(|column| column.id));
-        !read.is_disjoint(&self.lateral_columns())
+    /// Whether a query uses any of them to choose its rows, and none in its outputs.
+    pub(super) fn is_lateral_join(&self, rows: &Logical, outputs: &[Expr]) -> bool {
+        let lateral = self.lateral_columns();
+        rows.free_columns().iter().any(|column| lateral.contains(&column.id))
+            && outputs.iter().all(|output| self.columns_needed_by(output).is_disjoint(&lateral))
     }
 
     /// Takes the conjuncts that read only earlier FROM items out of a LATERAL query's WHERE, if one of them is volatile.
@@ -228,7 +246,15 @@ impl Binder<'_> {
         Ok(left)
     }
 
-    /// The columns of FROM items that a condition or its subqueries read.
+    /// A condition on a constant column reads no FROM item. So `random() < c.share` samples each row of a join with
+    /// `(SELECT 0.1 AS share) c`.
+    pub(super) fn note_if_constant(&mut self, column: Column, value: &Expr) {
+        if value.columns().iter().all(|id| self.constant_columns.contains(id)) && !value.is_volatile() {
+            self.constant_columns.insert(column.id);
+        }
+    }
+
+    /// The columns of FROM items that a condition or its subqueries read, other than constants.
     fn row_columns(&self, condition: &Expr) -> ColumnSet {
         let mut read = self.columns_needed_by(condition);
         for id in read.clone() {
@@ -236,7 +262,7 @@ impl Binder<'_> {
                 read = &read - &ids(plan);
             }
         }
-        read.retain(|id| !self.deferred.contains_key(id));
+        read.retain(|id| !self.deferred.contains_key(id) && !self.constant_columns.contains(id));
         read
     }
 
@@ -268,7 +294,7 @@ impl Binder<'_> {
 
     /// Whether two tests of a row may differ. A user's function that is only declared VOLATILE does not count, so that it is
     /// not interpreted for the rows that a join drops.
-    fn varies(&self, condition: &Expr) -> bool {
+    pub fn varies(&self, condition: &Expr) -> bool {
         self.evaluates_for_each_row(condition, |part, is_in_subquery| match part {
             _ if part.volatile_function().is_none() || part.is_stand_in() => false,
             Expr::SystemFunctionCall { function, .. } if is_in_subquery => function.changes_state,

@@ -52,6 +52,9 @@ impl Binder<'_> {
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let item = self.bind_item(item)?;
+        if let Logical::CteScan { columns, .. } = &item.plan {
+            columns.iter().for_each(|(own, id)| self.note_if_constant(*own, &expr::Column { id: *id, ..*own }.into()));
+        }
         if self.levels.len() > 1 && item.plan.is_volatile() && item.plan.free_columns().is_empty() {
             self.level().uncorrelated_volatile_items.push(item.plan.clone());
         }

@@ -165,7 +165,8 @@ impl Binder<'_> {
                     self.deferred[id].exprs().into_iter().flat_map(|it| self.columns_needed_by(it)).collect_vec();
                 [&left, &right].iter().all(|side| side.outputs().iter().any(|output| needed.contains(&output.id)))
             };
-            if self.operands_of(&conjunct).iter().any(is_of_pairs) {
+            let operands = self.operands_of(&conjunct);
+            if operands.iter().any(is_of_pairs) || !operands.is_empty() && self.varies(&conjunct) {
                 about_both.push(conjunct);
                 continue;
             }

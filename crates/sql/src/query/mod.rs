@@ -115,6 +115,9 @@ impl Binder<'_> {
     /// A row with a subquery needs a join, so it becomes an input of its own.
     pub fn plan_values(&mut self, columns: Vec<Column>, rows: Vec<Vec<Expr>>) -> Result<Logical> {
         if !rows.iter().flatten().any(|value| self.has_deferred(value)) {
+            if let [row] = &rows[..] {
+                columns.iter().zip(row).for_each(|(column, value)| self.note_if_constant(*column, value));
+            }
             return Ok(Logical::Values { columns, rows });
         }
         let input = |row: Vec<Expr>| self.project(Logical::unit(), row.into_iter().map(|value| ("?column?", value)));
@@ -140,6 +143,7 @@ impl Binder<'_> {
             (column.unwrap_or_else(|| self.column_for(name, &expr)), expr)
         };
         let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
+        exprs.iter().for_each(|(column, value)| self.note_if_constant(*column, value));
         let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();
         let plan = if columns == inputs { plan } else { plan.project(exprs) };
         Ok((plan, columns))

@@ -127,7 +127,7 @@ impl Binder<'_> {
                     && windows.is_empty()
                     && sets.is_empty()
                     && !plan.free_columns().is_empty();
-                if is_semi_join || is_simple && has_plain_list(binder) && binder.is_lateral_query(&plan, &targets.exprs)
+                if is_semi_join || is_simple && has_plain_list(binder) && binder.is_lateral_join(&plan, &targets.exprs)
                 {
                     binder.store_items(&mut plan, &uncorrelated_volatile_items);
                 }

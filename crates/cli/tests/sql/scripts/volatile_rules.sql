@@ -62,8 +62,13 @@ SELECT DISTINCT count(p) FROM leg LEFT JOIN shipment s ON s.id = leg.id AND rand
 SELECT bool_and(legs IN (0, 8)) AND count(DISTINCT legs) = 2 FROM (SELECT count(n) AS legs FROM shipment s LEFT JOIN leg ON s.id = leg.id AND random() < s.p GROUP BY s.id) q;
 -- expect: true
 SELECT bool_and(legs = 8 OR id > 100) AND max(id) > 100 FROM (SELECT leg.id, count(*) AS legs FROM leg LEFT JOIN shipment s ON s.id = leg.id + 100 WHERE random() < coalesce(s.p, 0.5) GROUP BY 1) q;
--- A condition that reads no column, or only the outer row of a grouping, is tested for each row.
+-- A condition that reads only constants, or only the outer row of a grouping, is tested for each row.
 SELECT count(DISTINCT legs) > 2 FROM (SELECT count(*) AS legs FROM shipment JOIN leg USING (id) WHERE random() < 0.5 GROUP BY id) q;
+WITH c AS (SELECT 0.5 AS share) SELECT count(*) BETWEEN 1 AND 199 FROM c, shipment WHERE random() < c.share;
+SELECT count(*) BETWEEN 1 AND 199 FROM shipment, (VALUES (0.5)) c (share) WHERE random() < c.share;
+SELECT count(DISTINCT legs) > 2 FROM (SELECT count(p) AS legs FROM leg LEFT JOIN shipment s ON s.id = leg.id AND squared(random()) < 0.3 GROUP BY leg.id) q;
+CREATE FUNCTION all_legs() RETURNS TABLE (id int, p float8) LANGUAGE sql AS 'SELECT s.id, s.p FROM shipment s JOIN leg USING (id)';
+SELECT count(DISTINCT legs) > 2 FROM (SELECT count(*) AS legs FROM all_legs() WHERE random() < p GROUP BY id) q;
 SELECT count(DISTINCT hits) > 2 FROM shipment s, LATERAL (SELECT count(*) AS hits FROM t WHERE random() < s.p) d;
 
 -- Rule 4. No call for a row that the query's own WHERE or LIMIT drops, or in a branch that is not taken.
@@ -93,8 +98,9 @@ SELECT (SELECT lastval() FROM t WHERE id = 1) IN (SELECT nextval('s'));
 -- expect: 0A000
 SELECT nextval('s'), twice(currval('s'));
 
--- Rule 6. An effect happens for exactly the rows that are taken. Each call sets the bit of its row.
-CREATE FUNCTION touch(id int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN PERFORM setval('effects', currval('effects') + (1 << id)); RETURN id; END $$;
+-- Rule 6. An effect happens for exactly the rows that are taken. The sequence shows the last of them.
+CREATE FUNCTION touch(id int) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('effects', id) $$;
+CREATE FUNCTION stop(pid int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN pg_cancel_backend(pid); END';
 CREATE VIEW touched AS SELECT id, k, touch(id) AS done FROM t ORDER BY id;
 SELECT setval('effects', 0);
 SELECT * FROM touched WHERE k = 1 LIMIT 2;
@@ -106,18 +112,19 @@ SELECT currval('effects'), setval('effects', 0);
 WITH w AS (SELECT * FROM touched) SELECT count(*) FROM w JOIN t USING (id) WHERE t.id = 3;
 SELECT currval('effects'), setval('effects', 0);
 SELECT id FROM (SELECT * FROM t ORDER BY id) q WHERE touch(id) > 3 LIMIT 1;
-SELECT currval('effects'), setval('effects', 0);
+-- expect: true
+SELECT currval('effects') = 4;
 SELECT id FROM (SELECT id, setval('effects', id) AS n FROM t ORDER BY id) q WHERE n > 3 LIMIT 1;
 SELECT currval('effects'), setval('effects', 0);
 -- expect: true
 SELECT count(*) = 2 FROM t WHERE touch(id) > 0 AND id IN (SELECT n FROM leg) AND k = 0;
 -- expect: true
-SELECT currval('effects') = (1 << 3) + (1 << 6);
+SELECT currval('effects') IN (3, 6);
 SELECT setval('effects', 0);
 -- expect: 0A000
 WITH w AS (SELECT id, setval('effects', id) AS n FROM t ORDER BY id) SELECT (SELECT n FROM w WHERE n > 3 LIMIT 1), (SELECT n FROM w WHERE n > 5 LIMIT 1);
--- expect: 0A000
-SELECT * FROM touched WHERE id = (SELECT min(id) FROM t);
+SELECT * FROM touched WHERE id = (SELECT min(id) FROM t) OR id = (SELECT n FROM leg ORDER BY n DESC LIMIT 1);
+SELECT currval('effects'), setval('effects', 0);
 -- expect: 0A000
 SELECT * FROM touched JOIN t USING (id) WHERE t.id = 3;
 -- expect: 0A000
@@ -128,6 +135,10 @@ SELECT * FROM touched LIMIT (SELECT 1);
 SELECT * FROM t JOIN leg USING (id) WHERE touch(t.id) > 0;
 -- expect: 0A000
 SELECT * FROM (SELECT pid, pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid < 0) q WHERE pid IN (SELECT id FROM t);
+-- expect: 0A000
+SELECT * FROM (SELECT id, stop(-id) FROM t) q WHERE id IN (SELECT n FROM leg);
+-- expect: 0A000
+SELECT setval('effects', currval('effects') + id) FROM t;
 SELECT currval('effects');
 
 -- Rule 7. A select list does not fail for a row that its own query drops, nor does a guarded branch.
