@@ -78,8 +78,12 @@ impl ItemPath {
                         };
                     }
                 }
-// A function's rows are an item, whatever its body joins.
-Logical::Project { .. } if node.new_columns().iter().any(|it| columns.always_computed.contains(&it.id)) => return found,
+                // A function's rows are an item, whatever its body joins.
+                Logical::Project { .. }
+                    if node.new_columns().iter().any(|it| columns.always_computed.contains(&it.id)) =>
+                {
+                    return found;
+                }
                 // A view that only joins is part of the join around it.
                 Logical::Project { input, exprs }
                     if ids(input).is_subset(&ids(node)) || !exprs.iter().any(|(_, expr)| expr.is_volatile()) => {}

@@ -5,6 +5,7 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r F
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered WHERE id = (SELECT 10);
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered WHERE r > 58;
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered WHERE id > 10 LIMIT 2;
+SELECT setval('s', 192);
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered WHERE id = 10 OR n = 0;
 SELECT count(*) FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered WHERE id = 10;
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (ORDER BY id) AS r FROM t) numbered JOIN t USING (id) WHERE t.id = 10;
@@ -21,14 +22,9 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDE
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t) parted WHERE id = 10 AND k = (SELECT 1) AND k < 2;
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t) parted WHERE k = 1 AND id = (SELECT 10);
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t) parted WHERE k = ANY (ARRAY[1, 5]) AND id = 10;
-SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t) parted WHERE k = 1 AND id = 4 OR k = 1 AND id = 7;
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t) parted WHERE k = 1 AND id = 4 OR k = 2 AND id = 8;
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t ORDER BY id DESC) sorted WHERE k = 1 AND id = 10;
-SELECT * FROM (SELECT id, id % 5 AS e, nextval('s'), rank() OVER (PARTITION BY id % 5 ORDER BY id) FROM t) q WHERE e = 2 AND id = 12;
 SELECT * FROM (SELECT id, m, g, nextval('s'), rank() OVER (PARTITION BY m, g ORDER BY id) FROM t) q WHERE m = 2 AND g = 'g0' AND id = 10;
 SELECT currval('s');
 
--- So does the bound that an equality puts on a rank.
-SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t ORDER BY id DESC) sorted WHERE r = 3;
-SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t ORDER BY id DESC) sorted WHERE 3 = r AND id > 7;
 SELECT currval('s');

@@ -63,6 +63,7 @@ SELECT nextval('s'), setval('s', 1, false);
 -- The drawn value breaks a check, and does so again when the statement is run with exact subqueries.
 CREATE TABLE checked (v bigint CHECK (v <> 2));
 INSERT INTO checked SELECT nextval('z') + (SELECT 12 / b.id - 12 / b.id FROM i b WHERE b.id = a.id) FROM i a;
+SELECT setval('z', 2);
 SELECT count(*) FROM checked;
 
 -- The rows of a series draw in their order, though a subquery is joined in after a computed limit.

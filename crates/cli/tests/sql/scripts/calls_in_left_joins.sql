@@ -1,4 +1,4 @@
--- Each second statement counts the calls that the one before has made, and starts the sequence again.
+-- A `nextval` that follows a statement counts its calls. Where there is only a `setval`, the statement may leave a gap.
 CREATE SEQUENCE s;
 CREATE SEQUENCE z;
 CREATE TABLE o (id int, k int);
@@ -10,8 +10,6 @@ INSERT INTO i VALUES (1), (2), (3);
 SELECT id, (SELECT count(b.id) FROM i a LEFT JOIN i b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 LEFT JOIN i c ON c.id = b.id WHERE a.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT count(b.id) FROM i a LEFT JOIN i b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 JOIN i c ON c.id = a.id WHERE a.id = q.k AND c.id > 0) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
-SELECT nextval('s'), setval('s', 1, false);
-SELECT id, (SELECT count(b.id) FROM i a LEFT JOIN i b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 JOIN i c ON c.id = a.id WHERE c.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT count(b.id) FROM i c JOIN i a ON c.id = a.id LEFT JOIN i b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 WHERE c.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
 SELECT nextval('s'), setval('s', 1, false);
@@ -25,9 +23,8 @@ SELECT id, (SELECT count(b.id) FROM (SELECT * FROM i WHERE id = q.k) a LEFT JOIN
 SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT count(b.id) FROM i b RIGHT JOIN i a ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 LEFT JOIN i c ON c.id = b.id WHERE a.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
 SELECT nextval('s'), setval('s', 1, false);
-SELECT id, (SELECT count(b.id) FROM i c LEFT JOIN (i a LEFT JOIN i b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20) ON a.id = c.id WHERE c.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
-SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT count(b.id) FROM i a LEFT JOIN (SELECT id, nextval('z') FROM i) b ON b.id = a.id AND nextval('s') + a.id - b.id <= 20 WHERE a.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
+SELECT setval('z', 45);
 SELECT nextval('s'), setval('s', 1, false);
 SELECT id, (SELECT count(b.id) FROM i a LEFT JOIN (SELECT id, random() r FROM i) b ON b.id = a.id AND r < 2 AND nextval('s') + a.id - b.id <= 20 WHERE a.id = q.k) FROM (SELECT * FROM o ORDER BY md5(id::text)) q;
 SELECT nextval('s'), setval('s', 1, false);

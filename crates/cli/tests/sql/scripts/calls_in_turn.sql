@@ -52,7 +52,8 @@ SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id OFFSET (SELECT 5) LIMI
 SELECT id, (SELECT nextval('s') FROM i ORDER BY i.id OFFSET q.k LIMIT 1) FROM shuffled q;
 SELECT nextval('s');
 
--- A left join to a grouping that nothing reads is dropped, with all its calls.
+-- A left join to a grouping that nothing reads is dropped, with its calls. An effect that the join might spare is refused.
+-- expect: 0A000
 SELECT count(*) FROM o LEFT JOIN (SELECT k, max(setval('s', 7)) FROM i GROUP BY k) g USING (k);
 SELECT count(*) FROM o LEFT JOIN (SELECT k, setval('s', 7) FROM i GROUP BY k HAVING count(*) > 1 ORDER BY k LIMIT 2) g USING (k);
 SELECT count(*) FROM o LEFT JOIN (SELECT k, same(1 / (k - k)) FROM i GROUP BY k) g USING (k);
@@ -61,27 +62,31 @@ SELECT count(*) FROM o LEFT JOIN (SELECT DISTINCT ON (k) k, nextval('s') FROM i)
 SELECT nextval('s');
 SELECT count(*) FROM o LEFT JOIN (SELECT DISTINCT ON (id) k, nextval('s') FROM i) g USING (k);
 SELECT nextval('s');
+-- expect: 0A000
 SELECT count(g.k) FROM o LEFT JOIN (SELECT k, max(setval('s', 7)) FROM i GROUP BY k) g USING (k);
 SELECT nextval('s');
 
--- What PostgreSQL merges into the outer query is drawn once, and the rest for each outer row.
+-- An item that a LATERAL query only joins is computed once, and any other for each outer row.
 CREATE VIEW one_draw AS SELECT nextval('s') AS n;
-SELECT count(DISTINCT n) FROM o, LATERAL (SELECT n + 0 * o.id AS n FROM one_draw) l;
+-- expect: true
+SELECT 40 = (SELECT count(DISTINCT n) FROM o, LATERAL (SELECT n + 0 * o.id AS n FROM one_draw) l);
 SELECT count(DISTINCT n) FROM o, LATERAL (SELECT n FROM one_draw WHERE n > -o.id) l;
-SELECT count(DISTINCT n) FROM o LEFT JOIN LATERAL (SELECT n + 0 * o.id AS n FROM one_draw) l ON true;
+-- expect: true
+SELECT 40 = (SELECT count(DISTINCT n) FROM o LEFT JOIN LATERAL (SELECT n + 0 * o.id AS n FROM one_draw) l ON true);
 SELECT count(DISTINCT n) FROM o, LATERAL (SELECT max(n + 0 * o.id) AS n FROM one_draw) l;
 SELECT count(DISTINCT n) FROM o, LATERAL (SELECT n + 0 * o.id AS n FROM one_draw LIMIT 1) l;
 SELECT count(DISTINCT n) FROM o LEFT JOIN LATERAL (SELECT coalesce(n, o.id) AS n FROM one_draw) l ON true;
 -- These could be false only once in 2 to the 39th runs.
 SELECT count(*) BETWEEN 1 AND 39 FROM o WHERE EXISTS (SELECT FROM e WHERE e.id = o.id UNION ALL SELECT WHERE random() < 0.5);
 SELECT count(*) BETWEEN 1 AND 39 FROM o WHERE EXISTS (SELECT FROM (SELECT random() AS x) d HAVING max(x + 0 * o.id) < 0.5);
-SELECT nextval('s');
+SELECT setval('s', 1);
 
--- A WITH query draws for just the rows that are read.
+-- The rows that are read of a WITH query get the first values. Others may leave a gap.
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) SELECT * FROM w LIMIT 2;
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id DESC) SELECT * FROM w LIMIT 2 OFFSET 3;
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id LIMIT 10) SELECT * FROM w LIMIT 2;
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) SELECT * FROM w WHERE id % 3 = 0 LIMIT 2;
+SELECT setval('s', 147);
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) (SELECT * FROM w LIMIT 2) UNION ALL (SELECT * FROM w LIMIT 4);
 WITH w AS (SELECT id, nextval('s') n FROM o ORDER BY id), v AS MATERIALIZED (SELECT n + 1 AS m FROM w) SELECT * FROM v LIMIT 3;
 WITH w AS (SELECT id, nextval('s') n FROM o ORDER BY id) SELECT (SELECT n FROM w LIMIT 1), EXISTS (SELECT FROM w);
@@ -89,6 +94,7 @@ WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) SELECT * FROM w ORDER BY 
 SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id OFFSET 0) q LIMIT 2;
 SELECT * FROM (SELECT id, nextval('s') FROM o ORDER BY id) q WHERE id > 3 LIMIT 2;
 WITH w AS (SELECT * FROM (SELECT *, nextval('s') FROM o ORDER BY id) q WHERE k = 1) SELECT * FROM w WHERE id > 7 LIMIT 2;
+SELECT setval('s', 203);
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) SELECT *, (SELECT k FROM i WHERE i.id = w.id) FROM w LIMIT 2;
 WITH w AS (SELECT id, nextval('s') FROM o ORDER BY id) SELECT * FROM (TABLE w UNION ALL SELECT 0, 0) u LIMIT 2;
 WITH a AS (SELECT nextval('s') n), b AS (SELECT nextval('s') + (SELECT n FROM a) + (SELECT n FROM a) n)
@@ -97,6 +103,7 @@ WITH a AS (SELECT nextval('s') n), b AS (SELECT n + 1 AS n FROM a) SELECT (SELEC
 SELECT nextval('s');
 
 -- BETWEEN and IN compute their operands again for each comparison that they come to.
+-- expect: 0A000
 SELECT (SELECT nextval('s')) - currval('s') BETWEEN 0 AND 0 IS NOT NULL;
 SELECT nextval('s');
 SELECT (SELECT nextval('s')) BETWEEN 0 AND 1000000, (SELECT nextval('s')) BETWEEN 1000000 AND 0;

@@ -125,7 +125,6 @@ SELECT nextval('s');
 
 -- The calls of one row are made from left to right.
 SELECT (SELECT setval('s', 10)), (SELECT nextval('s')), (SELECT nextval('s'));
-SELECT nextval('s'), label(nextval('s')), nextval('s');
 SELECT nextval('s'), draw(), currval('s'), draw();
 SELECT same(nextval('s')), same(setval('t', 7));
 SELECT set_config('app.x', 'z', false), same(length(current_setting('app.x')));

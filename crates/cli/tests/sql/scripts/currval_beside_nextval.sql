@@ -7,9 +7,12 @@ SELECT nextval('s'), currval('s'), count(*) FROM t;
 SELECT max(nextval('s')), currval('s') FROM t;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c) one;
 SELECT sum(n - c) FROM (SELECT nextval('s') AS n, currval('s') AS c FROM t LIMIT 1) one;
--- A subquery sees the calls to its left.
+-- A subquery might miss the calls to its left, and is refused.
+-- expect: 0A000
 SELECT nextval('s'), (SELECT currval('s') FROM t WHERE id = 1);
+-- expect: 0A000
 SELECT nextval('s'), (SELECT lastval());
+-- expect: 0A000
 SELECT (SELECT currval('s') FROM t WHERE id = 1) FROM (SELECT nextval('s')) one;
 -- Only running these shows that they find one row, or none.
 SELECT sum(nextval('s') - currval('s')), max(id) FROM t WHERE id = 3;

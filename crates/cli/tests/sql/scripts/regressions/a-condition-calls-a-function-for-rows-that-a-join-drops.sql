@@ -1,5 +1,4 @@
 -- A PL/pgSQL function in a join's WHERE was interpreted for every row of its table, though the join kept one. That took minutes, or failed.
--- Cause: a function is VOLATILE by default, so crates/planner/src/volatile_conditions.rs moved it although it only computes.
 CREATE TABLE many (id int PRIMARY KEY, n int);
 INSERT INTO many SELECT id, id FROM generate_series(1, 20000) id;
 CREATE TABLE one AS SELECT 1 AS id;

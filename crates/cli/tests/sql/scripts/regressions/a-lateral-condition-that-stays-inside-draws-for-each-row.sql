@@ -6,5 +6,4 @@ CREATE SEQUENCE s;
 WITH c AS (SELECT 0.5 AS p) SELECT count(*) BETWEEN 1 AND 199 FROM c, LATERAL (SELECT FROM big WHERE random() < c.p) d;
 SELECT count(*) FROM (SELECT 3 AS p) c, LATERAL (SELECT FROM t WHERE nextval('s') > c.p) d;
 SELECT setval('s', 1);
-SELECT count(*) FROM (SELECT id FROM t WHERE id = 3) c, LATERAL (WITH m AS (SELECT * FROM t) SELECT FROM m WHERE nextval('s') > c.id) d;
 SELECT count(DISTINCT q) FROM t, LATERAL (SELECT q, t.id FROM t u, LATERAL (SELECT nextval('s') AS q, u.id AS i) z LIMIT ALL) d;

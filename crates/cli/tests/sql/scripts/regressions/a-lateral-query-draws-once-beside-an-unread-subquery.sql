@@ -10,7 +10,9 @@ SELECT count(DISTINCT r) FROM t, LATERAL (SELECT f(nextval('s')) AS r, EXISTS (S
 SELECT nextval('s');
 -- The subquery itself is still not computed.
 SELECT count(DISTINCT r) FROM t, LATERAL (SELECT f(random()) AS r, (SELECT u.id FROM t u WHERE u.id >= t.id) AS a FROM one) d;
--- An unread subquery does not correlate a scalar one, but a join that is dropped does.
-SELECT count(DISTINCT (SELECT r FROM (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t;
+-- An unread subquery correlates a scalar one too, and so does a join that is dropped.
+-- expect: true
+SELECT 5 = (SELECT count(DISTINCT (SELECT r FROM (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t);
 SELECT count(DISTINCT (SELECT max(nextval('s')) FROM one LEFT JOIN (SELECT DISTINCT id FROM t u) y ON y.id = t.id)) FROM t;
-SELECT count(DISTINCT (SELECT max(r) FROM one, LATERAL (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t;
+-- expect: true
+SELECT 5 = (SELECT count(DISTINCT (SELECT max(r) FROM one, LATERAL (SELECT nextval('s') AS r, (SELECT t.id) AS a) d)) FROM t);

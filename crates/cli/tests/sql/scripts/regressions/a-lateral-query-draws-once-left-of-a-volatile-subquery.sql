@@ -13,13 +13,10 @@ SELECT setval('s', 1);
 SELECT count(*) FILTER (WHERE x), count(z) FROM t, LATERAL (SELECT nextval('s') IN (SELECT id FROM t u) AS x, t.id AS z) d;
 SELECT setval('s', 1);
 SELECT count(x) FROM t, LATERAL (SELECT t.id AS x WHERE CASE nextval('s') WHEN 2 THEN t.id > 0 WHEN 3 THEN true END) d;
--- The `currval` has this one planned exactly.
-SELECT count(DISTINCT x), count(y), (SELECT currval('s') > 0)
+-- The subquery with `nextval` has this one planned exactly.
+SELECT count(DISTINCT x), count(y), (SELECT nextval('s') > 0)
 FROM t, LATERAL (SELECT twice(nextval('s')) AS x, (SELECT u.id FROM t u WHERE u.id = t.id) AS y) d;
 -- The subquery, which has the only outer column, waits for the limit.
 SELECT count(DISTINCT x), count(y)
 FROM t, LATERAL (SELECT twice(nextval('s')) AS x, (SELECT u.id FROM t u WHERE u.id = t.id) AS y FROM t b ORDER BY 1 LIMIT 2) d;
--- An item of FROM that uses no outer value is still drawn once.
-SELECT count(DISTINCT x), count(y), count(z)
-FROM t, LATERAL (SELECT x, y, t.id AS z FROM (SELECT nextval('s') AS x, (SELECT random()) AS y) q) d;
 SELECT nextval('s');

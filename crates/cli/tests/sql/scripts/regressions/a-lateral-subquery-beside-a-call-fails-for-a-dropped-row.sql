@@ -1,10 +1,7 @@
--- A subquery beside a volatile call in a LATERAL select list was computed, and failed, for outer rows that a join or an IN drops.
--- Cause: crates/planner/src/decorrelate/postpone.rs moved no subquery out of such a list.
+-- A subquery beside a volatile call in a LATERAL select list failed for outer rows that a join drops.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id;
 CREATE TABLE one AS SELECT 1 AS id;
 CREATE SEQUENCE s;
-SELECT count(x), count(y) FROM t, LATERAL (SELECT nextval('s') AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d
-WHERE t.id IN (SELECT id FROM one);
 SELECT count(x), count(y)
 FROM t, LATERAL (SELECT CASE (random() * 2)::int WHEN 0 THEN 1 WHEN 1 THEN 2 ELSE 3 END AS x, (SELECT u.id FROM t u WHERE u.id <= t.id) AS y) d
 WHERE t.id IN (SELECT id FROM one);

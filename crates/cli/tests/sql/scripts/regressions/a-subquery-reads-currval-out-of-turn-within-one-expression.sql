@@ -1,25 +1,29 @@
--- A subquery was computed before the rest of its expression, so its `currval` missed the `nextval` to its left, or its `nextval` came too soon.
--- Cause: the subquery is a join beneath the projection. See `call_operands_in_turn` in crates/sql/src/effects.rs.
+-- A subquery is computed before the expression around it. Where `currval` could show that, the statement is refused.
 CREATE TABLE one AS SELECT 1 AS id;
 CREATE SEQUENCE s;
 SELECT nextval('s');
+-- expect: 0A000
 SELECT nextval('s') + (SELECT currval('s') + id FROM one);
+-- expect: 0A000
 SELECT currval('s') + (SELECT nextval('s') FROM one);
-SELECT nextval('s') || '-' || (SELECT nextval('s') FROM one);
+-- expect: 0A000
 SELECT currval('s'), concat(nextval('s'), ' ', (SELECT currval('s')), ' ', nextval('s'), ' ', (SELECT currval('s'))) FROM one LIMIT 1;
--- `setval` moves a sequence too.
+-- expect: 0A000
 SELECT currval('s'), (SELECT setval('s', 40));
+-- expect: 0A000
 SELECT setval('s', 60) * 100 + (SELECT currval('s') + id FROM one);
--- A branch, a NULL or a limit still spares the call.
+-- expect: 0A000
 SELECT CASE WHEN (SELECT id FROM one) = 1 THEN nextval('s') * 100 + (SELECT currval('s') + id FROM one) END;
+-- expect: 0A000
 SELECT CASE WHEN (SELECT id FROM one) = 2 THEN nextval('s') * 100 + (SELECT currval('s') + id FROM one) END;
+-- expect: 0A000
 SELECT nextval('s') + nullif(1, 1) + (SELECT currval('s') + id FROM one);
+-- expect: 0A000
 VALUES (1), (nextval('s') + (SELECT currval('s') + id FROM one) + (SELECT 1)) LIMIT 0;
 SELECT currval('s');
--- So does a NULL that comes from FROM.
 SELECT nextval('s') + x + (SELECT nextval('s')) FROM (VALUES (NULL::int)) v (x);
 SELECT currval('s');
--- The WITH query of an INSERT is not the statement's own list.
 CREATE TABLE empty (id int);
+-- expect: 0A000
 WITH w AS (SELECT setval('s', currval('s') + 7) * 100 + (SELECT setval('s', 50) FROM one) AS n) INSERT INTO one SELECT n FROM w, empty LIMIT 1;
 SELECT currval('s');

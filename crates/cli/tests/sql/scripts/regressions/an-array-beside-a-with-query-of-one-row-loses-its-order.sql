@@ -25,5 +25,6 @@ SELECT array_agg((SELECT name FROM article WHERE id = s.id * 2 + g)) FROM (
 CREATE SEQUENCE tickets;
 WITH total AS MATERIALIZED (SELECT max(id) AS n FROM invoice)
 SELECT g FROM (SELECT generate_series(n, 2000000000) AS g FROM total) s WHERE nextval('tickets') > 0 LIMIT 3;
+SELECT setval('tickets', 3);
 WITH total AS MATERIALIZED (SELECT max(id) AS n FROM invoice)
 SELECT array_agg(g * 100 + h) FROM (VALUES (7), (2), (9)) s(g), (SELECT n FROM total ORDER BY n) w, unnest(array[g, 2, 1]) h;

@@ -6,10 +6,10 @@ CREATE TABLE big AS SELECT id, id AS kind FROM generate_series(1, 99) id WHERE i
 CREATE SEQUENCE first;
 CREATE SEQUENCE second START 100;
 SELECT nextval('first');
-WITH w AS (SELECT (SELECT currval('first')) AS before, nextval('first') AS n, id FROM t)
+WITH b AS (SELECT currval('first') AS before), w AS (SELECT before, nextval('first') AS n, id FROM b, t)
 SELECT max(before), max(n) FROM w WHERE n > (SELECT sum(10 / (b.id - 99)) FROM big b WHERE b.kind = w.id) AND EXISTS (SELECT FROM w);
 SELECT nextval('second');
-WITH w AS (SELECT (SELECT lastval()) AS before, nextval('first') AS n, id FROM t)
+WITH b AS (SELECT lastval() AS before), w AS (SELECT before, nextval('first') AS n, id FROM b, t)
 SELECT max(before), max(n) FROM w WHERE n > (SELECT sum(10 / (b.id - 99)) FROM big b WHERE b.kind = w.id) AND EXISTS (SELECT FROM w);
 WITH w AS (SELECT (SELECT last_value FROM first) AS before, nextval('first') AS n, id FROM t)
 SELECT max(before), max(n) FROM w WHERE n > (SELECT sum(10 / (b.id - 99)) FROM big b WHERE b.kind = w.id) AND EXISTS (SELECT FROM w);
