@@ -120,10 +120,14 @@ impl Partial {
         Partial { plan: above(self.plan), ..self }
     }
 
-    /// The conjuncts that wait for nothing go first.
+    /// The conjuncts that wait for nothing go first, but a volatile one overtakes none.
     fn filter(self, predicate: Expr) -> Partial {
-        let (late, early): (Vec<_>, Vec<_>) =
-            predicate.into_conjuncts().into_iter().partition(|conjunct| self.is_waited_for_by(conjunct));
+        let mut has_late = false;
+        let (late, early): (Vec<_>, Vec<_>) = predicate.into_conjuncts().into_iter().partition(|conjunct| {
+            let waits = self.is_waited_for_by(conjunct);
+            has_late |= waits;
+            waits || has_late && conjunct.is_volatile()
+        });
         let mut filtered = self.map(|plan| plan.filter(Expr::all(early)));
         // A guard is written before what it guards, so in this order it has the columns that it tests.
         let mut read = Vec::new();

@@ -198,12 +198,11 @@ impl Fencer<'_> {
                     of_right.pass_limit(0, Some(1), right);
                 }
                 // A LATERAL item is run for each row of the left side.
-                of_right.may_take_fewer |= !is_subquery(kind)
-                    && !correlated_columns(left, right).is_empty()
-                    && !self.takes_known_rows(left, &reader);
+                let is_lateral = !is_subquery(kind) && !correlated_columns(left, right).is_empty();
+                of_right.may_take_fewer |= is_lateral && !self.takes_known_rows(left, &reader);
                 let has_calls = condition.runs_even_if_unused();
                 self.visit(left, reader.clone())?;
-                if has_calls {
+                if has_calls || is_lateral && right.runs_even_if_unused() {
                     self.repeat_conditions(left, &mut reader);
                 }
                 let around = self.outer.clone();

@@ -121,6 +121,18 @@ SELECT count(*) = 2 FROM t WHERE touch(id) > 0 AND id IN (SELECT n FROM leg) AND
 -- expect: true
 SELECT currval('effects') IN (3, 6);
 SELECT setval('effects', 0);
+-- No row passes the other conditions of these, so the sequence stays.
+-- expect: true
+SELECT count(*) = 0 FROM t WHERE touch(id) > 0 AND id IN (SELECT -n FROM leg);
+-- expect: true
+SELECT count(*) = 0 FROM t WHERE twice(touch(id)) > 0 AND NOT EXISTS (SELECT FROM leg WHERE leg.id = t.id);
+-- expect: true
+SELECT count(*) = 0 FROM t WHERE touch(id) > 0 AND random() > 1;
+SELECT count(*) FROM t WHERE touch(id) > 0 AND (SELECT count(*) FROM leg) = 0;
+SELECT count(*) FROM t, setval('effects', t.id) WHERE t.id = (SELECT -min(n) FROM leg);
+SELECT count(*) FROM (SELECT id, (SELECT touch(id)) FROM t) q WHERE id = (SELECT -min(n) FROM leg);
+SELECT count(*) FROM (SELECT * FROM t WHERE touch(id) > 0) q WHERE id < 0;
+SELECT currval('effects');
 -- expect: 0A000
 WITH w AS (SELECT id, setval('effects', id) AS n FROM t ORDER BY id) SELECT (SELECT n FROM w WHERE n > 3 LIMIT 1), (SELECT n FROM w WHERE n > 5 LIMIT 1);
 SELECT * FROM touched WHERE id = (SELECT min(id) FROM t) OR id = (SELECT n FROM leg ORDER BY n DESC LIMIT 1);
