@@ -19,34 +19,45 @@ pub(crate) struct SequenceUses {
     pub set: Vec<Option<Value>>,
 }
 
-/// How many nodes of a plan move a sequence, and how many read one.
-#[derive(Clone, Copy, Default)]
-struct UseCounts {
-    moves: usize,
-    reads: usize,
+/// The nodes of a plan that move a sequence, and those that read one, by their numbers.
+#[derive(Clone, Default)]
+struct Callers {
+    moving: BTreeSet<usize>,
+    reading: BTreeSet<usize>,
 }
 
-impl UseCounts {
-    /// A WITH query counts at each of its scans. The counts of each subquery in an expression are added to `subqueries`.
-    fn of(node: &Logical, ctes: &mut HashMap<CteId, UseCounts>, subqueries: &mut Vec<UseCounts>) -> UseCounts {
+#[derive(Default)]
+struct CallerSearch {
+    nodes: usize,
+    ctes: HashMap<CteId, Callers>,
+    /// Those of each subquery in an expression.
+    subqueries: Vec<Callers>,
+}
+
+impl CallerSearch {
+    /// A WITH query counts as part of each of its scans.
+    fn visit(&mut self, node: &Logical) -> Callers {
         match node {
-            Logical::CteScan { cte, .. } => return ctes.get(cte).copied().unwrap_or_default(),
+            Logical::CteScan { cte, .. } => return self.ctes.get(cte).cloned().unwrap_or_default(),
             Logical::With { cte, definition, body } => {
-                let counts = UseCounts::of(definition, ctes, subqueries);
-                ctes.insert(*cte, counts);
-                return UseCounts::of(body, ctes, subqueries);
+                let callers = self.visit(definition);
+                self.ctes.insert(*cte, callers);
+                return self.visit(body);
             }
-            _ => {}
+            _ => self.nodes += 1,
         }
-        let count = |test: fn(&Expr) -> bool| usize::from(node.exprs().into_iter().any(test));
-        let inputs: Vec<_> = node.inputs().into_iter().map(|input| UseCounts::of(input, ctes, subqueries)).collect();
-        if let Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, .. } = node {
-            subqueries.push(inputs[1]);
+        let own =
+            |test: fn(&Expr) -> bool| node.exprs().into_iter().any(test).then_some(self.nodes).into_iter().collect();
+        let mut callers = Callers { moving: own(Expr::moves_sequence), reading: own(Expr::reads_sequence) };
+        for (position, input) in node.inputs().into_iter().enumerate() {
+            let of_input = self.visit(input);
+            callers.moving.extend(&of_input.moving);
+            callers.reading.extend(&of_input.reading);
+            if position == 1 && matches!(node, Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, .. }) {
+                self.subqueries.push(of_input);
+            }
         }
-        UseCounts {
-            moves: inputs.iter().map(|it| it.moves).fold(count(Expr::moves_sequence), usize::saturating_add),
-            reads: inputs.iter().map(|it| it.reads).fold(count(Expr::reads_sequence), usize::saturating_add),
-        }
+        callers
     }
 }
 
@@ -94,11 +105,12 @@ impl SequenceUses {
         if !self.reads_what_it_moves() {
             return Ok(());
         }
-        let mut subqueries = Vec::new();
-        let all = UseCounts::of(plan, &mut HashMap::new(), &mut subqueries);
-        let is_apart =
-            |own: &UseCounts| own.reads > 0 && own.moves < all.moves || own.moves > 0 && own.reads < all.reads;
-        if subqueries.iter().any(is_apart) { Err(out_of_turn()) } else { Ok(()) }
+        let mut search = CallerSearch::default();
+        let all = search.visit(plan);
+        let is_apart = |own: &Callers| {
+            !own.reading.is_empty() && own.moving != all.moving || !own.moving.is_empty() && own.reading != all.reading
+        };
+        if search.subqueries.iter().any(is_apart) { Err(out_of_turn()) } else { Ok(()) }
     }
 
     /// PostgreSQL computes one row after another, and we compute one column after another. `currval` would show that.

@@ -19,7 +19,7 @@ SELECT count(*), count(DISTINCT n) FROM numbered JOIN t USING (id) WHERE t.id > 
 SELECT count(*), count(DISTINCT n) FROM t, LATERAL (SELECT * FROM (SELECT id, nextval('s') AS n, rank() OVER (ORDER BY id) FROM t z WHERE z.k = t.k) q WHERE id < 7) l WHERE t.id < 3;
 -- A condition that the planner derives does not renumber the rows.
 SELECT setval('s', 1, false);
-SELECT * FROM ranked WHERE id IN (SELECT id FROM t WHERE id = 10);
+SELECT * FROM (SELECT id, nextval('s'), rank() OVER (PARTITION BY k ORDER BY id) FROM t) q WHERE id IN (SELECT id FROM t WHERE id = 10);
 
 -- Rule 2. A subquery that mentions an outer column runs for each outer row.
 SELECT count(DISTINCT delay) FROM shipment s, LATERAL (SELECT avg(random()) AS delay, sum(s.p * g) AS cost FROM generate_series(1, 12) x (g)) d;
