@@ -10,9 +10,11 @@
 mod bucket;
 mod encoding;
 mod export;
+mod export_parts;
 mod folder;
 mod folder_threads;
 mod format;
+mod listed;
 mod marks;
 mod parquet;
 mod parser;
@@ -21,13 +23,15 @@ mod piece;
 mod sharing;
 mod source;
 mod splitter;
+mod table_formats;
 mod writer;
 
 pub use self::parquet::ParquetReader;
 pub use bucket::list_bucket;
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
-pub use folder::{Listed, LoadFolder, no_load_folder, pattern_for};
+pub use folder::{LoadFolder, no_load_folder, pattern_for};
 pub use folder_threads::FolderThread;
+pub use listed::Listed;
 pub use parser::Parser;
 pub use partitions::no_partition;
 pub use piece::{Piece, Rejection, fault_of_row};

@@ -1,7 +1,8 @@
 //! Writes a statement's rows to files.
 //!
 //! Writers put their files in a folder of drafts, whose name hides it from loads, from Spark and from globs. Once all
-//! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it.
+//! have succeeded, the coordinator moves the drafts that they reported beside it, and removes it. Readers pass over
+//! the files until all are in place: see [`crate::export_parts`].
 //!
 //! Invariant: a failed attempt's files are never published, since no one reports them. And a folder that must be empty
 //! is filled by one export, since each looks at it and fills it while it holds the folder's claim.
@@ -21,6 +22,7 @@ use self::file::FileWriter;
 use self::place::Place;
 use crate::LoadFolder;
 use crate::bucket::MoveFailure;
+use crate::export_parts::{drafts_name, part_name};
 use crate::folder_threads::close_later;
 
 /// A file ends once it is this large, so that many can read the export at once.
@@ -100,10 +102,6 @@ fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
     Place::find(folder, &export.folder)?.join(&drafts_name(&export.token))
 }
 
-fn drafts_name(token: &str) -> String {
-    format!("_writing-{token}")
-}
-
 /// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
 pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
     if export.needs_empty_folder {
@@ -126,7 +124,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
     let destination = Place::find(folder, &export.folder)?;
     let claim = export.needs_empty_folder.then(|| Claim::take(export, &destination)).transpose()?;
     let name = |(position, draft): (usize, &String)| {
-        let numbered = || format!("part-{}-{position:05}{}", export.token, export.extension());
+        let numbered = || part_name(export, position, drafts.len());
         (draft.clone(), export.file_name.clone().unwrap_or_else(numbered))
     };
     let names: Vec<_> = drafts.iter().enumerate().map(name).collect();
@@ -142,7 +140,7 @@ pub fn publish_export(export: &Export, folder: &LoadFolder, drafts: &[String]) -
         false
     } else if export.file_name.is_some() {
         // The file that it has replaced cannot be brought back.
-        !is_in_doubt && drafts.iter().all(|draft| source.still_has(draft))
+        !is_in_doubt && !names.iter().any(|(draft, name)| destination.may_have_taken(&source, draft, name))
     } else {
         // A copy that the store is still making fails once its draft is gone.
         let may_yet_appear = source.remove_all().is_err() && is_in_doubt;
