@@ -1,6 +1,6 @@
 //! Where a statement uses sequences, for the few cases in which the order of evaluation would show.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};

@@ -140,7 +140,15 @@ impl Fencer<'_> {
         let is_lasting = |expr: &Expr| expr.moves_sequence() || expr.changes_state() || expr.has_stand_in();
         let needs_fence = reader.needs_fence && matches!(node, Logical::Project { .. }) && calls(node, is_lasting);
         pass(node, &mut reader);
-        if calls(node, Expr::changes_state) && !self.is_exact(node, &reader) {
+        // A filter tests its other conjuncts before its own calls.
+        let mut of_calls = reader.clone();
+        if let Logical::Filter { predicate, .. } = node
+            && predicate.runs_even_if_unused()
+        {
+            let own = predicate.clone().into_conjuncts();
+            of_calls.retain(|test| !own.contains(test));
+        }
+        if calls(node, Expr::changes_state) && !self.is_exact(node, &of_calls) {
             return Err(SqlError::unsupported(
                 "calling a function with an effect for rows that an outer query may drop",
             )
@@ -148,10 +156,10 @@ impl Fencer<'_> {
         }
         let constants = self.constants.len();
         let stored = self.note_constant(node, &reader);
-        self.visit_inputs(node, reader.clone())?;
+        self.visit_inputs(node, reader)?;
         self.constants.truncate(constants);
         if calls(node, Expr::runs_even_if_unused) {
-            self.keep_taken_rows(node, reader);
+            self.keep_taken_rows(node, of_calls);
         }
         if needs_fence {
             *node = node.take().fenced();
@@ -310,18 +318,13 @@ fn pass(node: &Logical, reader: &mut Reader) {
             *reader = Reader { demand: Demand::Unknown, ..Reader::default() };
             reader.lose_count(input);
         }
-        Logical::Filter { predicate, .. } => {
-            reader.add(predicate);
-            // A filter tests its other conjuncts before its own calls.
-            if predicate.runs_even_if_unused() {
-                let own = predicate.clone().into_conjuncts();
-                reader.retain(|test| !own.contains(test));
-            }
-        }
+        Logical::Filter { predicate, .. } => reader.add(predicate),
         Logical::Project { input, exprs } => {
             reader.pass_projection(exprs);
             if let Some(window) = window_of_list(input).filter(|_| calls(node, Expr::runs_even_if_unused)) {
+                let count = reader.conditions.len();
                 reader.retain_tests_of_keys(&partition_columns(window), &ids(&input.outputs()));
+                reader.may_take_fewer |= reader.conditions.len() < count;
             }
         }
         Logical::Limit { input, offset, limit } => reader.pass_limit(*offset, *limit, input),

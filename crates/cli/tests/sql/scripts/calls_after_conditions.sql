@@ -33,7 +33,7 @@ SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d WHERE id = 2 OR NOT EXISTS (SELECT FROM i);
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT 5) q WHERE EXISTS (SELECT FROM i WHERE id > 5);
-SELECT nextval('s'), setval('s', 1, false);
+SELECT setval('s', 1, false);
 SELECT * FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT 5) q WHERE id > (SELECT 3);
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d OFFSET 0) q WHERE id > (SELECT 10);

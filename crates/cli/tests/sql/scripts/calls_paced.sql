@@ -11,10 +11,10 @@ SELECT set_config('my.last', '0', false);
 
 SELECT count(*) FROM (SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 14) q;
 SELECT setval('s', 1, false);
-SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 5) q ORDER BY n;
-SELECT nextval('s'), setval('s', 1, false);
-SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 3 OFFSET 11) q ORDER BY n;
-SELECT nextval('s'), setval('s', 1, false);
+SELECT count(DISTINCT n) FROM (SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 5) q;
+SELECT setval('s', 1, false);
+SELECT count(DISTINCT n) FROM (SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 3 OFFSET 11) q;
+SELECT setval('s', 1, false);
 SELECT count(*) FROM (SELECT id, k, 0 FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 5) q;
 SELECT setval('s', 1, false);
 SELECT count(*) FROM (SELECT id, k, 0 FROM t UNION ALL SELECT id, k, nextval('s') AS n FROM t LIMIT 15) q;

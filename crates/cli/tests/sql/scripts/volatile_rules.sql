@@ -85,6 +85,8 @@ SELECT array_agg(id ORDER BY n) FROM (SELECT * FROM (SELECT lag(id) OVER () AS i
 SELECT array_agg(id ORDER BY n) FROM (SELECT * FROM numbered WHERE n NOT IN (SELECT -id FROM t) ORDER BY id LIMIT 3) q;
 SELECT count(DISTINCT (SELECT n FROM (SELECT * FROM numbered UNION ALL SELECT * FROM numbered) u WHERE id > t.id - 1 LIMIT 1)) FROM t;
 SELECT count(DISTINCT n) FROM (SELECT n, generate_series(1, 2) FROM (VALUES (nextval('s')), (nextval('s'))) v (n) LIMIT 3) q;
+SELECT count(*) FROM shipment WHERE twice(nextval('s')) <> twice(nextval('s'));
+SELECT count(u.id) FROM t LEFT JOIN t u ON u.id = t.id AND nextval('s') <> nextval('s') + 0 * t.id;
 SELECT nextval('s') = currval('s');
 SELECT n = currval('s') FROM (SELECT nextval('s') AS n) q;
 -- expect: 0A000
@@ -141,6 +143,10 @@ SELECT currval('effects'), setval('effects', 0);
 SELECT * FROM touched JOIN t USING (id) WHERE t.id = 3;
 -- expect: 0A000
 SELECT * FROM touched UNION ALL SELECT * FROM touched LIMIT 1;
+-- expect: 0A000
+SELECT * FROM touched WHERE id = 3 AND nextval('s') > 0;
+-- expect: 0A000
+SELECT * FROM (SELECT touch(id), rank() OVER (ORDER BY id) AS r FROM t) q WHERE r = 1;
 -- expect: 0A000
 SELECT * FROM touched LIMIT (SELECT 1);
 -- expect: 0A000

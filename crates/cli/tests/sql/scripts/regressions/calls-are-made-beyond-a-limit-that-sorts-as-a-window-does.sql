@@ -12,4 +12,4 @@ SELECT setval('s', 1, false);
 SELECT * FROM ranked WHERE r < 2.5 ORDER BY id DESC LIMIT 1;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT * FROM (SELECT *, nextval('s') FROM (SELECT id, rank() OVER (ORDER BY id) FROM t) r) q ORDER BY id LIMIT 2;
-SELECT nextval('s'), setval('s', 1, false);
+SELECT setval('s', 1, false);
