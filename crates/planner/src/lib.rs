@@ -104,7 +104,7 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
     let outputs: Vec<_> = outputs.into_iter().map(|(_, column)| column).collect();
     let wanted = scalar::ids(&outputs);
     constant_errors::check(&root, &outputs)?;
-    passes::run(&mut root, &wanted, &mut columns, context, options)?;
+    passes::run(&mut root, passes::PassContext::new(&wanted, &mut columns, context, options))?;
     Ok(Rewritten { root, outputs, columns })
 }
 

@@ -14,7 +14,7 @@ use crate::scalar::ColumnSet;
 use crate::{Options, recursion_limits, volatile, written_order};
 
 /// What a pass is given besides the plan.
-struct PassContext<'a> {
+pub struct PassContext<'a> {
     /// The columns that the client gets.
     outputs: &'a ColumnSet,
     columns: &'a mut Columns,
@@ -23,6 +23,12 @@ struct PassContext<'a> {
     options: Options,
     /// Filled by `assign_turns`, and taken by `decorrelate`.
     turns: Turns,
+}
+
+impl<'a> PassContext<'a> {
+    pub fn new(outputs: &'a ColumnSet, columns: &'a mut Columns, context: &'a Context, options: Options) -> Self {
+        PassContext { outputs, columns, context, rules: &context.rules, options, turns: Turns::default() }
+    }
 }
 
 struct Pass {
@@ -73,32 +79,18 @@ const PASSES: &[Pass] = passes! { |root, cx|
     stream_to_limits, None => volatile::stream_to_limits(root);
 };
 
-pub fn run(
-    root: &mut Logical,
-    outputs: &ColumnSet,
-    columns: &mut Columns,
-    context: &Context,
-    options: Options,
-) -> Result<()> {
-    run_passes(PASSES, root, outputs, columns, context, options)
+pub fn run(root: &mut Logical, cx: PassContext) -> Result<()> {
+    run_passes(PASSES, root, cx)
 }
 
 /// Runs the passes that follow decorrelation, on a plan that placement has made.
 pub fn rewrite(mut root: Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) -> Result<Logical> {
     let passes = PASSES.rsplit(|pass| pass.licence == Licence::Decorrelate).next().unwrap_or_default();
-    run_passes(passes, &mut root, outputs, columns, context, Options::default())?;
+    run_passes(passes, &mut root, PassContext::new(outputs, columns, context, Options::default()))?;
     Ok(root)
 }
 
-fn run_passes(
-    passes: &[Pass],
-    root: &mut Logical,
-    outputs: &ColumnSet,
-    columns: &mut Columns,
-    context: &Context,
-    options: Options,
-) -> Result<()> {
-    let mut cx = PassContext { outputs, columns, context, rules: &context.rules, options, turns: Turns::default() };
+fn run_passes(passes: &[Pass], root: &mut Logical, mut cx: PassContext) -> Result<()> {
     let mut census = Census::of(root);
     for pass in passes {
         (pass.run)(root, &mut cx)?;
