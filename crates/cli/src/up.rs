@@ -15,12 +15,14 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
+use archive::Archive;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::version::FormatVersion;
 use model::{ByteSize, ClusterId, HostId};
 use protocol::ClusterLayout;
 use tokio::time::{Instant, sleep};
 
+use crate::backup::{parse_location, start_archiving};
 use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
@@ -61,6 +63,9 @@ pub struct Options {
     /// A bucket that statements may name as `s3://BUCKET/...`, with the credentials of the AWS_ variables
     #[arg(long = "bucket", value_name = "BUCKET")]
     pub buckets: Vec<String>,
+    /// Keep an archive in this empty folder or at s3://BUCKET/PREFIX, from which any moment can be restored
+    #[arg(long, value_name = "FOLDER_OR_URL", value_parser = parse_location)]
+    pub archive: Option<String>,
     /// Ask even your own clients for a password, as a real cluster does; the first is in DIR/secrets/password
     #[arg(long)]
     pub authentication: bool,
@@ -69,7 +74,7 @@ pub struct Options {
     pub tls: bool,
 }
 
-fn parse_size(text: &str) -> Result<ByteSize, String> {
+pub fn parse_size(text: &str) -> Result<ByteSize, String> {
     text.parse().map_err(|error: model::SqlError| error.message.clone())
 }
 
@@ -133,6 +138,10 @@ pub async fn up(options: &Options) -> Result<Status> {
             machine::check_ports(&cluster.config, *host).await?;
         }
     }
+    // An archive that is out of reach must not keep the hosts of an existing cluster down.
+    if let Some(location) = options.archive.as_ref().filter(|_| is_new) {
+        Archive::open(location)?.check_claim(cluster.config.cluster_id).await?;
+    }
     if let Some(shortage) =
         machine::memory_shortage(&cluster.config, &cluster.layout, cluster.hosts.iter().map(|(host, _)| *host))
     {
@@ -160,6 +169,9 @@ pub async fn up(options: &Options) -> Result<Status> {
     // So that a host that is killed while this process lives does not linger as a zombie.
     started.into_values().for_each(|mut host| drop(std::thread::spawn(move || host.wait())));
     let status = outcome?;
+    if let Some(location) = &options.archive {
+        start_archiving(&dir, location, is_new).await.context("the cluster is up, but cannot use that archive")?;
+    }
     match racked_file {
         Some(file) => adopt_racks(&dir, &file, status).await,
         // The leader would take them from the file too, but only after this had printed a DSN that is about to change.

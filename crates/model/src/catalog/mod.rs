@@ -19,9 +19,11 @@ mod own_columns;
 mod partitions;
 mod premises;
 mod removal;
+mod restored;
 mod roles;
 mod routines;
 mod sequences;
+mod table_copy;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
