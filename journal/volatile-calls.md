@@ -22,7 +22,7 @@ The fence is the node that `OFFSET 0` already made, so every pass knew it. The c
 
 | Crate | Before | After |
 | --- | --- | --- |
-| planner | 20,425 | 18,335 |
+| planner | 20,425 | 18,334 |
 | executor | 23,618 | 23,355 |
 | dispatch | 4,550 | 4,502 |
 | plan | 3,874 | 3,847 |
@@ -31,7 +31,7 @@ The fence is the node that `OFFSET 0` already made, so every pass knew it. The c
 About 3,690 lines went and 1,440 came. Eleven files of 2,497 lines were deleted, and five of about 900 added, of which one is the list of passes.
 `is_volatile` is still named in 103 files, down from 108. A `random()` has no fence, so that conditions sink past it, and each rewrite that copies or moves an expression must still ask.
 
-Of 44 plans for everyday statements, those of INSERT ... SELECT with a serial column, upserts, `WHERE random() < 0.01` and `ORDER BY random() LIMIT` did not change. Nothing was timed.
+Of 40 plans for everyday statements, those of INSERT ... SELECT with a serial column, upserts, `WHERE random() < 0.01` and `ORDER BY random() LIMIT` did not change. Nothing was timed.
 
 ## What failed on the way
 
