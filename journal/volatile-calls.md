@@ -46,4 +46,5 @@ Of 40 plans for everyday statements, those of INSERT ... SELECT with a serial co
 - `nextval` leaves gaps beneath an outer LIMIT that cannot be repeated beneath it. The executor's gates and forecasts are gone, and only effects are paced.
 - A condition that calls `nextval` twice no longer gets adjacent values. It also no longer runs a row at a time on one segment.
 - `currval` in a subquery beside a `nextval` is refused, where some forms gave PostgreSQL's value. So is an effect beneath a LIMIT over a UNION ALL or a subquery.
+- In a correlated subquery, a sampled item that only a join links to the outer row is paired with every outer row. Before, the sample was cheap and torn.
 - A volatile LATERAL list, or a volatile condition on one item, may fail for a row that a later join drops.

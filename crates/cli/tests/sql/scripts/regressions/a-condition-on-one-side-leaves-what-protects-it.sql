@@ -9,6 +9,7 @@ CREATE FUNCTION refuses_three(a int) RETURNS bool LANGUAGE plpgsql AS $$BEGIN IF
 ANALYZE;
 SELECT count(*) FROM texts a JOIN u ON a.k = u.k AND a.s ~ '^[0-9]+$' WHERE a.s::int > 1 AND random() < a.k;
 SELECT count(*) FROM t JOIN u ON t.k = u.k AND t.id + 0 <> 3 WHERE 6 / (t.id - 3) < 9 AND random() < t.k;
+SELECT count(*) FROM t JOIN u USING (id) WHERE (SELECT count(*) FROM nothing) > 0 AND refuses_three(t.id);
 SELECT count(*) FROM (SELECT twice(t.id) AS x FROM t, u) q WHERE nextval('s') > 0 * x;
 SELECT count(x) FROM t, LATERAL (SELECT twice(u.id) AS x FROM u WHERE nextval('s') > 0 * t.id) d;
 SELECT setval('s', 154);
