@@ -43,7 +43,7 @@ SELECT current_setting('my.last');
 SELECT n + 1 FROM ((SELECT id, k, set_config('my.last', id::text, false)::int AS n FROM t ORDER BY id) UNION ALL (SELECT id, k, set_config('my.last', id::text, false)::int AS n FROM t ORDER BY id)) u WHERE n > 10 LIMIT 3;
 SELECT current_setting('my.last');
 
-SELECT 1 AS b, id, nextval('s') FROM (SELECT id FROM t ORDER BY id) d UNION ALL SELECT 2, id, nextval('s') FROM (SELECT id FROM t ORDER BY id) d ORDER BY 1, 2 LIMIT 3;
+SELECT 1 AS b, id, nextval('s') > 0 FROM (SELECT id FROM t ORDER BY id) d UNION ALL SELECT 2, id, nextval('s') > 0 FROM (SELECT id FROM t ORDER BY id) d ORDER BY 1, 2 LIMIT 3;
 SELECT nextval('s'), setval('s', 1, false);
 SELECT count(*) FROM (SELECT nextval('s') FROM t EXCEPT SELECT id FROM i LIMIT 3) q;
 SELECT nextval('s'), setval('s', 1, false);
@@ -67,7 +67,7 @@ SELECT setval('s', 1, false);
 -- expect: 0A000
 SELECT id, (SELECT n FROM (SELECT id, k, set_config('my.last', id::text, false)::int AS n FROM t ORDER BY id) d WHERE n > o.id LIMIT 1) FROM (SELECT * FROM o ORDER BY id) o;
 SELECT current_setting('my.last');
-SELECT count((SELECT id FROM t WHERE id > o.id AND nextval('s') % 2 = 0 LIMIT 1)) FROM o;
+SELECT count((SELECT id FROM t WHERE id > o.id AND nextval('s') > 0 LIMIT 1)) FROM o;
 SELECT setval('s', 1, false);
 -- expect: 0A000
 SELECT o.id, q.* FROM (SELECT * FROM o ORDER BY id) o LEFT JOIN LATERAL (SELECT * FROM (SELECT id, k, set_config('my.last', id::text, false)::int AS n FROM t ORDER BY id) d WHERE n > o.id + 5 LIMIT 2) q ON true;

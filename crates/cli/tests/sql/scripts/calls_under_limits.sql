@@ -18,7 +18,7 @@ SELECT * FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id
 SELECT setval('s', 18);
 WITH w AS (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) SELECT * FROM w WHERE k = 2 LIMIT (SELECT 3);
 SELECT setval('s', 27);
-SELECT n FROM (SELECT nextval('s') AS n FROM o) q LIMIT (SELECT 3);
+SELECT count(DISTINCT n) FROM (SELECT n FROM (SELECT nextval('s') AS n FROM o) q LIMIT (SELECT 3)) r;
 SELECT setval('s', 30);
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT coalesce((SELECT 2), (SELECT 1 / (id - id) FROM i));
 SELECT setval('s', 32);

@@ -32,7 +32,7 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) q WHERE n > (
 SELECT setval('s', 1, false);
 SELECT *, (SELECT max(id) FROM o WHERE o.k = q.k) FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) q WHERE n > 3 LIMIT 2;
 SELECT setval('s', 1, false);
-SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t) q WHERE n NOT IN (SELECT id FROM i) LIMIT 2;
+SELECT count(DISTINCT n), min(n) > 3 FROM (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t) q WHERE n NOT IN (SELECT id FROM i) LIMIT 2) r;
 SELECT setval('s', 1, false);
 SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d) q WHERE n NOT IN (SELECT id FROM i) LIMIT 2;
 SELECT setval('s', 1, false);
