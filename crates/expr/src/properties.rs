@@ -121,7 +121,7 @@ impl Expr {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if ["(currval)", "(lastval)"].contains(&&**name)))
     }
 
-    /// Whether it calls `setval`. To repeat that would give out again the values that others have drawn meanwhile.
+    /// Whether it calls `setval`. To repeat that would give out again the values that others have taken meanwhile.
     pub fn sets_sequence(&self) -> bool {
         self.any_node(|node| matches!(node, Expr::Call { name, .. } if &**name == "(setval)"))
     }
