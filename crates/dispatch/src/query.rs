@@ -465,7 +465,7 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
 }
 
-fn is_of_cluster(error: &SqlError) -> bool {
+pub(crate) fn is_of_cluster(error: &SqlError) -> bool {
     SQLSTATE_CLASSES_OF_CLUSTER.iter().any(|class| error.state.as_str().starts_with(class))
 }
 
