@@ -2,30 +2,33 @@
 //! The standbys ask too, because a leader that dies may win the next election, and cannot count its own deaths.
 //!
 //! A coordinator is *unfit* while its disk is stuck or failing and the other hosts' are not, while it keeps dying, while
-//! large packets cannot pass between it and some primary, or while its [port for results](crate::result_port) is blocked.
+//! large packets cannot pass between it and some primary, or while it is blamed for connections that cannot be opened.
 //! It still votes, but it gives up the leadership and its clients.
 //! One that restarts should be known for that before its first client comes, so it is asked as it rejoins, and again as it links to the leader.
 //! A thread that waits for a disk cannot even end its session, so one whose disk stays stuck exits.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::convert::Infallible;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use futures::future::join_all;
+use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::{CommitNumber, CoordinatorId, SqlError};
 use parking_lot::Mutex;
-use protocol::{Incarnation, Restarts};
+use protocol::{CoordinatorReport, FailedDial, Incarnation, Peer, Restarts};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::drain::is_on_draining_host;
 use crate::raft::Peers;
-use crate::result_port::{PortTrial, ResultPort};
 use crate::{Coordinator, Leader, Leadership};
 
 const CHECK_EVERY: Duration = Duration::from_secs(1);
 const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
+/// No query dials a coordinator that has no clients, so the other coordinators do.
+const IDLE_DIAL_INTERVAL: Duration = Duration::from_secs(10);
 const FRESH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(20);
@@ -38,7 +41,7 @@ pub(crate) struct CheckUp {
     pub(crate) config_digest: ConfigDigest,
     /// Whether the caller leads, and finds the coordinator that it asks unfit.
     pub(crate) is_unfit: bool,
-    /// Whether the caller has seen that one keep dying, or has found its port for results blocked. The remedy is the same.
+    /// Whether the caller has seen that one keep dying.
     pub(crate) keeps_dying: bool,
 }
 
@@ -48,7 +51,7 @@ impl Call for CheckUp {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(crate) struct Vitals {
     pub(crate) incarnation: Incarnation,
     pub(crate) disk_trouble: Duration,
@@ -56,6 +59,7 @@ pub(crate) struct Vitals {
     pub(crate) applied: Option<CommitNumber>,
     /// Whether another coordinator has lately told it so.
     pub(crate) keeps_dying: bool,
+    pub(crate) failed_dials: Vec<FailedDial>,
 }
 
 /// Answers the others, and asks them, from now on.
@@ -72,6 +76,9 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
         if is_unfit && memory::disk_stuck_for() >= STUCK_DISK_THAT_ENDS_A_PROCESS {
             asked.give_up("its disk is stuck");
         }
+        if is_unfit {
+            asked.note_verdict(true);
+        }
         let mut told_at = told_at.lock();
         if keeps_dying && told_at.is_none() {
             own_peers.hasten_check_of(own_peers.me);
@@ -79,55 +86,61 @@ pub fn serve(peers: &Arc<Peers>, coordinator: &Arc<Coordinator>) {
         *told_at = keeps_dying.then(Instant::now).or(*told_at).filter(|at| at.elapsed() < HEARSAY_LASTS);
         let applied = asked.last_applied_commit();
         let keeps_dying = told_at.is_some();
-        std::future::ready(Ok(Vitals { incarnation, disk_trouble: memory::disk_trouble(), applied, keeps_dying }))
+        let failures = asked.checkups.sessions_network.get().map(|it| it.failed_dials()).unwrap_or_default();
+        let failed_dials = FailedDial::list(&asked.config(), &failures);
+        let disk_trouble = memory::disk_trouble();
+        std::future::ready(Ok(Vitals { incarnation, disk_trouble, applied, keeps_dying, failed_dials }))
     });
     for other in peers.config.coordinator_ids() {
         tokio::spawn(keep_checking_on(other, peers.clone(), coordinator.clone()));
     }
-    for other in peers.others() {
-        tokio::spawn(keep_trying_result_port(other, peers.clone(), coordinator.clone()));
+}
+
+impl Coordinator {
+    /// Reports the failed dials of the sessions' network in this coordinator's vitals, from now on.
+    pub async fn watch_dials(self: Arc<Self>, network: Arc<Network>) -> Infallible {
+        self.checkups.sessions_network.get_or_init(|| network.clone());
+        let keep_dialling_the_others = async {
+            loop {
+                sleep(IDLE_DIAL_INTERVAL).await;
+                let config = self.config();
+                let others = config.coordinator_ids().filter(|other| *other != self.id());
+                let addresses: Vec<_> = others.map(|other| config.motion_address(other)).collect();
+                join_all(addresses.iter().map(|address| network.try_dial(address))).await;
+            }
+        };
+        tokio::select! {
+            never = network.keep_redialling(|address| Peer::at(&self.config(), address).is_some()) => never,
+            never = keep_dialling_the_others => never,
+        }
+    }
+
+    /// Whether the last word of any leader was that this coordinator is unfit. It stands while no leader can be reached.
+    pub fn is_found_unfit(&self) -> watch::Receiver<bool> {
+        self.checkups.is_found_unfit.subscribe()
+    }
+
+    pub fn note_verdict(&self, is_unfit: bool) {
+        self.checkups.note_verdict(is_unfit);
     }
 }
 
-async fn keep_trying_result_port(other: CoordinatorId, peers: Arc<Peers>, coordinator: Arc<Coordinator>) {
-    let (checkups, log) = (&coordinator.checkups, coordinator.local_log().await);
-    loop {
-        sleep(checkups.with_record(other, |record, _| record.result_port.next_trial_in())).await;
-        // No query needs a drained host, so what it cannot reach is held against nobody.
-        if log.read(|state| is_on_draining_host(state, peers.me)) {
-            checkups.with_record(other, |record, _| record.result_port = ResultPort::default());
-            continue;
-        }
-        let config = peers.directory.current();
-        let address = config.motion_address(other);
-        let trial = PortTrial::make(&address, &config.coordinator_address(other)).await;
-        let is_newly_blocked = checkups.with_record(other, |record, _| {
-            let was_blocked = record.result_port.is_blocked();
-            record.result_port.note(trial);
-            record.result_port.is_blocked() && !was_blocked
-        });
-        if is_newly_blocked {
-            tracing::warn!("coordinator {other} is up, but its port for query results, {address}, is blocked");
-        }
-    }
-}
-
-/// Until the cluster version allows the call it is refused, and nothing is known.
 async fn keep_checking_on(other: CoordinatorId, peers: Arc<Peers>, coordinator: Arc<Coordinator>) {
     let checkups = &coordinator.checkups;
     let config_digest = peers.config.digest();
     loop {
         let is_unfit = matches!(coordinator.leadership(), Leadership::Here(leader) if leader.is_unfit(other));
-        let keeps_dying = checkups.with_record(other, |record, now| record.is_seen_to_fail(now));
+        // Only what this coordinator has seen itself is passed on, so no rumour lasts.
+        let keeps_dying = checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
         let call = CheckUp { config_digest, is_unfit, keeps_dying };
         let asked_at = Instant::now();
         let vitals = peers.call(other, &call, CALL_TIMEOUT).await.ok();
         let applied_here = coordinator.last_applied_commit().unwrap_or_default();
-        checkups.with_record(other, |record, now| record.note(now, vitals, applied_here));
+        checkups.with_record(other, |record, now| record.note(now, vitals.as_ref(), applied_here));
         if vitals.is_some() {
             checkups.last_answered.send_modify(|checks| _ = checks.insert(other, asked_at));
         }
-        let has_news = !keeps_dying && checkups.with_record(other, |record, now| record.is_seen_to_fail(now));
+        let has_news = !keeps_dying && checkups.with_record(other, |record, now| record.restarts.keeps_dying(now));
         if !has_news {
             let wait = if vitals.is_some() { CHECK_EVERY } else { REDIAL_INTERVAL };
             let _or_it_is_due = timeout(wait, peers.check_soon[usize::from(other.0)].notified()).await;
@@ -141,11 +154,32 @@ pub(crate) struct Checkups {
     records: Mutex<BTreeMap<CoordinatorId, Record>>,
     /// When the last check that each answered was begun.
     last_answered: watch::Sender<BTreeMap<CoordinatorId, Instant>>,
+    sessions_network: OnceLock<Arc<Network>>,
+    is_found_unfit: watch::Sender<bool>,
 }
 
 impl Checkups {
     pub fn new() -> Checkups {
-        Checkups { started: Instant::now(), records: Mutex::default(), last_answered: watch::Sender::default() }
+        Checkups {
+            started: Instant::now(),
+            records: Mutex::default(),
+            last_answered: watch::Sender::default(),
+            sessions_network: OnceLock::new(),
+            is_found_unfit: watch::Sender::default(),
+        }
+    }
+
+    pub fn note_verdict(&self, is_unfit: bool) {
+        self.is_found_unfit.send_if_modified(|verdict| std::mem::replace(verdict, is_unfit) != is_unfit);
+    }
+
+    /// What the coordinators that answered their last check-up have said of their dials.
+    pub fn reports(&self) -> Vec<CoordinatorReport> {
+        let report = |(coordinator, record): (&CoordinatorId, &Record)| {
+            let steady_for = record.last_answer - record.answering_since?;
+            Some(CoordinatorReport { coordinator: *coordinator, steady_for, failed_dials: record.failed_dials.clone() })
+        };
+        self.records.lock().iter().filter_map(report).collect()
     }
 
     fn with_record<T>(&self, coordinator: CoordinatorId, work: impl FnOnce(&mut Record, Duration) -> T) -> T {
@@ -156,7 +190,9 @@ impl Checkups {
 #[derive(Default)]
 struct Record {
     restarts: Restarts,
-    result_port: ResultPort,
+    answering_since: Option<Duration>,
+    last_answer: Duration,
+    failed_dials: Vec<FailedDial>,
     is_said_to_fail: bool,
     disk_trouble: Duration,
     /// A commit that this coordinator has had for `checks_behind` checks.
@@ -165,23 +201,21 @@ struct Record {
 }
 
 impl Record {
-    /// Whether this coordinator has itself seen one of the faults that the other cannot see. Only that is passed on, so no rumour lasts.
-    fn is_seen_to_fail(&self, now: Duration) -> bool {
-        self.restarts.keeps_dying(now) || self.result_port.is_blocked()
-    }
-
     fn is_known_to_fail(&self, now: Duration) -> bool {
-        self.is_said_to_fail || self.is_seen_to_fail(now)
+        self.is_said_to_fail || self.restarts.keeps_dying(now)
     }
 
-    fn note(&mut self, now: Duration, vitals: Option<Vitals>, applied_here: CommitNumber) {
+    fn note(&mut self, now: Duration, vitals: Option<&Vitals>, applied_here: CommitNumber) {
         if vitals.and_then(|vitals| vitals.applied).is_some_and(|applied| applied < self.due) {
             self.checks_behind += 1;
         } else {
             self.due = applied_here;
             self.checks_behind = 0;
         }
+        self.answering_since = vitals.map(|_| self.answering_since.unwrap_or(now));
         if let Some(vitals) = vitals {
+            self.last_answer = now;
+            self.failed_dials.clone_from(&vitals.failed_dials);
             self.restarts.heard(now, vitals.incarnation);
             self.is_said_to_fail = vitals.keeps_dying;
             self.disk_trouble = vitals.disk_trouble;

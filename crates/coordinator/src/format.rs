@@ -11,7 +11,7 @@ use model::config::ConfigDigest;
 use model::{
     CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term, TxnId,
 };
-use protocol::{ClusterLayout, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
+use protocol::{ClusterLayout, FailedDial, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
 use roaring::RoaringBitmap;
 
 use crate::checkups::{CheckUp, Vitals};
@@ -62,7 +62,15 @@ model::formats! {
     }
 
     #[since(V3)] call CheckUp { 0 => config_digest: ConfigDigest, 1 => is_unfit: bool, 2 => keeps_dying: bool }
-    struct Vitals { 0 => incarnation: Incarnation, 1 => disk_trouble: Duration, 2 => applied: Option<CommitNumber>, 3 => keeps_dying: bool }
+
+    struct Vitals {
+        0 => incarnation: Incarnation,
+        1 => disk_trouble: Duration,
+        2 => applied: Option<CommitNumber>,
+        3 => keeps_dying: bool,
+        #[skippable(V4)] 4 => failed_dials: Vec<FailedDial>,
+    }
+
     call GetClusterStatus {}
 
     struct ClusterStatus {

@@ -113,6 +113,8 @@ impl Leader {
     pub(crate) async fn hand_over_if_degraded(&self, handovers: &Handovers) -> Infallible {
         loop {
             sleep(LOOK_EVERY).await;
+            // It may be unable to reach its successor, and must still know to turn its clients away.
+            self.checkups.note_verdict(self.is_unfit(self.log.peers.me));
             if handovers.penalty.lock().is_over(handovers.started.elapsed())
                 && let Some(successor) = self.successor_if_degraded().await
             {

@@ -351,6 +351,8 @@ impl Leader {
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
             detector.lock().note_leaders_host(applied.state.layout().coordinator_host(self.log.peers.me));
+            let coordinators = self.checkups.reports();
+            detector.lock().note_coordinators(coordinators);
             // Only a drain waits for these, so that they never keep a role on a failing host.
             if applied.state.draining().is_some() {
                 earlier_sorts.drain(..).for_each(|(segment, commit)| gate.lock().note_sort(segment, commit));

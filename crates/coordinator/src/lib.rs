@@ -43,7 +43,6 @@ mod listening;
 mod local_log;
 mod locks;
 mod raft;
-mod result_port;
 mod roster_file;
 mod routes;
 mod snapshot;

@@ -6,6 +6,7 @@
 
 mod calls;
 mod cipher;
+mod failed_dials;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;

@@ -20,6 +20,7 @@ use trust::{Credentials, PreAuthQueue};
 
 use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
+use crate::failed_dials::FailedDials;
 use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 use crate::watchdog::AtWork;
@@ -30,7 +31,7 @@ const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
 const MAX_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
 const MAX_ARRIVING: usize = 4096;
-const MAX_UNANSWERED_DIALS: usize = 32;
+const MAX_STALLED_PEERS: usize = 32;
 /// A process that has lost a role gives back that role's connections after this long.
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Connections that are [opened in bursts](is_opened_in_bursts) go sooner.
@@ -85,8 +86,7 @@ pub struct Network {
     dials: Mutex<HashMap<TrafficClass, HashMap<Address, Dialled>>>,
     /// The peers whose last handshake failed authentication, remembered so that each failure is logged only once.
     estranged: Mutex<HashSet<Address>>,
-    /// Some of the peers that a dial has failed to reach, since the list was last taken.
-    unanswered_dials: Mutex<HashSet<Address>>,
+    pub(crate) failed_dials: FailedDials,
     /// Some of the peers to which a connection has stalled, since the list was last taken.
     stalled_peers: Mutex<HashSet<Address>>,
     pub(crate) handlers: Handlers,
@@ -97,7 +97,7 @@ impl Network {
     pub fn new(credentials: Credentials) -> Arc<Network> {
         let runtime = Handle::try_current().map_or_else(|_| OnceLock::new(), OnceLock::from);
         let pre_auth = PreAuthQueue::new(MAX_ARRIVING, HANDSHAKE_TIMEOUT);
-        let (arrivals, dials, estranged, unanswered_dials, handlers, mailboxes) = Default::default();
+        let (arrivals, dials, estranged, failed_dials, handlers, mailboxes) = Default::default();
         Arc::new(Network {
             credentials,
             pre_auth,
@@ -105,7 +105,7 @@ impl Network {
             runtime,
             dials,
             estranged,
-            unanswered_dials,
+            failed_dials,
             stalled_peers: Mutex::default(),
             handlers,
             mailboxes,
@@ -268,11 +268,6 @@ impl Network {
         matches!(outcome, Some(Err(error)) if error.kind() == io::ErrorKind::ConnectionRefused)
     }
 
-    /// Returns the peers that have not answered a dial since this was last called, not even with a refusal.
-    pub fn take_unanswered_dials(&self) -> HashSet<Address> {
-        std::mem::take(&mut self.unanswered_dials.lock())
-    }
-
     /// Returns the peers to which a connection or its TLS handshake has stalled, since this was last called.
     pub fn take_stalled_peers(&self) -> HashSet<Address> {
         std::mem::take(&mut self.stalled_peers.lock())
@@ -280,18 +275,8 @@ impl Network {
 
     pub(crate) fn note_stalled_peer(&self, address: &str) {
         let mut stalled = self.stalled_peers.lock();
-        if stalled.len() < MAX_UNANSWERED_DIALS {
+        if stalled.len() < MAX_STALLED_PEERS {
             stalled.insert(address.to_owned());
-        }
-    }
-
-    fn note_failed_dial(&self, to: &str, error: &io::Error) {
-        use io::ErrorKind::{HostUnreachable, NetworkUnreachable, TimedOut};
-        let mut unanswered = self.unanswered_dials.lock();
-        if matches!(error.kind(), TimedOut | HostUnreachable | NetworkUnreachable)
-            && unanswered.len() < MAX_UNANSWERED_DIALS
-        {
-            unanswered.insert(to.to_owned());
         }
     }
 
@@ -366,10 +351,9 @@ impl Network {
     }
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, traffic_class: TrafficClass) -> io::Result<Connection> {
-        let (link, mut reader) = self
-            .introduce_patiently(&to, traffic_class)
-            .await
-            .inspect_err(|error| self.note_failed_dial(&to, error))?;
+        let (link, mut reader) =
+            self.introduce_patiently(&to, traffic_class).await.inspect_err(|_| self.failed_dials.note_failure(&to))?;
+        self.failed_dials.note_success(&to);
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {

@@ -67,6 +67,7 @@ impl Locator {
             queries_numbered: AtomicU64::new(1),
         });
         requests::serve(&locator.network, &locator.server.subscribe());
+        tokio::spawn(locator.coordinator.clone().watch_dials(locator.network.clone()));
         tokio::spawn(locator.clone().follow_leaders());
         locator
     }
@@ -88,6 +89,7 @@ impl Locator {
                     self.refuse_if_unfit().await?;
                     return Ok(self.fitness.is_impaired().then_some(leader));
                 }
+                Leadership::Unknown if self.is_unfit_and_unlinked() => return Err(host_is_failing()),
                 Leadership::Unknown => tokio::select! {
                     biased;
                     () = changed => {}
@@ -120,7 +122,7 @@ impl Locator {
         let mut links = self.link.subscribe();
         let _ = timeout(FIRST_LINK_TIMEOUT, links.wait_for(Option::is_some)).await;
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
-        if self.link.borrow().as_ref().is_some_and(is_unfit) {
+        if self.link.borrow().as_ref().is_some_and(is_unfit) || self.is_unfit_and_unlinked() {
             return Err(host_is_failing());
         }
         Ok(())
@@ -128,7 +130,23 @@ impl Locator {
 
     /// Returns the reason, when this coordinator has long been unable to serve its sessions, though another might.
     pub async fn found_unfit(&self) -> String {
-        self.fitness.lost().await
+        tokio::select! {
+            reason = self.fitness.lost() => reason,
+            () = self.unfit_and_unlinked() => "its host is failing".to_owned(),
+        }
+    }
+
+    /// A coordinator that cannot open connections has no link over which to hear that it is unfit.
+    fn is_unfit_and_unlinked(&self) -> bool {
+        let is_unlinked = self.link.borrow().as_ref().is_none_or(|link| link.ended.is_cancelled());
+        is_unlinked && *self.coordinator.is_found_unfit().borrow()
+    }
+
+    async fn unfit_and_unlinked(&self) {
+        let mut verdict = self.coordinator.is_found_unfit();
+        while verdict.wait_for(|is_unfit| *is_unfit).await.is_ok() && !self.is_unfit_and_unlinked() {
+            sleep(RENEW_EVERY).await;
+        }
     }
 
     /// Waits out any election.
@@ -273,6 +291,9 @@ impl Locator {
             match reply {
                 Ok((news, commit)) => {
                     answered_at = Instant::now();
+                    if is_standby {
+                        self.coordinator.note_verdict(news.unfit.contains(&self.coordinator.id()));
+                    }
                     link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
                     self.leases.ends_confirmed.send_replace(transactions_ended);
                     self.fitness.note_leaders_commit(commit);

@@ -383,12 +383,12 @@ impl ClusterConfig {
         self.address(host, FIRST_SLOT_OFFSET + slot.0)
     }
 
-    /// The host on which a segment copy may listen at this address.
-    pub fn host_with_slot_at(&self, address: &str) -> Option<HostId> {
+    /// The host and the slot in which a segment copy may listen at this address.
+    pub fn slot_at(&self, address: &str) -> Option<(HostId, Slot)> {
         let port: u16 = address.rsplit_once(':')?.1.parse().ok()?;
-        self.host_ids().find(|host| {
-            let slot = port.checked_sub(self.host(*host).port + FIRST_SLOT_OFFSET).map(Slot);
-            slot.is_some_and(|slot| self.has_slot(*host, slot) && self.slot_address(*host, slot) == address)
+        self.host_ids().find_map(|host| {
+            let slot = Slot(port.checked_sub(self.host(host).port + FIRST_SLOT_OFFSET)?);
+            (self.has_slot(host, slot) && self.slot_address(host, slot) == address).then_some((host, slot))
         })
     }
 

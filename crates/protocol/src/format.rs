@@ -12,6 +12,7 @@ use model::{
 };
 use roaring::RoaringBitmap;
 
+use crate::dials::{FailedDial, Peer};
 use crate::layout::VersionedLayout;
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
@@ -108,7 +109,11 @@ model::formats! {
         #[advisory(V2)] 51 => load: u32,
         #[advisory(V3)] 52 => disk_trouble: Option<Duration>,
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
+        #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
     }
+
+    struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
+    enum Peer { 0 => Copy(0 => place: Place), 1 => Coordinator(0 => coordinator: CoordinatorId) }
 
     enum LinkSpeed { 0 => Quick, 1 => Middling, 2 => Slow }
 

@@ -19,6 +19,7 @@
 //!
 //! `docs/protocol.md` gives the safety argument, and `tests/simulation` checks it.
 
+mod dials;
 mod ended;
 mod failure_detector;
 mod format;
@@ -38,6 +39,7 @@ mod timing;
 mod witnesses;
 mod write_gate;
 
+pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use layout::{ClusterLayout, Host, VersionedLayout};
 pub use lineage::{CopyAhead, TermRecord, Watermark};

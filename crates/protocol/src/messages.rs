@@ -9,7 +9,7 @@ use model::version::FormatVersion;
 use model::{CommitNumber, CoordinatorId, Epoch, HostId, SegmentId, SegmentStamp, StorageId, Term, TxnId};
 use roaring::RoaringBitmap;
 
-use crate::{Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
+use crate::{FailedDial, Incarnation, Membership, ProbePlan, TermRecord, Watermark, WriteSetDigest};
 
 /// The heartbeat: everything that the log says about one segment.
 ///
@@ -130,6 +130,8 @@ pub struct Report {
     pub disk_trouble: Option<Duration>,
     /// The hosts to which its small packets get through, while large ones do not.
     pub blocked: Vec<HostId>,
+    /// Some of the processes to which it cannot open a connection.
+    pub failed_dials: Vec<FailedDial>,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

@@ -44,7 +44,7 @@ impl BlockedLinks {
             tokio::select! {
                 Some(host) = trials.next() => drop(self.0.lock().remove(&host)),
                 _ = looks.tick() => for address in network.take_stalled_peers() {
-                    let Some(host) = directory.current().host_with_slot_at(&address) else { continue };
+                    let Some((host, _)) = directory.current().slot_at(&address) else { continue };
                     let mut hosts = self.0.lock();
                     if hosts.len() < MAX_HOSTS && !hosts.contains_key(&host) {
                         hosts.insert(host, false);

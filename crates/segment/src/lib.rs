@@ -12,7 +12,7 @@
 //! | `compaction` | rewrites small, bloated and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch` | moves files between copies |
-//! | `probes`, `unreached`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
+//! | `probes`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
 //! | `health` | tells an operator of its memory, backfill and damage |
@@ -33,7 +33,6 @@ mod server;
 mod statements;
 mod stripes;
 mod traffic;
-mod unreached;
 mod upkeep;
 
 use std::convert::Infallible;
@@ -47,7 +46,7 @@ use memory::Broker;
 use model::call::Call;
 use model::directory::Directory;
 use model::{HostId, Result, SegmentId, Slot, SqlError, SqlState};
-use protocol::{Compact, Heartbeat, Place, Prepare};
+use protocol::{Compact, Heartbeat, Peer, Place, Prepare};
 use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 
 pub use storage::predates_first_release;
@@ -126,7 +125,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     tokio::select! {
         failure = upkeep::run(&server, &broker) => failure,
         never = server.probes.run(&server.peers) => Ok(never),
-        never = server.unreached.run(&network, &directory) => Ok(never),
+        never = network.keep_redialling(|address| Peer::at(&directory.current(), address).is_some()) => Ok(never),
         never = server.blocked.run(&network, &directory) => Ok(never),
         never = server.traffic.watch() => Ok(never),
     }

@@ -13,7 +13,7 @@ use model::call::{Address, Call, TrafficClass};
 use model::directory::Directory;
 use model::{Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
-use protocol::{Member, Place, Replica};
+use protocol::{FailedDial, Member, Place, Replica};
 use storage::{FileId, OtherCopy, Store};
 use tokio::runtime::Handle;
 use tokio::sync::watch;
@@ -130,6 +130,16 @@ impl Peers {
         call: &C,
     ) -> Result<C::Reply, CallError> {
         self.network.call_on(traffic_class, &self.address_of(place)?, call).await
+    }
+
+    pub async fn try_dial(&self, place: Place) {
+        if let Ok(address) = self.address_of(place) {
+            self.network.try_dial(&address).await;
+        }
+    }
+
+    pub fn failed_dials(&self) -> Vec<FailedDial> {
+        FailedDial::list(&self.directory.current(), &self.network.failed_dials())
     }
 
     pub fn bytes_delivered(&self, place: Place, traffic_class: TrafficClass) -> u64 {

@@ -7,6 +7,8 @@
 //! [`BandwidthProbe`] now and then, on another connection. Between other hosts, a probe now and then fills a large packet.
 //! If either kind stalls, [`crate::blocked`] looks into it.
 //!
+//! All of those keep their connections. Neighbours also open a new one now and then, since an idle cluster has no queries that would.
+//!
 //! Invariant: a link is called slow only when small probes keep overtaking its bandwidth probes. A process that is
 //! paused or starved holds up both alike.
 
@@ -33,6 +35,7 @@ const SLOW_TRANSFER: Duration = Duration::from_millis(750);
 const LARGE_PROBE_EVERY: Duration = Duration::from_secs(5);
 const MAX_LARGE_PROBE_GAP: Duration = Duration::from_secs(25);
 const OVERTAKES_THAT_ARE_SLOW: u32 = 3;
+const BANDWIDTH_PROBES_PER_DIAL: u32 = 8;
 
 pub struct Probe;
 
@@ -128,8 +131,15 @@ impl Probes {
             let probes: Vec<_> = links.probed.iter().map(|probed| probed.keep_probing(peers)).collect();
             let bandwidth_probes: Vec<_> =
                 links.probed.iter().map(|probed| probed.keep_probing_bandwidth(peers)).collect();
-            let work =
-                async { tokio::join!(join_all(probes), join_all(bandwidth_probes), std::future::pending::<()>()) };
+            let dials: Vec<_> = links.probed.iter().map(|probed| probed.keep_dialling(peers)).collect();
+            let work = async {
+                tokio::join!(
+                    join_all(probes),
+                    join_all(bandwidth_probes),
+                    join_all(dials),
+                    std::future::pending::<()>()
+                )
+            };
             tokio::select! {
                 _ = work => {}
                 _ = plans.changed() => {}
@@ -161,6 +171,14 @@ impl Probed {
             }
             // Hosts that are too busy to answer must not be dialled all the more for it.
             sleep(if has_answered { interval } else { HEARTBEAT.max(interval / 2) }).await;
+        }
+    }
+
+    async fn keep_dialling(&self, peers: &Peers) {
+        let ProbeTarget { place, bandwidth_probe_interval: Some(interval), .. } = self.target else { return };
+        loop {
+            sleep(BANDWIDTH_PROBES_PER_DIAL * interval).await;
+            peers.try_dial(place).await;
         }
     }
 

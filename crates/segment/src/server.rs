@@ -23,7 +23,6 @@ use crate::orphans::Orphans;
 use crate::peers::Peers;
 use crate::probes::Probes;
 use crate::traffic::Traffic;
-use crate::unreached::UnreachedHosts;
 
 const TRIAL_INTERVAL: Duration = Duration::from_secs(4);
 const MAX_TRIAL_INTERVAL: Duration = Duration::from_secs(20);
@@ -39,7 +38,6 @@ pub struct Server {
     pub fetcher: Arc<Fetcher>,
     pub orphans: Orphans,
     pub probes: Probes,
-    pub unreached: UnreachedHosts,
     pub blocked: BlockedLinks,
     pub traffic: Traffic,
     load: Mutex<LoadGauge>,
@@ -92,7 +90,6 @@ impl Server {
             fetcher,
             orphans: Orphans::default(),
             probes,
-            unreached: UnreachedHosts::default(),
             blocked: BlockedLinks::default(),
             traffic,
             load: Mutex::new(LoadGauge::new()),
@@ -167,13 +164,14 @@ impl Server {
             mirror_lag: self.lags.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             mirror_stall: self.stalls.longest(epoch).saturating_sub(slowest_flush.unwrap_or_default() * 2),
             layout_version: self.probes.layout_version(),
-            unreachable: [self.probes.unreachable(), self.unreached.unreachable()].concat(),
+            unreachable: self.probes.unreachable(),
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
             load: self.load.lock().read(task_time),
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
+            failed_dials: self.peers.failed_dials(),
         }))
     }
 

@@ -7,19 +7,25 @@
 //! that is dead, paused or starved is never taken for one. A link that is *blocked*, and drops only large packets, counts as a cut
 //! too. One end's word is enough for that, since it has seen the other answer small ones. It is also enough when it has
 //! stood for long, while every copy at the other end answered the leader: a firewall can stop one host's dials and pass the other's.
+//!
+//! A link on which [no new connection can be opened](super::failed_links) is a cut too, and may have a coordinator at either end.
+//! The blame goes to the host that the most cuts have in common. A coordinator that is blamed leaves its clients to the others.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::HostId;
 
+use super::failed_links::{End, Link, failed_links};
 use super::sightings::Sightings;
-use crate::{ClusterState, PROBE_SILENCE};
+use crate::{ClusterState, CoordinatorReport, PROBE_SILENCE};
 
 /// A cut is remembered this long after its last report, so that a link that comes and goes does not move roles each time.
 const REMEMBERED: Duration = Duration::from_secs(10);
 /// A cut that only one end reports is believed after this long, and the wait of any cut. Only that wait is stretched, or both would pass a minute.
 const LONE_COMPLAINT: Duration = Duration::from_secs(15);
+/// A link is broken once its dials have failed for this long, and the wait of any cut. A dial that gets no answer takes 5 s to fail.
+const FAILED_DIAL_TIMEOUT: Duration = Duration::from_secs(8);
 
 #[derive(Debug, Default)]
 pub(super) struct Cuts {
@@ -33,8 +39,21 @@ pub(super) struct Cuts {
     unexplained_since: BTreeMap<(HostId, HostId), Duration>,
     /// When each such complaint was last found to have lasted. A moment's silence of either end must not begin its wait anew.
     last_lasting: BTreeMap<(HostId, HostId), Duration>,
-    benched: BTreeSet<HostId>,
+    /// When dials were last failing on each link that has been confirmed as broken.
+    last_broken: BTreeMap<Link, Duration>,
+    blame: Blame,
+    pub coordinators: Vec<CoordinatorReport>,
     pub leaders_host: Option<HostId>,
+}
+
+#[derive(Debug, Default)]
+struct Blame {
+    /// One end of each cut.
+    ends: BTreeSet<End>,
+    /// One end of each link on which dials have only begun to fail.
+    suspects: BTreeSet<End>,
+    /// The hosts whose copies are blamed for broken links to several others.
+    isolated: BTreeSet<HostId>,
 }
 
 impl Cuts {
@@ -54,7 +73,18 @@ impl Cuts {
         self.last_reported.retain(|_, reported| now < *reported + REMEMBERED + wait);
         self.last_blocked.extend(blocked.into_iter().map(|cut| (cut, now)));
         self.last_blocked.retain(|cut, reported| now < *reported + REMEMBERED && self.last_reported.contains_key(cut));
-        self.benched = self.one_end_of_each(state);
+
+        let mut failing = failed_links(now, state.layout(), sightings, &self.coordinators);
+        // No statement needs the link between two standbys.
+        let is_standby = |end: &End| matches!(end, End::Coordinator(host) if Some(*host) != self.leaders_host);
+        failing.retain(|link, _| !link.iter().all(is_standby));
+        self.last_broken.retain(|_, found| now < *found + REMEMBERED + wait);
+        for (link, failing_for) in &failing {
+            if *failing_for >= FAILED_DIAL_TIMEOUT + wait || self.last_broken.contains_key(link) {
+                self.last_broken.insert(*link, now);
+            }
+        }
+        self.blame = self.blame_one_end_of_each(state, &failing.into_keys().collect());
     }
 
     fn lasting_complaints(
@@ -79,11 +109,26 @@ impl Cuts {
     }
 
     pub fn separate(&self, a: HostId, b: HostId) -> bool {
-        self.last_reported.contains_key(&[a.min(b), a.max(b)])
+        let hosts = [a.min(b), a.max(b)];
+        self.last_reported.contains_key(&hosts) || self.last_broken.contains_key(&hosts.map(End::Copies))
     }
 
     pub fn is_benched(&self, host: HostId) -> bool {
-        self.benched.contains(&host)
+        self.blame.ends.contains(&End::Copies(host))
+    }
+
+    /// Whether it will be benched if its dials go on failing. It keeps its roles meanwhile, but gets none back.
+    pub fn is_suspect(&self, host: HostId) -> bool {
+        self.blame.suspects.contains(&End::Copies(host))
+    }
+
+    pub fn blames_coordinator_on(&self, host: HostId) -> bool {
+        self.blame.ends.contains(&End::Coordinator(host)) || self.blame.isolated.contains(&host)
+    }
+
+    /// The hosts that cannot connect with several others, and so are unlikely to do better with the rest.
+    pub fn isolated_hosts(&self) -> &BTreeSet<HostId> {
+        &self.blame.isolated
     }
 
     /// Whether it is benched for a link that drops large packets, which its coordinator's own probes cannot find.
@@ -91,26 +136,55 @@ impl Cuts {
         self.is_benched(host) && self.last_blocked.keys().any(|cut| cut.contains(&host))
     }
 
-    /// The host with most cuts goes first. Among equals it is one without a coordinator, whose sessions must reach every
-    /// primary, then one that is not the leader's, and then the one with fewest primaries, so a choice stays made.
-    fn one_end_of_each(&self, state: &ClusterState) -> BTreeSet<HostId> {
-        let mut cuts: Vec<_> = self.last_reported.keys().collect();
+    /// The links that are only `failing` help to choose, since the links of one fault are not all confirmed at the same moment.
+    fn blame_one_end_of_each(&self, state: &ClusterState, failing: &BTreeSet<Link>) -> Blame {
+        let mut cuts: BTreeSet<Link> = self.last_reported.keys().map(|hosts| hosts.map(End::Copies)).collect();
+        cuts.extend(self.last_broken.keys());
+        let mut links = &cuts | failing;
         let mut primaries = BTreeMap::<HostId, i32>::new();
-        if !cuts.is_empty() {
+        if !links.is_empty() {
             let appointed = state.layout().segment_ids().filter_map(|segment| state.membership(segment).primary);
             appointed.for_each(|primary| *primaries.entry(primary.place.host).or_default() += 1);
         }
-        let mut benched = BTreeSet::new();
-        loop {
-            let mut ends = BTreeMap::<HostId, usize>::new();
-            cuts.iter().copied().flatten().for_each(|host| *ends.entry(*host).or_default() += 1);
-            let worst = ends.into_iter().max_by_key(|(host, ends)| {
-                let is_leaders = self.leaders_host == Some(*host);
-                (*ends, !state.layout().coordinators.contains(host), !is_leaders, -primaries.get(host).unwrap_or(&0))
-            });
-            let Some((host, _)) = worst else { return benched };
-            cuts.retain(|cut| !cut.contains(&host));
-            benched.insert(host);
+        let mut blame = Blame::default();
+        while let Some(host) = self.most_likely_at_fault(state, &primaries, &links) {
+            let mut lost_by_copies = BTreeSet::new();
+            for link in links.extract_if(.., |link| link.iter().any(|end| end.host() == host)) {
+                let [near, far] = if link[1].host() == host { [link[1], link[0]] } else { link };
+                let blamed = if cuts.contains(&link) { &mut blame.ends } else { &mut blame.suspects };
+                blamed.insert(near);
+                if near == End::Copies(host) && far.host() != host && self.last_broken.contains_key(&link) {
+                    lost_by_copies.insert(far.host());
+                }
+            }
+            if lost_by_copies.len() >= 2 {
+                blame.isolated.insert(host);
+            }
         }
+        blame
+    }
+
+    /// The host that is cut from the most others. Among equals it is one whose copies are at an end, since benching those ends no
+    /// session. Then it is one without a coordinator, whose sessions must reach every primary, then one that is not the leader's, and
+    /// then the one with fewest primaries, so a choice stays made.
+    fn most_likely_at_fault(
+        &self,
+        state: &ClusterState,
+        primaries: &BTreeMap<HostId, i32>,
+        links: &BTreeSet<Link>,
+    ) -> Option<HostId> {
+        let mut cut_from = BTreeMap::<HostId, BTreeSet<HostId>>::new();
+        for [a, b] in links.iter().map(|link| link.map(End::host)) {
+            cut_from.entry(a).or_default().insert(b);
+            cut_from.entry(b).or_default().insert(a);
+        }
+        let ends: BTreeSet<_> = links.iter().flatten().collect();
+        let worst = cut_from.into_iter().max_by_key(|(host, others)| {
+            let has_cut_copies = ends.contains(&End::Copies(*host));
+            let has_coordinator = state.layout().coordinators.contains(host);
+            let is_leaders = self.leaders_host == Some(*host);
+            (others.len(), has_cut_copies, !has_coordinator, !is_leaders, -primaries.get(host).unwrap_or(&0))
+        });
+        worst.map(|(host, _)| host)
     }
 }

@@ -7,7 +7,7 @@
 //! Invariant: a host becomes degraded only by contrast with others that are known to be quick. So nothing moves when
 //! the whole cluster is saturated, or slow. On a starved one the contrast must last longer, since hosts are held up by turns.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use model::HostId;
@@ -29,6 +29,8 @@ pub(super) struct DegradedHosts {
     /// Since when a host's links have been slow while the others' were quick.
     contrast_since: BTreeMap<HostId, Duration>,
     links: Links,
+    /// The hosts that cannot connect with several others. They count as degraded too.
+    pub isolated: BTreeSet<HostId>,
 }
 
 impl DegradedHosts {
@@ -38,7 +40,7 @@ impl DegradedHosts {
         let earlier = std::mem::take(&mut self.contrast_since);
         let lasting_contrast = sightings.hosts.leaders_timeout_scale().stretch(FRESH);
         for (&host, its) in &reports {
-            let is_known = self.has(host);
+            let is_known = self.last_seen.contains_key(&host);
             let long_streak =
                 if is_known { SHARED_SLOW_STREAK } else { sightings.timeout_scale().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
@@ -76,7 +78,7 @@ impl DegradedHosts {
     }
 
     pub fn has(&self, host: HostId) -> bool {
-        self.last_seen.contains_key(&host)
+        self.last_seen.contains_key(&host) || self.isolated.contains(&host)
     }
 }
 

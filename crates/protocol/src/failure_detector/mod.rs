@@ -11,6 +11,7 @@
 mod absence;
 mod cuts;
 mod degraded;
+mod failed_links;
 mod hosts;
 mod penalty;
 mod restarts;
@@ -35,8 +36,8 @@ use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
-    RouteTarget, TimeoutScale, Watermark, WriteGate,
+    ClusterState, Command, CoordinatorReport, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place,
+    ProbePlan, Report, RouteTarget, TimeoutScale, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -87,6 +88,11 @@ impl FailureDetector {
 
     pub fn note_leaders_host(&mut self, host: HostId) {
         self.cuts.leaders_host = Some(host);
+    }
+
+    /// Replaces what is known of the coordinators that answer the leader, which is one of them.
+    pub fn note_coordinators(&mut self, reports: Vec<CoordinatorReport>) {
+        self.cuts.coordinators = reports;
     }
 
     /// How late the leader's own timers have lately been. A starved leader hears everyone late.
@@ -203,6 +209,7 @@ impl FailureDetector {
         self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
         self.degraded.review(now, &self.sightings);
+        self.degraded.isolated.clone_from(self.cuts.isolated_hosts());
         self.absence.review(now, state);
 
         let cuts = &self.cuts;
@@ -232,7 +239,9 @@ impl FailureDetector {
 
     /// Whether a coordinator on this host, whose own disk has been in trouble for so long, should leave its clients to another.
     pub fn is_unfit_for_sessions(&self, now: Duration, host: HostId, disk_trouble: Duration) -> bool {
-        self.cuts.is_benched_and_blocked(host) || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
+        self.cuts.blames_coordinator_on(host)
+            || self.cuts.is_benched_and_blocked(host)
+            || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
     }
 
     /// Whether large packets fail between this host and several others, most of which have fewer such links. Two faulty hosts

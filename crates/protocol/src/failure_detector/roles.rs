@@ -360,6 +360,7 @@ impl<'a> Roles<'a> {
     fn is_reliable(&self, process: Member, primarys: &Report) -> bool {
         let is_no_slower = |its: &Report| its.slow_streak.is_zero() || !primarys.slow_streak.is_zero();
         self.is_trusted(process)
+            && !self.cuts.is_suspect(process.place.host)
             && self.answer_of(process).is_some_and(|its| has_working_disk(its) && is_no_slower(its))
             && self.sightings.steady_for(self.now, self.segment, process.place) >= PROBATION
     }

@@ -126,6 +126,13 @@ impl Sightings {
         self.copies.keys().filter_map(move |(segment, place)| self.answer_at(now, *segment, *place))
     }
 
+    /// The places at which a process is answering, each with how long it has done so without a break.
+    pub fn answering_places(&self, now: Duration) -> impl Iterator<Item = (Place, Duration)> {
+        let answering =
+            self.copies.keys().filter(move |(segment, place)| self.answer_at(now, *segment, *place).is_some());
+        answering.map(move |(segment, place)| (*place, self.steady_for(now, *segment, *place)))
+    }
+
     pub fn answer_of(&self, now: Duration, segment: SegmentId, member: Member) -> Option<&Report> {
         self.answer_at(now, segment, member.place).filter(|(process, _)| *process == member).map(|(_, report)| report)
     }

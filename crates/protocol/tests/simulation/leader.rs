@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use ledgerline_protocol::{
-    ClusterState, Command, CommitRecord, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions, Place, Rejection,
-    Report, Vote, WriteGate, WriteSetDigest,
+    ClusterState, Command, CommitRecord, CoordinatorReport, CopyAhead, FailureDetector, HEARTBEAT, OpenTransactions,
+    Place, Rejection, Report, Vote, WriteGate, WriteSetDigest,
 };
 use model::version::FormatVersion;
 use model::{CommitNumber, Epoch, HostId, OwnWrites, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
@@ -137,6 +137,14 @@ impl Leader {
     /// It can no longer confirm that it leads, so it takes no new snapshots. All else carries on.
     pub fn depose(&mut self) {
         self.is_deposed = true;
+    }
+
+    pub fn note_coordinators(&mut self, reports: Vec<CoordinatorReport>) {
+        self.detector.note_coordinators(reports);
+    }
+
+    pub fn is_unfit_for_sessions(&self, now: Duration, host: HostId) -> bool {
+        self.detector.is_unfit_for_sessions(now - self.elected_at, host, Duration::ZERO)
     }
 
     pub fn has_blocked_links(&self, now: Duration, host: HostId) -> bool {

@@ -11,6 +11,7 @@
 
 mod checker;
 mod copy;
+mod dials;
 mod faults;
 mod layout;
 mod leader;

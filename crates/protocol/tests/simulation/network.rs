@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{Command, Declined, Heartbeat, Member, Place, Prepare, Report, Vote, WorkPosition};
+use ledgerline_protocol::{Command, Declined, Heartbeat, Member, Peer, Place, Prepare, Report, Vote, WorkPosition};
 use model::{Epoch, HostId, SegmentId, SegmentStamp, StatementNumber, Term, TxnId};
 use rand::Rng;
 use rand::rngs::StdRng;
@@ -75,6 +75,8 @@ pub struct Network {
     pub cuts: BTreeSet<(HostId, HostId)>,
     /// The first host reports that the second does not answer it, whatever becomes of their messages.
     pub complaints: BTreeSet<(HostId, HostId)>,
+    /// Since when the first host's copies have failed to open connections to the peer. Their messages still arrive.
+    pub failed_dials: BTreeMap<(HostId, Peer), Duration>,
     /// All that goes between one of these hosts and another host is late.
     pub slow_hosts: BTreeSet<HostId>,
     /// What every write to a mirror takes besides, as when all links are full. Heartbeats are not held up.

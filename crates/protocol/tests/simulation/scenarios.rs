@@ -12,12 +12,12 @@ use crate::world::{Bug, World};
 const SEGMENT: SegmentId = SegmentId(2);
 const SEEDS: std::ops::Range<u64> = 0..20;
 
-fn seconds(seconds: u64) -> Duration {
+pub fn seconds(seconds: u64) -> Duration {
     Duration::from_secs(seconds)
 }
 
 /// A cluster that has been committing for a while, and the homes of [`SEGMENT`].
-fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
+pub fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place; 2]) {
     let layout = ClusterLayout::regular(hosts, segments_per_host, 4 * segments_per_host);
     let mut world = World::new(seed, layout.clone(), None);
     wait(&mut world, 20);
@@ -25,12 +25,12 @@ fn busy_cluster(seed: u64, hosts: u16, segments_per_host: u16) -> (World, [Place
     (world, layout.homes(SEGMENT))
 }
 
-fn wait(world: &mut World, time: u64) {
+pub fn wait(world: &mut World, time: u64) {
     world.run_until(seconds(time), |_| false).unwrap();
 }
 
 #[track_caller]
-fn within(world: &mut World, limit: u64, done: impl Fn(&World) -> bool) {
+pub fn within(world: &mut World, limit: u64, done: impl Fn(&World) -> bool) {
     assert!(
         world.run_until(seconds(limit), done).unwrap().is_some(),
         "not in {limit} s: {:#?}",
@@ -39,14 +39,14 @@ fn within(world: &mut World, limit: u64, done: impl Fn(&World) -> bool) {
 }
 
 /// Whether every segment has two members, and none of them is at a place that fails the test.
-fn has_members(world: &World, is_good: impl Fn(SegmentId, Place) -> bool) -> bool {
+pub fn has_members(world: &World, is_good: impl Fn(SegmentId, Place) -> bool) -> bool {
     world.state.layout().segment_ids().all(|segment| {
         let membership = world.state.membership(segment);
         [membership.primary, membership.mirror].iter().all(|it| it.is_some_and(|member| is_good(segment, member.place)))
     })
 }
 
-fn commits_again(world: &mut World, limit: u64) {
+pub fn commits_again(world: &mut World, limit: u64) {
     let before = world.state.last_commit(SEGMENT);
     within(world, limit, |world| world.state.last_commit(SEGMENT) > before);
 }
@@ -289,7 +289,7 @@ fn a_cut_between_two_hosts_takes_the_primaries_off_one_until_it_heals() {
     }
 }
 
-fn has_primaries(world: &World, host: HostId) -> bool {
+pub fn has_primaries(world: &World, host: HostId) -> bool {
     let mut primaries = world.state.layout().segment_ids().filter_map(|it| world.state.membership(it).primary);
     primaries.any(|primary| primary.place.host == host)
 }

@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use ledgerline_protocol::{ClusterLayout, ClusterState, Command, Incarnation, LinkSpeed, Member, Place};
+use ledgerline_protocol::{ClusterLayout, ClusterState, Command, FailedDial, Incarnation, LinkSpeed, Member, Place};
 use model::version::FormatVersion;
 use model::{HostId, SegmentId, Term};
 use rand::rngs::StdRng;
@@ -61,6 +61,11 @@ impl Context<'_> {
 
     pub fn complaints_of(&self, host: HostId) -> impl Iterator<Item = HostId> {
         self.network.complaints.iter().filter(move |(from, _)| *from == host).map(|(_, to)| *to)
+    }
+
+    pub fn failed_dials_of(&self, host: HostId) -> Vec<FailedDial> {
+        let own = self.network.failed_dials.iter().filter(|((from, _), _)| *from == host);
+        own.map(|((_, peer), since)| FailedDial { peer: *peer, failing_for: self.now - *since }).collect()
     }
 
     pub fn speed(&self, a: HostId, b: HostId) -> LinkSpeed {
