@@ -5,6 +5,7 @@
 //! Invariant: an answer is at least as recent as its question, because the leader confirms its term first. A host
 //! deletes folders on the strength of one, so a deposed leader's stale view must never reach it.
 
+use std::collections::BTreeSet;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
@@ -99,6 +100,16 @@ pub struct ClusterStatus {
     pub failing_copies: Vec<(SegmentId, Place)>,
     /// The home copies that are well, and will have a role as soon as no transaction is in the way.
     pub ready_copies: Vec<(SegmentId, Place)>,
+    pub damaged_tables: Vec<DamagedTable>,
+}
+
+/// A table that has a damaged file in one copy of a segment.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct DamagedTable {
+    /// With its schema.
+    pub name: String,
+    pub segment: SegmentId,
+    pub host: HostId,
 }
 
 /// Every copy of every segment, in the order of the segments.
@@ -315,7 +326,23 @@ impl Leader {
             failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),
             ready_copies: state.copies().filter(|copy| self.heartbeats.awaits_switchover(state, *copy)).collect(),
+            damaged_tables: self.damaged_tables(state),
         })
+    }
+
+    fn damaged_tables(&self, state: &ClusterState) -> Vec<DamagedTable> {
+        let damaged = self.heartbeats.damaged(state);
+        if damaged.is_empty() {
+            return Vec::new();
+        }
+        let mut tables = BTreeSet::new();
+        for table in state.catalog().tables() {
+            for &(segment, host) in table.storages().filter_map(|storage| damaged.get(&storage)).flatten() {
+                let name = format!("{}.{}", table.name.schema, table.name.name);
+                tables.insert(DamagedTable { name, segment, host });
+            }
+        }
+        tables.into_iter().collect()
     }
 }
 

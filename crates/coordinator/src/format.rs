@@ -15,7 +15,7 @@ use protocol::{ClusterLayout, FailedDial, Heartbeat, Incarnation, Place, RouteTa
 use roaring::RoaringBitmap;
 
 use crate::checkups::{CheckUp, Vitals};
-use crate::cluster_status::Assignment;
+use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::handover::RelayHeartbeats;
@@ -85,7 +85,10 @@ model::formats! {
         #[advisory(V3)] 8 => failing_coordinators: Vec<CoordinatorId>,
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
+        #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
     }
+
+    struct DamagedTable { 0 => name: String, 1 => segment: SegmentId, 2 => host: HostId }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
 

@@ -168,6 +168,10 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
+    pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
+        self.detector.lock().damaged(state)
+    }
+
     /// Calls every copy now, and listens until each has answered or refused, or for `timeout`.
     ///
     /// If the leader is held up meanwhile, that takes longer by the clock. It does so only for the copies that `is_excused`

@@ -110,6 +110,7 @@ model::formats! {
         #[advisory(V3)] 52 => disk_trouble: Option<Duration>,
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
+        #[skippable(V4)] 55 => damaged: Vec<StorageId>,
     }
 
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }

@@ -132,6 +132,8 @@ pub struct Report {
     pub blocked: Vec<HostId>,
     /// Some of the processes to which it cannot open a connection.
     pub failed_dials: Vec<FailedDial>,
+    /// Some of the tables that have a damaged file here.
+    pub damaged: Vec<StorageId>,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

@@ -143,12 +143,12 @@ impl Fetcher {
         .await
     }
 
-    async fn new_draft(&self) -> Result<Draft> {
+    pub async fn new_draft(&self) -> Result<Draft> {
         let files = self.store.files().clone();
         blocking(move || Ok(files.draft()?)).await
     }
 
-    async fn append(&self, mut draft: Draft, chunk: Bytes) -> Result<Draft> {
+    pub async fn append(&self, mut draft: Draft, chunk: Bytes) -> Result<Draft> {
         let chunks_begun = |draft: &Draft| draft.length().div_ceil(CHUNK_BYTES as u64);
         let before = chunks_begun(&draft);
         let draft = blocking(move || Ok(draft.append(&chunk).map(|()| draft)?)).await?;

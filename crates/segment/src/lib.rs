@@ -11,7 +11,7 @@
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, bloated and unsorted files |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
-//! | `peers`, `fetch` | moves files between copies |
+//! | `peers`, `fetch`, `salvage` | moves files between copies |
 //! | `probes`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
@@ -29,6 +29,7 @@ mod next_format;
 mod orphans;
 mod peers;
 mod probes;
+mod salvage;
 mod server;
 mod statements;
 mod stripes;

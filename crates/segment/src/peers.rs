@@ -110,6 +110,10 @@ impl Peers {
         places
     }
 
+    pub fn was_silent_lately(&self, place: Place) -> bool {
+        self.silent.lock().get(&place).is_some_and(|since| since.elapsed() < SILENCE_REMEMBERED)
+    }
+
     /// A heartbeat may name a new host a moment before the directory has it.
     fn address_of(&self, place: Place) -> Result<Address, CallError> {
         let config = self.directory.current();

@@ -63,6 +63,7 @@ pub struct Server {
     pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
+    pub damaged: Mutex<Vec<StorageId>>,
 }
 
 impl Server {
@@ -105,6 +106,7 @@ impl Server {
             defers_backfill: AtomicBool::new(false),
             has_writers: AtomicBool::new(false),
             untidy,
+            damaged: Mutex::default(),
         }))
     }
 
@@ -171,6 +173,7 @@ impl Server {
             load: self.load.lock().read(task_time),
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
+            damaged: self.damaged.lock().clone(),
             failed_dials: self.peers.failed_dials(),
         }))
     }

@@ -10,7 +10,7 @@ use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use memory::Broker;
-use model::{ByteSize, Epoch, Result, StorageId};
+use model::{ByteSize, Epoch, Result, SqlState, StorageId};
 use rand::seq::SliceRandom;
 use storage::Condition;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -18,6 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::blocking;
 use crate::fetch::Urgency;
 use crate::mirroring::MANIFEST_TIMEOUT;
+use crate::salvage::salvage;
 use crate::server::Server;
 
 /// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
@@ -31,6 +32,7 @@ const MAX_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
 const MAX_SLOW_FAILURES: u32 = 3;
 const MAX_UNTIDY_REPORTED: usize = 16;
+const MAX_DAMAGED_REPORTED: usize = 16;
 
 /// Returns only if the copy's folder or its log fails.
 pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallible> {
@@ -123,7 +125,11 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
             return false;
         }
         let due = Instant::now() + time_for(server, file.length);
-        match server.fetcher.fetch(file, Urgency::Background).await {
+        let mut outcome = server.fetcher.fetch(file, Urgency::Background).await;
+        if condition == Condition::Missing && outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
+            outcome = salvage(server, file).await;
+        }
+        match outcome {
             Ok(()) => {
                 fetched += 1;
                 sleep_until(due).await;
@@ -210,8 +216,11 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     loop {
         sleep(LOOK_EVERY).await;
         let store = server.store.clone();
-        let untidy = blocking(move || store.tidy().map(|()| store.untidy())).await?;
+        let (untidy, mut damaged) =
+            blocking(move || store.tidy().map(|()| (store.untidy(), store.damaged_storages()))).await?;
         *server.untidy.lock() = some_to_report(untidy);
+        damaged.truncate(MAX_DAMAGED_REPORTED);
+        *server.damaged.lock() = damaged;
     }
 }
 

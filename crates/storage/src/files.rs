@@ -309,6 +309,19 @@ impl Draft {
 
     /// Flushes the draft and renames it to its final name, replacing any damaged file of that name.
     pub fn publish(self, id: FileId) -> io::Result<()> {
+        self.publish_as(id, Condition::Sound)
+    }
+
+    /// Publishes what could be read of a file, unless this copy has got that meanwhile. It awaits repair if its checksum is wrong.
+    pub fn publish_salvaged(self, record: &FileRecord) -> io::Result<()> {
+        if self.files.has(record) {
+            return Ok(());
+        }
+        let is_sound = self.checksum() == record.checksum;
+        self.publish_as(record.id, if is_sound { Condition::Sound } else { Condition::Damaged })
+    }
+
+    fn publish_as(self, id: FileId, condition: Condition) -> io::Result<()> {
         // Without this, a power cut could leave the name on a file that lacks its bytes.
         self.files.disk.flush(&self.file)?;
         self.files.disk.write(|| fs::rename(&self.path, self.files.path(id)))?;
@@ -320,7 +333,10 @@ impl Draft {
             }
             return Err(error);
         }
-        self.files.present.lock().insert(id, (self.length, Condition::Sound));
+        self.files.present.lock().insert(id, (self.length, condition));
+        if condition == Condition::Damaged {
+            self.files.doubts.fetch_add(1, Ordering::SeqCst);
+        }
         self.files.forget_descriptor(id);
         Ok(())
     }

@@ -247,6 +247,17 @@ impl Store {
         files
     }
 
+    /// Lists the storages that have a file which is known to be damaged.
+    pub fn damaged_storages(&self) -> Vec<StorageId> {
+        if self.file_counts().rules_out(Condition::Damaged) {
+            return Vec::new();
+        }
+        let damaged = self.files.damaged();
+        let is_damaged = |entry: &Entry| entry.file.parts().any(|file| damaged.binary_search(&file.id).is_ok());
+        let manifest = &self.state.lock().logged.manifest;
+        manifest.storages().filter(|storage| manifest.entries_of(*storage).iter().any(is_damaged)).collect()
+    }
+
     /// Returns when the log can no longer be written.
     pub async fn broken(&self) -> SqlError {
         let mut progress = self.progress.clone();

@@ -65,12 +65,22 @@ pub struct Status {
     /// The hosts on which some statement's work on the load folder hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hung_load_folders: Vec<String>,
+    /// The tables that have a damaged file, and where.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    damaged_tables: Vec<DamagedTable>,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
     /// The leader's, or without one what the file would found.
     #[serde(skip)]
     layout: Arc<ClusterLayout>,
+}
+
+#[derive(Serialize)]
+struct DamagedTable {
+    table: String,
+    segment: SegmentId,
+    host: String,
 }
 
 #[derive(Serialize)]
@@ -194,6 +204,14 @@ impl Status {
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);
         let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();
+        let damaged = cluster_status.iter().flat_map(|cluster_status| &cluster_status.damaged_tables);
+        let damaged_tables = damaged
+            .map(|it| DamagedTable {
+                table: it.name.clone(),
+                segment: it.segment,
+                host: layout.host(it.host).name.clone(),
+            })
+            .collect();
         Status {
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
@@ -214,6 +232,7 @@ impl Status {
             epoch: roster.epoch.0,
             waiting,
             hung_load_folders,
+            damaged_tables,
             processes,
             leader,
             layout,

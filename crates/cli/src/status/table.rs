@@ -5,7 +5,7 @@ use itertools::Itertools;
 use model::version::SUPPORTED;
 use monitor::LiveStatus;
 
-use super::{ProcessStatus, State, Status};
+use super::{DamagedTable, ProcessStatus, State, Status};
 use crate::folder::Process;
 
 const HEADINGS: [&str; 7] = ["HOST", "STATE", "COORDINATOR", "PRIMARIES", "MIRRORS", "FULLEST SEGMENT", "LAST SCRUB"];
@@ -27,6 +27,15 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
     if !troubles.is_empty() {
         let more = (troubles.len() > MAX_TROUBLES).then(|| format!("and {} more", troubles.len() - MAX_TROUBLES));
         paragraphs.push(list("Not yet in order:", troubles.into_iter().take(MAX_TROUBLES).chain(more)));
+    }
+    if !status.damaged_tables.is_empty() {
+        let describe = |copies: &[DamagedTable]| {
+            let mut places =
+                copies.iter().take(MAX_TROUBLES).map(|it| format!("segment {} on {}", it.segment, it.host));
+            format!("{}: {}", copies[0].table, places.join(", "))
+        };
+        let tables = status.damaged_tables.chunk_by(|a, b| a.table == b.table);
+        paragraphs.push(list("Tables with damaged files:", tables.map(describe)));
     }
     if let Some(LiveStatus { sessions, running, queued, events, .. }) = live_status {
         let when = |at| jiff::Timestamp::try_from(at).unwrap_or_default().strftime("%F %T UTC");

@@ -329,6 +329,17 @@ impl FailureDetector {
         untidy
     }
 
+    /// The tables that had a damaged file in some copy's last report, each with those copies.
+    pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
+        let mut damaged = BTreeMap::<_, Vec<_>>::new();
+        for (segment, place) in state.copies() {
+            for storage in self.last_report(segment, place).iter().flat_map(|report| &report.damaged) {
+                damaged.entry(*storage).or_default().push((segment, place.host));
+            }
+        }
+        damaged
+    }
+
     /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.
     fn tidy(&mut self, now: Duration, state: &ClusterState, oldest_snapshot: Option<CommitNumber>) -> Option<Command> {
         let (then, settled) = self.last_tidy;
