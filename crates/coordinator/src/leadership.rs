@@ -61,6 +61,7 @@ impl Coordinator {
             directory,
             punctuality: Punctuality::new(),
             check_soon: Default::default(),
+            is_retired: false.into(),
         });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);

@@ -66,7 +66,7 @@ pub use local_log::LocalLog;
 pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
-pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
+pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
 pub use succession::LockHolders;

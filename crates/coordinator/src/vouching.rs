@@ -367,6 +367,7 @@ mod tests {
             let directory = Directory::new(config.clone());
             Arc::new(Peers {
                 check_soon: Default::default(),
+                is_retired: false.into(),
                 me: CoordinatorId(me),
                 directory,
                 config,

@@ -20,10 +20,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, SupportedVersions};
+use coordinator::{
+    AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, Predecessors, SupportedVersions,
+};
 use futures::future::join_all;
 use interconnect::Network;
-use model::call::{Call, TrafficClass};
+use model::call::{Address, Call, TrafficClass};
 use model::config::ClusterConfig;
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
@@ -131,13 +133,14 @@ pub async fn run(options: Options) -> Result<()> {
     println!("Host {name} is running. Its logs are in {}.", folder.0.join("logs").display());
 
     tokio::spawn(keep_logs_short(folder.clone()));
-    let mut children = Children { folder, coordinators: BTreeMap::new(), running: BTreeMap::new() };
+    let predecessors = Predecessors::serve(&network);
+    let mut children = Children { folder, predecessors, coordinators: BTreeMap::new(), running: BTreeMap::new() };
     tokio::select! {
         followed = children.follow_the_leader(&discovery, host) => followed?,
         signalled = told_to_stop() => signalled?,
     }
     tracing::info!("stopping");
-    let children = children.coordinators.into_values().chain(children.running.into_values());
+    let children = children.coordinators.into_values().map(|(child, _)| child).chain(children.running.into_values());
     join_all(children.map(Child::stop)).await;
     Ok(())
 }
@@ -177,8 +180,9 @@ pub async fn told_to_stop() -> std::io::Result<()> {
 /// The coordinators and segment copies on this host.
 struct Children {
     folder: HostFolder,
-    /// Each with its generation, since one that has moved away and back must start afresh.
-    coordinators: BTreeMap<(CoordinatorId, u32), Child>,
+    /// Each with its generation, since one that has moved away and back must start afresh, and with its address.
+    coordinators: BTreeMap<(CoordinatorId, u32), (Child, Address)>,
+    predecessors: Predecessors,
     running: BTreeMap<(SegmentId, Slot), Child>,
 }
 
@@ -219,7 +223,11 @@ impl Children {
     async fn conform_coordinators(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) {
         let wanted: Vec<_> = config.coordinators_on(host).map(|id| (id, config.generations().of(id))).collect();
         let moved = self.coordinators.extract_if(.., |coordinator, _| !wanted.contains(coordinator));
-        join_all(moved.map(|(_, child)| child.stop())).await;
+        for (coordinator, (child, address)) in moved.collect::<Vec<_>>() {
+            self.predecessors
+                .retire(network, &address, config.digest(), coordinator, async || child.stop().await)
+                .await;
+        }
         for (id, generation) in wanted {
             let arguments = vec!["coordinator".into(), format!("--id={id}")];
             let ports = vec![
@@ -228,7 +236,7 @@ impl Children {
             ];
             let pulse = Pulse { network: network.clone(), ports };
             let start = || Child::start(&self.folder, Process::Coordinator(id), arguments, Some(pulse));
-            self.coordinators.entry((id, generation)).or_insert_with(start);
+            self.coordinators.entry((id, generation)).or_insert_with(|| (start(), config.coordinator_address(id)));
         }
     }
 

@@ -12,6 +12,7 @@
 //!
 //! Invariant: once a generation takes part in Raft, no earlier one of the same coordinator is part of any majority.
 
+use std::sync::atomic::Ordering;
 use std::time::Duration;
 
 use interconnect::CallError;
@@ -68,11 +69,14 @@ impl Peers {
         if self.generations().of(peer) != generations.of(peer) {
             return Err(CallError::Lost(format!("coordinator {peer} has moved")));
         }
+        if self.is_retired.load(Ordering::SeqCst) {
+            return Err(CallError::Lost("this coordinator has moved".to_owned()));
+        }
         Ok(reply)
     }
 
     pub(crate) fn check_fence(&self, fence: Option<Fence>) -> Result<()> {
-        if admits(self.me, self.generations(), fence) {
+        if admits(self.me, self.generations(), fence) && !self.is_retired.load(Ordering::SeqCst) {
             return Ok(());
         }
         Err(SqlError::interrupted("a coordinator has moved, and one side has not learned of it"))

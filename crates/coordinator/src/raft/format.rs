@@ -13,12 +13,13 @@ use openraft::raft::{
 };
 use openraft::vote::leader_id_std::CommittedLeaderId;
 use openraft::{EmptyNode, EntryPayload, Membership, StoredMembership};
-use protocol::Command;
+use protocol::{Command, Incarnation};
 
 use super::confirm::WhichTerm;
 use super::fence::Fence;
 use super::lost::DeclareLost;
 use super::pieces::{CopyImage, CopyPiece, Piece};
+use super::predecessor::{InspectPredecessor, Retire};
 use super::rejoin::{Inspect, Memory};
 use super::store::{Image, StoredSnapshot};
 use super::{Entry, LogId, Proposal, SnapshotMeta, Types, Vote};
@@ -66,7 +67,16 @@ model::formats! {
 
     call InstallSnapshot { 0 => vote: VoteRecord, 1 => snapshot: SnapshotRecord, #[since(V2)] 2 => fence: Option<Fence> }
     call WhichTerm { #[since(V2)] 0 => fence: Option<Fence> }
-    call Inspect { 0 => from: CoordinatorId, 1 => config_digest: ConfigDigest, #[since(V2)] 2 => generations: Option<Generations> }
+
+    call Inspect {
+        0 => from: CoordinatorId,
+        1 => config_digest: ConfigDigest,
+        #[since(V2)] 2 => generations: Option<Generations>,
+        #[skippable(V4)] 3 => caller: Option<Incarnation>,
+    }
+
+    #[since(V4)] call Retire { 0 => config_digest: ConfigDigest, 1 => generation: u32 }
+    #[since(V4)] call InspectPredecessor { 0 => coordinator: CoordinatorId, 1 => generation: u32, 2 => caller: Incarnation }
 
     struct InspectReply {
         0 => vote: Option<VoteRecord>,
@@ -74,6 +84,7 @@ model::formats! {
         2 => has_lost_log: bool,
         #[skippable(V3)] 3 => has_continuity: bool,
         #[skippable(V3)] 4 => sends_pieces: bool,
+        #[skippable(V4)] 5 => is_first_caller: bool,
     }
 
     call CopyImage {}
@@ -385,23 +396,34 @@ pub struct InspectReply {
     has_lost_log: bool,
     has_continuity: bool,
     sends_pieces: bool,
+    is_first_caller: bool,
 }
 
 impl From<Memory> for InspectReply {
-    fn from(Memory { vote, last, has_lost_log, has_continuity, sends_pieces }: Memory) -> Self {
+    fn from(Memory { vote, last, has_lost_log, has_continuity, sends_pieces, is_first_caller }: Memory) -> Self {
         InspectReply {
             vote: vote.map(Into::into),
             last: last.map(Into::into),
             has_lost_log,
             has_continuity,
             sends_pieces,
+            is_first_caller,
         }
     }
 }
 
 impl From<InspectReply> for Memory {
-    fn from(InspectReply { vote, last, has_lost_log, has_continuity, sends_pieces }: InspectReply) -> Self {
-        Memory { vote: vote.map(Into::into), last: last.map(Into::into), has_lost_log, has_continuity, sends_pieces }
+    fn from(
+        InspectReply { vote, last, has_lost_log, has_continuity, sends_pieces, is_first_caller }: InspectReply,
+    ) -> Self {
+        Memory {
+            vote: vote.map(Into::into),
+            last: last.map(Into::into),
+            has_lost_log,
+            has_continuity,
+            sends_pieces,
+            is_first_caller,
+        }
     }
 }
 

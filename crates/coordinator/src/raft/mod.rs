@@ -5,7 +5,7 @@
 //! `bounds` and `backlog` keep the log and its snapshots small enough to hold in memory, and `pieces` copies them. `scrub` reads the disk back.
 //! `election` decides when a standby stands. `lost` keeps an operator's word that a peer is gone.
 //! The members never change. A coordinator that moves keeps its id, and `fence` shuts out the process that it replaces.
-//! Before that, `departure` puts the whole log on the two that stay.
+//! Before that, `departure` puts the whole log on the two that stay. `predecessor` lets the move finish if one of those dies.
 
 mod backlog;
 mod bounds;
@@ -19,6 +19,7 @@ pub mod fuzzing;
 mod lost;
 mod machine;
 mod pieces;
+mod predecessor;
 mod rejoin;
 mod scrub;
 mod store;
@@ -28,6 +29,7 @@ use std::collections::BTreeSet;
 use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
 use std::time::{Duration, SystemTime};
 use std::{fmt, io};
 
@@ -50,6 +52,8 @@ pub use self::fence::{Fence, Fenced};
 pub use self::lost::DeclareLost;
 pub use self::machine::Applied;
 use self::machine::Machine;
+use self::predecessor::FirstCallers;
+pub use self::predecessor::Predecessors;
 pub use self::rejoin::Continuity;
 pub use self::scrub::last_scrub;
 use self::store::Store;
@@ -104,6 +108,8 @@ pub struct Peers {
     pub punctuality: Punctuality,
     /// For each coordinator, cuts short the wait for its next [check-up](crate::checkups).
     pub check_soon: [Notify; model::config::COORDINATORS],
+    /// Set when this coordinator has moved, and its host is about to stop it.
+    pub is_retired: AtomicBool,
 }
 
 impl Peers {
@@ -135,6 +141,7 @@ pub struct Joining {
     dir: PathBuf,
     had_a_log: bool,
     continuity: Continuity,
+    first_callers: Arc<FirstCallers>,
 }
 
 impl Joining {
@@ -143,18 +150,21 @@ impl Joining {
         let raft = Arc::new(SetOnce::new());
         let had_a_log = Disk::was_damaged(dir)? || crate::roster_file::has_roster(dir)?;
         let continuity = Continuity::default();
-        rejoin::serve(&peers, &store, had_a_log, &continuity);
+        let first_callers = Arc::<FirstCallers>::default();
+        rejoin::serve(&peers, &store, had_a_log, &continuity, first_callers.clone());
         pieces::serve(&peers, &store);
         lost::serve(&peers, &store);
         transport::serve(&peers, &raft, &store);
         confirm::serve(&peers, &raft, &store);
-        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity })
+        Ok(Joining { peers, store, raft, dir: dir.to_owned(), had_a_log, continuity, first_callers })
     }
 
     /// Waits to hear from both peers.
     pub async fn join(self) -> io::Result<ReplicatedLog> {
-        let Joining { peers, store, raft: running, dir, had_a_log, continuity } = self;
+        let Joining { peers, store, raft: running, dir, had_a_log, continuity, first_callers } = self;
         rejoin::recover_memory(&peers, &store, had_a_log, &continuity).await?;
+        first_callers.note_joined(peers.generations());
+        predecessor::serve(&peers, &store, &continuity);
         tokio::spawn(lost::watch_for_return(peers.clone(), store.clone()));
         Disk::remove_old_damaged_files(&dir)?;
         let is_new_cluster = store.image().last_log_id().is_none();

@@ -11,6 +11,7 @@
 //! One other would not do: the one left out may be the only other holder of a commit. A peer that is itself waiting
 //! answers from its disk, which is how a wholly stopped cluster starts. The price is that a restart waits while a peer
 //! is dead, until an operator declares that peer lost. [`super::lost`] says when that declaration counts.
+//! A coordinator that has just moved need not wait, since its [predecessor](super::predecessor) can answer instead.
 //!
 //! A coordinator whose log was damaged or removed knows that it has forgotten, and says so. Two that have forgotten do
 //! not rejoin, since the third may lack a commit. Nor is a new cluster founded while any of them remembers an old one.
@@ -26,15 +27,19 @@ use futures::future::join_all;
 use model::call::{Call, TrafficClass};
 use model::config::{ConfigDigest, Generations};
 use model::{CoordinatorId, SqlError, SqlState};
+use protocol::Incarnation;
 use tokio::time::Instant;
 
 use super::format::InspectReply;
 use super::pieces::copy_image;
+use super::predecessor::{FirstCallers, inspect_predecessor};
 use super::store::{Change, Image, Store};
 use super::{LogId, Peers, Vote};
 
 const RETRY_INTERVAL: Duration = Duration::from_millis(25);
 const LAPSED_RETRY_INTERVAL: Duration = Duration::from_millis(250);
+/// Every host is asked for a predecessor, so that is not done often.
+const PREDECESSOR_RETRY_INTERVAL: Duration = Duration::from_secs(2);
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(2);
 const FIRST_COMPLAINT_AFTER: Duration = Duration::from_secs(5);
 const COMPLAINT_INTERVAL: Duration = Duration::from_secs(10);
@@ -57,6 +62,7 @@ pub(super) struct Inspect {
     pub(super) config_digest: ConfigDigest,
     /// `None` if the caller knows of no move.
     pub(super) generations: Option<Generations>,
+    pub(super) caller: Option<Incarnation>,
 }
 
 #[derive(Clone, Copy)]
@@ -68,13 +74,22 @@ pub(super) struct Memory {
     pub(super) has_continuity: bool,
     /// Whether its build can send its image in pieces.
     pub(super) sends_pieces: bool,
+    /// Whether it is sure that no other process of the caller's generation has inspected it.
+    pub(super) is_first_caller: bool,
 }
 
 impl Memory {
-    fn of(image: &Image, had_a_log: bool) -> Memory {
+    pub(super) fn of(image: &Image, had_a_log: bool) -> Memory {
         let last = last_of(image);
         let has_lost_log = had_a_log && last.is_none();
-        Memory { vote: image.vote, last, has_lost_log, has_continuity: false, sends_pieces: true }
+        Memory {
+            vote: image.vote,
+            last,
+            has_lost_log,
+            has_continuity: false,
+            sends_pieces: true,
+            is_first_caller: false,
+        }
     }
 }
 
@@ -96,13 +111,22 @@ impl Call for Inspect {
 }
 
 /// Answers other coordinators' questions, from now on.
-pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Continuity) {
+pub(super) fn serve(
+    peers: &Arc<Peers>,
+    store: &Store,
+    had_a_log: bool,
+    continuity: &Continuity,
+    first_callers: Arc<FirstCallers>,
+) {
     let continuity = continuity.clone();
     let inspected = store.clone();
     let my_digest = peers.config.digest();
     let asked = peers.clone();
-    peers.network.handle(move |Inspect { from, config_digest, generations }| {
-        let agrees_on_moves = generations.unwrap_or_default() == asked.generations();
+    peers.network.handle(move |Inspect { from, config_digest, generations, caller }| {
+        let known = asked.generations();
+        let agrees_on_moves = generations.unwrap_or_default() == known;
+        let is_answered = config_digest == my_digest && agrees_on_moves && asked.others().any(|peer| peer == from);
+        let is_first_caller = is_answered && first_callers.admit(from, known.of(from), caller);
         asked.hasten_check_of(from);
         let store = inspected.clone();
         let has_continuity = continuity.update(None);
@@ -115,7 +139,7 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Co
                 return Err(SqlError::interrupted("the two sides know of different moves of coordinators"));
             }
             store.note_alive(from).await?;
-            Ok(Memory { has_continuity, ..Memory::of(&store.image(), had_a_log) }.into())
+            Ok(Memory { has_continuity, is_first_caller, ..Memory::of(&store.image(), had_a_log) }.into())
         }
     });
 }
@@ -123,16 +147,23 @@ pub fn serve(peers: &Arc<Peers>, store: &Store, had_a_log: bool, continuity: &Co
 /// Returns once the store holds all that this coordinator may ever have promised.
 pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, continuity: &Continuity) -> io::Result<()> {
     let mut complain_at = Instant::now() + FIRST_COMPLAINT_AFTER;
+    let incarnation = Incarnation(rand::random());
+    let mut ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
     loop {
-        match try_to_recover(peers, store, had_a_log).await {
-            Ok(Recovered { change, heard }) => {
+        let asks_predecessor = Instant::now() >= ask_predecessor_at;
+        if asks_predecessor {
+            ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
+        }
+        match try_to_recover(peers, store, had_a_log, incarnation, asks_predecessor).await {
+            Ok(Recovered { change, heard, predecessor }) => {
                 store.save(change).await?;
                 for (peer, _) in &heard {
                     store.note_alive(*peer).await?;
                 }
                 // A declaration that is left has just been confirmed by the remaining peer.
                 store.is_lost_confirmed.store(true, Ordering::Relaxed);
-                continuity.update(Some(heard.iter().filter(|(_, memory)| memory.has_continuity).count() == 2));
+                let memories = heard.iter().map(|(_, memory)| memory).chain(&predecessor);
+                continuity.update(Some(memories.filter(|memory| memory.has_continuity).count() == 2));
                 return Ok(());
             }
             Err(Obstacle::LostLogs) => {
@@ -159,22 +190,37 @@ struct Recovered {
     /// What to remember.
     change: Change,
     heard: Vec<(CoordinatorId, Memory)>,
+    /// Set if it answered in place of a silent peer.
+    predecessor: Option<Memory>,
 }
 
-async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result<Recovered, Obstacle> {
+async fn try_to_recover(
+    peers: &Peers,
+    store: &Store,
+    had_a_log: bool,
+    incarnation: Incarnation,
+    asks_predecessor: bool,
+) -> Result<Recovered, Obstacle> {
     let generations = Some(peers.generations()).filter(|known| *known != Generations::default());
-    let inspect = Inspect { from: peers.me, config_digest: peers.config.digest(), generations };
+    let inspect =
+        Inspect { from: peers.me, config_digest: peers.config.digest(), generations, caller: Some(incarnation) };
     let inspect = &inspect;
     let answers = join_all(peers.others().map(async |peer| (peer, peers.call(peer, inspect, INSPECT_TIMEOUT).await)));
     let mut heard = Vec::new();
     let mut excused = None;
+    let mut silent = None;
     for (peer, answer) in answers.await {
         match answer {
             Ok(memory) => heard.push((peer, Memory::from(memory))),
             Err(_) if store.image().lost == Some(peer) => excused = Some(peer),
-            Err(_) => return Err(Obstacle::Silent(peer)),
+            Err(_) => silent = silent.or(Some(peer)),
         }
     }
+    let predecessor = match silent {
+        Some(peer) if !asks_predecessor => return Err(Obstacle::Silent(peer)),
+        Some(peer) => Some(predecessor_beside(peers, &heard, incarnation).await.ok_or(Obstacle::Silent(peer))?),
+        None => None,
+    };
     if let Some(lost) = excused
         && !is_also_declared_lost_by(peers, lost, &heard).await
     {
@@ -187,6 +233,7 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
         return Err(Obstacle::LostLogs);
     }
     let mut votes: Vec<_> = heard.iter().filter_map(|(_, memory)| memory.vote).collect();
+    votes.extend(predecessor.and_then(|memory| memory.vote));
     let change = match heard.iter().max_by_key(|(_, memory)| memory.last).filter(|(_, memory)| memory.last > mine.last)
     {
         Some((peer, memory)) => {
@@ -205,7 +252,17 @@ async fn try_to_recover(peers: &Peers, store: &Store, had_a_log: bool) -> Result
         }
         None => Change::Vote(safe_vote(peers.me, mine.vote, &votes)),
     };
-    Ok(Recovered { change, heard })
+    Ok(Recovered { change, heard, predecessor })
+}
+
+/// Returns the predecessor's memory, if that and the one peer that was heard hold all that this coordinator has promised.
+async fn predecessor_beside(
+    peers: &Peers,
+    heard: &[(CoordinatorId, Memory)],
+    incarnation: Incarnation,
+) -> Option<Memory> {
+    let [(_, remaining @ Memory { is_first_caller: true, .. })] = heard else { return None };
+    inspect_predecessor(peers, incarnation).await.filter(|predecessor| predecessor.last <= remaining.last)
 }
 
 /// Whether the remaining peer holds the operator's declaration too, and not merely from its disk.

@@ -1,0 +1,202 @@
+//! Lets a coordinator that has moved join although one of the other two has just died.
+//!
+//! [`super::rejoin`] hears from both others, because the process may have forgotten what it promised. The *first* process of a
+//! generation has promised nothing, and is bound only by what its predecessor did. So the predecessor can answer in place of a silent peer:
+//!
+//! - Before its host stops the old process, it has it [`Retire`]. That makes no promise from then on, and reports its vote and the end of
+//!   its log. The host keeps the report in memory, and gives it out only once the process has gone. So the silent peer, even if it is
+//!   merely cut off and knows nothing of the move, has nobody left with whom to make a second majority.
+//! - The new process takes the remaining peer's log, which must be as recent as the predecessor's, and a vote that contradicts neither.
+//! - It must be the first of its generation. Any process that has joined was answered by two of the three: the two peers and the old host.
+//!   So it is the first if two of them say that no other has asked. Each says so only if it cannot have forgotten ([`FirstCallers`]).
+//!
+//! Invariant: at most one process joins on a predecessor's word, and only if no other of its generation has joined before.
+
+use std::collections::HashMap;
+use std::sync::atomic::Ordering;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use futures::StreamExt;
+use interconnect::Network;
+use model::call::{Call, TrafficClass};
+use model::config::{ConfigDigest, Generations};
+use model::{CoordinatorId, SqlError};
+use parking_lot::Mutex;
+use protocol::Incarnation;
+use tokio::time::timeout;
+
+use super::Peers;
+use super::format::InspectReply;
+use super::rejoin::{Continuity, Memory};
+use super::store::Store;
+
+const RETIRE_TIMEOUT: Duration = Duration::from_secs(5);
+const HOST_TIMEOUT: Duration = Duration::from_secs(2);
+const HOSTS_ASKED_AT_ONCE: usize = 64;
+
+/// Tells a coordinator that has moved to take no further part in Raft.
+pub(super) struct Retire {
+    pub(super) config_digest: ConfigDigest,
+    pub(super) generation: u32,
+}
+
+impl Call for Retire {
+    type Reply = InspectReply;
+    const NAME: &'static str = "raft.retire";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+}
+
+/// Asks a host for the last report of the generation before the caller's.
+pub(super) struct InspectPredecessor {
+    pub(super) coordinator: CoordinatorId,
+    pub(super) generation: u32,
+    pub(super) caller: Incarnation,
+}
+
+impl Call for InspectPredecessor {
+    /// `None` if the host has no such report, or another process has asked for it.
+    type Reply = Option<InspectReply>;
+    const NAME: &'static str = "raft.inspect_predecessor";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    /// The caller has no log yet from which to learn the cluster version. A host of an earlier build refuses the call.
+    const IS_NEGOTIATED: bool = true;
+}
+
+/// For each generation of a peer, the first process that inspected this one.
+#[derive(Default)]
+pub(super) struct FirstCallers {
+    /// The generations when this process joined. Their callers may have been answered by an earlier process.
+    known_at_join: OnceLock<Generations>,
+    callers: Mutex<HashMap<(CoordinatorId, u32), Option<Incarnation>>>,
+}
+
+impl FirstCallers {
+    pub fn note_joined(&self, generations: Generations) {
+        self.known_at_join.get_or_init(|| generations);
+    }
+
+    /// Records a caller, and returns whether it is sure to be the first of its generation. One of an earlier build has no incarnation.
+    pub fn admit(&self, peer: CoordinatorId, generation: u32, caller: Option<Incarnation>) -> bool {
+        let mut callers = self.callers.lock();
+        let first = callers.entry((peer, generation)).or_insert(caller);
+        // Once two have asked, either may have joined.
+        first.take_if(|first| Some(*first) != caller);
+        first.is_some() && self.known_at_join.get().is_some_and(|known| known.of(peer) < generation)
+    }
+}
+
+/// Only for a coordinator that has rejoined, since until then its memory may be an old one.
+pub(super) fn serve(peers: &Arc<Peers>, store: &Store, continuity: &Continuity) {
+    let asked = peers.clone();
+    let store = store.clone();
+    let continuity = continuity.clone();
+    peers.network.handle(move |Retire { config_digest, generation }| {
+        if config_digest != asked.config.digest() || generation != asked.generations().of(asked.me) {
+            return std::future::ready(Err(SqlError::corrupted("the request is for another coordinator")));
+        }
+        // Whatever has passed the fence was in the store by then.
+        asked.is_retired.store(true, Ordering::SeqCst);
+        let memory = Memory { has_continuity: continuity.update(None), ..Memory::of(&store.image(), false) };
+        std::future::ready(Ok(memory.into()))
+    });
+}
+
+/// Asks every host, since the layout does not say where this coordinator was.
+pub(super) async fn inspect_predecessor(peers: &Peers, caller: Incarnation) -> Option<Memory> {
+    let config = peers.directory.current();
+    let question = &InspectPredecessor { coordinator: peers.me, generation: peers.generations().of(peers.me), caller };
+    let addresses: Vec<_> = config.host_ids().map(|host| config.host_process_address(host)).collect();
+    let ask = |address: String| async move { timeout(HOST_TIMEOUT, peers.network.call(&address, question)).await };
+    let mut answers = futures::stream::iter(addresses).map(ask).buffer_unordered(HOSTS_ASKED_AT_ONCE);
+    while let Some(answer) = answers.next().await {
+        if let Ok(Ok(Some(memory))) = answer {
+            return Some(memory.into());
+        }
+    }
+    None
+}
+
+/// What a host process remembers of the coordinators that have moved away from it.
+#[derive(Clone, Default)]
+pub struct Predecessors(Arc<Mutex<HashMap<CoordinatorId, Predecessor>>>);
+
+struct Predecessor {
+    generation: u32,
+    memory: Memory,
+    successor: Option<Incarnation>,
+}
+
+impl Predecessors {
+    /// Answers their successors from now on.
+    pub fn serve(network: &Network) -> Predecessors {
+        let predecessors = Predecessors::default();
+        let asked = predecessors.clone();
+        network.handle(move |question: InspectPredecessor| {
+            std::future::ready(Ok(asked.answer(&question).map(Into::into)))
+        });
+        predecessors
+    }
+
+    /// Retires the coordinator at `address`, and then calls `stop`, which must end its process.
+    pub async fn retire(
+        &self,
+        network: &Arc<Network>,
+        address: &str,
+        config_digest: ConfigDigest,
+        (coordinator, generation): (CoordinatorId, u32),
+        stop: impl AsyncFnOnce(),
+    ) {
+        let reply = timeout(RETIRE_TIMEOUT, network.call(address, &Retire { config_digest, generation })).await;
+        stop().await;
+        if let Ok(Ok(memory)) = reply {
+            self.0.lock().insert(coordinator, Predecessor { generation, memory: memory.into(), successor: None });
+        }
+    }
+
+    fn answer(&self, question: &InspectPredecessor) -> Option<Memory> {
+        let mut predecessors = self.0.lock();
+        let predecessor = predecessors.get_mut(&question.coordinator)?;
+        let is_successor = predecessor.generation + 1 == question.generation
+            && *predecessor.successor.get_or_insert(question.caller) == question.caller;
+        is_successor.then_some(predecessor.memory)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::super::store::Image;
+    use super::*;
+
+    const MOVED: CoordinatorId = CoordinatorId(1);
+
+    #[test]
+    fn a_peer_calls_a_process_the_first_only_if_it_would_remember_any_other() {
+        let callers = FirstCallers::default();
+        let admit = |generation, caller: Option<u64>| callers.admit(MOVED, generation, caller.map(Incarnation));
+        assert!(!admit(1, Some(7)), "it has not joined");
+        callers.note_joined(Generations([0, 1, 0]));
+        assert!(!admit(1, Some(7)), "it has restarted since that move");
+        assert!(admit(2, Some(8)));
+        assert!(admit(2, Some(8)), "a question may be repeated");
+        assert!(!admit(2, Some(9)));
+        assert!(!admit(2, Some(8)));
+        assert!(!admit(3, None));
+        assert!(!admit(3, Some(10)), "a process of an earlier build came first");
+    }
+
+    #[test]
+    fn a_host_answers_for_a_predecessor_to_one_process_of_the_next_generation() {
+        let predecessors = Predecessors::default();
+        let memory = Memory::of(&Image::default(), false);
+        predecessors.0.lock().insert(MOVED, Predecessor { generation: 1, memory, successor: None });
+        let is_answered = |generation, caller| {
+            let question = InspectPredecessor { coordinator: MOVED, generation, caller: Incarnation(caller) };
+            predecessors.answer(&question).is_some()
+        };
+        assert!(!is_answered(3, 7));
+        assert!(is_answered(2, 8));
+        assert!(is_answered(2, 8));
+        assert!(!is_answered(2, 9));
+    }
+}
