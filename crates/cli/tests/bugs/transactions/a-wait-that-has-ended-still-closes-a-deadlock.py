@@ -4,7 +4,7 @@ Once its client has the error, the sequence's holder should be able to write the
 Cause: the error was sent before the leader had heard of the rollback (crates/frontend/src/conversation.rs).
 """
 
-import threading
+import subprocess
 
 import rig
 from _machines import Machines, address, eventually, sh
@@ -25,11 +25,11 @@ with Machines("abc") as machines:
 
     rule = f"ip saddr {address(standby)} tcp dport 5434 drop"
     sh(*machines.on(leader), "nft", f"table inet wall {{ chain i {{ type filter hook input priority 0; {rule}; }}; }}")
-    mend = threading.Timer(1, sh, [*machines.on(leader), "nft", "delete table inet wall"])
-    mend.start()
+    # No other thread of this script runs while it waits for the error.
+    mend = subprocess.Popen([*machines.on(leader), "sh", "-c", "sleep 1 && nft delete table inet wall"])
     waiter.cancel_safe()
     # Like many drivers, this acts on the error without waiting until the session is ready again.
     failure = waiter.pgconn.get_result().error_message.decode().strip()
     outcome = rig.attempt(holder, WRITE)
-    mend.join()
+    mend.wait()
     rig.verdict(outcome != "UPDATE 100", f"after '{failure}', the holder's write gave {outcome}")
