@@ -47,11 +47,14 @@ LOAD_ROWS = 1000
 # A statement is run again for a minute after a failure.
 BETWEEN_FAILURES_SECONDS = 63
 CURSOR_ROWS = 500_000
+# Its files are then larger than any of the ballast's.
+DOOMED_ROWS = 1_000_000
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
 OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
 # A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
+BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in_a_move", "damage_the_last_copy"]
 
 
 def deck(has_relays=False):
@@ -85,6 +88,10 @@ def deck(has_relays=False):
         "flurry": [],
         "freeze_in_serial_insert": [["coordinator", "standby"], ["alone", "with its supervisor"], WORKLOADS],
         "block_result_port": [WHOSE[:2], WORKLOADS],
+        "block_results_of_one_host": [WHOSE[:2], WORKLOADS],
+        "fail_new_connections": [WHOSE, ["dials", "accepts", "refuses", "no ports"], WORKLOADS],
+        "die_in_a_move": [WHOSE[:2]],
+        "damage_the_last_copy": [],
         "lose_coordinator": [WHOSE[:2], ["cut off", "unplugged"], WORKLOADS],
         "hang_load_folder": [["every call", "reads"], WORKLOADS],
         "hang_logs": [WORKLOADS],
@@ -104,6 +111,13 @@ def scribble_on(path, random):
     with suppress(OSError), open(path, "r+b") as file:
         file.seek(random.randrange(max(1, path.stat().st_size - 16)))
         file.write(random.randbytes(16))
+
+
+def size_of(path):
+    """A compaction may have just removed the file."""
+    with suppress(OSError):
+        return path.stat().st_size
+    return 0
 
 
 class Fault:
@@ -350,6 +364,71 @@ class Fault:
 
     def block_result_port(self, whose, workload):
         self.do_no_work(workload, self.rig.blocking_port(self.hit_host(self.host(whose)), RESULT_PORT))
+
+    def block_results_of_one_host(self, whose, workload):
+        self.do_no_work(workload, self.rig.blocking_port(self.hit_host(self.host(whose)), RESULT_PORT, self.hit_host(self.host("plain"))))
+
+    def fail_new_connections(self, whose, how, workload):
+        """Busy clients keep their connections between the hosts open, so it may be found only by the dials of an idle cluster."""
+        host = self.hit_host(self.host(whose))
+        fault = self.rig.without_free_ports(host) if how == "no ports" else self.rig.failing_new_connections(host, how)
+        has_role = lambda: any(it["host"] == host and it["role"] in ("coordinator", "primary") for it in self.rig.status()["processes"])
+        with self.serving_everyone(workload), fault:
+            if not wait_for(lambda: not has_role(), PROMISED_RECOVERY, every=0.5):
+                raise Stuck(f"{host} has no new connections, and keeps a role")
+            self.await_everyone()
+            self.require_unhealthy(lambda: False)
+
+    def die_in_a_move(self, whose):
+        """A standby's old process has stopped, and its new one has yet to start, when the host of another coordinator dies."""
+        old, staying = self.random.sample([it for it in self.processes if it["role"] == "standby"], 2)
+        victim = self.hit_host(self.host("leader") if whose == "leader" else staying["host"])
+        home = self.hit(old)["host"]
+        # No majority is left until the new process has joined.
+        self.line |= {"spares_readers": False, "hits_leader": True}
+        with paused(self.rig.supervisors[HOSTS[-1]].pid):
+            self.move_coordinator(home, HOSTS[-1], via=victim)
+            if not wait_for(lambda: old["pid"] not in self.rig.pids(home), 30):
+                raise Stuck("a coordinator that has moved keeps running")
+            self.rig.kill_hosts(victim)
+        self.await_service()
+        self.rig.start(victim)
+        # The other faults expect the coordinators where they were, and one that leads cannot move.
+        while (leader := self.having("coordinator", self.rig.await_health()["processes"]))["host"] == HOSTS[-1]:
+            with paused(leader["pid"]):
+                self.await_service()
+        self.move_coordinator(HOSTS[-1], home, via=victim)
+
+    def move_coordinator(self, source, target, via):
+        with psycopg.connect(self.rig.dsn, host=address(via), port=PORT, autocommit=True) as session:
+            session.execute(f"SELECT gp_move_coordinator('{source}', '{target}')")
+
+    def damage_the_last_copy(self):
+        """A mirror is rebuilt from a primary that has a bad block in a table of no client's. Then that primary is lost."""
+        self.is_multiple()
+        copies = [self.hit(it) for it in self.processes if it["segment"] == self.segment]
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+            session.execute(f"CREATE TABLE doomed AS SELECT n, md5(n::text) || md5((-n)::text) AS hash FROM generate_series(1, {DOOMED_ROWS}) n DISTRIBUTED BY (n)")
+        primary = self.having("primary")
+        file = max(Path(primary["dir"]).glob("files/*"), key=size_of)
+        with self.rig.held_down(*(it for it in copies if it is not primary)):
+            scribble_on(file, self.random)
+            for copy in copies:
+                if copy is not primary:
+                    shutil.rmtree(copy["dir"])
+
+        def is_rebuilt():
+            status = self.rig.status()
+            salvaged = {it["host"] for it in status.get("damaged_tables", []) if it["table"] == "public.doomed"} - {primary["host"]}
+            return any(it["host"] in salvaged and it["segment"] == self.segment and "backfill" not in it for it in status["processes"])
+
+        if not wait_for(is_rebuilt, 2 * PROMISED_RECOVERY, every=0.5):
+            raise Stuck("no copy has been rebuilt beside one with a bad block")
+        with self.rig.held_down(primary):
+            if not self.await_line(lambda line: "rows" in line) or not wait_for(lambda: self.rig.status()["takes_writes"], PROMISED_RECOVERY, every=0.5):
+                raise Stuck("one bad block has left a segment without failover")
+        with psycopg.connect(self.rig.dsn, autocommit=True) as session:
+            session.execute("DROP TABLE doomed")
 
     def lose_coordinator(self, whose, how, workload):
         host = self.hit_host(self.host(whose))

@@ -214,20 +214,32 @@ class Rig(Machines):
         sh(f"mount -o remount,nr_inodes={before.f_files} tmpfs {disk}")
 
     @contextmanager
-    def dropping_large_packets(self, host, senders):
-        """Those that arrive at the host from these others."""
-        rule = f"ip saddr {{ {', '.join(map(address, senders))} }} meta length > 1000 drop"
-        sh(f"ip netns exec {host} nft 'table inet mtu {{ chain arriving {{ type filter hook input priority 0; {rule}; }}; }}'")
-        yield
-        sh(f"ip netns exec {host} nft delete table inet mtu")
-
-    @contextmanager
-    def blocking_port(self, host, port):
-        """For all that arrives at the host from the others."""
-        rule = f"ip saddr != {address(host)} tcp dport {port} drop"
+    def filtering(self, host, rule):
+        """Applies a rule of nftables to the packets that arrive at the host."""
         sh(f"ip netns exec {host} nft 'table inet wall {{ chain arriving {{ type filter hook input priority 0; {rule}; }}; }}'")
         yield
         sh(f"ip netns exec {host} nft delete table inet wall")
+
+    def dropping_large_packets(self, host, senders):
+        """Those that arrive at the host from these others."""
+        return self.filtering(host, f"ip saddr {{ {', '.join(map(address, senders))} }} meta length > 1000 drop")
+
+    def blocking_port(self, host, port, sender=None):
+        """For all that arrives at the host from that sender, or else from anywhere but itself."""
+        source = address(sender) if sender else f"!= {address(host)}"
+        return self.filtering(host, f"ip saddr {source} tcp dport {port} drop")
+
+    def failing_new_connections(self, host, how):
+        """Those between the host and the others. The open ones go on working, and clients can still connect."""
+        rules = {"dials": "syn | ack drop", "accepts": "syn drop", "refuses": "syn reject with tcp reset"}
+        others = ", ".join(address(other) for other in HOSTS if other != host)
+        return self.filtering(host, f"ip saddr {{ {others} }} tcp flags & (syn | ack) == {rules[how]}")
+
+    @contextmanager
+    def without_free_ports(self, host):
+        sh(f"ip netns exec {host} sysctl -q net.ipv4.ip_local_reserved_ports=32768-60999")
+        yield
+        sh(f"ip netns exec {host} sh -c 'echo > /proc/sys/net/ipv4/ip_local_reserved_ports'")
 
     @contextmanager
     def unplugged(self, host):

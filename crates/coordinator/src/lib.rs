@@ -9,7 +9,7 @@
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
-//! | `checkups`, `result_port` | find the coordinators that answer, but cannot do their work |
+//! | `checkups` | finds the coordinators that answer, but cannot do their work |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `succession` | passes a drained leader's advisory locks to the next |

@@ -99,9 +99,9 @@ impl Locator {
         }
     }
 
-    /// Whether a new client must wait for a leader, and would be served here whoever that is.
+    /// Whether a new client must wait for a leader. It is then served here, since each link judges this coordinator's fitness afresh.
     pub fn holds_own_clients_back(&self) -> bool {
-        matches!(self.coordinator.leadership(), Leadership::Unknown) && !self.fitness.is_impaired()
+        matches!(self.coordinator.leadership(), Leadership::Unknown)
     }
 
     /// Returns when it is no use to go on waiting for a leader.

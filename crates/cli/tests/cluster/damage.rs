@@ -159,6 +159,39 @@ async fn damage_that_no_query_reads_is_found_and_repaired_or_else_reported() {
 }
 
 #[tokio::test]
+async fn a_bad_block_on_the_last_copy_leaves_the_other_tables_their_failover() {
+    let (cluster, session) = loaded_cluster(5).await;
+    let status = cluster.status().await;
+    let primary = copy(&status, 3, Role::Primary);
+    let mirror = copy(&status, 3, Role::Mirror);
+    let files_of_t = data_files(&primary);
+    session.run("CREATE TABLE scratch AS SELECT * FROM t DISTRIBUTED BY (n)").await;
+    cluster.down().await;
+    let sound = contents(data_files(&primary).into_iter().filter(|file| !files_of_t.contains(file)));
+    sound.keys().for_each(|file| scribble_on(file));
+    fs::remove_dir_all(&mirror.dir).unwrap();
+    cluster.ledgerline(&["up", "--detach"]).await.unwrap();
+    await_report(&cluster, "public.scratch: segment 3 on ").await;
+    await_report(&cluster, &format!(", segment 3 on {}", mirror.host)).await;
+    let is_rebuilt = async || (data_files(&mirror).len() == data_files(&primary).len()).then_some(());
+    eventually("the mirror has every file", is_rebuilt).await;
+    let status = cluster.status().await;
+    assert!(!status.healthy);
+
+    status.on_host(&primary.host).kill();
+    let session = cluster.connect().await;
+    assert_eq!(session.value(CHECK).await, after_loads(1));
+    let check_scratch = CHECK.replace("FROM t", "FROM scratch");
+    assert!(session.error(&check_scratch).await.starts_with("XX001"));
+
+    // A sound file that turns up later still repairs the copies.
+    put_back(&sound);
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_eq!(session.value(&check_scratch).await, after_loads(1));
+}
+
+#[tokio::test]
 async fn a_coordinators_log_that_cannot_be_decoded_stays_where_it_is() {
     let (cluster, _) = loaded_cluster(3).await;
     cluster.down().await;

@@ -1,7 +1,7 @@
 """A firewall on the leader's host drops what the other hosts send to its port for query results. All its other ports are open.
 
 The standbys could serve, so a client that has all three addresses should be served within 60 s. Instead its query is run again and again,
-and `status` says healthy. Cause: nothing tried that port, except the queries (crates/coordinator/src/result_port.rs).
+and `status` says healthy. Cause: nothing tried that port, except the queries (crates/interconnect/src/failed_dials.rs).
 """
 
 import os

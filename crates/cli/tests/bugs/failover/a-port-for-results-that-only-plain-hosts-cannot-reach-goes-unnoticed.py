@@ -1,7 +1,7 @@
 """A firewall on the leader's host drops what the one host without a coordinator sends to its port for query results.
 
 The standbys could serve, so a client that has all three addresses should be served within 60 s. Instead its query is run again and again,
-and `status` says healthy. Cause: only the coordinators try that port (crates/coordinator/src/result_port.rs).
+and `status` says healthy. Cause: only the coordinators tried that port (crates/interconnect/src/failed_dials.rs).
 """
 
 import os

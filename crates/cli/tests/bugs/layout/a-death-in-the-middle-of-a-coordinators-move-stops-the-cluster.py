@@ -1,5 +1,5 @@
 """A standby is moved, and the leader's host dies after the old process has stopped, but before the new one has joined. That is one failure,
-so service should resume within 60 s. Instead the new process waits for the dead one, as after a restart, until an operator runs `declare-lost`.
+so service should resume within 60 s. Instead the new process waited for the dead one, as after a restart, until an operator ran `declare-lost`.
 The gap is usually a few tenths of a second. Here the new host is held up until the death.
 """
 
