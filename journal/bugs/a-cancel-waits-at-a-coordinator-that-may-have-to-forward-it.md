@@ -1,11 +1,12 @@
-# A cancel waits at a coordinator that may have to forward it
+# A cancel waited at a coordinator that might have to forward it
 
-**Open.** It is what [an earlier fix](a-cancel-request-waits-for-a-leader.md) left.
+It is what [an earlier fix](a-cancel-request-waits-for-a-leader.md) left.
 
-**Showed.** An independent review stopped all hosts but the leader's, in a cluster at version 1. A cancel request for a statement there had no answer in the 5 s that psycopg waits.
+**Showed.** With the other two coordinators stopped, a cancel request at an impaired standby had no answer in the 5 s that psycopg waits.
 
-**Cause.** At version 1, or while it is impaired, a coordinator forwards a new connection to whoever wins the election, and TLS runs unbroken to the leader. So it reads nothing until it has a leader, or has given up after 6 to 30 s.
+**Cause.** Such a standby forwards a new connection unread, since TLS runs unbroken to the leader. It waited for an election, or without a limit for the frozen leader's handshake.
 
-**Fix.** None was tried. A peek would find a request that is sent in the clear, but not one inside TLS.
+**Fix.** Without a leader it reads the connection itself, since its next link judges its fitness afresh. That alone left the test failing, because the standby still took the frozen leader to be leading.
+So the dial to the leader now has 3 s in all, after which a cancel is carried out and a login gets 57P03.
 
-**Test.** `failover/a-cancel-waits-at-a-coordinator-that-may-have-to-forward-it.py`, which is expected to fail. It stages version 1. The impaired standby is known only from the code.
+**Test.** `failover/a-cancel-waits-at-a-coordinator-that-may-have-to-forward-it.py`.

@@ -11,6 +11,8 @@ A standby tells the leader in the check-up's `keeps_dying`. No format changes, a
 **What lost.** The segments could report that host as blocked. But the leader takes that for a cut, and parts every pair of copies across it. In a cluster of two hosts, a standby's closed port would then stop writes that work today.
 A trial that needs an answer from that port would need the sessions' threads, and so could take a saturated coordinator for a blocked one.
 
+That trial and its unit tests have since been replaced by [reports of failed dials](../failed-dials.md).
+
 **Test.** The reproduction; `faults --only block_result_port`, for the leader and for a standby; three unit tests in `result_port.rs`.
 
 **Cost.** The coordinators make six connections in every 4 s. It needs cluster version 3.

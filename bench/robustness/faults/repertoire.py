@@ -372,9 +372,12 @@ class Fault:
         """Busy clients keep their connections between the hosts open, so it may be found only by the dials of an idle cluster."""
         host = self.hit_host(self.host(whose))
         fault = self.rig.without_free_ports(host) if how == "no ports" else self.rig.failing_new_connections(host, how)
-        has_role = lambda: any(it["host"] == host and it["role"] in ("coordinator", "primary") for it in self.rig.status()["processes"])
+
+        def is_relieved():
+            return all(it["host"] != host for it in self.rig.status()["processes"] if it["role"] in ("coordinator", "primary"))
+
         with self.serving_everyone(workload), fault:
-            if not wait_for(lambda: not has_role(), PROMISED_RECOVERY, every=0.5):
+            if not wait_for(is_relieved, PROMISED_RECOVERY, every=0.5):
                 raise Stuck(f"{host} has no new connections, and keeps a role")
             self.await_everyone()
             self.require_unhealthy(lambda: False)

@@ -19,13 +19,15 @@ use session::{Handle, Warehouse};
 use socket2::SockRef;
 use tokio::io::{AsyncWriteExt, Interest};
 use tokio::net::TcpStream;
+use tokio::time::{Instant, timeout_at};
 use trust::LocalPeer;
 
 use crate::SqlPort;
 use crate::liveness::{keep_probing, peer_lost};
 
 const BUFFER_BYTES: usize = 64 << 10;
-const CONNECT_TIMEOUT: Duration = Duration::from_secs(2);
+/// It includes the handshake. A cancel request is not read until the dial has failed, and drivers wait only 5 s for one.
+const CONNECT_TIMEOUT: Duration = Duration::from_secs(3);
 /// The code of the packet in which a standby names itself, spelt as the protocol's own requests are.
 pub const FORWARDED_BY: u32 = 1234 << 16 | 9000;
 const CHECK_INTERVAL: Duration = Duration::from_millis(500);
@@ -66,12 +68,13 @@ pub async fn dial_leader(
     sql_port: &SqlPort,
     me: &Coordinator,
 ) -> io::Result<TcpStream> {
-    let mut leader = tokio::time::timeout(CONNECT_TIMEOUT, TcpStream::connect(address)).await??;
+    let deadline = Instant::now() + CONNECT_TIMEOUT;
+    let mut leader = timeout_at(deadline, TcpStream::connect(address)).await??;
     leader.set_nodelay(true)?;
     keep_probing((&leader).into())?;
     leader.write_all(&Forwarded { standby: me.id(), client: client.peer_addr()? }.encode()).await?;
     tokio::select! {
-        answered = sql_port.credentials.answer(&mut leader, address) => answered?,
+        answered = timeout_at(deadline, sql_port.credentials.answer(&mut leader, address)) => answered??,
         () = succeeded(address, me) => return Err(io::Error::other("another coordinator took over")),
     }
     if !sql_port.requires_authentication {

@@ -1,6 +1,6 @@
-"""An impaired standby that has no leader reads no cancel request until it has given up on the election.
+"""An impaired standby that has no leader read no cancel request until it had given up on the election.
 
-Cause: it may have to forward the connection to whoever wins, and must then pass the bytes on unread.
+Cause: it waited to pass the bytes on unread, to the frozen leader or to whoever won (crates/frontend/src/forward.rs).
 """
 
 import signal

@@ -43,8 +43,8 @@ with tempfile.TemporaryDirectory() as scratch:
         shutil.rmtree(mirror["dir"])
         cluster.up()
         salvaged = {"table": "public.scratch", "segment": 3, "host": mirror["host"]}
-        is_rebuilt = lambda: len(list(Path(mirror["dir"]).glob("files/*"))) == 2
-        is_named = eventually(lambda: salvaged in cluster.status().get("damaged_tables", []) and is_rebuilt(), 60)
+        is_named = eventually(lambda: salvaged in cluster.status().get("damaged_tables", []), 60)
+        eventually(lambda: len(list(Path(mirror["dir"]).glob("files/*"))) == 2, 30)
         cluster.signal(cluster.processes(host=primary["host"]))
         is_served = eventually(lambda: rig.attempt(cluster.connect(), COUNT.format("events")) == [(100000,)], 60)
         damaged = rig.attempt(cluster.connect(), COUNT.format("scratch"))

@@ -1,0 +1,41 @@
+# Judging a host by its failed dials
+
+## The problem
+
+Heartbeats and probes keep their connections for ever, and a query's connections close two seconds after it. So a host that could open or accept no *new* connection looked well, while no join or write ended
+and `status` said healthy. Names that do not resolve, no free ports and a stateful firewall all did this. Two special probes each covered a part of it: copies probed a host after a dial had timed out, and
+coordinators tried each other's ports for results. The first used an open connection if there was one, and so cleared the host at once. It also ignored every error but a timeout. The second missed what only a plain host could not reach.
+
+## Options
+
+| Option | Why, or why not |
+| --- | --- |
+| Make every probe dial afresh | Not built. It costs a TLS handshake for each probe, and still tries only the ports and pairs that somebody has thought of. |
+| Count failed queries against their hosts | Not built. A query has every host in it, and most failures are the statement's own. |
+| Report each real dial that fails, and blame the common end | Chosen. Every connection between processes is opened by one function, so no cause needs code of its own. |
+
+## The design
+
+- `interconnect::failed_dials` lists the peers whose last dial failed, and redials them. Without that the evidence would end as soon as the leader had routed around the fault, and the roles would go back.
+- The leader confirms a link as broken when its dials have failed for 8 s in which the dialled *process* has answered it. A refusal can therefore count, although a dead process refuses too.
+- A redial waits 20 s for the handshake, and the 8 s grow by up to 14 on a cluster that runs late. A starved peer's kernel still accepts the connection.
+- Broken links join the cuts, one end of each of which is blamed. Links that are not yet confirmed help to choose that end. Otherwise the first link to be confirmed could bench an innocent host.
+  They also keep a new leader from giving the roles back while it gathers its own evidence.
+- A coordinator that is blamed may be unable to open a link to the next leader. So it remembers the last verdict, and turns its clients away until a link says otherwise.
+
+## Measurements
+
+Five hosts of two segments in network namespaces, an unoptimised build, and a busy 32-core machine. Each figure is the longest wait of six clients, in one run. Before, some client was never served.
+
+| The host that fails | Its dials are dropped | Dials to it are dropped |
+| --- | --- | --- |
+| the leader's | 17 s | 19 s |
+| a standby's | 17 s | 17 s |
+| a plain one | 16 s | 16 s |
+
+Fifteen seconds of that are three dials that each time out.
+
+## What is left
+
+- Connections that open and then stall are still the business of `segment::blocked`, and slow ones of the bandwidth probes. A fault that lets a handshake through and then resets the connection is reported by neither.
+- An idle cluster makes no dials of its own accord, so neighbours and coordinators make one now and then. A fault of some other single link shows with the first query that uses it.
