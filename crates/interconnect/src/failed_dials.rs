@@ -7,6 +7,7 @@
 
 use std::collections::HashMap;
 use std::convert::Infallible;
+use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -24,6 +25,8 @@ use crate::Network;
 const MAX_PEERS: usize = 32;
 /// In a full list, a peer that has been failing for this long gives way to a new one. The leader has judged it by then.
 const EVICTABLE_AFTER: Duration = Duration::from_secs(60);
+/// A peer that only restarts is not worth a line.
+const LOG_AFTER: Duration = Duration::from_secs(8);
 const FIRST_REDIAL_INTERVAL: Duration = Duration::from_millis(500);
 const MAX_REDIAL_INTERVAL: Duration = Duration::from_secs(3);
 
@@ -52,11 +55,15 @@ impl FailedDials {
         self.peers.lock().remove(peer);
     }
 
-    pub fn note_failure(&self, peer: &str) {
+    pub fn note_failure(&self, peer: &str, error: &io::Error) {
         let mut peers = self.peers.lock();
         let now = Instant::now();
         if let Some(streak) = peers.get_mut(peer) {
+            let was_logged = streak.length() >= LOG_AFTER;
             streak.last_failure = now;
+            if !was_logged && streak.length() >= LOG_AFTER {
+                tracing::warn!("cannot connect to {peer}: {error}");
+            }
             return;
         }
         if peers.len() == MAX_PEERS && peers.extract_if(|_, it| it.length() >= EVICTABLE_AFTER).next().is_none() {
@@ -151,11 +158,12 @@ mod tests {
     #[test]
     fn a_full_list_gives_up_only_a_peer_that_has_long_been_failing() {
         let dials = FailedDials::default();
-        (0..MAX_PEERS).for_each(|peer| dials.note_failure(&peer.to_string()));
-        dials.note_failure("new");
+        let error = io::ErrorKind::TimedOut.into();
+        (0..MAX_PEERS).for_each(|peer| dials.note_failure(&peer.to_string(), &error));
+        dials.note_failure("new", &error);
         assert!(!dials.peers.lock().contains_key("new"));
         dials.peers.lock().get_mut("7").unwrap().last_failure += EVICTABLE_AFTER;
-        dials.note_failure("new");
+        dials.note_failure("new", &error);
         assert!(dials.peers.lock().contains_key("new"));
         assert!(!dials.peers.lock().contains_key("7"));
     }

@@ -351,8 +351,10 @@ impl Network {
     }
 
     pub(crate) async fn dial(self: Arc<Self>, to: Address, traffic_class: TrafficClass) -> io::Result<Connection> {
-        let (link, mut reader) =
-            self.introduce_patiently(&to, traffic_class).await.inspect_err(|_| self.failed_dials.note_failure(&to))?;
+        let (link, mut reader) = self
+            .introduce_patiently(&to, traffic_class)
+            .await
+            .inspect_err(|error| self.failed_dials.note_failure(&to, error))?;
         self.failed_dials.note_success(&to);
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
