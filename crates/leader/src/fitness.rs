@@ -34,6 +34,7 @@ const CHECKS_TO_FORWARD: u32 = 3;
 const CHECKS_TO_END_SESSIONS: u32 = 10;
 /// Longer than the slowest election on a starved cluster, and well within the minute in which service must resume.
 const CHECKS_WITHOUT_A_LEADER: u64 = 40;
+pub(crate) const UNFIT_REASON: &str = "its host is failing";
 
 #[derive(Default)]
 pub(crate) struct Fitness {
@@ -49,6 +50,8 @@ enum Verdict {
     Fit,
     Impaired,
     Lost(String),
+    /// The leader finds it so.
+    Unfit,
 }
 
 /// A call to one host, and how many checks have gone by since one was answered.
@@ -64,7 +67,11 @@ impl Fitness {
     }
 
     pub fn is_lost(&self) -> bool {
-        matches!(*self.verdict.borrow(), Verdict::Lost(_))
+        matches!(*self.verdict.borrow(), Verdict::Lost(_) | Verdict::Unfit)
+    }
+
+    pub fn is_unfit(&self) -> bool {
+        *self.verdict.borrow() == Verdict::Unfit
     }
 
     /// Returns the reason, once the sessions are to be ended.
@@ -89,8 +96,10 @@ impl Fitness {
     async fn judged_lost(&self) -> String {
         let mut verdict = self.verdict.subscribe();
         loop {
-            if let Verdict::Lost(reason) = &*verdict.borrow_and_update() {
-                return reason.clone();
+            match &*verdict.borrow_and_update() {
+                Verdict::Lost(reason) => return reason.clone(),
+                Verdict::Unfit => return UNFIT_REASON.to_owned(),
+                Verdict::Fit | Verdict::Impaired => {}
             }
             let _the_sender_is_here = verdict.changed().await;
         }
@@ -123,7 +132,7 @@ impl Fitness {
             let cut = |(host, probe): (&HostId, &HostProbe)| (probe.missed, Some(*host));
             let (missed, host) = probes.iter().map(cut).fold((lagged, None), Ord::max);
             let verdict = match host {
-                _ if link.news.borrow().unfit.contains(&me) => Verdict::Lost("its host is failing".to_owned()),
+                _ if link.news.borrow().unfit.contains(&me) => Verdict::Unfit,
                 Some(host) if missed >= CHECKS_TO_END_SESSIONS => {
                     Verdict::Lost(format!("it cannot reach host {}", layout.host(host).name))
                 }

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::LeaderHandle;
 use crate::exports::Exports;
-use crate::fitness::Fitness;
+use crate::fitness::{Fitness, UNFIT_REASON};
 use crate::leases::Leases;
 use crate::link::{Link, Transport};
 use crate::requests::{self, OpenLink, Renew};
@@ -122,7 +122,9 @@ impl Locator {
         let mut links = self.link.subscribe();
         let _ = timeout(FIRST_LINK_TIMEOUT, links.wait_for(Option::is_some)).await;
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
-        if self.link.borrow().as_ref().is_some_and(is_unfit) || self.is_unfit_and_unlinked() {
+        let is_said_to_be_unfit = self.link.borrow().as_ref().is_some_and(is_unfit);
+        // Its own verdict lags the news. A client that was let in between the two would be forwarded for as long as it stayed.
+        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() {
             return Err(host_is_failing());
         }
         Ok(())
@@ -132,7 +134,7 @@ impl Locator {
     pub async fn found_unfit(&self) -> String {
         tokio::select! {
             reason = self.fitness.lost() => reason,
-            () = self.unfit_and_unlinked() => "its host is failing".to_owned(),
+            () = self.unfit_and_unlinked() => UNFIT_REASON.to_owned(),
         }
     }
 
