@@ -22,6 +22,9 @@ coordinators tried each other's ports for results. The first used an open connec
 - Broken links join the cuts, one end of each of which is blamed. Links that are not yet confirmed help to choose that end. Otherwise the first link to be confirmed could bench an innocent host.
   They also keep a new leader from giving the roles back while it gathers its own evidence.
 - A coordinator that is blamed may be unable to open a link to the next leader. So it remembers the last verdict, and turns its clients away until a link says otherwise.
+- The first version would have blamed every host but one when the name server was down for all, and ended sessions that were still being served over open connections. So failures without a common end now move nothing.
+
+The fault rig found one more bug. A coordinator that had just become fit again forwarded, for good, the clients that reached it within a second. It then ran no query, so a later fault of its port went unseen.
 
 ## Measurements
 

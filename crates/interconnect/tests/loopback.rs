@@ -260,7 +260,7 @@ async fn a_peer_that_is_too_starved_to_greet_a_dialler_has_no_stalled_link() {
     let starved = std::net::TcpListener::bind("127.0.0.1:0").unwrap();
     let address = starved.local_addr().unwrap().to_string();
     assert!(here.call(&address, &Halve(8)).await.is_err());
-    assert_eq!(here.take_unanswered_dials(), [address].into());
+    assert_eq!(here.failed_dials(), [(address, std::time::Duration::ZERO)]);
     assert!(here.take_stalled_peers().is_empty());
 }
 

@@ -10,6 +10,7 @@
 //!
 //! A link on which [no new connection can be opened](super::failed_links) is a cut too, and may have a coordinator at either end.
 //! The blame goes to the host that the most cuts have in common. A coordinator that is blamed leaves its clients to the others.
+//! If dials fail nearly everywhere, as when the name server is down, nobody is blamed for them. The open connections may still serve.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -26,6 +27,8 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 const LONE_COMPLAINT: Duration = Duration::from_secs(15);
 /// A link is broken once its dials have failed for this long, and the wait of any cut. A dial that gets no answer takes 5 s to fail.
 const FAILED_DIAL_TIMEOUT: Duration = Duration::from_secs(8);
+/// Failed dials are everyone's fault if it takes more than one host, and more than this share of them, to explain them.
+const MAX_BLAMED_PERCENT: usize = 40;
 
 #[derive(Debug, Default)]
 pub(super) struct Cuts {
@@ -41,6 +44,7 @@ pub(super) struct Cuts {
     last_lasting: BTreeMap<(HostId, HostId), Duration>,
     /// When dials were last failing on each link that has been confirmed as broken.
     last_broken: BTreeMap<Link, Duration>,
+    do_dials_fail_everywhere: bool,
     blame: Blame,
     pub coordinators: Vec<CoordinatorReport>,
     pub leaders_host: Option<HostId>,
@@ -54,6 +58,13 @@ struct Blame {
     suspects: BTreeSet<End>,
     /// The hosts whose copies are blamed for broken links to several others.
     isolated: BTreeSet<HostId>,
+    has_every_coordinator: bool,
+}
+
+impl Blame {
+    fn has_coordinator_on(&self, host: HostId) -> bool {
+        self.ends.contains(&End::Coordinator(host)) || self.isolated.contains(&host)
+    }
 }
 
 impl Cuts {
@@ -73,7 +84,10 @@ impl Cuts {
         self.last_reported.retain(|_, reported| now < *reported + REMEMBERED + wait);
         self.last_blocked.extend(blocked.into_iter().map(|cut| (cut, now)));
         self.last_blocked.retain(|cut, reported| now < *reported + REMEMBERED && self.last_reported.contains_key(cut));
+        self.review_dials_and_blame(now, wait, state, sightings);
+    }
 
+    fn review_dials_and_blame(&mut self, now: Duration, wait: Duration, state: &ClusterState, sightings: &Sightings) {
         let mut failing = failed_links(now, state.layout(), sightings, &self.coordinators);
         // No statement needs the link between two standbys.
         let is_standby = |end: &End| matches!(end, End::Coordinator(host) if Some(*host) != self.leaders_host);
@@ -84,7 +98,18 @@ impl Cuts {
                 self.last_broken.insert(*link, now);
             }
         }
-        self.blame = self.blame_one_end_of_each(state, &failing.into_keys().collect());
+        let mut cuts: BTreeSet<Link> = self.last_reported.keys().map(|hosts| hosts.map(End::Copies)).collect();
+        let mut failing: BTreeSet<Link> = failing.keys().chain(self.last_broken.keys()).copied().collect();
+        let suspects = self.blame_one_end_of_each(state, &BTreeSet::new(), &failing).suspects;
+        let suspect_hosts: BTreeSet<_> = suspects.into_iter().map(End::host).collect();
+        let max_blamed = usize::from(state.layout().host_count()) * MAX_BLAMED_PERCENT / 100;
+        self.do_dials_fail_everywhere = suspect_hosts.len() > max_blamed.max(1);
+        if self.do_dials_fail_everywhere {
+            failing.clear();
+        } else {
+            cuts.extend(self.last_broken.keys());
+        }
+        self.blame = self.blame_one_end_of_each(state, &cuts, &failing);
     }
 
     fn lasting_complaints(
@@ -110,7 +135,13 @@ impl Cuts {
 
     pub fn separate(&self, a: HostId, b: HostId) -> bool {
         let hosts = [a.min(b), a.max(b)];
-        self.last_reported.contains_key(&hosts) || self.last_broken.contains_key(&hosts.map(End::Copies))
+        let is_broken = !self.do_dials_fail_everywhere && self.last_broken.contains_key(&hosts.map(End::Copies));
+        is_broken || self.last_reported.contains_key(&hosts)
+    }
+
+    /// Whether it has a broken link for which nobody can be blamed.
+    pub fn shares_everyones_fault(&self, host: HostId) -> bool {
+        self.do_dials_fail_everywhere && self.last_broken.keys().flatten().any(|end| end.host() == host)
     }
 
     pub fn is_benched(&self, host: HostId) -> bool {
@@ -122,8 +153,9 @@ impl Cuts {
         self.blame.suspects.contains(&End::Copies(host))
     }
 
+    /// If all three are to blame, none is, since its clients would have nowhere to go.
     pub fn blames_coordinator_on(&self, host: HostId) -> bool {
-        self.blame.ends.contains(&End::Coordinator(host)) || self.blame.isolated.contains(&host)
+        self.blame.has_coordinator_on(host) && !self.blame.has_every_coordinator
     }
 
     /// The hosts that cannot connect with several others, and so are unlikely to do better with the rest.
@@ -137,10 +169,8 @@ impl Cuts {
     }
 
     /// The links that are only `failing` help to choose, since the links of one fault are not all confirmed at the same moment.
-    fn blame_one_end_of_each(&self, state: &ClusterState, failing: &BTreeSet<Link>) -> Blame {
-        let mut cuts: BTreeSet<Link> = self.last_reported.keys().map(|hosts| hosts.map(End::Copies)).collect();
-        cuts.extend(self.last_broken.keys());
-        let mut links = &cuts | failing;
+    fn blame_one_end_of_each(&self, state: &ClusterState, cuts: &BTreeSet<Link>, failing: &BTreeSet<Link>) -> Blame {
+        let mut links = cuts | failing;
         let mut primaries = BTreeMap::<HostId, i32>::new();
         if !links.is_empty() {
             let appointed = state.layout().segment_ids().filter_map(|segment| state.membership(segment).primary);
@@ -161,6 +191,7 @@ impl Cuts {
                 blame.isolated.insert(host);
             }
         }
+        blame.has_every_coordinator = state.layout().coordinators.iter().all(|host| blame.has_coordinator_on(*host));
         blame
     }
 

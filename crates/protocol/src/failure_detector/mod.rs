@@ -258,7 +258,9 @@ impl FailureDetector {
 
     /// Whether a copy answers but does not do its work, whether or not another has taken that over.
     pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
-        self.sightings.is_failing(now, segment, place) || self.cuts.is_benched(place.host)
+        self.sightings.is_failing(now, segment, place)
+            || self.cuts.is_benched(place.host)
+            || self.cuts.shares_everyones_fault(place.host)
     }
 
     /// Whether a home copy has no role only because a stand-in is the primary, and open transactions keep it so.

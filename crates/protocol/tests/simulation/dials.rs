@@ -68,11 +68,20 @@ fn the_first_link_to_be_confirmed_is_blamed_on_the_host_whose_other_links_fail_t
 }
 
 #[test]
-fn dials_that_fail_everywhere_for_a_few_seconds_at_a_time_move_nothing() {
+fn dials_that_fail_everywhere_are_blamed_on_nobody() {
+    let (mut world, _) = busy_cluster(0, HOSTS, 2);
+    let epoch = world.state.epoch();
+    fail_dials(&mut world, |_, _| true);
+    assert_eq!(world.run_until(seconds(40), |world| !unfit_coordinators(world).is_empty()).unwrap(), None);
+    assert_eq!(world.state.epoch(), epoch);
+}
+
+#[test]
+fn dials_that_fail_for_a_few_seconds_at_a_time_move_nothing() {
     let (mut world, _) = busy_cluster(0, HOSTS, 2);
     let epoch = world.state.epoch();
     for _ in 0..10 {
-        fail_dials(&mut world, |_, _| true);
+        fail_dials(&mut world, |from, _| from == HostId(1));
         wait(&mut world, 7);
         assert_eq!(unfit_coordinators(&world), [0_u16; 0]);
         world.network.failed_dials.clear();
