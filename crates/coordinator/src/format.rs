@@ -7,13 +7,21 @@ use std::time::{Duration, SystemTime};
 use imbl::Vector;
 use model::call::Address;
 use model::catalog::CatalogChange;
-use model::config::ConfigDigest;
+use model::config::{ArchiveSettings, ConfigDigest};
 use model::{
-    CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId, Term, TxnId,
+    ByteSize, CommitNumber, CoordinatorId, Epoch, HostId, LockMode, Lockable, SegmentId, Slot, SqlError, StorageId,
+    Term, TxnId,
 };
-use protocol::{ClusterLayout, FailedDial, Heartbeat, Incarnation, Place, RouteTarget, Watermark, WitnessUpdate};
+use protocol::{
+    Archived, ClusterLayout, FailedDial, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, TableChoice,
+    Watermark, WitnessUpdate,
+};
 use roaring::RoaringBitmap;
 
+use crate::archive_calls::{
+    AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive,
+};
+use crate::archiving::ArchiveStatus;
 use crate::checkups::{CheckUp, Vitals};
 use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
@@ -22,6 +30,7 @@ use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
+use crate::rebalance::{CheckMemory, Replan};
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
@@ -86,6 +95,33 @@ model::formats! {
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
         #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
+        #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
+        #[advisory(V4)] 46 => restoring_from: Option<String>,
+    }
+
+    struct ArchiveStatus {
+        0 => settings: ArchiveSettings,
+        1 => last: Option<Archived>,
+        2 => lag: Duration,
+        3 => commits_behind: u64,
+        4 => error: Option<String>,
+    }
+
+    #[since(V4)] call SetArchive { 0 => location: Option<String>, 1 => keep_days: Option<u32>, 2 => hold_back: Option<ByteSize> }
+    #[since(V4)] call StopArchive {}
+    #[since(V4)] call Backup { 0 => is_full: bool }
+    #[since(V4)] call PruneArchive { 0 => keep_from: Option<SystemTime> }
+    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice> }
+    #[since(V4)] call CancelRestore {}
+
+    struct RestoreReport {
+        0 => source: RestoreSource,
+        1 => is_finished: bool,
+        2 => pass: u16,
+        3 => passes: u16,
+        4 => bytes_done: u64,
+        5 => bytes: u64,
+        6 => foreign_keys_left_out: Vec<String>,
     }
 
     struct DamagedTable { 0 => name: String, 1 => segment: SegmentId, 2 => host: HostId }
@@ -129,6 +165,9 @@ model::formats! {
         1 => storages: Vec<StorageId>,
         2 => catalog: Vec<CatalogChange>,
     }
+
+    #[since(V4)] call Replan { 0 => config_digest: ConfigDigest, 1 => racks: Vec<(String, String)>, 2 => retiring: Option<HostId> }
+    #[since(V4)] call CheckMemory { 0 => copies: u16, 1 => coordinators: u16 }
 
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }
     #[since(V2)] call GetLayout {}

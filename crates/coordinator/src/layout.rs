@@ -12,6 +12,7 @@ use std::time::Duration;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use model::{CoordinatorId, Result, SqlError, SqlState};
 use protocol::{Command, LayoutChange, Rejection, VersionedLayout};
 use tokio::time::{Instant, sleep};
@@ -69,6 +70,11 @@ impl Leader {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
+            LayoutChange::Plan(_) | LayoutChange::BeginMove(_) => version::require(FormatVersion::V4, "rebalancing")?,
+        }
+        if self.layout().has_racks() && matches!(change, LayoutChange::AddHost { .. } | LayoutChange::MoveHome { .. }) {
+            let changed = self.applied().state.layout_after(&change)?;
+            self.require_memory_for(&changed.after_plan()).await?;
         }
         tracing::info!("proposing {change:?}");
         let before = self.applied();
@@ -123,6 +129,6 @@ impl Leader {
     }
 }
 
-fn refusal(problem: impl Into<String>) -> SqlError {
+pub(crate) fn refusal(problem: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
 }

@@ -14,9 +14,11 @@
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `succession` | passes a drained leader's advisory locks to the next |
 //! | `layout` | adds and retires hosts, and moves homes and coordinators |
+//! | `rebalance` | plans for racks and for retiring a host, and moves the coordinators that must |
 //! | `version` | raises the cluster version |
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
+//! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
 //!
@@ -27,6 +29,8 @@
 //! The decisions are the `protocol` crate's. This one owns the sockets, clocks and tasks, and runs them all on the
 //! runtime on which it was started, so that busy sessions on another cannot delay a heartbeat.
 
+mod archive_calls;
+mod archiving;
 mod checkups;
 mod clients;
 mod cluster_status;
@@ -43,6 +47,8 @@ mod listening;
 mod local_log;
 mod locks;
 mod raft;
+mod rebalance;
+mod restoring;
 mod roster_file;
 mod routes;
 mod snapshot;
@@ -52,6 +58,8 @@ mod version;
 mod vouching;
 mod witness_file;
 
+pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive};
+pub use archiving::ArchiveStatus;
 pub use clients::ClientLease;
 pub use cluster_status::{
     Assignment, AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster,
@@ -67,6 +75,7 @@ pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
+pub use rebalance::{CheckMemory, Replan};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
 pub use succession::LockHolders;

@@ -41,7 +41,7 @@ mod write_gate;
 
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
-pub use layout::{ClusterLayout, Host, VersionedLayout};
+pub use layout::{Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, VersionedLayout, name_segments};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
@@ -50,7 +50,9 @@ pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
+pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
+pub use state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
 pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timeout_scale::{Lateness, TimeoutScale};
 pub use timing::HEARTBEAT;

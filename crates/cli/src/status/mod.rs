@@ -3,6 +3,8 @@
 //! Two sources are joined, and either may be missing. The leader knows each process's role and whether it is working.
 //! Each host's folder, or on another machine its host process, knows the pids. A person is also shown a [`LiveStatus`].
 
+mod archive;
+mod placement;
 mod table;
 
 use std::path::{Path, PathBuf};
@@ -21,6 +23,8 @@ use protocol::ClusterLayout;
 use segment_api::{Backfill, ProcessHealth};
 use serde::{Serialize, Serializer};
 
+use self::archive::ArchiveReport;
+use self::placement::Placement;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
@@ -68,12 +72,19 @@ pub struct Status {
     /// The tables that have a damaged file, and where.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     damaged_tables: Vec<DamagedTable>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    archive: Option<ArchiveReport>,
+    /// The archive from which a restore has begun and not finished.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    restoring_from: Option<String>,
+    #[serde(flatten)]
+    pub placement: Placement,
     pub processes: Vec<ProcessStatus>,
     #[serde(skip)]
     pub leader: Option<CoordinatorId>,
     /// The leader's, or without one what the file would found.
     #[serde(skip)]
-    layout: Arc<ClusterLayout>,
+    pub layout: Arc<ClusterLayout>,
 }
 
 #[derive(Serialize)]
@@ -87,6 +98,8 @@ struct DamagedTable {
 pub struct ProcessStatus {
     pub role: &'static str,
     pub host: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    rack: Option<String>,
     pub segment: Option<SegmentId>,
     pub pid: Option<u32>,
     /// `None` for a host on another machine that does not answer.
@@ -213,6 +226,7 @@ impl Status {
             })
             .collect();
         Status {
+            placement: Placement::of(config, &layout, cluster_status.as_ref(), &processes),
             dsn: config.dsn(),
             balanced_dsn: config.balanced_dsn(),
             jdbc_url: config.jdbc_url(),
@@ -223,6 +237,8 @@ impl Status {
                 && processes.iter().all(|process| process.state == State::Up),
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
+            archive: cluster_status.as_ref().and_then(|it| Some(ArchiveReport::new(it.archive.as_ref()?, config))),
+            restoring_from: cluster_status.as_ref().and_then(|it| it.restoring_from.clone()),
             version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
             draining: cluster_status
                 .as_ref()
@@ -315,6 +331,7 @@ fn processes_of(
         ProcessStatus {
             role,
             host: layout.host(host).name.clone(),
+            rack: layout.host(host).rack.clone(),
             segment: if let Process::Segment(segment) = process { Some(segment) } else { None },
             pid,
             dir: inventory.folder.as_ref().map(|folder| folder.dir_of(process)),

@@ -1,5 +1,6 @@
 //! Tests that start real clusters: the commands, and the promises under faults.
 
+mod archive;
 mod backfill;
 mod catalog_limits;
 mod checkpoints;
@@ -9,6 +10,7 @@ mod copies;
 mod damage;
 mod exports;
 mod failover;
+mod foreign_keys;
 mod keys;
 mod layout;
 mod load_logs;
@@ -21,6 +23,7 @@ mod migration;
 mod mirror_reads;
 mod operating;
 mod partitions;
+mod racks;
 mod random_faults;
 mod random_writes;
 mod releases;

@@ -14,7 +14,7 @@ use super::{Catalog, CatalogChange, Constraint};
 use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 /// Those below are the system's.
-const FIRST_ID: u32 = 16_384;
+pub(super) const FIRST_ID: u32 = 16_384;
 /// Many clients read an `oid` as a signed number, and the upper half of those is for arrays of the relations' row types.
 pub const LAST_ID: u32 = i32::MAX as u32 / 2;
 
@@ -64,6 +64,14 @@ impl Numbering {
             given.role = RoleId(FIRST_ID.max(given.role.0 + 1));
             Ok(given.role)
         })
+    }
+
+    /// Counts on from the ids of a catalog that is about to replace the present one.
+    pub fn skip_past(&self, present: &Catalog, restored: &Catalog) {
+        self.count(present, |given| {
+            given.object = given.object.max(restored.newest.object);
+            given.role = given.role.max(restored.newest.role);
+        });
     }
 
     fn count<T>(&self, catalog: &Catalog, step: impl FnOnce(&mut Newest) -> T) -> T {

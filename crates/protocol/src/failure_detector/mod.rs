@@ -13,6 +13,7 @@ mod cuts;
 mod degraded;
 mod failed_links;
 mod hosts;
+mod moves;
 mod penalty;
 mod restarts;
 mod roles;
@@ -205,6 +206,7 @@ impl FailureDetector {
         }
         if self.copies_known_at.replace(state.epoch()) != Some(state.epoch()) {
             self.sightings.expect_exactly(now, state.copies());
+            self.sightings.hosts.note_racks(state.layout().racks().into_values().collect());
         }
         self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
@@ -228,6 +230,7 @@ impl FailureDetector {
                 commands.extend(host.map(|host| Command::AddCopy { segment, host }));
             }
         }
+        commands.extend(moves::due(now, state, &self.sightings, degraded));
         commands.extend(self.tidy(now, state, oldest_snapshot));
         commands
     }
@@ -349,7 +352,7 @@ impl FailureDetector {
             return None;
         }
         self.last_tidy = (now, state.commit());
-        let horizon = oldest_snapshot.map_or(state.commit(), |oldest| oldest.min(state.commit()));
+        let horizon = state.held_horizon(oldest_snapshot.map_or(state.commit(), |oldest| oldest.min(state.commit())));
         let mut is_useful = horizon > state.horizon();
         let mut except = RoaringBitmap::new();
         for segment in state.layout().segment_ids() {

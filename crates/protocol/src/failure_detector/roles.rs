@@ -11,6 +11,7 @@ use model::{CommitNumber, SegmentId};
 
 use super::cuts::Cuts;
 use super::degraded::DegradedHosts;
+use super::moves::CatchUp;
 use super::sightings::{
     Sightings, has_failed_beside, has_failing_disk, has_quick_disk, has_working_disk, is_caught_up,
 };
@@ -46,6 +47,7 @@ pub(super) struct Trouble {
     handover_due_since: Option<Duration>,
     /// When a stand-in that is still the primary first had a whole mirror at home. A late answer does not restart this.
     could_go_home_since: Option<Duration>,
+    catch_up: CatchUp,
 }
 
 impl Trouble {
@@ -151,7 +153,7 @@ impl<'a> Roles<'a> {
             && self.answer_of(primary).is_some()
             && self.mirror_candidate(primary, |other| self.is_trusted(other)).is_none()
             && !self.membership().copies.iter().any(|place| self.is_starting(*place) && !self.is_on_lost_host(*place))
-            && self.answers().count() < MAX_ANSWERING_COPIES
+            && self.usable_copies(primary) < MAX_ANSWERING_COPIES
     }
 
     fn replace_primary(&self) -> Option<Command> {
@@ -179,7 +181,9 @@ impl<'a> Roles<'a> {
         let trusted = self.mirror_candidate(primary, |other| self.is_trusted(other));
         // Where no other copy has turned up, a slow mirror is better than none.
         let is_hopeless = old.is_none() && self.sightings.steady_for(self.now, self.segment, primary.place) > PROBATION;
-        let has_no_room = self.answers().count() >= MAX_ANSWERING_COPIES.min(self.state.layout().host_count().into());
+        let layout = self.state.layout();
+        let elsewhere = layout.host_ids().filter(|host| !layout.share_a_rack(*host, primary.place.host));
+        let has_no_room = self.usable_copies(primary) > elsewhere.take(MAX_ANSWERING_COPIES - 1).count();
         let is_bearable = |other| self.is_unpunished(other) || (is_hopeless && has_no_room);
         let mirror = trusted.or_else(|| self.mirror_candidate(primary, is_bearable));
         (mirror != old).then(|| self.reconfigure(Some(primary), mirror))
@@ -223,11 +227,21 @@ impl<'a> Roles<'a> {
                 && membership.rank(other.place) < membership.rank(mirror.place)
                 && is_caught_up(others, membership)
                 && self.is_reliable(*other, report)
-                && self.can_pair(primary, *other)
+                && self.can_appoint(primary, *other)
         });
-        if let Some((returning, _)) = returning {
+        if let Some((returning, its)) = returning {
+            let is_behind = its.applied < self.state.last_commit(self.segment);
             let has_readers = self.is_in_use(RouteTarget::Mirror(mirror)) || self.has_reads_from_before_switchover();
-            return (!has_readers).then(|| self.reconfigure(Some(primary), Some(returning)));
+            if has_readers {
+                return None;
+            }
+            let mirror_stays = is_behind
+                && self.answer_of(mirror).is_some_and(|mirrors| is_caught_up(mirrors, membership))
+                && self.trouble.catch_up.needs_another_round(self.now, membership.epoch);
+            return Some(self.reconfigure(Some(primary), Some(if mirror_stays { mirror } else { returning })));
+        }
+        if membership.rank(mirror.place) == 0 || membership.copies.len() == 2 {
+            self.trouble.catch_up = CatchUp::default();
         }
         if !self.sightings.has_two_whole_members(self.now, self.segment, membership) {
             self.trouble.handover_due_since = None;
@@ -293,7 +307,7 @@ impl<'a> Roles<'a> {
 
     /// Chooses the copy with the least to fetch as the mirror. A copy with a slow disk is the last choice.
     fn mirror_candidate(&self, primary: Member, is_allowed: impl Fn(Member) -> bool) -> Option<Member> {
-        let others = self.answers().filter(|(other, _)| self.can_pair(primary, *other) && is_allowed(*other));
+        let others = self.answers().filter(|(other, _)| self.can_appoint(primary, *other) && is_allowed(*other));
         let cost = |its: &Report| (its.slow_streak > SLOW_STREAK, its.missing_files, Reverse(its.applied));
         others.min_by_key(|(_, report)| cost(report)).map(|(other, _)| other)
     }
@@ -331,6 +345,20 @@ impl<'a> Roles<'a> {
 
     fn can_pair(&self, primary: Member, mirror: Member) -> bool {
         primary.place != mirror.place && !self.cuts.separate(primary.place.host, mirror.place.host)
+    }
+
+    /// A mirror in the primary's rack is never appointed, but one that was there first is kept until it has moved.
+    fn can_appoint(&self, primary: Member, mirror: Member) -> bool {
+        self.can_pair(primary, mirror) && self.racks_allow(primary, mirror)
+    }
+
+    fn racks_allow(&self, primary: Member, mirror: Member) -> bool {
+        self.state.layout().may_pair(self.membership(), primary.place, mirror.place)
+    }
+
+    /// Counts the copies that answer, but for those that their rack keeps from being the mirror.
+    fn usable_copies(&self, primary: Member) -> usize {
+        self.answers().filter(|(other, _)| other.place == primary.place || self.racks_allow(primary, *other)).count()
     }
 
     fn is_benched(&self, process: Member) -> bool {

@@ -17,6 +17,7 @@ mod layout;
 mod leader;
 mod lost_disks;
 mod network;
+mod racks;
 mod rewind;
 mod scenarios;
 mod script;
