@@ -6,6 +6,7 @@ mod comparison;
 mod function;
 mod json;
 mod literal;
+mod long_constant;
 mod naming;
 mod record;
 mod statistics;
@@ -102,10 +103,11 @@ impl Binder<'_> {
         self.modifiers.is_in_choice |= crate::modifiers::is_choice(expr);
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
         self.modifiers.is_in_choice = was_in_choice;
-        let value = value?;
+        let value = long_constant::without_overflow(value?);
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);
+        let value = if self.modifiers.stable_values > stable_values { self.stable_key(expr, value) } else { value };
         Ok(self.sharing_keys(expr, value))
     }
 
