@@ -4,18 +4,19 @@ use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Privileges, Table};
 use model::version::{self, FormatVersion};
-use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use model::{LockMode, Result, Type, Value};
 use plan::logical::{CopyIn, LoadedPartitions, Logical};
-use plan::{CopyFormat, CopyOptions, CopyOrigin, Encoding, RejectPolicy};
+use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
 
-use crate::binder::Binder;
-use crate::column_names::{check_distinct_columns, column_positions};
+use crate::column_names::column_positions;
+use crate::copy_options::{not_available, options};
+use crate::define::Definer;
 use crate::query::Rows;
 use crate::scalar::round_time;
 use crate::syntax::{Copy, CopyRows, OptionValue, syntax_error};
 use crate::{Statement, WriteVerb};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn copy(&mut self, copy: &Copy) -> Result<Statement> {
         if copy.path.is_some() && !matches!(copy.rows, CopyRows::IntoTable(..)) {
             self.require_may_write_files()?;
@@ -54,7 +55,7 @@ impl Binder<'_> {
             _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
         };
         if let Some((name, value)) = copy.options.iter().find(|(name, _)| name == "freeze") {
-            self.frozen = value.boolean(name)?.then(|| table.clone());
+            self.writes.frozen = value.boolean(name)?.then(|| table.clone());
         }
         let options = CopyOptions { may_mix_line_ends: copy.rejects.is_some(), ..options };
         let rejects = match &copy.rejects {
@@ -94,7 +95,7 @@ impl Binder<'_> {
         let (plan, row) = self.project(Logical::CopyIn(copy), names.zip(row))?;
         let (plan, _) = self.store(plan, &table, row)?;
         let count = self.count_rows(plan);
-        self.finish_write(verb, table, count, false)
+        self.write_after_changes(verb, table, count)
     }
 
     /// Gives each `nextval` in a row its number among all the load's calls for that sequence, so that the values rise
@@ -153,126 +154,4 @@ fn origin(copy: &Copy) -> Result<CopyOrigin> {
         return Err(syntax_error("cannot specify other options in PARQUET mode"));
     }
     Ok(CopyOrigin::Files { pattern, is_parquet, files: Vec::new() })
-}
-
-fn invalid(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message)
-}
-
-fn not_available(message: impl Into<String>) -> SqlError {
-    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message)
-}
-
-pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in: bool) -> Result<CopyOptions> {
-    if !given.iter().map(|(name, _)| name).all_unique() {
-        return Err(syntax_error("conflicting or redundant options"));
-    }
-    let find = |wanted: &str| given.iter().find(|(name, _)| name == wanted).map(|(_, value)| value);
-    let format = match find("format").map(|value| text("format", value)).transpose()? {
-        None | Some("text") => CopyFormat::Text,
-        Some("csv") => CopyFormat::Csv,
-        Some("binary") => CopyFormat::Binary,
-        Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for files")),
-        Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
-    };
-    let mut options = CopyOptions::new(format);
-    for (name, value) in given {
-        let spoken = name.replace('_', " ");
-        match name.as_str() {
-            "delimiter" | "null" | "header" | "fill_missing_fields" if format == CopyFormat::Binary => {
-                return Err(syntax_error(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
-            }
-            "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if format != CopyFormat::Csv => {
-                return Err(not_available(format!("COPY {spoken} available only in CSV mode")));
-            }
-            "force_quote" if is_in => return Err(not_available("COPY force quote only available using COPY TO")),
-            "force_not_null" | "force_null" | "fill_missing_fields" if !is_in => {
-                return Err(not_available(format!("COPY {spoken} only available using COPY FROM")));
-            }
-            "format" => {}
-            // It changes nothing in how rows are read or stored.
-            "freeze" => drop(value.boolean(name)?),
-            "header" if matches!(value, OptionValue::One(value) if value == "match") => {
-                return Err(SqlError::unsupported("HEADER MATCH"));
-            }
-            "header" => options.header = value.boolean(name)?,
-            "null" => options.null = text(name, value)?.to_owned(),
-            "delimiter" => options.delimiter = byte(name, value)?,
-            "quote" => options.quote = byte(name, value)?,
-            "escape" => options.escape = byte(name, value)?,
-            "force_quote" => options.force_quote = positions(name, value, columns)?,
-            "force_not_null" => options.force_not_null = positions(name, value, columns)?,
-            "force_null" => options.force_null = positions(name, value, columns)?,
-            "fill_missing_fields" => options.fills_missing_fields = value.boolean(name)?,
-            "encoding" => options.encoding = encoding(text(name, value)?, is_in && format != CopyFormat::Binary)?,
-            _ => return Err(syntax_error(format!("option \"{name}\" not recognized"))),
-        }
-    }
-    if find("escape").is_none() {
-        options.escape = options.quote;
-    }
-    check_unambiguous(&options)?;
-    Ok(options)
-}
-
-fn encoding(name: &str, is_text_in: bool) -> Result<Option<Encoding>> {
-    let letters: String = name.chars().filter(char::is_ascii_alphanumeric).collect();
-    match letters.to_ascii_lowercase().as_str() {
-        "utf8" | "unicode" => Ok(None),
-        "latin1" | "iso88591" if is_text_in => Ok(Some(Encoding::Latin1)),
-        "latin9" | "iso885915" if is_text_in => Ok(Some(Encoding::Latin9)),
-        "win1252" | "windows1252" if is_text_in => Ok(Some(Encoding::Windows1252)),
-        _ => Err(SqlError::unsupported(format!("the encoding \"{name}\" here"))
-            .hint("Text can be read as UTF8, LATIN1, LATIN9 or WIN1252, and is written as UTF8.")),
-    }
-}
-
-fn check_unambiguous(options: &CopyOptions) -> Result<()> {
-    let delimiter = options.delimiter;
-    let null = options.null.as_bytes();
-    let is_csv = options.format == CopyFormat::Csv;
-    if b"\r\n".contains(&delimiter) {
-        Err(invalid("COPY delimiter cannot be newline or carriage return"))
-    } else if options.null.contains(['\r', '\n']) {
-        Err(invalid("COPY null representation cannot use newline or carriage return"))
-    } else if !is_csv && (b"\\.".contains(&delimiter) || delimiter.is_ascii_lowercase() || delimiter.is_ascii_digit()) {
-        Err(invalid(format!("COPY delimiter cannot be \"{}\"", char::from(delimiter))))
-    } else if is_csv && delimiter == options.quote {
-        Err(invalid("COPY delimiter and quote must be different"))
-    } else if null.contains(&delimiter) {
-        Err(not_available("COPY delimiter must not appear in the NULL specification"))
-    } else if is_csv && null.contains(&options.quote) {
-        Err(not_available("CSV quote character must not appear in the NULL specification"))
-    } else {
-        Ok(())
-    }
-}
-
-fn text<'v>(name: &str, value: &'v OptionValue) -> Result<&'v str> {
-    if let OptionValue::One(text) = value {
-        Ok(text)
-    } else {
-        Err(syntax_error(format!("{name} requires a parameter")))
-    }
-}
-
-fn byte(name: &str, value: &OptionValue) -> Result<u8> {
-    match text(name, value)?.as_bytes() {
-        [byte] => Ok(*byte),
-        _ => Err(not_available(format!("COPY {name} must be a single one-byte character"))),
-    }
-}
-
-fn positions(option: &str, value: &OptionValue, columns: &[String]) -> Result<Vec<usize>> {
-    let position = |name: &String| {
-        columns.iter().position(|column| column == name).ok_or_else(|| {
-            let message = format!("{} column \"{name}\" not referenced by COPY", option.to_uppercase());
-            SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)
-        })
-    };
-    match value {
-        OptionValue::Star => Ok((0..columns.len()).collect()),
-        OptionValue::Names(names) => check_distinct_columns(names).and_then(|()| names.iter().map(position).collect()),
-        _ => Err(invalid(format!("argument to option \"{option}\" must be a list of column names"))),
-    }
 }

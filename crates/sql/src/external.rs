@@ -4,17 +4,17 @@ use std::sync::Arc;
 
 use expr::{Column, Expr};
 use itertools::Itertools;
-use model::catalog::{External, Privileges, Relation, Table, TableColumn};
-use model::{LockMode, Result, SqlError, SqlState, Type, Value};
+use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table, TableColumn};
+use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{CopyIn, Logical};
-use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectPolicy};
+use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectLog, RejectPolicy};
 
 use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
-use crate::copy::options;
+use crate::copy_options::options;
 use crate::query::Rows;
 use crate::refusal::refuse;
-use crate::relation::is_external;
+use crate::relation::{empty_table, is_external};
 use crate::scalar::round_time;
 use crate::scope::Source;
 use crate::syntax::{OptionValue, syntax_error};
@@ -254,6 +254,50 @@ impl Binder<'_> {
             export: Some(Box::new(export)),
         };
         let count = self.count_rows(insert);
-        self.finish_write(WriteVerb::CopyOut, table, count, false)
+        self.finish_write(WriteVerb::CopyOut, table, count, false).map(Statement::Write)
+    }
+
+    /// A table that is in no catalog, and takes any row on any segment.
+    fn table_for_export(&self, columns: &[(String, Type)]) -> Table {
+        let column = |(number, (name, ty)): (u16, &(String, Type))| TableColumn {
+            number: ColumnNumber(number),
+            name: name.clone(),
+            ty: *ty,
+            second_digits: None,
+            not_null: false,
+            default: None,
+            missing: Value::Null,
+        };
+        let name = QualifiedName { schema: String::new(), name: String::new() };
+        Table {
+            columns: (1..).zip(columns).map(column).collect(),
+            segments: self.environment.segments(),
+            ..empty_table(ObjectId(0), name, StorageId(0))
+        }
+    }
+
+    /// Whether the transaction may not write to this log. One that is READ ONLY may still write to a temporary table.
+    pub fn is_read_only_for(&self, log: &QualifiedName) -> bool {
+        self.environment.is_read_only() && log.schema != self.environment.temp_schema()
+    }
+
+    pub fn usual_log_name(loaded: &Table) -> Vec<String> {
+        vec![loaded.name.schema.clone(), format!("{}_errors", loaded.name.name)]
+    }
+
+    pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
+        let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
+        let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
+        let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
+        // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.
+        let is_plain =
+            !log.partitioning.is_declared() && self.catalog.partition(log.id).is_none() && log.materialized.is_none();
+        let storage = log.partitioning.only_storage().filter(|_| is_plain);
+        let Some(storage) = storage.filter(|_| has_the_columns && !is_constrained && is_everywhere) else {
+            let message = format!("table \"{}\" is not a log of rejected rows", log.name.name);
+            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
+                .hint("Name a table that does not exist yet with LOG ERRORS INTO, and COPY will create it."));
+        };
+        Ok(RejectLog { storage, columns: log.columns.iter().map(|column| column.number).collect() })
     }
 }

@@ -33,7 +33,7 @@ impl Binder<'_> {
         old: &[Column],
         new: Option<&[Column]>,
     ) -> Result<Logical> {
-        self.updated_rows.extend(new.map(|new| (new.to_vec(), old.to_vec())));
+        self.writes.updated_rows.extend(new.map(|new| (new.to_vec(), old.to_vec())));
         let catalog = self.catalog.clone();
         for (child, foreign) in catalog.foreign_keys_to(table.id).filter(|(_, foreign)| !foreign.is_enforced) {
             let options = foreign.options;
@@ -62,7 +62,7 @@ impl Binder<'_> {
                     refusal,
                     ignores_new_parents: false,
                 };
-                self.referrers.push(Referrers { mark, orphans });
+                self.writes.referrers.push(Referrers { mark, orphans });
             }
         }
         Ok(plan)
@@ -77,17 +77,17 @@ impl Binder<'_> {
     pub fn defer_referential_checks(&mut self, root: &mut Logical) -> Result<()> {
         let catalog = self.catalog.clone();
         let root_of = |table: &Table| catalog.root_table(table.id).map(|root| root.id);
-        for Referrers { mark, mut orphans } in std::mem::take(&mut self.referrers) {
+        for Referrers { mark, mut orphans } in std::mem::take(&mut self.writes.referrers) {
             let parent = root_of(&orphans.parent);
-            let writes_children = self.targets.iter().any(|target| target.root == orphans.child.id);
-            let target = self.targets.iter().position(|target| Some(target.root) == parent);
+            let writes_children = self.writes.targets.iter().any(|target| target.root == orphans.child.id);
+            let target = self.writes.targets.iter().position(|target| Some(target.root) == parent);
             let Some(target) = target.filter(|_| writes_children) else { continue };
             let mut are_updates = Vec::new();
             root.visit(&mut |node| {
                 if let Logical::Insert { table, values, .. } = node
                     && root_of(table) == parent
                 {
-                    are_updates.push(self.updated_rows.iter().any(|(new, _)| new == values));
+                    are_updates.push(self.writes.updated_rows.iter().any(|(new, _)| new == values));
                 }
             });
             let updates_parents = are_updates.contains(&true);
@@ -104,7 +104,7 @@ impl Binder<'_> {
                 _ => {}
             });
             outcome?;
-            self.targets[target].orphans.push(orphans);
+            self.writes.targets[target].orphans.push(orphans);
         }
         Ok(())
     }
@@ -119,7 +119,7 @@ impl Binder<'_> {
     ) -> Result<Logical> {
         let keys = pick(&table, &row, &foreign.referenced);
         let mut is_reused = Vec::new();
-        if let Some((_, old)) = self.updated_rows.iter().find(|(new, _)| *new == row) {
+        if let Some((_, old)) = self.writes.updated_rows.iter().find(|(new, _)| *new == row) {
             let old_keys = pick(&table, old, &foreign.referenced);
             if old_keys == keys {
                 return Ok(insert);

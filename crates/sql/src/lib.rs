@@ -5,9 +5,10 @@
 //! statement can be bound again at a later snapshot.
 //!
 //! The plain modules at the bottom hold the trees (`ast`, `command`, `statement`), and `syntax` parses text into them.
-//! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `routine`, `stored` and `define`,
+//! Above it lies the state of binding (`binder`, `scope`), and then `scalar`, `query`, `write`, `routine` and `stored`,
 //! each of which imports only from those before it. They all add methods to one `Binder`, through which they recur
-//! into each other as the grammar does.
+//! into each other as the grammar does. Above them, `define` and `copy` (which may create its log) add methods to a
+//! `Definer`, which holds a `Binder` and the changes to the catalog. `dispatch` is the entry point.
 //!
 //! Invariant: whatever is accepted means what it means in PostgreSQL 15. Syntax that is parsed and not implemented
 //! gives 0A000, which is why syntax trees are taken apart without `..` wherever a field could change an answer.
@@ -20,8 +21,10 @@ mod calls;
 mod column_names;
 mod command;
 mod copy;
+mod copy_options;
 mod deferred;
 mod define;
+mod dispatch;
 mod earlier_writes;
 mod effects;
 mod environment;
@@ -62,8 +65,9 @@ mod variables;
 mod write;
 
 pub use assertion::Assertion;
-pub use binder::{Bound, Parameters, bind};
+pub use binder::Parameters;
 pub use command::Parsed;
+pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};

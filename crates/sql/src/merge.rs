@@ -67,7 +67,7 @@ impl Binder<'_> {
         self.level().sources.insert(0, target);
         let on = self.condition(Clause::On, on)?;
         let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
-        self.writes_one_row = source.has_at_most_one_row()
+        self.writes.is_one_row = source.has_at_most_one_row()
             && !self.has_deferred(&on)
             && fixes_a_key(table, &self.level().sources[0], &on);
         let rows = self.plan_join(source, scan, if inserts { Preserved::Left } else { Preserved::Neither }, on)?;

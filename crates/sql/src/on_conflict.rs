@@ -152,7 +152,7 @@ impl Binder<'_> {
         proposed: &Logical,
         wanted: Keys,
     ) -> Vec<(Logical, Vec<Column>)> {
-        self.earlier_writes.keys(&self.catalog, (table, key), proposed, wanted, &mut self.columns)
+        self.writes.earlier.keys(&self.catalog, (table, key), proposed, wanted, &mut self.columns)
     }
 
     /// Takes a scan of the table, whose columns are `row`, and leaves out the rows that are gone when `proposed` arrive.
@@ -281,7 +281,7 @@ impl Binder<'_> {
                 }
             });
             let before = match action {
-                _ if !self.earlier_writes.returns_keys => Vec::new(),
+                _ if !self.writes.earlier.returns_keys => Vec::new(),
                 UPDATE => branch.columns(&old),
                 _ => columns_of(&row.fields),
             };
@@ -289,7 +289,7 @@ impl Binder<'_> {
         }
         let (plan, mut values) = self.rejoin(split);
         let before = values.split_off(table.columns.len() + ordinals.len());
-        self.earlier_writes.upserted = self.earlier_writes.returns_keys.then_some(before);
+        self.writes.earlier.upserted = self.writes.earlier.returns_keys.then_some(before);
         let ordinals = values.split_off(table.columns.len());
         let order =
             order.into_iter().zip(ordinals).map(|(key, column)| SortKey { expr: column.into(), ..key }).collect();

@@ -5,8 +5,10 @@ use std::sync::Arc;
 
 use expr::system::Heading;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile};
-use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::catalog::{
+    Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
+};
+use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
@@ -286,5 +288,26 @@ impl Binder<'_> {
     pub fn field(&mut self, name: String, ty: Type) -> Field {
         let column: Column = self.columns.add(name.as_str(), ty);
         Field { name, column }
+    }
+}
+
+pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
+    Table {
+        id,
+        name,
+        partitioning: Partitioning::single(storage),
+        columns: Vec::new(),
+        next_column: ColumnNumber(1),
+        distribution: Distribution::Random,
+        segments: 1,
+        checks: Vec::new(),
+        is_unlogged: false,
+        indexes: Vec::new(),
+        materialized: None,
+        log_of: None,
+        foreign_keys: Vec::new(),
+        sequences: Vec::new(),
+        has_default_distribution: false,
+        external: None,
     }
 }

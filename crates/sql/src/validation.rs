@@ -5,11 +5,13 @@
 
 use std::sync::Arc;
 
+use expr::Column;
 use model::catalog::{CheckConstraint, Table};
 use model::{ObjectId, Result, SqlError, SqlState};
-use plan::logical::Query;
+use plan::logical::{Logical, Query};
 
 use crate::binder::Binder;
+use crate::column_names::column_position;
 use crate::scalar::not;
 use crate::syntax::Command;
 use crate::write::row_of;
@@ -54,5 +56,13 @@ impl Binder<'_> {
         let is_owners = was_there && before.owns(self.user(), holder);
         let role = before.access(holder).filter(|_| is_owners).map_or(self.user(), |access| access.owner);
         Validation { role, rows: rows.clone(), checked: checked.clone(), check: check.clone() }
+    }
+
+    /// Scans `source`, and returns its columns in the order in which `like` has those names.
+    pub fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
+        let (scan, row) = self.scan(source, None);
+        let value =
+            |column: &model::catalog::TableColumn| Ok(row.fields[column_position(source, &column.name)?].column);
+        Ok((Logical::Scan(scan), like.columns.iter().map(value).collect::<Result<_>>()?))
     }
 }

@@ -152,7 +152,7 @@ pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
 
 impl Binder<'_> {
     pub fn write(&mut self, write: &ast::Write) -> Result<Statement> {
-        self.may_write_in_with = true;
+        self.writes.are_allowed_in_with = true;
         let (table, rows) = self.written_rows(write)?;
         let verb = match write.action {
             ast::WriteAction::Insert { .. } => WriteVerb::Insert,
@@ -160,11 +160,11 @@ impl Binder<'_> {
             ast::WriteAction::Delete(_) => WriteVerb::Delete,
             ast::WriteAction::Merge(_) => WriteVerb::Merge,
         };
-        self.finish_write(verb, table, rows, write.returning.is_some())
+        self.finish_write(verb, table, rows, write.returning.is_some()).map(Statement::Write)
     }
 
     pub fn write_in_with(&mut self, write: &ast::Write) -> Result<Rows> {
-        self.has_writes_in_with = true;
+        self.writes.has_any_in_with = true;
         let (_, rows) = self.nested(|binder| binder.written_rows(write))?;
         self.evaluate_returning(rows)
     }
@@ -214,7 +214,7 @@ impl Binder<'_> {
         };
         self.lock(table.id, mode);
         self.require_rights_for(&table, action);
-        let is_for_client = self.may_write_in_with;
+        let is_for_client = self.writes.are_allowed_in_with;
         let root_of = |id| self.catalog.root_table(id).map(|root| root.id);
         let is_of_same_table =
             |upsert: &ast::Write| self.table(&upsert.table).is_ok_and(|it| root_of(it.id) == root_of(table.id));
@@ -225,20 +225,20 @@ impl Binder<'_> {
             binder.in_level(Level::default(), |binder| {
                 let mut order = Vec::new();
                 let mut old = None;
-                binder.earlier_writes.is_in_with = !is_for_client;
-                binder.earlier_writes.returns_keys = !is_for_client || precedes_upsert;
+                binder.writes.earlier.is_in_with = !is_for_client;
+                binder.writes.earlier.returns_keys = !is_for_client || precedes_upsert;
                 let plan = match action {
                     ast::WriteAction::Insert { columns, rows, on_conflict } => {
                         // A plain INSERT passes its rows' order on by itself, but the joins of ON CONFLICT do not.
                         let is_ordered = (is_for_client || on_conflict.is_some()) && returning.is_some();
                         let rows =
                             binder.new_rows(&table, columns, rows.as_ref(), is_ordered || on_conflict.is_some())?;
-                        binder.writes_one_row = rows.plan.has_at_most_one_row();
+                        binder.writes.is_one_row = rows.plan.has_at_most_one_row();
                         let rows = match on_conflict {
                             Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
                             None => binder.store_rows(rows, &table)?,
                         };
-                        old = binder.earlier_writes.upserted.take();
+                        old = binder.writes.earlier.upserted.take();
                         binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
                         rows.plan
@@ -258,12 +258,12 @@ impl Binder<'_> {
                     ast::WriteAction::Merge(merge) => binder.merge(&table, alias, merge)?,
                 };
                 let Some(items) = returning else {
-                    if !precedes_upsert && (is_for_client || !binder.earlier_writes.has_last_writes) {
+                    if !precedes_upsert && (is_for_client || !binder.writes.earlier.has_last_writes) {
                         return Ok(binder.count_rows(plan));
                     }
                     let row = columns_of(&binder.level().sources[0].fields);
                     let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
-                    let outputs = binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new);
+                    let outputs = binder.writes.earlier.returned_keys(&binder.catalog, &table, old.as_deref(), new);
                     return Ok(Rows { plan, outputs });
                 };
                 // The table's own constraints have read the new row.
@@ -280,12 +280,12 @@ impl Binder<'_> {
                     false => plan,
                 };
                 // A function in RETURNING is called once the row has been written.
-                binder.writes_one_row &= binder.relied_on.len() == relied_on;
+                binder.writes.is_one_row &= binder.relied_on.len() == relied_on;
                 binder.require_select_if_target_is_read(&table);
                 if !is_for_client || precedes_upsert {
                     let row = columns_of(&binder.level().sources[0].fields);
                     let new = (!matches!(action, ast::WriteAction::Delete(_))).then_some(&row[..]);
-                    outputs.extend(binder.earlier_writes.returned_keys(&binder.catalog, &table, old.as_deref(), new));
+                    outputs.extend(binder.writes.earlier.returned_keys(&binder.catalog, &table, old.as_deref(), new));
                 }
                 if order.is_empty() {
                     return Ok(Rows { plan, outputs });
@@ -325,18 +325,19 @@ impl Binder<'_> {
         table: Arc<Table>,
         mut rows: Rows,
         returning: bool,
-    ) -> Result<Statement> {
+    ) -> Result<Write> {
         self.defer_referential_checks(&mut rows.plan)?;
         let query = self.finish(rows)?;
-        if self.has_writes_in_with && query.root.export().is_some() {
+        if self.writes.has_any_in_with && query.root.export().is_some() {
             return Err(SqlError::unsupported("writing to files in a statement that has writes in WITH"));
         }
-        let changes = std::mem::take(&mut self.changes);
-        let mut targets = std::mem::take(&mut self.targets);
-        targets.iter_mut().for_each(|target| target.is_one_row = self.writes_one_row && !self.has_writes_in_with);
+        let mut targets = std::mem::take(&mut self.writes.targets);
+        targets
+            .iter_mut()
+            .for_each(|target| target.is_one_row = self.writes.is_one_row && !self.writes.has_any_in_with);
         // No part of a statement sees the rows that another part writes.
-        targets.iter_mut().filter(|_| self.has_writes_in_with).for_each(|target| target.arbiters.clear());
-        Ok(Statement::Write(Write { verb, table, changes, query, returning, targets }))
+        targets.iter_mut().filter(|_| self.writes.has_any_in_with).for_each(|target| target.arbiters.clear());
+        Ok(Write { verb, table, changes: Vec::new(), query, returning, targets })
     }
 
     /// Notes that the statement writes to a table. It may have only some of its partitions.
@@ -345,9 +346,9 @@ impl Binder<'_> {
             let storages: HashSet<_> = other.storages().collect();
             other.id == table.id && table.storages().all(|storage| storages.contains(&storage))
         };
-        let position = self.targets.iter().position(|target| covers(&target.table)).unwrap_or_else(|| {
+        let position = self.writes.targets.iter().position(|target| covers(&target.table)).unwrap_or_else(|| {
             let root = self.catalog.root_table(table.id).map_or(table.id, |root| root.id);
-            self.targets.push(Target {
+            self.writes.targets.push(Target {
                 table: table.clone(),
                 root,
                 keys: Vec::new(),
@@ -360,9 +361,9 @@ impl Binder<'_> {
                 is_one_row: false,
                 deletes: false,
             });
-            self.targets.len() - 1
+            self.writes.targets.len() - 1
         });
-        &mut self.targets[position]
+        &mut self.writes.targets[position]
     }
 
     /// Notes that the statement stores new values in some of a table's columns.
@@ -538,7 +539,8 @@ impl Binder<'_> {
         written: &ast::Expr,
     ) -> Result<Expr> {
         let value = self.inserted_value(table, position, overriding, written)?;
-        let is_effect = *written == ast::Expr::Default && is_drawn(table, position, &value) && !self.has_writes_in_with;
+        let is_effect =
+            *written == ast::Expr::Default && is_drawn(table, position, &value) && !self.writes.has_any_in_with;
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 

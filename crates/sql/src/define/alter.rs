@@ -14,8 +14,8 @@ use super::reshape::{RowChanges, is_stored_alike};
 use super::sequence::identity_sequence;
 use super::table::{check_column_name, check_column_type, declared_distribution};
 use crate::Statement;
-use crate::binder::Binder;
 use crate::column_names::{column_position, no_such_column};
+use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Alteration, ColumnDefinition, ConstraintRule, ObjectKind, SequenceClauses, ast, syntax_error};
@@ -102,7 +102,7 @@ fn position_unless_identity(table: &Table, name: &str) -> Result<usize> {
     }
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn alter(
         &mut self,
         kind: ObjectKind,

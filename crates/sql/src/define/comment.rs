@@ -4,14 +4,14 @@ use model::catalog::{CatalogChange, Part, Relation, Subject, find_database, no_s
 use model::{Result, SqlError, SqlState};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Commented, ObjectKind, syntax_error};
 
 /// Every coordinator keeps all comments in memory.
 const MAX_BYTES: usize = 64 << 10;
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn comment(&mut self, commented: &Commented, text: &str) -> Result<Statement> {
         if text.len() > MAX_BYTES {
             let message = format!("a comment may have at most {MAX_BYTES} bytes");

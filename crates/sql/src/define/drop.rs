@@ -7,11 +7,11 @@ use model::catalog::{CatalogChange, ForeignKey, Relation, Removal, Table, no_suc
 use model::{ObjectId, Result, SqlError, SqlState};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::relation::wrong_kind;
 use crate::syntax::{Name, ObjectKind};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn drop_objects(
         &mut self,
         kind: ObjectKind,

@@ -8,13 +8,13 @@ use std::sync::Arc;
 use model::catalog::{Definition, Relation, Table, Term, View};
 use model::{ObjectId, Result};
 
-use crate::binder::Binder;
+use crate::define::Definer;
 
 fn has_sql(query: &Definition, wanted: &str) -> bool {
     query.terms.iter().any(|term| matches!(term, Term::Sql(text) if text.contains(wanted)))
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// Has every view keep this column by its number. Call before the column is renamed, dropped or given another type.
     pub(super) fn number_fields_in_views(&mut self, table: &Table, column: &str) -> Result<()> {
         let is_of_table = |id: ObjectId| self.catalog.root_table(id).is_some_and(|root| root.id == table.id);

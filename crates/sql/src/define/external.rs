@@ -3,29 +3,43 @@
 use std::sync::Arc;
 
 use expr::Expr;
-use model::catalog::{Distribution, External, ExternalRejects, QualifiedName, Relation, Table, TableColumn};
-use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::catalog::{Distribution, External, ExternalRejects, Relation, Table};
+use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Location, RejectLimit};
 
 use crate::binder::Binder;
+use crate::define::Definer;
 use crate::query::Rows;
 use crate::refusal::refuse;
 use crate::scope::Clause;
 use crate::syntax::{
-    Command, CreateTable, DistributedBy, ExternalCommand, ExternalDefinition, RejectClause, TableContent, ast,
+    Command, CreateTable, DistributedBy, ExternalCommand, ExternalDefinition, Name, RejectClause, TableContent, ast,
     syntax_error,
 };
 use crate::{Statement, Write, WriteVerb};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn external_command(&mut self, ExternalCommand { command, definition }: &ExternalCommand) -> Result<Statement> {
-        let (names, tag) = match (command, definition) {
+        let (statement, tag) = match (command, definition) {
             (Command::CreateTable(create), Some(definition)) => return self.create_external(create, definition),
-            (Command::Drop { names, .. }, _) => (&names[..], "DROP EXTERNAL TABLE"),
-            (Command::Alter { name, .. }, _) => (std::slice::from_ref(name), "ALTER EXTERNAL TABLE"),
+            (Command::Drop { kind, names, if_exists, cascade }, _) => {
+                self.require_external(names)?;
+                (self.drop_objects(*kind, names, *if_exists, *cascade)?, "DROP EXTERNAL TABLE")
+            }
+            (Command::Alter { kind, name, if_exists, only, actions }, _) => {
+                self.require_external(std::slice::from_ref(name))?;
+                (self.alter(*kind, name, *if_exists, *only, actions)?, "ALTER EXTERNAL TABLE")
+            }
             _ => return Err(SqlError::unsupported("this statement, for an external table,")),
         };
+        match statement {
+            Statement::Define { changes, .. } => Ok(Statement::Define { tag, changes }),
+            other => Ok(other),
+        }
+    }
+
+    fn require_external(&self, names: &[Name]) -> Result<()> {
         for name in names {
             match self.find_relation(name)? {
                 Some(Relation::Table(table)) if table.external.is_some() => {}
@@ -36,10 +50,7 @@ impl Binder<'_> {
                 None => {}
             }
         }
-        match self.command(command)? {
-            Statement::Define { changes, .. } => Ok(Statement::Define { tag, changes }),
-            other => Ok(other),
-        }
+        Ok(())
     }
 
     fn create_external(&mut self, create: &CreateTable, definition: &ExternalDefinition) -> Result<Statement> {
@@ -104,7 +115,7 @@ impl Binder<'_> {
         refuse(!self.environment.runs_calls(), "gp_truncate_error_log in a function that is called for each row")?;
         let name = self.standalone(Clause::Argument, name)?;
         let (table, log) = self.error_log_named(&[name])?;
-        refuse(log != Self::usual_log_name(&table), "gp_truncate_error_log of a log that other tables may share")?;
+        refuse(log != Binder::usual_log_name(&table), "gp_truncate_error_log of a log that other tables may share")?;
         let found = self.find_relation(&log)?.map(|_| self.table(&log)).transpose()?;
         let answer = Expr::Literal(Value::Bool(found.is_some()), Type::Bool);
         let query = self.finish(Rows { plan: Logical::unit(), outputs: vec![(FUNCTION.to_owned(), answer)] })?;
@@ -115,25 +126,6 @@ impl Binder<'_> {
         Ok(Some(Statement::Write(write)))
     }
 
-    /// A table that is in no catalog, and takes any row on any segment.
-    pub fn table_for_export(&self, columns: &[(String, Type)]) -> Table {
-        let column = |(number, (name, ty)): (u16, &(String, Type))| TableColumn {
-            number: ColumnNumber(number),
-            name: name.clone(),
-            ty: *ty,
-            second_digits: None,
-            not_null: false,
-            default: None,
-            missing: Value::Null,
-        };
-        let name = QualifiedName { schema: String::new(), name: String::new() };
-        Table {
-            columns: (1..).zip(columns).map(column).collect(),
-            segments: self.environment.segments(),
-            ..Self::empty_table(ObjectId(0), name, StorageId(0))
-        }
-    }
-
     /// Refuses an external table that could not be used, or that promises what nothing would enforce.
     pub(super) fn check_external(&mut self, table: &Table) -> Result<()> {
         let Some(external) = &table.external else { return Ok(()) };
@@ -141,7 +133,7 @@ impl Binder<'_> {
         let has_keys = !table.indexes.is_empty() || !table.foreign_keys.is_empty();
         refuse(is_constrained || has_keys, "a constraint or an index on an external table")?;
         if !external.is_writable {
-            return Self::check_format(table, external);
+            return Binder::check_format(table, external);
         }
         if external.rejects.is_some() {
             return Err(syntax_error("single row error handling may not be used with a writable external table"));

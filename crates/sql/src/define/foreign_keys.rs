@@ -11,7 +11,7 @@ use plan::Columns;
 use super::derived_name;
 use super::keys::{check_constraint_name, column_numbers, has_constraint};
 use crate::Reference;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::foreign_keys::stored_columns;
 use crate::orphans::all_equal;
 use crate::refusal::refuse;
@@ -53,7 +53,7 @@ fn check_types(child: &Table, parent: &Table, foreign: &ForeignKey) -> Result<()
     Ok(())
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn add_foreign_key(
         &mut self,
         table: &mut Table,

@@ -9,7 +9,7 @@ use model::catalog::{
 use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, RoleName};
 
@@ -33,7 +33,7 @@ impl Edit {
     }
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn grant_command(&mut self, command: &GrantCommand) -> Result<Statement> {
         let tag = match command {
             GrantCommand::OnObjects(granted, grant) => {
@@ -143,7 +143,8 @@ impl Binder<'_> {
                 GrantVerb::Grant => (SqlState::PRIVILEGE_NOT_GRANTED, "were granted"),
                 GrantVerb::Revoke => (SqlState::PRIVILEGE_NOT_REVOKED, "could be revoked"),
             };
-            self.notice(state, format!("no privileges {outcome} for {}", self.describe(object)));
+            let message = format!("no privileges {outcome} for {}", self.describe(object));
+            self.notice(state, message);
             return Ok(());
         }
         self.replace_access(object, |old| {

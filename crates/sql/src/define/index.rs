@@ -13,10 +13,10 @@ use super::derived_name;
 use super::keys::column_numbers;
 use super::reshape::RowChanges;
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::syntax::Name;
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_index(
         &mut self,
         name: Option<&str>,

@@ -9,8 +9,8 @@ use model::{ColumnNumber, Result, SqlError, SqlState};
 
 use super::derived_name;
 use crate::Statement;
-use crate::binder::Binder;
 use crate::column_names::{check_distinct_columns, column_position};
+use crate::define::Definer;
 use crate::scalar::check_comparable;
 use crate::syntax::{ConstraintDefinition, ConstraintRule, Name};
 
@@ -101,7 +101,7 @@ pub(super) fn validate_constraint(table: &mut Table, name: &str) -> Result<()> {
     Ok(())
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// The constraints of CREATE TABLE. As in PostgreSQL, the primary key comes first, and an unnamed key that repeats
     /// another is left out. Foreign keys come last, since one may refer to the table's own key.
     pub(super) fn add_first_constraints(&mut self, table: &mut Table, given: Vec<&ConstraintDefinition>) -> Result<()> {

@@ -9,14 +9,14 @@ use model::catalog::{Distribution, Materialized, Relation, Table, View, changed_
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::table::plain_column;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::wrong_kind;
 use crate::scope::Field;
 use crate::syntax::{CreateTable, TableContent, TableElement, syntax_error};
 use crate::{Statement, WriteVerb};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_materialized_view(&mut self, create: &CreateTable) -> Result<Statement> {
         const TAG: &str = "CREATE MATERIALIZED VIEW";
         let TableContent::Query { column_names, query, with_data } = &create.content else {

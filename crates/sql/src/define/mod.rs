@@ -23,19 +23,56 @@ mod sequence;
 mod table;
 mod view;
 
+use std::ops::{Deref, DerefMut};
+use std::sync::Arc;
+
 use model::catalog::{
-    Access, CatalogChange, DATABASE, ObjectClass, Privileges, QualifiedName, Relation, no_such_schema,
+    Access, CatalogChange, DATABASE, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, no_such_schema,
 };
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
-use crate::Statement;
-use crate::binder::{Binder, is_reserved};
+use crate::binder::{Binder, Parameters, is_reserved};
+use crate::query::Rows;
 use crate::syntax::RoleName;
+use crate::{Environment, Statement, Write, WriteVerb};
 
 /// The schemas that PostgreSQL always has, and that are not in the catalog.
 const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "pg_toast"];
 
-impl Binder<'_> {
+/// Binds a statement that may change the catalog.
+///
+/// It dereferences to its [`Binder`], which looks up names and binds the statement's queries and expressions. A
+/// `Binder` has no way back, so binding a query cannot define anything.
+pub(crate) struct Definer<'a> {
+    pub binder: Binder<'a>,
+    /// The changes so far, which the binder's catalog already shows.
+    changes: Vec<CatalogChange>,
+    /// The sequences that get new counters, which must go on from where the old ones stand.
+    pub continued_sequences: Vec<Arc<Sequence>>,
+    /// A table that is created ON COMMIT DROP.
+    pub dropped_at_commit: Option<ObjectId>,
+}
+
+impl<'a> Deref for Definer<'a> {
+    type Target = Binder<'a>;
+
+    fn deref(&self) -> &Binder<'a> {
+        &self.binder
+    }
+}
+
+impl<'a> DerefMut for Definer<'a> {
+    fn deref_mut(&mut self) -> &mut Binder<'a> {
+        &mut self.binder
+    }
+}
+
+impl<'a> Definer<'a> {
+    pub fn new(environment: &'a dyn Environment, parameters: Parameters<'a>) -> Self {
+        let binder = Binder::new(environment, parameters);
+        Self { binder, changes: Vec::new(), continued_sequences: Vec::new(), dropped_at_commit: None }
+    }
+
     fn change(&mut self, change: CatalogChange) -> Result<()> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
@@ -92,6 +129,24 @@ impl Binder<'_> {
 
     fn defined(&mut self, tag: &'static str) -> Statement {
         Statement::Define { tag, changes: std::mem::take(&mut self.changes) }
+    }
+
+    /// A write that begins by making the changes so far, such as creating the table that it fills.
+    pub fn write_after_changes(&mut self, verb: WriteVerb, table: Arc<Table>, count: Rows) -> Result<Statement> {
+        let write = self.finish_write(verb, table, count, false)?;
+        Ok(Statement::Write(Write { changes: std::mem::take(&mut self.changes), ..write }))
+    }
+
+    /// Has the statement begin by letting others add rows to a table that it would have locked exclusively. They may
+    /// need its sequences for that, so it is not done if one of those must stand still.
+    fn admit_appenders(&mut self, table: ObjectId) {
+        if !self.continued_sequences.is_empty() {
+            return;
+        }
+        let catalog = self.environment.catalog();
+        let is_needed = |id| id == table || catalog.sequence(id).is_some();
+        let exclusive = self.locks.iter_mut().filter(|(id, mode)| *mode == LockMode::Exclusive && is_needed(*id));
+        exclusive.for_each(|(_, mode)| *mode = LockMode::Modify);
     }
 
     fn fresh_object(&self) -> ObjectId {

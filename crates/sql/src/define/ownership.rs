@@ -9,10 +9,10 @@ use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::grants::Edit;
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::syntax::{GrantVerb, RoleName};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn give_relation(&mut self, relation: ObjectId, schema: &str, to: &RoleName) -> Result<()> {
         let owner = self.role(to)?;
         if !self.is_superuser() && !self.is_owned_by(relation, &[owner]) {

@@ -5,15 +5,16 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table};
+use model::catalog::{Distribution, External, Privileges, Relation, Table};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 use plan::RejectLog;
 
 use super::table::plain_column;
 use crate::binder::Binder;
+use crate::define::Definer;
 use crate::syntax::TableElement;
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn reject_log(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<RejectLog> {
         let log = self.log_table(loaded, named)?;
         if self.is_read_only_for(&log.name) && !self.is_describing() {
@@ -23,18 +24,9 @@ impl Binder<'_> {
         self.as_reject_log(&log)
     }
 
-    /// Whether the transaction may not write to this log. One that is READ ONLY may still write to a temporary table.
-    pub fn is_read_only_for(&self, log: &QualifiedName) -> bool {
-        self.environment.is_read_only() && log.schema != self.environment.temp_schema()
-    }
-
-    pub fn usual_log_name(loaded: &Table) -> Vec<String> {
-        vec![loaded.name.schema.clone(), format!("{}_errors", loaded.name.name)]
-    }
-
     /// Finds the table, or creates it. Unless it is named, it lies beside `loaded`, with `_errors` after its name.
     pub(super) fn log_table(&mut self, loaded: &Table, named: Option<&[String]>) -> Result<Arc<Table>> {
-        let default = Self::usual_log_name(loaded);
+        let default = Binder::usual_log_name(loaded);
         let name = named.unwrap_or(&default);
         let log = if self.find_relation(name)?.is_some() {
             let log = self.table(name)?;
@@ -87,22 +79,6 @@ impl Binder<'_> {
             rejects.label = Some(old.name().name.clone());
         }
         Relation::Table(Arc::new(table))
-    }
-
-    pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
-        let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
-        let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
-        let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
-        // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.
-        let is_plain =
-            !log.partitioning.is_declared() && self.catalog.partition(log.id).is_none() && log.materialized.is_none();
-        let storage = log.partitioning.only_storage().filter(|_| is_plain);
-        let Some(storage) = storage.filter(|_| has_the_columns && !is_constrained && is_everywhere) else {
-            let message = format!("table \"{}\" is not a log of rejected rows", log.name.name);
-            return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
-                .hint("Name a table that does not exist yet with LOG ERRORS INTO, and COPY will create it."));
-        };
-        Ok(RejectLog { storage, columns: log.columns.iter().map(|column| column.number).collect() })
     }
 
     /// Whoever can create in the schema could make a table of the usual name first, and be sent the rows of a load.

@@ -11,7 +11,7 @@ use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::keys::distribution_for_keys;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::scalar::is_null;
 use crate::scope::{Clause, Level};
 use crate::syntax::ast;
@@ -59,7 +59,7 @@ fn moves_rows(old: &Distribution, new: &Distribution) -> bool {
     old != new && (*new != Distribution::Random || *old == Distribution::Replicated)
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// Replaces a table's definition, and ends the statement.
     pub(super) fn reshape(
         &mut self,
@@ -135,12 +135,12 @@ impl Binder<'_> {
         }
         // These were written for the new types, and a partition's check that has merged with one must stay like it.
         let added: Vec<_> = new.checks.iter().filter(|check| old.checks.iter().all(|it| it.id != check.id)).collect();
-        let carry = |binder: &Self, checks: &[CheckConstraint]| {
+        let carry = |definer: &Self, checks: &[CheckConstraint]| {
             let mut checks = checks.to_vec();
             for check in &mut checks {
                 let is_affected = retyped.iter().any(|number| check.condition.checks_column(*number));
                 if is_affected && !added.iter().any(|it| it.merges_with(check)) {
-                    check.condition = binder.retyped_check(&before, new, &check.condition)?;
+                    check.condition = definer.retyped_check(&before, new, &check.condition)?;
                 }
             }
             Ok::<_, SqlError>(checks)

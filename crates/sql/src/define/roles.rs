@@ -14,13 +14,13 @@ use model::version::{self, FormatVersion};
 use model::{Result, RoleId, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::syntax::{RoleCommand, RoleName, RoleOption};
 
 /// Anyone may keep settings in the catalog, so this bounds what each role can put there.
 const MAX_SETTINGS_BYTES: usize = 4 << 10;
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn role_command(&mut self, command: &RoleCommand) -> Result<Statement> {
         match command {
             RoleCommand::Create { name, is_user, options } => self.create_role(name, *is_user, options)?,

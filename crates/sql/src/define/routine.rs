@@ -9,7 +9,7 @@ use model::catalog::{
 };
 use model::{LockMode, Result, SqlError, SqlState};
 
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::no_such_relation;
 use crate::routine::{as_column, callee_of};
@@ -25,7 +25,7 @@ fn invalid(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::INVALID_FUNCTION_DEFINITION, message)
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_routine(&mut self, create: &CreateRoutine) -> Result<Statement> {
         if create.body.len() > MAX_BODY_BYTES || create.parameters.len() > MAX_PARAMETERS {
             let limits = format!("{MAX_PARAMETERS} parameters and a body of {MAX_BODY_BYTES} bytes");

@@ -10,8 +10,8 @@ use model::{ColumnNumber, ObjectId, Registry, Result, RoleId, SqlError, SqlState
 
 use super::derived_name;
 use crate::Statement;
-use crate::binder::Binder;
 use crate::column_names::column_position;
+use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{ColumnSequence, SequenceClauses, syntax_error};
@@ -92,7 +92,7 @@ pub(super) fn clauses_of(sequence: &Sequence) -> SequenceClauses {
     }
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_sequence(
         &mut self,
         name: &[String],

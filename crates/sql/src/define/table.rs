@@ -5,18 +5,18 @@ use std::sync::Arc;
 
 use itertools::Itertools;
 use model::catalog::{
-    Bounds, CatalogChange, Distribution, Part, Partition, Partitioning, Privileges, QualifiedName, RangeBound,
-    Relation, Subject, Table, TableColumn,
+    Bounds, CatalogChange, Distribution, Part, Partition, Privileges, QualifiedName, RangeBound, Relation, Subject,
+    Table, TableColumn,
 };
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use super::keys::distribution_for_keys;
 use super::sequence::clauses_of;
-use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
+use crate::define::Definer;
 use crate::query::Rows;
-use crate::relation::SEGMENT_ID;
+use crate::relation::{SEGMENT_ID, empty_table};
 use crate::scope::Field;
 use crate::syntax::{
     ColumnDefinition, ColumnSequence, CreateTable, DistributedBy, Including, Name, SequenceClauses, TableContent,
@@ -92,7 +92,7 @@ pub(super) fn declared_distribution(table: &Table, given: &DistributedBy) -> Res
     })
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_table(&mut self, create: &CreateTable) -> Result<Statement> {
         let CreateTable { name, temporary, unlogged, if_not_exists, drops_at_commit, content, distribution } = create;
         if *drops_at_commit && !temporary {
@@ -133,7 +133,7 @@ impl Binder<'_> {
                 Ok(self.defined(tag))
             }
             TableContent::Query { column_names, query, with_data } => {
-                self.may_write_in_with = true;
+                self.writes.are_allowed_in_with = true;
                 self.is_only_checked = !with_data;
                 self.modifiers.make_a_table = *with_data;
                 let (mut rows, denial) = self.setting_denial_aside(|binder| binder.query(query))?;
@@ -187,32 +187,11 @@ impl Binder<'_> {
         let values = fields.iter().zip(&table.columns).map(value).collect::<Result<Vec<_>>>()?;
         let (plan, _) = self.store_with_defaults(plan, &table, values.into_iter().enumerate().collect())?;
         let count = self.count_rows(plan);
-        self.finish_write(verb, table, count, false)
-    }
-
-    pub fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId) -> Table {
-        Table {
-            id,
-            name,
-            partitioning: Partitioning::single(storage),
-            columns: Vec::new(),
-            next_column: ColumnNumber(1),
-            distribution: Distribution::Random,
-            segments: 1,
-            checks: Vec::new(),
-            is_unlogged: false,
-            indexes: Vec::new(),
-            materialized: None,
-            log_of: None,
-            foreign_keys: Vec::new(),
-            sequences: Vec::new(),
-            has_default_distribution: false,
-            external: None,
-        }
+        self.write_after_changes(verb, table, count)
     }
 
     pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
-        let mut table = Self::empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
+        let mut table = empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
         table.segments = self.environment.new_table_segments();
         let mut constraints = Vec::new();
         let mut defaults = Vec::new();

@@ -9,12 +9,13 @@ use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
 use crate::Statement;
 use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
+use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::wrong_kind;
 use crate::scope::Field;
 use crate::syntax::{CreateView, syntax_error};
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
         let CreateView { name, temporary, replace, column_names, query } = create;
         let mut candidates = self.candidates(name).ok().filter(|_| *replace).into_iter().flatten();

@@ -30,9 +30,9 @@ impl Binder<'_> {
         let reference = Reference::find(&self.catalog, changes.reference).ok_or_else(changed_meanwhile)?;
         self.lock(reference.child.id, LockMode::Modify);
         let (verb, plan) = self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes))?;
-        self.targets.iter_mut().for_each(|target| target.may_cascade = true);
+        self.writes.targets.iter_mut().for_each(|target| target.may_cascade = true);
         let count = self.count_rows(plan);
-        self.finish_write(verb, reference.child, count, false)
+        self.finish_write(verb, reference.child, count, false).map(Statement::Write)
     }
 
     fn change_referrers(

@@ -14,9 +14,9 @@ use plan::logical::{Logical, Recent};
 
 use super::{KeyEvent, stored_columns};
 use crate::assertion::scan;
-use crate::binder::Binder;
 use crate::foreign_key_hints::differ;
 use crate::orphans::pick;
+use crate::relation::empty_table;
 use crate::scalar::not;
 
 pub(super) struct Transition {
@@ -37,7 +37,7 @@ impl Transition {
     /// `id` and `name` are those of the constraint over the columns.
     pub fn new(id: ObjectId, name: &str, changed: &Table, tracked: &[ColumnNumber]) -> Self {
         let name = changed.name.sibling(&format!("changes to {name}"));
-        let mut table = Binder::empty_table(id, name, StorageId::scratch(id));
+        let mut table = empty_table(id, name, StorageId::scratch(id));
         table.segments = changed.segments;
         let stored = stored_columns(changed, tracked);
         let values = ["old", "new"]

@@ -33,7 +33,7 @@ impl Binder<'_> {
         with: Option<&ast::With>,
         bind: impl FnOnce(&mut Self) -> Result<Rows>,
     ) -> Result<Rows> {
-        let may_write = std::mem::take(&mut self.may_write_in_with);
+        let may_write = std::mem::take(&mut self.writes.are_allowed_in_with);
         let Some(ast::With { recursive, ctes }) = with else { return bind(self) };
         if let Some(name) = ctes.iter().map(|cte| &cte.alias.name).duplicates().next() {
             let message = format!("WITH query name \"{name}\" specified more than once");
@@ -65,7 +65,7 @@ impl Binder<'_> {
             };
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
-            self.earlier_writes.define(id, &plan, &mut fields);
+            self.writes.earlier.define(id, &plan, &mut fields);
             rename_fields(&mut fields, alias, "WITH query")?;
             plan.visit(&mut |node| {
                 if let Logical::CteScan { cte: read, .. } = node
@@ -88,7 +88,7 @@ impl Binder<'_> {
         }
         let mut rows = bind(self)?;
         rows.plan = self.attach(rows.plan, rows.outputs.iter().map(|(_, output)| output))?;
-        if puts_unread_last && self.earlier_writes.has_undefined_write() {
+        if puts_unread_last && self.writes.earlier.has_undefined_write() {
             let (id, plan, fields) = self.define_write(rows)?;
             definitions.push((id, plan, false, true));
             let (scan, fields) = self.scan_cte(id, "written", fields);
@@ -96,7 +96,7 @@ impl Binder<'_> {
         }
         for (write, visible) in last_writes.into_iter().rev() {
             self.ctes.truncate(visible);
-            self.earlier_writes.has_last_writes = true;
+            self.writes.earlier.has_last_writes = true;
             let written = self.write_in_with(write)?;
             let (id, plan, _) = self.define_write(written)?;
             definitions.push((id, plan, false, true));
@@ -124,7 +124,7 @@ impl Binder<'_> {
     fn define_write(&mut self, rows: Rows) -> Result<(CteId, Logical, Vec<Field>)> {
         let (plan, mut fields) = self.materialize(rows)?;
         let id = self.columns.add_cte();
-        self.earlier_writes.define(id, &plan, &mut fields);
+        self.writes.earlier.define(id, &plan, &mut fields);
         Ok((id, plan, fields))
     }
 

@@ -32,7 +32,7 @@ impl Binder<'_> {
 
     /// Whether the defaults of an INSERT of one row may have to be drawn before one of its calls.
     pub fn may_call_after_defaults(&self) -> bool {
-        !self.calls.made_once.is_empty() && !self.has_writes_in_with
+        !self.calls.made_once.is_empty() && !self.writes.has_any_in_with
     }
 
     /// Takes a value that is computed exactly once. Returns its result, if it has been computed.

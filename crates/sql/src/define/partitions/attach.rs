@@ -17,7 +17,7 @@ use super::create::check_same_lifetime;
 use super::keys::is_same_reference;
 use super::own_columns::columns_with;
 use super::{Edit, Parent, wrong_object};
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::define::derived_name;
 use crate::partition_command::WrittenBounds;
 use crate::refusal::refuse;
@@ -61,7 +61,7 @@ impl Incoming {
     }
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn attach_partition(
         &mut self,
         parent: &Parent,

@@ -5,7 +5,7 @@ use model::catalog::{Bounds, RangeBound, Strategy, TableColumn};
 use model::{Result, SqlError, SqlState, Type, Value};
 
 use super::{invalid_definition, invalid_object};
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::partition_command::{Edge, Element, WrittenBounds};
 use crate::scope::Clause;
 use crate::syntax::ast;
@@ -27,7 +27,7 @@ pub(super) fn check_count(partitions: usize) -> Result<()> {
     if partitions > MAX_PARTITIONS { Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message())) } else { Ok(()) }
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn key_value(&mut self, written: &ast::Expr, column: &TableColumn) -> Result<Value> {
         let value = self.standalone(Clause::PartitionBound, written).map_err(|error| match error.state {
             SqlState::UNDEFINED_COLUMN => SqlError::unsupported("a column reference in a partition bound"),

@@ -10,12 +10,12 @@ use std::sync::Arc;
 use model::catalog::{CatalogChange, CheckConstraint, NamedPartition, Part, Relation, Subject};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState};
 
-use crate::binder::Binder;
+use crate::define::Definer;
 
 /// Each has the name of its check.
 pub(in crate::define) type CheckComments = Vec<(String, Arc<str>)>;
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// Those of a table or a partition, and of all that it is in.
     pub(in crate::define) fn checks_of(&self, id: ObjectId) -> Vec<CheckConstraint> {
         let holders = self.catalog.ancestors(id).into_iter().rev().chain([id]).filter_map(|id| self.catalog.get(id));

@@ -8,14 +8,14 @@ use plan::partitions::compares_as_held;
 
 use super::{Edit, Parent, invalid_definition, invalid_object, stored_columns, wrong_object};
 use crate::Statement;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::partition_command::{CreatePartition, Element, PartitionBy, PartitionKey};
 use crate::refusal::refuse;
 use crate::syntax::{ConstraintRule, CreateTable, DistributedBy, TableContent, TableElement, syntax_error};
 
 const TAG: &str = "CREATE TABLE";
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn create_partitioned_table(&mut self, create: &CreateTable, by: &PartitionBy) -> Result<Statement> {
         if matches!(create.content, TableContent::Query { .. }) {
             return Err(syntax_error("cannot create a partitioned table using CREATE TABLE AS SELECT")

@@ -13,7 +13,7 @@ use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::bounds::{Planned, check_count, close_at_neighbours};
 use super::{Edit, Parent, invalid_definition, invalid_object, stored_columns};
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::partition_command::{Edge, Element, Selector, WrittenBounds};
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
@@ -27,7 +27,7 @@ fn generated_name(parent: &Parent, label: &str) -> QualifiedName {
     parent.name.sibling(&format!("{}{middle}{label}", &stem[..stem.floor_char_boundary(room - label.len())]))
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub(super) fn select_partition(&mut self, parent: &Parent, selector: &Selector) -> Result<ObjectId> {
         let children = parent.children();
         let (found, description) = match selector {

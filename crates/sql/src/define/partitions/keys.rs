@@ -7,7 +7,7 @@ use model::catalog::{ForeignKey, Index, Table, changed_meanwhile};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
 
 use super::Edit;
-use crate::binder::Binder;
+use crate::define::Definer;
 use crate::{Assertion, Reference};
 
 /// For each column of a table that becomes a partition, the number that the partitioned table has for it.
@@ -18,7 +18,7 @@ pub(super) fn is_same_reference(own: &ForeignKey, numbers: &Numbers, of_root: &F
         && (own.table, &own.referenced, own.options) == (of_root.table, &of_root.referenced, of_root.options)
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// Has the edit check whatever the rows of `source`, which are now those of the partition `id`, are not known to keep.
     pub(super) fn check_keys_of_new_partition(
         &mut self,

@@ -26,8 +26,8 @@ use model::catalog::{
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 use plan::logical::Query;
 
-use crate::binder::Binder;
 use crate::column_names::column_position;
+use crate::define::Definer;
 use crate::foreign_keys::stored_columns;
 use crate::partition_command::{PartitionAction, PartitionCommand};
 use crate::relation::no_such_relation;
@@ -126,7 +126,7 @@ fn wrong_object(message: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::WRONG_OBJECT_TYPE, message)
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     pub fn partition_command(&mut self, command: &PartitionCommand) -> Result<Statement> {
         let (table, if_exists, path, action) = match command {
             PartitionCommand::CreateTable(create, by) => return self.create_partitioned_table(create, by),

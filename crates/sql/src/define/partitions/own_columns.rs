@@ -6,8 +6,8 @@ use model::catalog::{NamedPartition, OwnColumns, Relation, Table, TableColumn};
 use model::{LockMode, ObjectId, Result};
 
 use super::invalid_definition;
-use crate::binder::Binder;
 use crate::column_names::column_position;
+use crate::define::Definer;
 use crate::syntax::{Alteration, ConstraintDefinition, ConstraintRule, ast};
 
 /// A partition's columns, given its table's.
@@ -19,7 +19,7 @@ fn named<'c>(columns: &'c [TableColumn], name: &str) -> Option<&'c TableColumn> 
     columns.iter().find(|column| column.name == name)
 }
 
-impl Binder<'_> {
+impl Definer<'_> {
     /// Refuses an action of ALTER TABLE ONLY that the table's partitions would have to follow.
     pub(in crate::define) fn check_may_leave_partitions(&self, table: &Table, action: &Alteration) -> Result<()> {
         let partitions = self.catalog.descendants(table.id);

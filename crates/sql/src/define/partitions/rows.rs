@@ -7,25 +7,16 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use model::catalog::{Bounds, CheckConstraint, Table, changed_meanwhile};
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
-use plan::logical::{Logical, Query};
+use plan::logical::Query;
 use plan::partitions::{is_in_partition, is_within, negated};
 
 use super::{Edit, Parent};
-use crate::binder::Binder;
-use crate::column_names::column_position;
+use crate::define::Definer;
 use crate::partitions::by_number;
 use crate::scalar::is_null;
 use crate::{Write, WriteVerb};
 
-impl Binder<'_> {
-    /// Scans `source`, and returns its columns in the order in which `like` has those names.
-    pub fn scan_as(&mut self, source: &Arc<Table>, like: &Table) -> Result<(Logical, Vec<Column>)> {
-        let (scan, row) = self.scan(source, None);
-        let value =
-            |column: &model::catalog::TableColumn| Ok(row.fields[column_position(source, &column.name)?].column);
-        Ok((Logical::Scan(scan), like.columns.iter().map(value).collect::<Result<_>>()?))
-    }
-
+impl Definer<'_> {
     /// Counts the rows of `source` for which a condition holds. It is given their columns in the order of `root`'s.
     fn violation(
         &self,
@@ -110,7 +101,7 @@ impl Binder<'_> {
         let plan = binder.store_moved(plan, target, values.into_iter().map(Expr::from).collect())?;
         let count = binder.count_rows(plan);
         let query = binder.finish(count)?;
-        let (table, targets) = (target.clone(), binder.targets);
+        let (table, targets) = (target.clone(), binder.writes.targets);
         Ok(Write { verb: WriteVerb::Insert, table, changes: Vec::new(), query, returning: false, targets })
     }
 }

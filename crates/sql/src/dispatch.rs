@@ -1,0 +1,237 @@
+//! Binds one statement: hands its command to the code for that kind, and collects what the session needs to run it.
+
+use std::sync::Arc;
+
+use model::catalog::{Sequence, Table};
+use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
+use plan::logical::Logical;
+
+use crate::ast::MAX_DEPTH;
+use crate::binder::Parameters;
+use crate::column_names::column_positions;
+use crate::define::Definer;
+use crate::invocation::Invocation;
+use crate::scope::Clause;
+use crate::syntax::{Command, Name, Parsed, too_complex};
+use crate::{Environment, Statement, Write, WriteVerb};
+
+pub struct Bound {
+    pub statement: Statement,
+    pub parameter_types: Vec<Type>,
+    /// The session takes these, then takes its snapshot, and binds again if the catalog moved meanwhile.
+    pub locks: Vec<(ObjectId, LockMode)>,
+    /// The functions, views and foreign keys that gave it its meaning. It does not lock those.
+    pub relied_on: Vec<ObjectId>,
+    /// The sequences that it gives new counters, which must go on from where the old ones stand.
+    pub continued_sequences: Vec<Arc<Sequence>>,
+    /// Some are for FOR UPDATE or FOR SHARE.
+    pub locks_rows: bool,
+    /// Such as `table "t" does not exist, skipping`.
+    pub notices: Vec<SqlError>,
+    /// A table that it creates ON COMMIT DROP.
+    pub dropped_at_commit: Option<ObjectId>,
+    /// The table that it loads with COPY FREEZE, which must be new.
+    pub frozen: Option<Arc<Table>>,
+    /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
+    pub has_volatile_reads: bool,
+    /// The names of the functions that it calls, without their schemas.
+    pub called_names: Vec<String>,
+    /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
+    pub call: Option<Box<Invocation>>,
+}
+
+pub fn bind(parsed: &Parsed, environment: &dyn Environment, parameters: Parameters) -> Result<Bound> {
+    let bound = Definer::new(environment, parameters).bind(parsed)?;
+    match parameters {
+        // Each use of a parameter inferred its type alone. Now they must all agree.
+        Parameters::Types(given) if given != bound.parameter_types => {
+            Definer::new(environment, Parameters::Types(&bound.parameter_types)).bind(parsed)
+        }
+        _ => Ok(bound),
+    }
+}
+
+impl Definer<'_> {
+    fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
+        let command = parsed.command();
+        self.begin_calls(parsed);
+        self.prepared_literals.context = parsed.prepared_in.clone();
+        let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
+        let Definer { mut binder, continued_sequences, dropped_at_commit, .. } = self;
+        let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
+        binder.check_volatile_reads(&statement)?;
+        if let Some(denial) = binder.denial.take().filter(|_| !binder.is_describing()) {
+            return Err(denial);
+        }
+        if let Some(query) = statement.query_mut() {
+            check_depth(&query.root, 0)?;
+            binder.sequence_uses.check_order(query)?;
+            if binder.is_describing() {
+                query.root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| binder.infer_from(expr)));
+            }
+        }
+        if let Statement::Query(query) | Statement::Write(Write { verb: WriteVerb::Select, query, .. }) = &mut statement
+            && let Some(most_rows) = parsed.most_rows
+        {
+            crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
+        }
+        let parameter_types = binder.parameter_types();
+        // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
+        // locks one only when it draws from it.
+        let catalog = binder.environment.catalog();
+        binder.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
+        binder.locks.dedup();
+        Ok(Bound {
+            statement,
+            parameter_types,
+            locks_rows: binder.locks_rows && !binder.locks.is_empty(),
+            locks: binder.locks,
+            relied_on: binder.relied_on,
+            continued_sequences,
+            notices: binder.notices,
+            dropped_at_commit,
+            frozen: binder.writes.frozen,
+            has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
+            called_names: binder.calls.names.into_iter().collect(),
+            call: binder.calls.pending.map(Box::new),
+        })
+    }
+
+    pub fn command(&mut self, command: &Command) -> Result<Statement> {
+        Ok(match command {
+            Command::Query(query) if let Some(statement) = self.truncate_error_log(query)? => statement,
+            Command::Query(query) => {
+                self.writes.are_allowed_in_with = true;
+                let rows = self.query(query)?;
+                // The fields of a PL/pgSQL record are those of a plan, too.
+                if !self.calls.variables.list.is_empty() {
+                    self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
+                }
+                match self.writes.targets.first().map(|target| target.table.clone()) {
+                    Some(table) => Statement::Write(self.finish_write(WriteVerb::Select, table, rows, true)?),
+                    None => Statement::Query(self.finish(rows)?),
+                }
+            }
+            Command::Write(write) => self.write(write)?,
+            Command::Refused(error) => return Err(error.clone()),
+            Command::Session(statement) => Statement::clone(statement),
+            Command::Explain { command, analyze, style } => {
+                let statement = Box::new(self.command(command)?);
+                if statement.query().is_none() && statement.as_owner().is_none() {
+                    return Err(SqlError::unsupported("EXPLAIN of a statement without a plan"));
+                }
+                if !analyze {
+                    self.locks.clear();
+                }
+                let expressions = !self.has_hidden_constants();
+                Statement::Explain {
+                    statement,
+                    analyze: *analyze,
+                    style: crate::ExplainStyle { expressions, ..*style },
+                }
+            }
+            Command::Declare { cursor, query, hold } => {
+                let rows = self.query(query)?;
+                Statement::Declare { cursor: cursor.clone(), query: self.finish(rows)?, hold: *hold }
+            }
+            Command::Execute { name, arguments } => {
+                let argument = |argument| {
+                    let argument = self.standalone(Clause::Argument, argument)?;
+                    Ok((self.value_now(&argument)?.unwrap_or(Value::Null), argument.ty()))
+                };
+                Statement::Execute {
+                    name: name.clone(),
+                    arguments: arguments.iter().map(argument).collect::<Result<_>>()?,
+                }
+            }
+            Command::Copy(copy) => self.copy(copy)?,
+            Command::CopyWithProgram if self.is_superuser() => {
+                return Err(SqlError::unsupported("COPY with a program").hint("Use psql's \\copy instead."));
+            }
+            Command::CopyWithProgram => {
+                let refusal = SqlError::denied("permission denied to COPY with a program");
+                return Err(refusal.hint("Use psql's \\copy instead."));
+            }
+            Command::External(command) => self.external_command(command)?,
+            Command::Analyze(names) => Statement::Analyze(self.tables_to_maintain(names, "analyze")?),
+            Command::Vacuum(names) => Statement::Vacuum(self.tables_to_maintain(names, "vacuum")?),
+            Command::Cluster { table, index } => self.cluster(table.as_deref(), index.as_deref())?,
+            Command::Lock(names, mode, privileges) => {
+                for name in names {
+                    let table = self.table_for("LOCK", name)?;
+                    self.require_on_rows(table.id, *privileges);
+                    mode.inspect(|mode| self.lock(table.id, *mode));
+                }
+                Statement::Lock
+            }
+            Command::CreateSchema { name, owner, if_not_exists } => {
+                self.create_schema(name.as_deref(), owner, *if_not_exists)?
+            }
+            Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
+            Command::CreateTable(create) => self.create_table(create)?,
+            Command::Partition(command) => self.partition_command(command)?,
+            Command::CreateIndex { name, if_not_exists, table, columns, key } => {
+                self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?
+            }
+            Command::CreateSequence { name, temporary, if_not_exists, clauses } => {
+                self.create_sequence(name, *temporary, *if_not_exists, clauses)?
+            }
+            Command::AlterSequence { name, if_exists, clauses } => self.alter_sequence(name, *if_exists, clauses)?,
+            Command::DropIndex { names, if_exists, cascade } => self.drop_indexes(names, *if_exists, *cascade)?,
+            Command::CreateView(create) => self.create_view(create)?,
+            Command::CreateMaterializedView(create) => self.create_materialized_view(create)?,
+            Command::Refresh { name, with_data } => self.refresh(name, *with_data)?,
+            Command::Validate(validation) => self.violations(validation)?,
+            Command::ReferentialAction(changes) => self.referential_action(changes)?,
+            Command::SetConstraints { names, is_deferred } => self.set_constraints(names, *is_deferred)?,
+            Command::Refill(view) => self.refill_by_id(*view)?,
+            Command::CreateRoutine(create) => self.create_routine(create)?,
+            Command::AlterRoutine(name, alteration) => self.alter_routine(name, alteration)?,
+            Command::GiveRoutine(name, owner) => self.give_routine(name, owner)?,
+            Command::DropRoutines { names, if_exists, cascade } => {
+                self.drop_named_routines(names, *if_exists, *cascade)?
+            }
+            Command::Call(call) => self.call_procedure(call)?,
+            Command::Do(body) => self.anonymous_block(body)?,
+            Command::Alter { kind, name, if_exists, only, actions } => {
+                self.alter(*kind, name, *if_exists, *only, actions)?
+            }
+            Command::Drop { kind, names, if_exists, cascade } => {
+                self.drop_objects(*kind, names, *if_exists, *cascade)?
+            }
+            Command::Comment(subject, text) => self.comment(subject, text)?,
+            Command::Truncate { names, restarts_identity, cascade } => {
+                self.truncate(names, *restarts_identity, *cascade)?
+            }
+            Command::Role(command) => self.role_command(command)?,
+            Command::Grant(command) => self.grant_command(command)?,
+        })
+    }
+
+    /// As in PostgreSQL, a table that is another's is passed over, with a warning if it was named.
+    fn tables_to_maintain(&mut self, names: &[(Name, Vec<String>)], verb: &str) -> Result<Vec<Arc<Table>>> {
+        let named = |(name, columns): &(Name, Vec<String>)| {
+            let table = self.table_for(&verb.to_uppercase(), name)?;
+            column_positions(&table, columns)?;
+            Ok(table)
+        };
+        let tables: Vec<_> = match names {
+            [] => self.catalog.tables().cloned().collect(),
+            // A system relation is computed when it is read, so there is nothing to do for it.
+            _ => names.iter().filter(|(name, _)| !self.is_system_relation(name)).map(named).collect::<Result<_>>()?,
+        };
+        let (own, others): (Vec<_>, _) = tables.into_iter().partition(|table| self.catalog.owns(self.user(), table.id));
+        for table in others.iter().filter(|_| !names.is_empty()) {
+            let message = format!("skipping \"{}\" --- only table or database owner can {verb} it", table.name.name);
+            self.notice(SqlState::WARNING, message);
+        }
+        Ok(own)
+    }
+}
+
+fn check_depth(plan: &Logical, depth: usize) -> Result<()> {
+    if depth > MAX_DEPTH {
+        return Err(too_complex());
+    }
+    plan.inputs().into_iter().try_for_each(|input| check_depth(input, depth + 1))
+}
