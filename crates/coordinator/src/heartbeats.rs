@@ -168,6 +168,10 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
+    pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
+        self.detector.lock().damaged(state)
+    }
+
     /// Calls every copy now, and listens until each has answered or refused, or for `timeout`.
     ///
     /// If the leader is held up meanwhile, that takes longer by the clock. It does so only for the copies that `is_excused`
@@ -351,6 +355,8 @@ impl Leader {
             let HeartbeatDriver { detector, gate, .. } = &self.heartbeats;
             detector.lock().note_leaders_lateness(self.log.peers.punctuality.own_lateness());
             detector.lock().note_leaders_host(applied.state.layout().coordinator_host(self.log.peers.me));
+            let coordinators = self.checkups.reports();
+            detector.lock().note_coordinators(coordinators);
             // Only a drain waits for these, so that they never keep a role on a failing host.
             if applied.state.draining().is_some() {
                 earlier_sorts.drain(..).for_each(|(segment, commit)| gate.lock().note_sort(segment, commit));
