@@ -30,6 +30,12 @@ But an open transaction would then keep every load of the referencing table from
 
 The leader's counts of changed rows could spare the second check when the other table is unchanged. They are added only after a commit has freed its locks, so that would be a race. It was left out.
 
+## What it costs
+
+The aim was at most twice the time of a load without keys. For [100 million rows](../docs/keys.md#what-keys-cost-a-load), no kind of key moved the wait of 19 s beyond the range of its runs.
+A unique key added about 10% of processor time, whether or not its rows had to move, and the foreign key added none that could be told from noise.
+That load keeps only six of 32 cores busy, so the wait may hide a cost that a faster load would show. All these keys are integers. Keys of text were not timed.
+
 ## What failed
 
 - `pg_dump` spells a unique key by itself, and never asks for `pg_get_constraintdef`. It does print an index's options, so a hint travels as `WITH (enforced='false')`.

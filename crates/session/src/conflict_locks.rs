@@ -1,4 +1,4 @@
-//! The key locks that a transaction has taken for ON CONFLICT.
+//! The key locks that a transaction has taken before its COMMIT: for ON CONFLICT, or for a foreign key.
 //!
 //! Such a lock stands for every key of its table, so transactions can deadlock on it though their keys differ. Then one of
 //! them gives it up, and checks its rows before COMMIT as a plain writer does. That fails only if the keys did meet.

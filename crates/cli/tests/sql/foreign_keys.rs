@@ -1,11 +1,17 @@
 //! Foreign keys among sessions that run at the same time, and what PostgreSQL has no counterpart for.
 
 use testbed::dumps::run;
-use testbed::{Reply, Wire};
+use testbed::{Cluster, Reply, Session, Wire, sqlstate};
 
+use crate::LEDGERLINE;
 use crate::keys::{assert_fails, await_a_waiter, two_sessions};
 
 const BEGINNINGS: [&str; 2] = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
+
+async fn commit_once_awaited(session: &Session) {
+    await_a_waiter(session).await;
+    session.run("COMMIT").await;
+}
 
 #[tokio::test]
 async fn of_a_new_reference_and_the_removal_of_its_key_the_first_to_commit_wins() {
@@ -49,6 +55,21 @@ async fn of_a_new_reference_and_the_removal_of_its_key_the_first_to_commit_wins(
 }
 
 #[tokio::test]
+async fn a_cascade_gives_up_its_lock_to_end_a_deadlock_and_fails_only_if_the_keys_meet() {
+    let (_cluster, open, cascading) = two_sessions().await;
+    open.run("CREATE TABLE child (id int PRIMARY KEY, t int REFERENCES t ON DELETE CASCADE)").await;
+    open.run("CREATE TABLE grandchild (child int REFERENCES child ON DELETE CASCADE)").await;
+    open.run("INSERT INTO child VALUES (1, 1), (2, 2)").await;
+    for (deleted, referenced, failure) in [(1, 50, None), (2, 2, Some("40001"))] {
+        open.run(&format!("BEGIN; DELETE FROM grandchild; INSERT INTO child VALUES (-{deleted}, {referenced})")).await;
+        let delete = format!("DELETE FROM t WHERE id = {deleted}");
+        let (outcome, ()) = tokio::join!(cascading.try_rows(&delete), commit_once_awaited(&open));
+        assert_eq!(outcome.as_ref().err().and_then(sqlstate), failure);
+    }
+    assert_eq!(open.rows("SELECT id FROM child ORDER BY id").await, ["-2", "-1", "2"]);
+}
+
+#[tokio::test]
 async fn a_definition_waits_for_the_open_writes_that_would_break_it() {
     let (_cluster, writer, altering) = two_sessions().await;
     let tables = "
@@ -67,11 +88,7 @@ async fn a_definition_waits_for_the_open_writes_that_would_break_it() {
         ("INSERT INTO loose VALUES (7)", "ALTER TABLE loose ADD FOREIGN KEY (t) REFERENCES day"),
     ] {
         writer.run(&format!("BEGIN; {write}")).await;
-        let commit = async {
-            await_a_waiter(&writer).await;
-            writer.run("COMMIT").await;
-        };
-        tokio::join!(assert_fails(&altering, alteration, "23503"), commit);
+        tokio::join!(assert_fails(&altering, alteration, "23503"), commit_once_awaited(&writer));
     }
 }
 
@@ -185,4 +202,22 @@ async fn a_dump_of_violated_hints_restores_every_row() {
     session.run(&format!("UPDATE h SET c = 1; {enforce}")).await;
     assert_fails(&session, fill, "23503").await;
     assert_fails(&session, "ALTER TABLE t ALTER CONSTRAINT t_pkey NOT ENFORCED", "2BP01").await;
+}
+
+#[tokio::test]
+async fn keys_that_are_larger_than_memory_are_checked_and_cascade_within_the_cap() {
+    let cluster = Cluster::reserve(LEDGERLINE, 2, 1).await;
+    cluster.try_up(&["--segment-memory", "128MiB"]).await.unwrap();
+    let session = cluster.connect().await;
+    for sql in [
+        "CREATE TABLE parent (n int, code text UNIQUE) DISTRIBUTED BY (n)",
+        "CREATE TABLE child (n int, code text REFERENCES parent (code) ON DELETE CASCADE)",
+        "INSERT INTO parent SELECT i, repeat(md5(i::text), 32) FROM generate_series(1, 300000) i",
+        "INSERT INTO child TABLE parent",
+        "DELETE FROM parent WHERE n > 10",
+    ] {
+        session.run(sql).await;
+    }
+    assert_eq!(session.value("SELECT count(*), max(n) FROM child").await, "10|10");
+    cluster.status().await.assert_within_memory_caps();
 }
