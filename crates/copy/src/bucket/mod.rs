@@ -7,22 +7,18 @@
 mod listing;
 
 use std::cell::Cell;
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::error::Error;
 use std::io::{self, Write};
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
 use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
-use object_store::aws::AmazonS3Builder;
 use object_store::path::Path;
-use object_store::{
-    GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryConfig, RetryError,
-};
+use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryError};
 use parking_lot::Mutex;
 use plan::FileVersion;
 use tokio::runtime::Handle;
@@ -34,11 +30,7 @@ use crate::folder::changed;
 pub(crate) const PART_BYTES: usize = 8 << 20;
 /// The longest mark that a claim may hold.
 pub(crate) const MARK_BYTES: u64 = 64;
-const RETRY_FOR: Duration = Duration::from_secs(20);
 const REQUESTS_AT_ONCE: usize = 16;
-
-/// A client keeps its connections and its credentials.
-static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
 
 /// A key in a bucket: an object's, or the start of several.
 #[derive(Clone)]
@@ -66,7 +58,7 @@ impl Key {
         let path = Path::parse(key).map_err(|error| {
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, format!("invalid key in bucket \"{bucket}\": {error}"))
         })?;
-        let store = memory::charge_to_process(|| client(bucket))?;
+        let store = memory::charge_to_process(|| buckets::client(bucket)).map_err(|error| failure(bucket, error))?;
         Ok(Self { store, bucket: bucket.to_owned(), path })
     }
 
@@ -97,6 +89,16 @@ impl Key {
             Err(object_store::Error::NotFound { .. }) => Ok(None),
             found => found.map(Some),
         }
+    }
+
+    async fn find_by_listing(&self) -> object_store::Result<Option<ObjectMeta>> {
+        let folder: Path = self.path.parts().take(self.depth().saturating_sub(1)).collect();
+        let key = self.path.as_ref();
+        // A listing starts after its offset, so that is the key without its last character.
+        let offset = Path::parse(key.strip_suffix(|_| true).unwrap_or(key)).unwrap_or_else(|_| folder.clone());
+        let objects = self.store.list_with_offset(Some(&folder), &offset);
+        let mut rest = objects.try_filter(|object| std::future::ready(object.location >= self.path));
+        Ok(rest.try_next().await?.filter(|object| object.location == self.path))
     }
 
     /// Gives `None` for the marker of a folder: an empty object whose key ends in a slash, or in Hadoop's suffix.
@@ -178,8 +180,12 @@ impl Key {
     /// Whether this object may be a copy of `draft`. ETags do not tell, since a copy need not have its source's.
     pub fn may_be_copy_of(&self, draft: &Key) -> Result<bool> {
         self.wait(async {
-            let found = match self.head(&self.path).await {
-                // Where the object may not be looked at, there is only the store's word that it made no copy.
+            let mut found = self.head(&self.path).await;
+            if found.as_ref().is_err_and(is_refusal) {
+                found = self.find_by_listing().await;
+            }
+            let found = match found {
+                // Where the object may be neither read nor listed, there is only the store's word that it made no copy.
                 Err(error) if is_refusal(&error) => None,
                 found => found?,
             };
@@ -199,19 +205,6 @@ impl Key {
     }
 }
 
-#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
-fn client(bucket: &str) -> Result<Arc<dyn ObjectStore>> {
-    let mut clients = CLIENTS.lock();
-    if !clients.contains_key(bucket) {
-        // It fails only if there is one already.
-        let _ = rustls::crypto::ring::default_provider().install_default();
-        let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
-        let store = AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries).build();
-        clients.insert(bucket.to_owned(), Arc::new(store.map_err(|error| failure(bucket, error))?));
-    }
-    Ok(clients[bucket].clone())
-}
-
 fn failure(name: &str, error: object_store::Error) -> SqlError {
     use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
     let state = match error {
@@ -227,8 +220,10 @@ fn failed_request(error: &object_store::Error) -> Option<&RetryError> {
     std::iter::successors(error.source(), |&cause| cause.source()).find_map(|cause| cause.downcast_ref())
 }
 
-fn is_forbidden(error: &object_store::Error) -> bool {
-    failed_request(error).and_then(RetryError::status) == Some(reqwest::StatusCode::FORBIDDEN)
+/// Whether a store will not list a prefix. S3 says so with 403, and a gateway may use any of these.
+fn is_unlistable(error: &object_store::Error) -> bool {
+    let status = failed_request(error).and_then(RetryError::status);
+    status.is_some_and(|status| matches!(status.as_u16(), 400 | 401 | 403 | 404))
 }
 
 /// Whether a request was sent just once and turned down, so that it can have no effect later.

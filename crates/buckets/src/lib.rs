@@ -1,0 +1,36 @@
+//! Clients for S3 and its like. The endpoint, region and credentials come from the process's `AWS_` variables.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use object_store::aws::AmazonS3Builder;
+use object_store::{ObjectStore, RetryConfig};
+use parking_lot::Mutex;
+
+const RETRY_FOR: Duration = Duration::from_secs(20);
+
+/// A client keeps its connections and its credentials.
+static CLIENTS: Mutex<BTreeMap<String, Arc<dyn ObjectStore>>> = Mutex::new(BTreeMap::new());
+
+/// Returns the process's one client for a bucket.
+pub fn client(bucket: &str) -> object_store::Result<Arc<dyn ObjectStore>> {
+    let mut clients = CLIENTS.lock();
+    if !clients.contains_key(bucket) {
+        clients.insert(bucket.to_owned(), Arc::new(builder(bucket).build()?));
+    }
+    Ok(clients[bucket].clone())
+}
+
+/// Makes a client that presents no credentials, and so can do only what anyone may.
+pub fn anonymous_client(bucket: &str) -> object_store::Result<impl ObjectStore + use<>> {
+    builder(bucket).with_skip_signature(true).build()
+}
+
+#[allow(deprecated, reason = "ring has no post-quantum key exchange, but it is what the rest of the process uses")]
+fn builder(bucket: &str) -> AmazonS3Builder {
+    // It fails only if there is one already.
+    let _ = rustls::crypto::ring::default_provider().install_default();
+    let retries = RetryConfig { retry_timeout: RETRY_FOR, ..RetryConfig::default() };
+    AmazonS3Builder::from_env().with_bucket_name(bucket).with_retry(retries)
+}
