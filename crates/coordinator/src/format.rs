@@ -13,8 +13,8 @@ use model::{
     Term, TxnId,
 };
 use protocol::{
-    Archived, ClusterLayout, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, TableChoice, Watermark,
-    WitnessUpdate,
+    Archived, ClusterLayout, FailedDial, Heartbeat, Incarnation, Place, RestoreSource, RouteTarget, TableChoice,
+    Watermark, WitnessUpdate,
 };
 use roaring::RoaringBitmap;
 
@@ -23,7 +23,7 @@ use crate::archive_calls::{
 };
 use crate::archiving::ArchiveStatus;
 use crate::checkups::{CheckUp, Vitals};
-use crate::cluster_status::Assignment;
+use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
 use crate::handover::RelayHeartbeats;
@@ -71,7 +71,15 @@ model::formats! {
     }
 
     #[since(V3)] call CheckUp { 0 => config_digest: ConfigDigest, 1 => is_unfit: bool, 2 => keeps_dying: bool }
-    struct Vitals { 0 => incarnation: Incarnation, 1 => disk_trouble: Duration, 2 => applied: Option<CommitNumber>, 3 => keeps_dying: bool }
+
+    struct Vitals {
+        0 => incarnation: Incarnation,
+        1 => disk_trouble: Duration,
+        2 => applied: Option<CommitNumber>,
+        3 => keeps_dying: bool,
+        #[skippable(V4)] 4 => failed_dials: Vec<FailedDial>,
+    }
+
     call GetClusterStatus {}
 
     struct ClusterStatus {
@@ -86,6 +94,7 @@ model::formats! {
         #[advisory(V3)] 8 => failing_coordinators: Vec<CoordinatorId>,
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
+        #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
         #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
         #[advisory(V4)] 46 => restoring_from: Option<String>,
     }
@@ -114,6 +123,8 @@ model::formats! {
         5 => bytes: u64,
         6 => foreign_keys_left_out: Vec<String>,
     }
+
+    struct DamagedTable { 0 => name: String, 1 => segment: SegmentId, 2 => host: HostId }
 
     struct Roster { 0 => epoch: Epoch, 1 => copies: Vec<CopyStatus> }
 

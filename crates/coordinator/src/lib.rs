@@ -9,7 +9,7 @@
 //! | `locks`, `transaction` | order conflicting writers, and drive commits |
 //! | `heartbeats` | tells the copies what the log says, and proposes what [`protocol::FailureDetector`] makes of their answers |
 //! | `vouching` | waits until the log is known to be current, and has the hosts record commits in their `witness_file` |
-//! | `checkups`, `result_port` | find the coordinators that answer, but cannot do their work |
+//! | `checkups` | finds the coordinators that answer, but cannot do their work |
 //! | `handover` | gives up the leadership if its own host is degraded, or a standby reaches more segments |
 //! | `drain`, `clients` | take the sessions and the leadership off a host that is to be stopped |
 //! | `succession` | passes a drained leader's advisory locks to the next |
@@ -49,7 +49,6 @@ mod locks;
 mod raft;
 mod rebalance;
 mod restoring;
-mod result_port;
 mod roster_file;
 mod routes;
 mod snapshot;
@@ -75,7 +74,7 @@ pub use local_log::LocalLog;
 pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
-pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, last_scrub};
+pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
 pub use rebalance::{CheckMemory, Replan};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};

@@ -133,22 +133,12 @@ impl Dispatch {
     /// Runs the query to its end, with retries. A `Dispatch` may be run only once.
     pub async fn run(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let mut open = self.dispatcher.queries.open(&self.record);
-        let run = async {
-            match Box::pin(self.with_known_limits()).await? {
-                Some((statement, _memory)) => Box::pin(statement.run_as_written(delivery, client_data)).await,
-                None => self.run_as_written(delivery, client_data).await,
-            }
-        };
-        let outcome = run.await;
+        let outcome = self.run_as_written(delivery, client_data).await;
         open.outcome = Some(outcome.as_ref().map(drop).map_err(|error| error.state));
         outcome
     }
 
-    pub(crate) async fn run_as_written(
-        &self,
-        delivery: &Delivery<'_>,
-        client_data: Option<ClientStream>,
-    ) -> Result<Finished> {
+    async fn run_as_written(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, timeout};
 
 use crate::LeaderHandle;
 use crate::exports::Exports;
-use crate::fitness::Fitness;
+use crate::fitness::{Fitness, UNFIT_REASON};
 use crate::leases::Leases;
 use crate::link::{Link, Transport};
 use crate::requests::{self, OpenLink, Renew};
@@ -67,6 +67,7 @@ impl Locator {
             queries_numbered: AtomicU64::new(1),
         });
         requests::serve(&locator.network, &locator.server.subscribe());
+        tokio::spawn(locator.coordinator.clone().watch_dials(locator.network.clone()));
         tokio::spawn(locator.clone().follow_leaders());
         locator
     }
@@ -88,6 +89,7 @@ impl Locator {
                     self.refuse_if_unfit().await?;
                     return Ok(self.fitness.is_impaired().then_some(leader));
                 }
+                Leadership::Unknown if self.is_unfit_and_unlinked() => return Err(host_is_failing()),
                 Leadership::Unknown => tokio::select! {
                     biased;
                     () = changed => {}
@@ -97,9 +99,9 @@ impl Locator {
         }
     }
 
-    /// Whether a new client must wait for a leader, and would be served here whoever that is.
+    /// Whether a new client must wait for a leader. It is then served here, since each link judges this coordinator's fitness afresh.
     pub fn holds_own_clients_back(&self) -> bool {
-        matches!(self.coordinator.leadership(), Leadership::Unknown) && !self.fitness.is_impaired()
+        matches!(self.coordinator.leadership(), Leadership::Unknown)
     }
 
     /// Returns when it is no use to go on waiting for a leader.
@@ -120,7 +122,9 @@ impl Locator {
         let mut links = self.link.subscribe();
         let _ = timeout(FIRST_LINK_TIMEOUT, links.wait_for(Option::is_some)).await;
         let is_unfit = |link: &Arc<Link>| link.news.borrow().unfit.contains(&self.coordinator.id());
-        if self.link.borrow().as_ref().is_some_and(is_unfit) {
+        let is_said_to_be_unfit = self.link.borrow().as_ref().is_some_and(is_unfit);
+        // Its own verdict lags the news. A client that was let in between the two would be forwarded for as long as it stayed.
+        if is_said_to_be_unfit || self.fitness.is_unfit() || self.is_unfit_and_unlinked() {
             return Err(host_is_failing());
         }
         Ok(())
@@ -128,7 +132,23 @@ impl Locator {
 
     /// Returns the reason, when this coordinator has long been unable to serve its sessions, though another might.
     pub async fn found_unfit(&self) -> String {
-        self.fitness.lost().await
+        tokio::select! {
+            reason = self.fitness.lost() => reason,
+            () = self.unfit_and_unlinked() => UNFIT_REASON.to_owned(),
+        }
+    }
+
+    /// A coordinator that cannot open connections has no link over which to hear that it is unfit.
+    fn is_unfit_and_unlinked(&self) -> bool {
+        let is_unlinked = self.link.borrow().as_ref().is_none_or(|link| link.ended.is_cancelled());
+        is_unlinked && *self.coordinator.is_found_unfit().borrow()
+    }
+
+    async fn unfit_and_unlinked(&self) {
+        let mut verdict = self.coordinator.is_found_unfit();
+        while verdict.wait_for(|is_unfit| *is_unfit).await.is_ok() && !self.is_unfit_and_unlinked() {
+            sleep(RENEW_EVERY).await;
+        }
     }
 
     /// Waits out any election.
@@ -273,6 +293,9 @@ impl Locator {
             match reply {
                 Ok((news, commit)) => {
                     answered_at = Instant::now();
+                    if is_standby {
+                        self.coordinator.note_verdict(news.unfit.contains(&self.coordinator.id()));
+                    }
                     link.news.send_if_modified(|known| std::mem::replace(known, news) != *known);
                     self.leases.ends_confirmed.send_replace(transactions_ended);
                     self.fitness.note_leaders_commit(commit);

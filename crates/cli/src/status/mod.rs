@@ -69,6 +69,9 @@ pub struct Status {
     /// The hosts on which some statement's work on the load folder hangs.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     pub hung_load_folders: Vec<String>,
+    /// The tables that have a damaged file, and where.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    damaged_tables: Vec<DamagedTable>,
     #[serde(skip_serializing_if = "Option::is_none")]
     archive: Option<ArchiveReport>,
     /// The archive from which a restore has begun and not finished.
@@ -82,6 +85,13 @@ pub struct Status {
     /// The leader's, or without one what the file would found.
     #[serde(skip)]
     pub layout: Arc<ClusterLayout>,
+}
+
+#[derive(Serialize)]
+struct DamagedTable {
+    table: String,
+    segment: SegmentId,
+    host: String,
 }
 
 #[derive(Serialize)]
@@ -207,6 +217,14 @@ impl Status {
         let waiting = if leader.is_some() { awaited_copies(&roster, &layout) } else { awaited_coordinator(&processes) };
         let hung = processes.iter().filter(|process| process.has_hung_load_folder);
         let hung_load_folders: Vec<_> = hung.map(|process| process.host.clone()).collect();
+        let damaged = cluster_status.iter().flat_map(|cluster_status| &cluster_status.damaged_tables);
+        let damaged_tables = damaged
+            .map(|it| DamagedTable {
+                table: it.name.clone(),
+                segment: it.segment,
+                host: layout.host(it.host).name.clone(),
+            })
+            .collect();
         Status {
             placement: Placement::of(config, &layout, cluster_status.as_ref(), &processes),
             dsn: config.dsn(),
@@ -230,6 +248,7 @@ impl Status {
             epoch: roster.epoch.0,
             waiting,
             hung_load_folders,
+            damaged_tables,
             processes,
             leader,
             layout,

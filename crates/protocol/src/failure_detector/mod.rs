@@ -11,6 +11,7 @@
 mod absence;
 mod cuts;
 mod degraded;
+mod failed_links;
 mod hosts;
 mod moves;
 mod penalty;
@@ -36,8 +37,8 @@ use self::sightings::{Sightings, has_working_disk, is_caught_up};
 use self::spares::Spares;
 use crate::timing::HEARTBEAT;
 use crate::{
-    ClusterState, Command, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place, ProbePlan, Report,
-    RouteTarget, TimeoutScale, Watermark, WriteGate,
+    ClusterState, Command, CoordinatorReport, CopyAhead, Declined, Heartbeat, Member, OpenTransactions, Outage, Place,
+    ProbePlan, Report, RouteTarget, TimeoutScale, Watermark, WriteGate,
 };
 
 /// How long probes must go unanswered before a host is reported unreachable. Even with one heartbeat's delay in
@@ -88,6 +89,11 @@ impl FailureDetector {
 
     pub fn note_leaders_host(&mut self, host: HostId) {
         self.cuts.leaders_host = Some(host);
+    }
+
+    /// Replaces what is known of the coordinators that answer the leader, which is one of them.
+    pub fn note_coordinators(&mut self, reports: Vec<CoordinatorReport>) {
+        self.cuts.coordinators = reports;
     }
 
     /// How late the leader's own timers have lately been. A starved leader hears everyone late.
@@ -205,6 +211,7 @@ impl FailureDetector {
         self.sightings.hosts.review(now);
         self.cuts.review(now, state, &self.sightings);
         self.degraded.review(now, &self.sightings);
+        self.degraded.isolated.clone_from(self.cuts.isolated_hosts());
         self.absence.review(now, state);
 
         let cuts = &self.cuts;
@@ -235,7 +242,9 @@ impl FailureDetector {
 
     /// Whether a coordinator on this host, whose own disk has been in trouble for so long, should leave its clients to another.
     pub fn is_unfit_for_sessions(&self, now: Duration, host: HostId, disk_trouble: Duration) -> bool {
-        self.cuts.is_benched_and_blocked(host) || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
+        self.cuts.blames_coordinator_on(host)
+            || self.cuts.is_benched_and_blocked(host)
+            || degraded::has_disk_failed(now, &self.sightings, host, disk_trouble)
     }
 
     /// Whether large packets fail between this host and several others, most of which have fewer such links. Two faulty hosts
@@ -252,7 +261,9 @@ impl FailureDetector {
 
     /// Whether a copy answers but does not do its work, whether or not another has taken that over.
     pub fn is_failing(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
-        self.sightings.is_failing(now, segment, place) || self.cuts.is_benched(place.host)
+        self.sightings.is_failing(now, segment, place)
+            || self.cuts.is_benched(place.host)
+            || self.cuts.shares_everyones_fault(place.host)
     }
 
     /// Whether a home copy has no role only because a stand-in is the primary, and open transactions keep it so.
@@ -321,6 +332,17 @@ impl FailureDetector {
             }
         }
         untidy
+    }
+
+    /// The tables that had a damaged file in some copy's last report, each with those copies.
+    pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
+        let mut damaged = BTreeMap::<_, Vec<_>>::new();
+        for (segment, place) in state.copies() {
+            for storage in self.last_report(segment, place).iter().flat_map(|report| &report.damaged) {
+                damaged.entry(*storage).or_default().push((segment, place.host));
+            }
+        }
+        damaged
     }
 
     /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.
