@@ -4,14 +4,9 @@ use testbed::dumps::run;
 use testbed::{Cluster, Reply, Session, Wire, sqlstate};
 
 use crate::LEDGERLINE;
-use crate::keys::{assert_fails, await_a_waiter, two_sessions};
+use crate::keys::{assert_fails, commit_once_awaited, two_sessions};
 
 const BEGINNINGS: [&str; 2] = ["BEGIN", "BEGIN ISOLATION LEVEL REPEATABLE READ"];
-
-async fn commit_once_awaited(session: &Session) {
-    await_a_waiter(session).await;
-    session.run("COMMIT").await;
-}
 
 #[tokio::test]
 async fn of_a_new_reference_and_the_removal_of_its_key_the_first_to_commit_wins() {

@@ -25,6 +25,11 @@ pub async fn await_a_waiter(session: &Session) {
     eventually("a session waits for a lock", async || (session.value(waiters).await == "1").then_some(())).await;
 }
 
+pub async fn commit_once_awaited(session: &Session) {
+    await_a_waiter(session).await;
+    session.run("COMMIT").await;
+}
+
 #[tokio::test]
 async fn of_two_writers_of_one_key_the_first_to_commit_wins_and_neither_waits() {
     let (_cluster, first, second) = two_sessions().await;
@@ -158,6 +163,18 @@ async fn writers_race_for_a_key_through_a_partition_and_through_its_table() {
         first.run("ROLLBACK").await;
     }
     assert_eq!(second.value("SELECT count(*) FROM p").await, "5");
+}
+
+#[tokio::test]
+async fn a_commit_that_waits_for_the_key_lock_checks_a_partition_that_was_added_meanwhile() {
+    let (_cluster, adding, waiting) = two_sessions().await;
+    adding.run("CREATE TABLE sale (id int PRIMARY KEY, day int) PARTITION BY LIST (day)").await;
+    adding.run("CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)").await;
+    adding.run("BEGIN; CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2)").await;
+    adding.run("INSERT INTO sale VALUES (7, 2) ON CONFLICT DO NOTHING").await;
+    waiting.run("BEGIN; INSERT INTO sale VALUES (7, 1)").await;
+    tokio::join!(assert_fails(&waiting, "COMMIT", "23505"), commit_once_awaited(&adding));
+    assert_eq!(waiting.rows("TABLE sale").await, ["7|2"]);
 }
 
 #[tokio::test]

@@ -155,6 +155,8 @@ impl Session {
         };
         self.open_transaction().conflict_locks.keep_all();
         let view = self.open_transaction().latest_view().await?;
+        // Whoever held a key lock before may have added a partition, and rows in it.
+        let table_of = |id: ObjectId| view.catalog.get(id).and_then(|relation| relation.as_table());
         for (id, ConflictLock { covers_hints, rows, .. }) in given_up {
             let Some(table) = table_of(id) else { continue };
             let keys: Vec<_> = table.keys().filter(|key| covers_hints || table.enforces(key)).collect();
