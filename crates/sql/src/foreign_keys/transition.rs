@@ -105,7 +105,9 @@ impl Transition {
         wanted: &[ColumnNumber],
         columns: &mut Columns,
     ) -> Result<Changes> {
-        let (plan, row) = scan(&self.table, &self.table.columns, Some(rows), None, columns)?;
+        // The changed table may have had another distribution when the rows were stored, so they may be on any segment.
+        let table = Arc::new(Table { distribution: Distribution::Random, ..Table::clone(&self.table) });
+        let (plan, row) = scan(&table, &table.columns, Some(rows), None, columns)?;
         let width = self.tracked.len();
         let positions = wanted.iter().filter_map(|wanted| self.tracked.iter().position(|number| number == wanted));
         let (old, new): (Vec<_>, Vec<_>) = positions.map(|at| (row[at], row[width + at])).unzip();
