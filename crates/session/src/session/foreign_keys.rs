@@ -248,7 +248,9 @@ impl Session {
         let is_affected = |it: Reference| {
             is_retyped(&it.child, &it.foreign.columns) || is_retyped(&it.parent, &it.foreign.referenced)
         };
-        let mut checks = view.work.pending_checks.foreign_keys.clone();
+        // One that is no longer enforced has nothing left to check. If it is enforced again, all its rows are validated.
+        self.pending_checks().foreign_keys.retain(|id, _| Reference::find(&view.catalog, *id).is_some());
+        let mut checks = self.pending_checks().foreign_keys.clone();
         checks.retain(|id, _| Reference::find(&view.catalog, *id).is_some_and(is_affected));
         if checks.is_empty() {
             return Ok(());
