@@ -64,6 +64,10 @@ def refuse_a_free_key(record):
     first(record, lambda line: code_of(line) == "23505").update(keys=[1, 2])
 
 
+def refuse_a_sound_reference(record):
+    first(record, lambda line: code_of(line) == "23503").update(refers_to=0)
+
+
 DOCTORS = [
     *((promise, miscount(name)) for name, promise in PROMISES.items()),
     ("a transaction is seen whole, and once", miscount("marks")),
@@ -78,6 +82,8 @@ DOCTORS = [
     ("errors have the contract's SQLSTATEs", miss_an_export),
     ("an imported snapshot is the exported one", lambda record: having(record, "imported_rows").update(imported_rows=record[-1]["rows"])),
     ("a key is refused only if another writer has committed it", refuse_a_free_key),
+    ("a reference is refused only if its key has been deleted", refuse_a_sound_reference),
+    ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "delete_parent"), "23503")),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "23505")),
     ("errors have the contract's SQLSTATEs", lambda record: fail(committed(record, "upsert"), "58030")),
     ("errors have the contract's SQLSTATEs", lambda record: fail_after_an_export(record, "upsert", "40001")),

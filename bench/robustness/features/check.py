@@ -12,6 +12,10 @@ from . import work
 PROMISES = {
     "keys": "a write of keys is all or nothing",
     "keys held twice": "no key is held twice",
+    "codes": "a write of keys is all or nothing",
+    "codes held twice": "no key is held twice",
+    "lasting children": "a cascade deletes only the rows of its own keys",
+    "orphans": "every foreign key refers to a row",
     "counters": "MERGE and ON CONFLICT lose and double nothing",
     "counters held twice": "no key is held twice",
     "tickets": "a write that draws from a sequence is all or nothing",
@@ -40,7 +44,7 @@ def undone_steps(write):
     """An error says nothing of what a procedure had committed before it."""
     if "commit_sent" not in write or write.get("tag") == "ROLLBACK":
         return write["steps"]
-    is_refused = not is_acknowledged(write) and code_of(write) in {*ROLLED_BACK, work.DUPLICATE, work.DEADLOCK}
+    is_refused = not is_acknowledged(write) and code_of(write) in {*ROLLED_BACK, work.DUPLICATE, work.DEADLOCK, work.NO_PARENT}
     return write["steps"][-1:] * is_refused
 
 
@@ -97,8 +101,25 @@ def check_answers(record, writes, committed, verdict):
             verdict.breach("an imported snapshot is the exported one", line, line["snapshot"])
         if "keys" in line and code_of(line) == work.DUPLICATE:
             low, high = line["keys"]
-            if not any(it["keys"][0] <= high and low <= it["keys"][1] and it["commit_sent"] < line["ended"] for it in claims):
+            rivals = [it for it in claims if it["kind"] == line["kind"]]
+            if not any(it["keys"][0] <= high and low <= it["keys"][1] and it["commit_sent"] < line["ended"] for it in rivals):
                 verdict.breach("a key is refused only if another writer has committed it", line, str(line["keys"]))
+
+
+def check_refused_references(writes, committed, verdict):
+    deletes = [write for write in writes if "deletes" in write and committed & bits(write["steps"])]
+    for line in writes:
+        if "refers_to" in line and code_of(line) == work.NO_PARENT:
+            if not any(it["deletes"] == line["refers_to"] and it["commit_sent"] < line["ended"] for it in deletes):
+                verdict.breach("a reference is refused only if its key has been deleted", line, str(line["refers_to"]))
+
+
+def may_have_missed_a_child(line, record):
+    """A cascade in a block cannot see a child that commits after it has run. One without BEGIN holds the foreign key's lock."""
+    if "deletes" not in line or "isolation" not in line or code_of(line) != work.SERIALIZATION_FAILURE:
+        return False
+    children = [it for it in record if it.get("refers_to") == line["deletes"] and not undone_steps(it)]
+    return any(it["commit_sent"] < line["ended"] and line["began"] < it["ended"] for it in children)
 
 
 def is_exporting(line):
@@ -144,7 +165,8 @@ def check_failures(record, faults, verdict):
         return code_of(line) in line.get("may_get", [])
 
     check_errors([with_its_cause(line) for line in record if "error" in line and not is_excused(line)], faults, verdict)
-    check_rollbacks(record, faults, verdict, lambda line: line["kind"] in ("rearrange_partitions", "alter_online"))
+    unexplained = [line for line in record if not may_have_missed_a_child(line, record)]
+    check_rollbacks(unexplained, faults, verdict, lambda line: line["kind"] in ("rearrange_partitions", "alter_online"))
     for line in record:
         if "gave_up" in line and all(it["spares_readers"] and line["via"] not in it["drops"] for it in faults_during(line)):
             verdict.breach("no statement hangs on a coordinator that is well", line, line.get("at", line["op"]))
@@ -170,5 +192,6 @@ def judge(record, faults):
     check_figures(reads, writes, verdict)
     check_snapshots(reads, writes, verdict)
     check_answers(record, writes, transactions_seen(reads[-1]), verdict)
+    check_refused_references(writes, transactions_seen(reads[-1]), verdict)
     check_failures(record, faults, verdict)
     return verdict

@@ -14,13 +14,20 @@ SOURCE_ROWS = 20_000
 CLAIM = 8
 # Each coordinator rearranges one stretch of `feature_parts`. Loads go to the first half of every stretch.
 STRETCHES, STRETCH = range(3), 1000
-DUPLICATE, DEADLOCK = "23505", "40P01"
+# Each second has this many rows of `feature_parents` to race for. The first of them is never deleted.
+PARENTS_PER_SECOND = 6
+PARENTS = 10_000 * PARENTS_PER_SECOND
+DUPLICATE, DEADLOCK, NO_PARENT, SERIALIZATION_FAILURE = "23505", "40P01", "23503", "40001"
 
 PARTITIONS = ", ".join(f"PARTITION whole{it} START ({it * STRETCH}) END ({it * STRETCH + STRETCH // 2})" for it in STRETCHES)
 SCHEMA = f"""
     CREATE TABLE feature_marks (number int, line int) DISTRIBUTED BY (line);
     CREATE TABLE feature_source AS SELECT n FROM generate_series(1, {SOURCE_ROWS}) n DISTRIBUTED BY (n);
     CREATE TABLE feature_keys (id bigint PRIMARY KEY, amount int);
+    CREATE TABLE feature_codes (id bigint PRIMARY KEY, amount int) DISTRIBUTED BY (amount);
+    CREATE TABLE feature_parents (id int PRIMARY KEY);
+    INSERT INTO feature_parents SELECT generate_series(0, {PARENTS - 1});
+    CREATE TABLE feature_children (parent int REFERENCES feature_parents ON DELETE CASCADE, amount int) DISTRIBUTED BY (amount);
     CREATE TABLE feature_counters (id bigint PRIMARY KEY, amount bigint);
     CREATE SEQUENCE feature_sequence;
     CREATE TABLE feature_tickets (id bigint DEFAULT nextval('feature_sequence'), amount int, line int) DISTRIBUTED BY (line);
@@ -54,6 +61,10 @@ SCHEMA = f"""
 FIGURES = {
     "keys": "sum(amount) FROM feature_keys",
     "keys held twice": "count(*) - count(DISTINCT id + 1) FROM feature_keys",
+    "codes": "sum(amount) FROM feature_codes",
+    "codes held twice": "count(*) - count(DISTINCT id + 1) FROM feature_codes",
+    "lasting children": f"sum(amount) FROM feature_children WHERE parent % {PARENTS_PER_SECOND} = 0",
+    "orphans": "count(*) FROM feature_children WHERE parent + 1 NOT IN (SELECT id + 1 FROM feature_parents)",
     "counters": "sum(amount) FROM feature_counters",
     "counters held twice": "count(*) - count(DISTINCT id + 1) FROM feature_counters",
     "tickets": "sum(amount) FROM feature_tickets",
@@ -86,16 +97,55 @@ def values(ids, *rest):
     return "VALUES " + ", ".join(str((each, *rest)) for each in ids)
 
 
-def claim_keys(write):
+def claim(write, figure):
     ids, how = contested_keys(write), write.choose("INSERT", "COPY", "DO NOTHING")
     write.line |= {"keys": [ids[0], ids[-1]], "may_get": [DUPLICATE] * (how != "DO NOTHING")}
     with write.transaction(write.random.choice(["READ COMMITTED", "REPEATABLE READ"])):
         if how == "COPY":
-            stored = write.copy("feature_keys", [(each, write.number) for each in ids])
+            stored = write.copy(f"feature_{figure}", [(each, write.number) for each in ids])
         else:
-            stored = write.run(f"INSERT INTO feature_keys {values(ids, write.number)}" + " ON CONFLICT DO NOTHING" * (how == "DO NOTHING")).rowcount
-        write.effects["keys"] = stored * write.number
+            stored = write.run(f"INSERT INTO feature_{figure} {values(ids, write.number)}" + " ON CONFLICT DO NOTHING" * (how == "DO NOTHING")).rowcount
+        write.effects[figure] = stored * write.number
         time.sleep(write.random.uniform(0, 0.5))
+
+
+def claim_keys(write):
+    claim(write, "keys")
+
+
+def claim_codes(write):
+    """The key is not the distribution key, so racing writers store equal values on different segments."""
+    claim(write, "codes")
+
+
+def contested_parents(write):
+    """Returns a parent that is never deleted, and one that may be deleted during this second."""
+    lasting = int(now()) * PARENTS_PER_SECOND % PARENTS
+    return lasting, lasting + write.random.randrange(1, PARENTS_PER_SECOND)
+
+
+def race(write, sql):
+    """A statement without BEGIN takes the foreign key's lock before its check. A block takes it at COMMIT."""
+    how = write.choose("no BEGIN", "READ COMMITTED", "REPEATABLE READ")
+    if how == "no BEGIN":
+        write.conclude(f"WITH mark AS ({write.mark}) {sql}")
+    else:
+        with write.transaction(how):
+            write.run(sql)
+            time.sleep(write.random.uniform(0, 0.3))
+
+
+def add_children(write):
+    lasting, contested = contested_parents(write)
+    write.line |= {"refers_to": contested, "may_get": [NO_PARENT]}
+    write.effects["lasting children"] = write.number
+    race(write, f"INSERT INTO feature_children {values([lasting, contested], write.number)}")
+
+
+def delete_parent(write):
+    _, contested = contested_parents(write)
+    write.line["deletes"] = contested
+    race(write, f"DELETE FROM feature_parents WHERE id = {contested}")
 
 
 def upsert(write):
@@ -256,6 +306,9 @@ def take_turn(write):
 # Each with its longest rest, in seconds.
 WRITERS = {
     claim_keys: 0.6,
+    claim_codes: 0.6,
+    add_children: 0.6,
+    delete_parent: 2,
     upsert: 1,
     draw_tickets: 0.6,
     load_partitions: 1.5,
