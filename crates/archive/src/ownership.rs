@@ -6,12 +6,13 @@
 use std::fs::{self, File, Permissions};
 use std::os::unix::fs::PermissionsExt;
 
+use model::config::ArchiveSettings;
 use model::{ClusterId, Result, SqlError, SqlState};
 
 use crate::Archive;
 use crate::sealed::seal;
 
-const MARKER: &str = "archive";
+const MARKER: &str = ArchiveSettings::MARKER;
 
 pub(crate) struct Marker {
     pub cluster: ClusterId,

@@ -2,13 +2,14 @@
 
 use bytes::Bytes;
 use model::codec::{self, Format};
+use model::config::ArchiveSettings;
 use model::version::{self, FormatVersion};
 use model::{Result, SqlError};
 use xxhash_rust::xxh3::xxh3_64;
 
 use crate::Archive;
 
-const MAGIC: &[u8; 8] = b"LLARCHIV";
+const MAGIC: &[u8; 8] = ArchiveSettings::MAGIC;
 
 /// Returns the object and its checksum.
 pub(crate) fn seal(value: &impl Format) -> Result<(Bytes, u64)> {

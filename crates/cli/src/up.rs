@@ -140,6 +140,7 @@ pub async fn up(options: &Options) -> Result<Status> {
     }
     // An archive that is out of reach must not keep the hosts of an existing cluster down.
     if let Some(location) = options.archive.as_ref().filter(|_| is_new) {
+        cluster.config.check_archive_is_private(location)?;
         Archive::open(location)?.check_claim(cluster.config.cluster_id).await?;
     }
     if let Some(shortage) =

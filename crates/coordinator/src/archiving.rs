@@ -88,6 +88,7 @@ impl Leader {
             hold_back: call.hold_back.unwrap_or(present.hold_back),
         };
         settings.validate()?;
+        self.log.peers.config.check_archive_is_private(&settings.location)?;
         Archive::open(&settings.location)?.claim(self.log.peers.config.cluster_id).await?;
         let has_moved = settings.location != present.location;
         self.note(ArchiveChange::Configure { settings, at: SystemTime::now() }).await?;

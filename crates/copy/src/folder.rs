@@ -2,16 +2,17 @@
 //!
 //! Invariant: nothing outside it is listed, read or written, and no error tells whether something outside it exists. A path is
 //! followed one step at a time, and each step must really lie inside. A link could be changed after that check, so
-//! the kernel is asked where an open file is before any of it is read. The cluster's own secrets and data count as
-//! outside, even if the folder was chosen so as to hold them.
+//! the kernel is asked where an open file is before any of it is read. A cluster's secrets, data and archive count
+//! as outside, even if the folder was chosen so as to hold them.
 
 use std::collections::HashMap;
 use std::fs::{self, File, Metadata};
-use std::io;
+use std::io::{self, Read};
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::{MetadataExt, PermissionsExt};
 use std::path::{Component, Path, PathBuf};
 
+use model::config::ArchiveSettings;
 use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
@@ -218,10 +219,19 @@ fn is_inside(root: &Path, real: &Path) -> bool {
     real.starts_with(root) && !real.ancestors().take_while(|each| each.starts_with(root)).any(is_a_clusters_own)
 }
 
-/// A folder of secrets, or a host's. They are told by their contents, since other hosts' may be on this machine too.
+/// A folder of secrets, a host's, or an archive. They are told by their contents, since another host's or another
+/// cluster's may be here too.
 fn is_a_clusters_own(directory: &Path) -> bool {
     let holds = |name| directory.join(name).exists();
-    holds("member.toml") || holds("run") && holds("secrets/member.toml")
+    holds("member.toml") || holds("run") && holds("secrets/member.toml") || is_archive(directory)
+}
+
+fn is_archive(directory: &Path) -> bool {
+    let marker = directory.join(ArchiveSettings::MARKER);
+    let mut start = [0; ArchiveSettings::MAGIC.len()];
+    marker.is_file()
+        && File::open(marker).and_then(|mut file| file.read_exact(&mut start)).is_ok()
+        && start == *ArchiveSettings::MAGIC
 }
 
 pub(crate) fn version_of(name: String, metadata: &Metadata) -> Result<FileVersion> {

@@ -1,5 +1,6 @@
 //! Where a cluster's archive is, and how much is kept in it and for it.
 
+use std::path::Path;
 use std::time::Duration;
 
 use crate::config::ClusterConfig;
@@ -18,6 +19,12 @@ pub struct ArchiveSettings {
 }
 
 impl ArchiveSettings {
+    /// The object by which an archive is recognized. It begins with [`Self::MAGIC`].
+    pub const MARKER: &str = "archive";
+    pub const MAGIC: &[u8; 8] = b"LLARCHIV";
+    /// The objects and folders at the top of an archive.
+    pub const TOP_NAMES: [&str; 7] = [Self::MARKER, "latest", "log", "manifests", "files", "floors", "leases"];
+
     pub fn at(location: String) -> ArchiveSettings {
         ArchiveSettings { location, keep_days: DEFAULT_KEEP_DAYS, hold_back: DEFAULT_HOLD_BACK }
     }
@@ -35,7 +42,7 @@ impl ArchiveSettings {
 
     pub fn check_location(location: &str) -> Result<()> {
         let is_plain = |c: char| c.is_ascii_alphanumeric() || "-_.".contains(c);
-        let bucket = location.strip_prefix("s3://").and_then(|url| url.split('/').next());
+        let bucket = bucket_of(location);
         if location.starts_with('/') || bucket.is_some_and(|name| !name.is_empty() && name.chars().all(is_plain)) {
             return Ok(());
         }
@@ -52,13 +59,31 @@ impl ClusterConfig {
         })
     }
 
+    /// Refuses a place that statements may read or write, and so may whoever supplies their files.
+    pub fn check_archive_is_private(&self, location: &str) -> Result<()> {
+        let mut load_folders = self.host_ids().filter_map(|host| self.load_folder_of(host));
+        let place = if load_folders.any(|folder| Path::new(location).starts_with(folder)) {
+            "the load folder"
+        } else if bucket_of(location).is_some_and(|bucket| self.check_bucket(bucket).is_ok()) {
+            "a bucket that statements may use"
+        } else {
+            return Ok(());
+        };
+        Err(invalid(format!("archive \"{location}\" is in {place}"))
+            .hint("An archive holds every row and password verifier. Give it a place of its own."))
+    }
+
     pub(crate) fn validate_archive(&self) -> Result<()> {
         match self.archive_settings() {
-            Some(settings) => settings.validate(),
+            Some(settings) => settings.validate().and_then(|()| self.check_archive_is_private(&settings.location)),
             None if self.archive_keep_days.is_none() && self.archive_hold_back.is_none() => Ok(()),
             None => Err(invalid("archive_keep_days and archive_hold_back need an archive")),
         }
     }
+}
+
+fn bucket_of(location: &str) -> Option<&str> {
+    location.strip_prefix("s3://")?.split('/').next()
 }
 
 fn invalid(problem: impl Into<String>) -> SqlError {

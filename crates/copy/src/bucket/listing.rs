@@ -43,6 +43,7 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
     if objects.len() > MAX_FILES {
         return Err(too_many_files());
     }
+    start.refuse_archives_among(objects.iter().map(|object| &object.location))?;
     let listed = |object: ObjectMeta| {
         let name = format!("s3://{bucket}/{}", object.location);
         // A listing may give milliseconds, where asking for one object gives none.

@@ -4,6 +4,7 @@
 //!
 //! Invariant: every byte that is read belongs to the version of the object that was listed.
 
+mod archives;
 mod listing;
 
 use std::cell::Cell;

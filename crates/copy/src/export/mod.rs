@@ -104,8 +104,12 @@ fn drafts_of(export: &Export, folder: &LoadFolder) -> Result<Place> {
 
 /// Makes the folder of drafts. This and the two public functions below are for the coordinator, and they block.
 pub fn begin_export(export: &Export, folder: &LoadFolder) -> Result<()> {
+    let destination = Place::find(folder, &export.folder)?;
+    if let Place::Remote(key) = &destination {
+        export.file_name.as_ref().map_or(Ok(key.clone()), |name| key.join(name))?.refuse_archive()?;
+    }
     if export.needs_empty_folder {
-        check_is_empty(export, &Place::find(folder, &export.folder)?)?;
+        check_is_empty(export, &destination)?;
     }
     drafts_of(export, folder)?.make()
 }

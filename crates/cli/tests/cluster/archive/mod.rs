@@ -2,5 +2,6 @@
 
 mod moments;
 mod outages;
+mod privacy;
 mod restores;
 mod rig;
