@@ -39,6 +39,11 @@ A first copy of 1 TB may outlast any hold. Files that were sent stay sent, so ea
 **One writer.** The cluster's id is not enough, because a copied folder or a reused configuration file has it too. Each record names its leader's term and nonce, and a leader adds a record
 only after one that its own log knows. That is the test by which a segment's copy already detects a rewound log.
 
+**The end of the log is marked.** Numbered records show a hole, but not a lost tail, so a restore of the latest moment would silently give an earlier one. One more small write in each round puts the last number in `latest`.
+A deposed leader may set it back, which weakens the check until the next round and never raises a false alarm.
+
+**Statements recognize an archive by its marker.** Refusing a place in the load folder or an allowed bucket is not enough: a link, a second cluster or a later change of the configuration gets round it.
+
 **Pruning needs no count of references.** A base lists the transactions that were open. A file that is not in it, and whose transaction had ended, can never be named again.
 So pruning reads one base and not 35 days of manifests, runs beside the writers, and also collects the files of failed rounds and of rollbacks.
 

@@ -3,6 +3,7 @@
 //! ```text
 //! archive                       names the cluster that writes it
 //! log/N                         record N: some commits, with their times, their DDL and their manifests
+//! latest                        the number of the last record that was confirmed
 //! manifests/N/SEGMENT-CHECKSUM  what those commits did to a segment's files, or in a base, all its files
 //! manifests/N/catalog-CHECKSUM  a base's catalog
 //! files/SEGMENT/ID              a column file, byte for byte

@@ -2,8 +2,11 @@
 //!
 //! A record has an *increment*, which leads to its snapshot from that of the record before, or a *base*, which describes
 //! its snapshot whole, or both. One without an increment follows a *gap*: the moments since the record before are lost.
+//!
+//! The object `latest` has the number of the last record that was confirmed. Without it, a log that had lost its newest
+//! records would pass for an older one.
 
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 use std::time::SystemTime;
 
 use futures::stream::{self, BoxStream};
@@ -17,6 +20,7 @@ use crate::sealed::{blocking, seal};
 use crate::{Archive, ManifestRef};
 
 const RECORDS_AT_ONCE: usize = 8;
+const LATEST: &str = "latest";
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -82,11 +86,24 @@ impl Archive {
     /// Adds a record, unless the log has one of its number. Returns whether the log now has this one.
     pub async fn append(&self, record: Record) -> Result<bool> {
         let name = record_name(record.number);
+        let (latest, _) = seal(&record.number)?;
         let (bytes, _) = blocking(move || seal(&record)).await?;
-        if self.create(&name, bytes.clone()).await? {
-            return Ok(true);
+        let is_added = self.create(&name, bytes.clone()).await?
+            || self.get(&name, None).await?.is_some_and(|(found, _)| found == bytes);
+        if is_added {
+            self.put(LATEST, latest).await?;
         }
-        Ok(self.get(&name, None).await?.is_some_and(|(found, _)| found == bytes))
+        Ok(is_added)
+    }
+
+    /// Fails if the log may have lost its newest records.
+    pub async fn check_end(&self) -> Result<()> {
+        // It is read first, because the log may be growing.
+        let latest: u64 = self.read(LATEST, None).await?;
+        if self.highest_in("log").await? < Some(latest) {
+            return Err(self.missing(&record_name(latest)));
+        }
+        Ok(())
     }
 
     async fn find_record(&self, number: u64) -> Result<Option<Record>> {
@@ -115,7 +132,8 @@ impl Archive {
             }
             return Ok(Some(last));
         }
-        let Some(last) = self.highest_in("log").await? else { return Ok(None) };
+        let floor = self.floor().await?;
+        let Some(last) = self.highest_in("log").await?.filter(|last| *last >= floor) else { return Ok(None) };
         self.record(last).await.map(Some)
     }
 
@@ -138,7 +156,8 @@ impl Archive {
         Ok(floor..=last.max(floor))
     }
 
-    /// Finds the first of these records that meets a condition, which all later ones must meet too.
+    /// Finds the first of these records that meets a condition, which all later ones must meet too. It passes over
+    /// those that are damaged, so that one of them does not put all the others out of reach.
     pub(crate) async fn first_where(
         &self,
         numbers: RangeInclusive<u64>,
@@ -147,15 +166,26 @@ impl Archive {
         let mut unknown = *numbers.start()..numbers.end() + 1;
         let mut found = None;
         while !unknown.is_empty() {
-            let record = self.record(unknown.start.midpoint(unknown.end - 1)).await?;
-            if condition(&record) {
-                unknown.end = record.number;
-                found = Some(record);
-            } else {
-                unknown.start = record.number + 1;
+            let middle = unknown.start.midpoint(unknown.end - 1);
+            match self.first_sound(middle..unknown.end).await? {
+                Some(record) if !condition(&record) => unknown.start = record.number + 1,
+                record => {
+                    unknown.end = middle;
+                    found = record.or(found);
+                }
             }
         }
         Ok(found)
+    }
+
+    async fn first_sound(&self, numbers: Range<u64>) -> Result<Option<Record>> {
+        for number in numbers {
+            match self.record(number).await {
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => {}
+                outcome => return outcome.map(Some),
+            }
+        }
+        Ok(None)
     }
 
     /// The first and the last snapshot of each stretch that has no gap.

@@ -9,7 +9,7 @@ use protocol::RestoreSource;
 
 use crate::log::record_name;
 use crate::sealed::blocking;
-use crate::{Archive, Increment, ManifestRef, printed};
+use crate::{Archive, Increment, ManifestRef, Record, printed};
 
 pub struct ArchivedSnapshot {
     /// It lacks the temporary tables, whose sessions are not restored.
@@ -23,18 +23,23 @@ impl Archive {
     pub async fn locate(&self, at: Option<SystemTime>) -> Result<RestoreSource> {
         let kept = self.kept().await?;
         let cluster = self.owner().await?;
-        let last = self.record(*kept.end()).await?;
-        let moment = at.unwrap_or(last.until);
+        let found = match at {
+            Some(at) => self.first_where(kept.clone(), |record| record.until >= at).await?,
+            None => None,
+        };
+        let record = match found {
+            Some(record) => record,
+            None => self.record_at_end(*kept.end()).await?,
+        };
+        let moment = at.unwrap_or(record.until);
         let outside = |reason: String| {
             let problem = format!("{} is outside the archive, which {reason}", printed(moment));
             SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem)
                 .hint("`ledgerline archive show` lists the moments that can be restored.")
         };
-        let too_late = outside(format!("ends at {}", printed(last.until)));
-        let record = match at {
-            Some(at) => self.first_where(kept.clone(), |record| record.until >= at).await?.ok_or(too_late)?,
-            None => last,
-        };
+        if moment > record.until {
+            return Err(outside(format!("ends at {}", printed(record.until))));
+        }
         let location = self.location().to_owned();
         let source =
             |base, commit| RestoreSource { location, cluster, at, moment, base, record: record.number, commit };
@@ -50,6 +55,14 @@ impl Archive {
         };
         let last_commit = increment.commits.iter().take_while(|commit| commit.at <= moment).last();
         Ok(source(before.last_base, last_commit.map_or(increment.after, |commit| commit.number)))
+    }
+
+    /// Returns the last record that the log has, unless later ones may have been lost.
+    async fn record_at_end(&self, number: u64) -> Result<Record> {
+        let last = self.record(number).await?;
+        let hint = format!("Later commits may be lost. To restore what is left, give --at {}", printed(last.until));
+        self.check_end().await.map_err(|error| error.hint(hint))?;
+        Ok(last)
     }
 
     pub async fn snapshot(&self, source: &RestoreSource) -> Result<ArchivedSnapshot> {

@@ -38,7 +38,9 @@ impl Archive {
     pub async fn verify(&self, only: Option<SegmentId>) -> Result<Verified> {
         let mut verified = Verified::default();
         let mut through = None;
-        for number in self.kept().await? {
+        let kept = self.kept().await?;
+        verified.unless_damaged(self.check_end().await)?;
+        for number in kept {
             if verified.problems.len() >= MAX_PROBLEMS {
                 break;
             }

@@ -249,12 +249,14 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
             println!("Deleted {} from the archive.", HumanBytes(bytes));
         }
         ArchiveCommand::Show { from } => {
-            let stretches = Archive::open(&from)?.stretches().await?;
+            let archive = Archive::open(&from)?;
+            let stretches = archive.stretches().await?;
             let mut lines = stretches.iter().map(|(first, last)| {
                 let commits = format!("commits {} to {}", first.through, last.through);
                 format!("From {} to {} ({commits}).", printed(first.until), printed(last.until))
             });
             println!("{}", lines.join("\nThen there is a gap.\n"));
+            archive.check_end().await?;
         }
         ArchiveCommand::Verify { from, segment } => {
             let verified = Archive::open(&from)?.verify(segment.map(SegmentId)).await?;
@@ -262,7 +264,11 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
                 bail!("{}", verified.problems.iter().map(|problem| &problem.message).sorted().join("\n"));
             }
             let bytes = HumanBytes(verified.file_bytes);
-            println!("The archive is sound: {} records, and {} files of {bytes}.", verified.records, verified.files);
+            let part = segment.map_or(String::new(), |segment| format!("'s part for segment {segment}"));
+            println!(
+                "The archive{part} is sound: {} records, and {} files of {bytes}.",
+                verified.records, verified.files
+            );
         }
     }
     Ok(())

@@ -232,7 +232,11 @@ impl Leader {
         let hold = state.archive().and_then(|archive| archive.hold.as_ref());
         let hold = hold.ok_or_else(|| SqlError::interrupted("the archive fell too far behind"))?;
         let last = last.as_ref();
-        let number = last.map_or(0, |last| last.number + 1);
+        let number = match last {
+            Some(last) => last.number + 1,
+            // A log that was lost begins again at the floor, since no reader looks below that.
+            None => archive.floor().await?,
+        };
         let continued = last.filter(|last| last.through >= hold.after);
         let times = hold.commits.iter().map(|commit| commit.at).chain(last.map(|last| last.until));
         let until = times.fold(began, Ord::max);

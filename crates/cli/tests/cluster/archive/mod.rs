@@ -1,5 +1,6 @@
 //! The archive, and restores from it, against a folder and against a real S3-compatible server.
 
+mod lost_records;
 mod moments;
 mod outages;
 mod privacy;
