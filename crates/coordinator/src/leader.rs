@@ -75,7 +75,7 @@ pub struct Leader {
     confirmations: mpsc::UnboundedSender<oneshot::Sender<()>>,
     has_majority: watch::Sender<bool>,
     pub(crate) deposed: CancellationToken,
-    ids_given: AtomicU64,
+    next_id: AtomicU64,
     pub numbering: Numbering,
 }
 
@@ -130,7 +130,8 @@ impl Leader {
             confirmations,
             has_majority: watch::Sender::new(true),
             deposed: CancellationToken::new(),
-            ids_given: AtomicU64::new(0),
+            // A restored file log names storages of another cluster, whose ids this one should not give out again.
+            next_id: AtomicU64::new(rand::random_range(0..1 << (ID_COUNTER_BITS - 1))),
             numbering: Numbering::default(),
         });
         let _depose_when_dropped = handovers.final_locks.begin(&leader);
@@ -198,7 +199,7 @@ impl Leader {
 
     /// The first of so many consecutive fresh ids.
     pub(crate) fn fresh_ids(&self, wanted: u64) -> u64 {
-        let count = self.ids_given.fetch_add(wanted, Ordering::Relaxed);
+        let count = self.next_id.fetch_add(wanted, Ordering::Relaxed);
         assert!(count + wanted <= 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
         self.term.0 << ID_COUNTER_BITS | count
     }

@@ -9,6 +9,7 @@ use tokio::io::{AsyncBufReadExt, BufReader};
 use tokio::process::Child;
 
 use super::rig::*;
+use crate::LEDGERLINE;
 use crate::restart::assert_mirrors_equal_primaries;
 
 const DEFINITIONS: &str = "
@@ -246,4 +247,33 @@ async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
     assert_eq!(session.value(facts).await, "101|EUR|What was paid|t");
     assert_eq!(session.value("SELECT has_table_privilege('stranger', 'books.payment', 'SELECT')").await, "f");
     assert!(session.error("DROP FUNCTION twice").await.starts_with("2BP01"));
+}
+
+#[tokio::test]
+async fn a_restored_file_log_skips_what_is_loaded_and_notices_every_truncate() {
+    let source = Cluster::reserve(LEDGERLINE, 2, 1).await;
+    let incoming = source.scratch("incoming").display().to_string();
+    let folder = source.scratch("archive").display().to_string();
+    fs::create_dir(&incoming).unwrap();
+    fs::write(format!("{incoming}/one"), "1\n").unwrap();
+    source.try_up(&["--archive", &folder, "--load-folder", &incoming]).await.unwrap();
+    let session = source.connect().await;
+    session.run("CREATE TABLE numbers (n int)").await;
+    for _ in 0..5 {
+        session.run("TRUNCATE numbers").await;
+    }
+    let load = "COPY numbers FROM 'one' (FILE_LOG loaded)";
+    session.run(load).await;
+    succeeds(&source, &["backup"]).await;
+
+    let target = start(2, None, &["--load-folder", &incoming]).await;
+    succeeds(&target, &["restore", "--from", &folder]).await;
+    let session = target.connect().await;
+    session.run(load).await;
+    assert_eq!(session.rows("TABLE numbers").await, ["1"]);
+    // If both clusters counted from the same number, one of these would get the storage id that the log has.
+    for _ in 0..20 {
+        session.run("TRUNCATE numbers; INSERT INTO numbers VALUES (2)").await;
+        assert!(session.error(load).await.starts_with("55000"));
+    }
 }
