@@ -1,4 +1,4 @@
-//! A real S3-compatible server on loopback: MinIO, which `scripts/install-object-server` installs.
+//! A real S3-compatible server on loopback: MinIO, which `scripts/install-test-tools` installs.
 
 use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
@@ -77,7 +77,7 @@ impl ObjectServer {
         self.kill();
         let installed = || Path::new(env!("CARGO_MANIFEST_DIR")).join("../../target/minio/bin/minio");
         let program = std::env::var_os("MINIO").map_or_else(installed, PathBuf::from);
-        assert!(program.exists(), "{} is missing; run scripts/install-object-server", program.display());
+        assert!(program.exists(), "{} is missing; run scripts/install-test-tools", program.display());
         let mut command = Command::new("sh");
         command.args(["-c", SUPERVISOR]).arg(program).arg(self.address()).arg(self.dir.path());
         command.env("MINIO_ROOT_USER", KEY_ID).env("MINIO_ROOT_PASSWORD", SECRET_KEY);
