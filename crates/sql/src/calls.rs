@@ -38,8 +38,6 @@ pub(crate) struct Calls {
     pub inlining: Vec<ObjectId>,
     /// Those of the body that is being inlined, if it becomes part of an expression of a query with grouping sets.
     pub closed_in_body: Option<Vec<ClosedCall>>,
-    /// How many calls of VOLATILE functions have been inlined so far.
-    pub volatile_inlined: usize,
     /// The calls in conditions that count as volatile, though their functions only compute or fail.
     pub only_computing: HashSet<Expr>,
     /// The columns in which the subqueries that stand for the statement's own calls compute their arguments, each with

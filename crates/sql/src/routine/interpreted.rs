@@ -21,7 +21,11 @@ use crate::syntax::Command;
 
 fn system_call(id: FunctionId, routine: &Routine, is_volatile: bool, args: Vec<Expr>, ty: Type) -> Expr {
     let is_declared_volatile = routine.volatility == Volatility::Volatile;
-    let function = SystemFunction { is_declared_volatile, ..SystemFunction::new(id, &routine.name.name, is_volatile) };
+    let function = SystemFunction {
+        is_declared_volatile,
+        changes_state: false,
+        ..SystemFunction::new(id, &routine.name.name, is_volatile)
+    };
     Expr::SystemFunctionCall { function: Box::new(function), args, ty }
 }
 
@@ -33,15 +37,6 @@ fn failure(routine: &Routine, error: &SqlError, ty: Type) -> Expr {
     system_call(FunctionId::FAILURE, routine, routine.volatility == Volatility::Volatile, args, ty)
 }
 
-fn for_each_row(Call { callee, arguments, .. }: Call, is_volatile: bool) -> Expr {
-    let routine = &callee.routine;
-    let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
-    let letters = Expr::bigint(callee.letters as i64);
-    let args =
-        [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters].into_iter().chain(arguments).collect();
-    system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1)
-}
-
 fn needs_constant_arguments(call: &Call) -> SqlError {
     SqlError::unsupported(format!("calling {} for each row", call.callee.routine.signature())).hint(
         "Unless a function that returns rows is one SQL query, its arguments must be the same for every row. \
@@ -50,6 +45,21 @@ fn needs_constant_arguments(call: &Call) -> SqlError {
 }
 
 impl Binder<'_> {
+    fn for_each_row(&self, Call { callee, arguments, .. }: Call, is_volatile: bool) -> Result<Expr> {
+        let routine = &callee.routine;
+        let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
+        let letters = Expr::bigint(callee.letters as i64);
+        let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters]
+            .into_iter()
+            .chain(arguments)
+            .collect();
+        let mut call = system_call(FunctionId::ROUTINE, routine, is_volatile, args, callee.columns[0].1);
+        if let Expr::SystemFunctionCall { function, .. } = &mut call {
+            function.changes_state = is_volatile && self.may_change_state(routine)?;
+        }
+        Ok(call)
+    }
+
     pub(super) fn interpreted_value(&mut self, call: Call) -> Result<Expr> {
         let ty = call.callee.columns[0].1;
         self.modifiers.stable_values += usize::from(call.callee.routine.volatility != Volatility::Immutable);
@@ -60,10 +70,10 @@ impl Binder<'_> {
             }
             CallResult::Failed(error) => failure(&call.callee.routine, &error, ty),
             CallResult::Varies | CallResult::Effect(..) => {
-                let is_volatile = self.may_draw(&call.callee.routine)?;
+                let is_volatile = self.may_vary(&call.callee.routine)?;
                 let is_condition = matches!(self.level().clause, Clause::Where | Clause::On);
                 let only_computes = is_volatile && is_condition && self.only_computes(&call.callee.routine)?;
-                let value = for_each_row(call, is_volatile);
+                let value = self.for_each_row(call, is_volatile)?;
                 if only_computes {
                     self.calls.only_computing.insert(value.clone());
                 }
@@ -109,10 +119,8 @@ impl Binder<'_> {
             CallResult::Varies if self.calls.are_only_defined => Vec::new(),
             CallResult::Varies if !routine.returns_set && call.callee.columns.len() == 1 => {
                 let is_volatile = routine.volatility == Volatility::Volatile;
-                return self.project(
-                    Logical::unit(),
-                    [("value", for_each_row(call, is_volatile)), ("ordinality", Expr::bigint(1))],
-                );
+                let value = self.for_each_row(call, is_volatile)?;
+                return self.project(Logical::unit(), [("value", value), ("ordinality", Expr::bigint(1))]);
             }
             CallResult::Varies | CallResult::Effect(..) => return Err(needs_constant_arguments(&call)),
         };
