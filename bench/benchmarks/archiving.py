@@ -68,21 +68,21 @@ def main() -> None:
             queries_per_hour(source.dsn, "--decks=1")
             before = queries_per_hour(source.dsn)
             os.sync()
-            backup = ledgerline("archive", "set", "--dir", source.dir, "--to", archive)
-            backup += ledgerline("backup", "--dir", source.dir)
+            backup = ledgerline("archive", "set", "--dir", source.folder, "--to", archive)
+            backup += ledgerline("backup", "--dir", source.folder)
             files = [path for path in archive.rglob("*") if path.is_file() and "#" not in path.name]
             megabytes = sum(path.stat().st_size for path in files) / 1e6
             archiving = queries_per_hour(source.dsn)
-            ledgerline("backup", "--dir", source.dir)
+            ledgerline("backup", "--dir", source.folder)
             gaps = source.status()["archive"]["gaps"]
-            ledgerline("archive", "stop", "--dir", source.dir)
+            ledgerline("archive", "stop", "--dir", source.folder)
             after = queries_per_hour(source.dsn)
             caps_held = source.check_processes()
 
         args.dir = None
         with servers.ledgerline(args) as target:
             os.sync()
-            restore = ledgerline("restore", "--dir", target.dir, "--from", archive)
+            restore = ledgerline("restore", "--dir", target.folder, "--from", archive)
             queries_per_hour(target.dsn, "--decks=1")
             caps_held &= target.check_processes()
 
