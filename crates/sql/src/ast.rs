@@ -10,12 +10,37 @@ use std::sync::Arc;
 use plan::{FrameExclusion, FrameUnits};
 
 use crate::command::Name;
+use crate::node_id::{Identity, NodeId};
 
 /// The planner and the executor recurse over expressions and plans, so neither may be deeper than this.
 pub(crate) const MAX_DEPTH: usize = 1000;
 
+macro_rules! nodes_with_ids {
+    ($($node:ty),*) => {$(
+        impl $node {
+            pub fn id(&self) -> NodeId {
+                self.identity.id()
+            }
+        }
+    )*};
+}
+
+nodes_with_ids!(Expr, Call, Query, Select, FromItem, TableFunction, Join);
+
 #[derive(Clone, PartialEq)]
-pub(crate) enum Expr {
+pub(crate) struct Expr {
+    identity: Identity,
+    pub kind: ExprKind,
+}
+
+impl From<ExprKind> for Expr {
+    fn from(kind: ExprKind) -> Self {
+        Self { identity: Identity::new(), kind }
+    }
+}
+
+#[derive(Clone, PartialEq)]
+pub(crate) enum ExprKind {
     Column(Name),
     /// `name.*`, or `*` if the name is empty.
     Star(Name),
@@ -114,16 +139,27 @@ pub(crate) enum QuantifiedSet {
 
 #[derive(Clone, PartialEq)]
 pub(crate) enum Access {
-    Field(String),
+    Field(String, Identity),
     /// `.*`
-    AllFields,
+    AllFields(Identity),
     Index(Expr),
     Slice(Option<Expr>, Option<Expr>),
+}
+
+impl Access {
+    /// Only a step that takes fields has an id.
+    pub fn id(&self) -> Option<NodeId> {
+        match self {
+            Self::Field(_, identity) | Self::AllFields(identity) => Some(identity.id()),
+            Self::Index(_) | Self::Slice(..) => None,
+        }
+    }
 }
 
 /// A call, with everything that may hang on it.
 #[derive(Clone, Default, PartialEq)]
 pub(crate) struct Call {
+    pub identity: Identity,
     /// Without `pg_catalog.`.
     pub name: String,
     /// It was written with `pg_catalog.`, or in syntax of its own, and so cannot mean a user's function.
@@ -153,7 +189,7 @@ pub(crate) struct OrderKey {
     pub nulls_first: bool,
 }
 
-/// Its copies share their expressions, which [`crate::stored`] knows by their addresses.
+/// Its copies share their expressions, which [`crate::stored`] knows by their ids.
 #[derive(Clone, PartialEq)]
 pub(crate) struct Window {
     /// The named window that it builds on.
@@ -181,6 +217,7 @@ pub(crate) enum FrameBound {
 
 #[derive(PartialEq)]
 pub(crate) struct Query {
+    pub identity: Identity,
     pub with: Option<With>,
     pub body: Body,
     pub ordering: Ordering,
@@ -241,6 +278,7 @@ impl Ordering {
 
 #[derive(PartialEq)]
 pub(crate) struct Select {
+    pub identity: Identity,
     pub distinct: Option<Distinct>,
     pub outputs: Vec<Output>,
     pub from: Vec<FromItem>,
@@ -277,6 +315,7 @@ pub(crate) enum GroupingItem {
 
 #[derive(PartialEq)]
 pub(crate) struct FromItem {
+    pub identity: Identity,
     pub source: FromSource,
     pub alias: Option<Alias>,
 }
@@ -288,21 +327,26 @@ pub(crate) enum FromSource {
         name: Name,
         only: bool,
     },
-    Function {
-        name: String,
-        /// As in [`Call`].
-        is_built_in: bool,
-        args: Vec<Expr>,
-        with_ordinality: bool,
-        /// `AS (name type, ...)`, for a function that gives whichever columns it is asked for.
-        definitions: Vec<(String, TypeName)>,
-    },
+    Function(TableFunction),
     Sample(Box<Sample>),
     Subquery {
         query: Box<Query>,
         lateral: bool,
     },
     Join(Box<Join>),
+}
+
+/// A call in FROM.
+#[derive(PartialEq)]
+pub(crate) struct TableFunction {
+    pub identity: Identity,
+    pub name: String,
+    /// As in [`Call`].
+    pub is_built_in: bool,
+    pub args: Vec<Expr>,
+    pub with_ordinality: bool,
+    /// `AS (name type, ...)`, for a function that gives whichever columns it is asked for.
+    pub definitions: Vec<(String, TypeName)>,
 }
 
 /// `table TABLESAMPLE method (percentage) REPEATABLE (seed)`.
@@ -322,6 +366,7 @@ pub(crate) struct Alias {
 
 #[derive(PartialEq)]
 pub(crate) struct Join {
+    pub identity: Identity,
     pub left: FromItem,
     pub right: FromItem,
     pub preserved: Preserved,

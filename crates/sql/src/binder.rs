@@ -16,6 +16,7 @@ use crate::earlier_writes::EarlierWrites;
 use crate::letter_case::LetterCases;
 use crate::mentions::Mention;
 use crate::modifiers::Modifiers;
+use crate::node_id::NodeId;
 use crate::orphans::Referrers;
 use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
@@ -50,16 +51,16 @@ pub(crate) struct Binder<'a> {
     pub ctes: Vec<Cte>,
     pub deferred: HashMap<ColumnId, Deferred>,
     /// The SELECT of the innermost EXISTS that is being bound.
-    pub only_exists: Option<*const ast::Select>,
+    pub only_exists: Option<NodeId>,
     /// The operand whose field or element is being taken.
-    pub taken_apart: Option<*const ast::Expr>,
+    pub taken_apart: Option<NodeId>,
     pub row_reading: crate::scope::RowReading,
     /// How many calls of aggregates and window functions have been given a column that no equal call shares.
     pub unshared_calls: usize,
     /// Set for the keys of a query with DISTINCT, which must be found equal to its outputs or to each other.
     pub shares_volatile_calls: bool,
     /// The name of the column of each scalar subquery that has been bound.
-    pub subquery_names: HashMap<*const ast::Query, String>,
+    pub subquery_names: HashMap<NodeId, String>,
     /// Whether a query is being bound that no row may come to need: that of an expression, a WITH or a function.
     may_be_unneeded: bool,
     /// The views that are being expanded, outermost first.

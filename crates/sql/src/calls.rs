@@ -8,13 +8,14 @@ use model::ObjectId;
 
 use crate::invocation::{CallResult, EarlierEffect, Invocation};
 use crate::mentions::ClosedCall;
+use crate::node_id::NodeId;
 use crate::variables::Variables;
 
 #[derive(Default)]
 pub(crate) struct Calls {
     pub variables: Arc<Variables>,
-    /// The calls that PostgreSQL would make exactly once, by the addresses of their names.
-    pub made_once: HashSet<*const u8>,
+    /// The calls that PostgreSQL would make exactly once.
+    pub made_once: HashSet<NodeId>,
     /// The results that the session has given and that no call has taken yet, last first.
     pub results: Vec<CallResult>,
     /// Whether a session will make the pending call, and then bind the statement again.

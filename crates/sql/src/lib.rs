@@ -38,6 +38,7 @@ mod letter_case;
 mod mentions;
 mod merge;
 mod modifiers;
+mod node_id;
 mod on_conflict;
 mod orphans;
 mod partition_command;

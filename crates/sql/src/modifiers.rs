@@ -10,7 +10,6 @@
 //! rows, so in doubt they do not.
 
 use std::collections::{HashMap, HashSet};
-use std::ptr::from_ref;
 
 use expr::{Column, ColumnId, Expr};
 use itertools::Itertools;
@@ -18,15 +17,16 @@ use model::{Type, Value};
 use plan::Modifier;
 
 use crate::binder::Binder;
+use crate::node_id::NodeId;
 use crate::scope::Field;
 use crate::syntax::ast;
 use crate::type_name;
 
 #[derive(Default)]
 pub(crate) struct Modifiers {
-    /// By the addresses of the nodes. Binding a node overwrites whatever another left at its address.
-    of_nodes: HashMap<*const ast::Expr, Modifier>,
-    folded_of_nodes: HashMap<*const ast::Expr, Modifier>,
+    /// Binding a node again overwrites its entry.
+    of_nodes: HashMap<NodeId, Modifier>,
+    folded_of_nodes: HashMap<NodeId, Modifier>,
     /// Each with whether an outer query sees it too, as it does if PostgreSQL merges the two.
     folded_of_columns: HashMap<ColumnId, (Modifier, bool)>,
     /// For each output of the SELECT or VALUES that was bound last, the constant that merging puts in its place.
@@ -39,7 +39,7 @@ pub(crate) struct Modifiers {
     /// How many values so far PostgreSQL would not fold, though they may have been bound to constants, as `current_user` is.
     pub stable_values: usize,
     /// The nodes that hold such a value.
-    stable_nodes: HashSet<*const ast::Expr>,
+    stable_nodes: HashSet<NodeId>,
     /// Set for a query whose folded modifiers become those of a table.
     pub make_a_table: bool,
     /// Whether a cast that counts as immutable follows a setting all the same, as a float's text may.
@@ -86,7 +86,8 @@ pub(crate) fn agreed(modifiers: impl IntoIterator<Item = Option<Modifier>>) -> O
 }
 
 pub(crate) fn is_choice(node: &ast::Expr) -> bool {
-    matches!(node, ast::Expr::Case { .. }) || matches!(node, ast::Expr::Call(call) if call.name == "coalesce")
+    matches!(&node.kind, ast::ExprKind::Case { .. })
+        || matches!(&node.kind, ast::ExprKind::Call(call) if call.name == "coalesce")
 }
 
 /// The modifier for a value of this type. An array has that of its elements.
@@ -98,8 +99,10 @@ fn fitted((ty, digits): Modifier, value: Type) -> Option<Modifier> {
 
 /// The operands of an AND or an OR, with those in parentheses that have the same operator.
 fn flattened<'e>(node: &ast::Expr, operands: &'e [ast::Expr]) -> Vec<&'e ast::Expr> {
-    let own = |operand: &'e ast::Expr| match (node, operand) {
-        (ast::Expr::And(_), ast::Expr::And(inner)) | (ast::Expr::Or(_), ast::Expr::Or(inner)) => flattened(node, inner),
+    let own = |operand: &'e ast::Expr| match (&node.kind, &operand.kind) {
+        (ast::ExprKind::And(_), ast::ExprKind::And(inner)) | (ast::ExprKind::Or(_), ast::ExprKind::Or(inner)) => {
+            flattened(node, inner)
+        }
         _ => vec![operand],
     };
     operands.iter().flat_map(own).collect()
@@ -113,21 +116,21 @@ impl Binder<'_> {
             self.columns.stable_values.insert(value.clone());
         }
         match is_stable {
-            true => self.modifiers.stable_nodes.insert(node),
-            false => self.modifiers.stable_nodes.remove(&from_ref(node)),
+            true => self.modifiers.stable_nodes.insert(node.id()),
+            false => self.modifiers.stable_nodes.remove(&node.id()),
         };
         match self.derive_modifier(node, value, Self::modifier_of).and_then(|modifier| fitted(modifier, value.ty())) {
-            Some(modifier) => self.modifiers.of_nodes.insert(node, modifier),
-            None => self.modifiers.of_nodes.remove(&from_ref(node)),
+            Some(modifier) => self.modifiers.of_nodes.insert(node.id(), modifier),
+            None => self.modifiers.of_nodes.remove(&node.id()),
         };
         match self.derive_folded_modifier(node, value).and_then(|modifier| fitted(modifier, value.ty())) {
-            Some(modifier) => self.modifiers.folded_of_nodes.insert(node, modifier),
-            None => self.modifiers.folded_of_nodes.remove(&from_ref(node)),
+            Some(modifier) => self.modifiers.folded_of_nodes.insert(node.id(), modifier),
+            None => self.modifiers.folded_of_nodes.remove(&node.id()),
         };
     }
 
     pub fn folded_modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
-        self.modifiers.folded_of_nodes.get(&from_ref(node)).copied().or_else(|| self.modifier_of(node))
+        self.modifiers.folded_of_nodes.get(&node.id()).copied().or_else(|| self.modifier_of(node))
     }
 
     /// It grows with each user's function and each stable value, which may be bound to a constant that PostgreSQL lacks.
@@ -189,9 +192,9 @@ impl Binder<'_> {
 
     fn derive_folded_modifier(&self, node: &ast::Expr, value: &Expr) -> Option<Modifier> {
         let mut live = Vec::new();
-        match (node, value) {
-            (ast::Expr::Column(_), Expr::Column(column)) => return self.modifiers.folded(*column),
-            (ast::Expr::Case { operand, branches, otherwise }, Expr::Case { branches: bound, .. })
+        match (&node.kind, value) {
+            (ast::ExprKind::Column(_), Expr::Column(column)) => return self.modifiers.folded(*column),
+            (ast::ExprKind::Case { operand, branches, otherwise }, Expr::Case { branches: bound, .. })
                 if branches.len() == bound.len() =>
             {
                 let mut last = otherwise.as_deref();
@@ -212,7 +215,7 @@ impl Binder<'_> {
                 }
                 live.push(last?);
             }
-            (ast::Expr::Call(call), Expr::Coalesce(bound))
+            (ast::ExprKind::Call(call), Expr::Coalesce(bound))
                 if call.name == "coalesce" && call.args.len() == bound.len() =>
             {
                 call.args.iter().find_map(|it| self.folded_modifier_of(it))?;
@@ -224,14 +227,16 @@ impl Binder<'_> {
                     }
                 }
             }
-            (ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_), _) => return self.modifiers.folded_of_subquery,
+            (ast::ExprKind::Subquery(_) | ast::ExprKind::ArraySubquery(_), _) => {
+                return self.modifiers.folded_of_subquery;
+            }
             _ => return self.derive_modifier(node, value, Self::folded_modifier_of),
         }
         agreed(live.into_iter().map(|branch| self.folded_modifier_of(branch)))
     }
 
     fn has_stable_value(&self, node: &ast::Expr) -> bool {
-        self.modifiers.stable_nodes.contains(&from_ref(node))
+        self.modifiers.stable_nodes.contains(&node.id())
     }
 
     /// The constant that PostgreSQL's planner would make of it, which it does not where the session or the clock matters.
@@ -240,13 +245,13 @@ impl Binder<'_> {
             return self.simplified(value);
         }
         // One operand can decide, whatever the others are.
-        let decisive = Value::Bool(matches!(node, ast::Expr::Or(_)));
-        match (node, value) {
-            (ast::Expr::And(operands), Expr::And(parts)) | (ast::Expr::Or(operands), Expr::Or(parts)) => {
+        let decisive = Value::Bool(matches!(&node.kind, ast::ExprKind::Or(_)));
+        match (&node.kind, value) {
+            (ast::ExprKind::And(operands), Expr::And(parts)) | (ast::ExprKind::Or(operands), Expr::Or(parts)) => {
                 let mut constants = flattened(node, operands).into_iter().zip(parts).map(|it| self.folded(it.0, it.1));
                 constants.find(|constant| constant.as_ref() == Some(&decisive))?
             }
-            (ast::Expr::Not(operand), Expr::Not(part)) => match self.folded(operand, part)? {
+            (ast::ExprKind::Not(operand), Expr::Not(part)) => match self.folded(operand, part)? {
                 Value::Bool(holds) => Some(Value::Bool(!holds)),
                 null => Some(null),
             },
@@ -255,7 +260,7 @@ impl Binder<'_> {
     }
 
     pub fn modifier_of(&self, node: &ast::Expr) -> Option<Modifier> {
-        self.modifiers.of_nodes.get(&from_ref(node)).copied()
+        self.modifiers.of_nodes.get(&node.id()).copied()
     }
 
     pub fn modifier_of_column(&self, value: &Expr) -> Option<Modifier> {
@@ -279,9 +284,9 @@ impl Binder<'_> {
         value: &Expr,
         of_operand: fn(&Self, &ast::Expr) -> Option<Modifier>,
     ) -> Option<Modifier> {
-        use ast::Expr as Node;
+        use ast::ExprKind as Node;
         let of = |operand| of_operand(self, operand);
-        match node {
+        match &node.kind {
             Node::Column(_) if value.as_column().is_some() => self.modifier_of_column(value),
             Node::Column(name) => {
                 let variables = &self.calls.variables;
@@ -298,7 +303,7 @@ impl Binder<'_> {
             }
             Node::Subquery(_) | Node::ArraySubquery(_) => self.modifiers.of_subquery,
             Node::Array(items) => agreed(items.iter().map(of)),
-            Node::Access(_, path) if path.iter().any(|step| matches!(step, ast::Access::Field(_))) => {
+            Node::Access(_, path) if path.iter().any(|step| matches!(step, ast::Access::Field(..))) => {
                 self.modifiers.of_field
             }
             Node::Access(array, _) => of(array),
@@ -307,7 +312,7 @@ impl Binder<'_> {
                 ("nullif", [first, _]) => of(first),
                 (
                     "current_timestamp" | "localtimestamp" | "localtime",
-                    [Node::Literal(ast::Literal::Number(digits))],
+                    [ast::Expr { kind: Node::Literal(ast::Literal::Number(digits)), .. }],
                 ) => Some((value.ty(), digits.parse().ok().map(type_name::second_digits))),
                 _ => None,
             },

@@ -5,43 +5,43 @@ use std::collections::{BTreeSet, HashMap};
 use expr::{Column, ColumnId, Expr};
 use model::{ObjectId, Type, Value};
 
-use crate::ast;
+use crate::node_id::NodeId;
 use crate::scope::{Field, Source};
 
 #[derive(Default)]
 pub(crate) struct Recorder {
     /// The tree was read from a stored check, and so names functions as stored text does.
     pub is_of_stored_text: bool,
-    pub columns: HashMap<*const ast::Expr, Column>,
+    pub columns: HashMap<NodeId, Column>,
     /// The columns that each `*` stands for.
-    pub stars: HashMap<*const ast::Expr, Vec<Field>>,
+    pub stars: HashMap<NodeId, Vec<Field>>,
     /// The references to whole rows, with what each stands for.
-    pub whole_rows: HashMap<*const ast::Expr, Source>,
+    pub whole_rows: HashMap<NodeId, Source>,
     /// The names of the fields that each `(value).*` stands for.
-    pub expansions: HashMap<*const ast::Expr, Vec<String>>,
+    pub expansions: HashMap<NodeId, Vec<String>>,
     /// The relation whose row type each `.field` or `.*` is applied to, if there is one.
-    pub row_types: HashMap<*const ast::Access, ObjectId>,
+    pub row_types: HashMap<NodeId, ObjectId>,
     /// The columns that a grouping may show because it is by a table's primary key, with that table.
     pub determined: HashMap<ColumnId, ObjectId>,
     /// The tables of those that are shown.
     pub keyed_tables: BTreeSet<ObjectId>,
-    pub labels: HashMap<*const ast::Expr, String>,
+    pub labels: HashMap<NodeId, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
-    pub outputs: HashMap<*const ast::Expr, usize>,
+    pub outputs: HashMap<NodeId, usize>,
     /// Each copy of a grouping key that holds a subquery, with the first of them.
-    pub shared_keys: HashMap<*const ast::Expr, *const ast::Expr>,
+    pub shared_keys: HashMap<NodeId, NodeId>,
     /// The subquery that each column stands for, and whether it is under ALL, whose value is the column's negation.
-    pub subqueries: HashMap<ColumnId, (*const ast::Expr, bool)>,
+    pub subqueries: HashMap<ColumnId, (NodeId, bool)>,
     /// The types of rows whose fields go by aliases, which a rename of a column leaves alone.
     pub aliased_rows: Vec<model::Type>,
     /// Each FROM item, before its alias is applied.
-    pub sources: HashMap<*const ast::FromItem, Source>,
-    pub usings: HashMap<*const ast::JoinConstraint, Using>,
+    pub sources: HashMap<NodeId, Source>,
+    pub usings: HashMap<NodeId, Using>,
     /// The names that the OVER clauses of each SELECT use.
-    pub used_windows: HashMap<*const ast::Select, Vec<String>>,
-    /// The function that each call means, by the address of its name, and the type to cast each argument to.
-    pub routines: HashMap<*const u8, (ObjectId, Vec<Option<Type>>)>,
-    pub constants: HashMap<*const ast::Expr, (Value, Type)>,
+    pub used_windows: HashMap<NodeId, Vec<String>>,
+    /// The function that each call means, and the type to cast each argument to.
+    pub routines: HashMap<NodeId, (ObjectId, Vec<Option<Type>>)>,
+    pub constants: HashMap<NodeId, (Value, Type)>,
     /// The literals that the expression around them may yet give a type.
     pub untyped: Vec<Untyped>,
     /// The literals whose casts are in the plan of their query rather than in the expression around them.
@@ -57,7 +57,7 @@ pub(crate) struct Using {
 }
 
 pub(crate) struct Untyped {
-    pub node: *const ast::Expr,
+    pub node: NodeId,
     pub text: String,
     /// Its position, if it is a whole value in a row of VALUES or a whole output. Each column has a type of its own.
     pub column: Option<usize>,

@@ -13,6 +13,7 @@ use plan::logical::CteId;
 
 use crate::binder::Binder;
 use crate::mentions::MentionLog;
+use crate::node_id::NodeId;
 use crate::set_functions::Set;
 use crate::syntax::{Name, ast};
 
@@ -136,7 +137,7 @@ impl Clause {
 #[derive(Default)]
 pub(crate) struct Level {
     /// The WHERE, ON or HAVING that is being bound.
-    pub condition: Option<*const ast::Expr>,
+    pub condition: Option<NodeId>,
     pub sources: Vec<Source>,
     pub clause: Clause,
     /// The clause that holds the aggregate whose arguments are being bound.
@@ -236,7 +237,7 @@ impl RowReading {
 pub(crate) struct WrittenKey {
     pub syntax: ast::Expr,
     /// The copy that was bound first, and its value.
-    pub first: Option<(*const ast::Expr, Expr)>,
+    pub first: Option<(NodeId, Expr)>,
 }
 
 pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {

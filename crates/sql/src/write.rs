@@ -385,7 +385,7 @@ impl Binder<'_> {
         let mut order = Vec::new();
         let (plan, given) = match rows {
             None => (Logical::unit(), Vec::new()),
-            Some(query @ ast::Query { with: None, body: ast::Body::Values(values), ordering })
+            Some(query @ ast::Query { identity: _, with: None, body: ast::Body::Values(values), ordering })
                 if ordering.is_empty() =>
             {
                 let mut positions = inserted_positions(table, columns, values[0].len())?;
@@ -459,13 +459,14 @@ impl Binder<'_> {
         overriding: Option<Overriding>,
         value: &ast::Expr,
     ) -> Result<Expr> {
-        let is_taken = *value != ast::Expr::Default && takes_value(table, position, overriding)?;
-        self.assigned(if is_taken { value } else { &ast::Expr::Default }, table, &table.columns[position])
+        let is_taken = value.kind != ast::ExprKind::Default && takes_value(table, position, overriding)?;
+        let default = ast::ExprKind::Default.into();
+        self.assigned(if is_taken { value } else { &default }, table, &table.columns[position])
     }
 
     /// A value for a column, which may be the word DEFAULT.
     fn assigned(&mut self, value: &ast::Expr, table: &Table, column: &TableColumn) -> Result<Expr> {
-        if *value == ast::Expr::Default {
+        if value.kind == ast::ExprKind::Default {
             self.default_in(table, column)
         } else {
             assign(self.scalar(value)?, column, "expression")
@@ -495,7 +496,8 @@ impl Binder<'_> {
         let mut bound = BTreeMap::new();
         self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
             for position in 0..end {
-                let written = written.get(&position).copied().unwrap_or(&ast::Expr::Default);
+                let default = ast::ExprKind::Default.into();
+                let written = written.get(&position).copied().unwrap_or(&default);
                 bound.insert(position, binder.value_in_turn(table, position, columns.overriding, written)?);
             }
             Ok(bound)
@@ -520,7 +522,8 @@ impl Binder<'_> {
         let mut rows = self.value_rows(values, |binder, n, value| {
             let value = binder.value_in_turn(table, positions[n], columns.overriding, value)?;
             if n + 1 == positions.len() {
-                let draw = |position: &usize| binder.value_in_turn(table, *position, None, &ast::Expr::Default);
+                let draw =
+                    |position: &usize| binder.value_in_turn(table, *position, None, &ast::ExprKind::Default.into());
                 draws.push(drawn.iter().map(draw).collect::<Result<Vec<_>>>()?);
             }
             Ok(value)
@@ -540,7 +543,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         let value = self.inserted_value(table, position, overriding, written)?;
         let is_effect =
-            *written == ast::Expr::Default && is_drawn(table, position, &value) && !self.writes.has_any_in_with;
+            written.kind == ast::ExprKind::Default && is_drawn(table, position, &value) && !self.writes.has_any_in_with;
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 
@@ -757,8 +760,12 @@ impl Binder<'_> {
             ast::Assignment::Column(name, value) => {
                 (std::slice::from_ref(name), value, Some(std::slice::from_ref(value)))
             }
-            ast::Assignment::Row(names, value @ ast::Expr::Row(fields)) => (&names[..], value, Some(&fields[..])),
-            ast::Assignment::Row(names, value @ ast::Expr::Subquery(_)) => (&names[..], value, None),
+            ast::Assignment::Row(names, value @ ast::Expr { kind: ast::ExprKind::Row(fields), .. }) => {
+                (&names[..], value, Some(&fields[..]))
+            }
+            ast::Assignment::Row(names, value @ ast::Expr { kind: ast::ExprKind::Subquery(_), .. }) => {
+                (&names[..], value, None)
+            }
             ast::Assignment::Row(..) => {
                 return Err(SqlError::unsupported(
                     "assigning to several columns from anything but a subquery or a row",
@@ -769,7 +776,7 @@ impl Binder<'_> {
         let mismatch = || Err(syntax_error("number of columns does not match number of values"));
         let columns = positions.iter().map(|position| &table.columns[*position]);
         let values: Vec<_> = match fields {
-            Some(fields) if fields.iter().any(|field| matches!(field, ast::Expr::Star(_))) => {
+            Some(fields) if fields.iter().any(|field| matches!(&field.kind, ast::ExprKind::Star(_))) => {
                 return Err(SqlError::unsupported("assigning from a whole row"));
             }
             Some(fields) if fields.len() != positions.len() => return mismatch(),

@@ -102,7 +102,9 @@ impl Definer<'_> {
     pub fn truncate_error_log(&mut self, query: &ast::Query) -> Result<Option<Statement>> {
         const FUNCTION: &str = "gp_truncate_error_log";
         let ast::Body::Select(select) = &query.body else { return Ok(None) };
-        let [ast::Output { expr: ast::Expr::Call(call), .. }] = &select.outputs[..] else { return Ok(None) };
+        let [ast::Output { expr: ast::Expr { kind: ast::ExprKind::Call(call), .. }, .. }] = &select.outputs[..] else {
+            return Ok(None);
+        };
         let is_alone = select.from.is_empty() && select.condition.is_none() && select.having.is_none();
         let [name] = &call.args[..] else { return Ok(None) };
         if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() || query.with.is_some() {

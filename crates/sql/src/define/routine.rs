@@ -90,7 +90,7 @@ impl Definer<'_> {
                 (Some(_), _) if !new.is_input() => {
                     return Err(invalid("only input parameters can have default values"));
                 }
-                (Some(ast::Expr::Literal(ast::Literal::Null)), _) => {}
+                (Some(ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Null), .. }), _) => {}
                 (Some(default), SignatureType::Exact(ty)) => {
                     new.default = self.define_default(&as_column(&new, ty), Some(default))?;
                 }

@@ -47,7 +47,7 @@ impl Binder<'_> {
         self.level().sources.extend(left.sources.iter().map(|source| Source { is_off_limits, ..source.clone() }));
         let right = self.table_reference(&join.right)?;
         self.level().sources.truncate(visible);
-        self.join(left, right, join.preserved, &join.constraint)
+        self.join(left, right, join)
     }
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
@@ -64,9 +64,7 @@ impl Binder<'_> {
                 }
                 (plan, source)
             }
-            ast::FromSource::Function { name, is_built_in, args, with_ordinality, definitions } => {
-                self.table_function(name, *is_built_in, args, *with_ordinality, definitions, alias)?
-            }
+            ast::FromSource::Function(function) => self.table_function(function, alias)?,
             ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {
                 let rows =
@@ -112,19 +110,18 @@ impl Binder<'_> {
     /// A function that returns a set, or any other as a table of one row.
     fn table_function(
         &mut self,
-        name: &str,
-        is_built_in: bool,
-        args: &[ast::Expr],
-        with_ordinality: bool,
-        definitions: &[(String, ast::TypeName)],
+        function: &ast::TableFunction,
         alias: Option<&ast::Alias>,
     ) -> Result<(Logical, Source)> {
+        let &ast::TableFunction { ref identity, ref name, is_built_in, ref args, with_ordinality, ref definitions } =
+            function;
+        let name = name.as_str();
         if !definitions.is_empty() || has_defined_columns(name) {
             return self.json_records(name, args, with_ordinality, definitions);
         }
         if !returns_set(name)
             && !is_built_in
-            && let Some(read) = self.user_table_function(name, args, with_ordinality, alias)?
+            && let Some(read) = self.user_table_function(identity.id(), name, args, with_ordinality, alias)?
         {
             return Ok(read);
         }
@@ -133,7 +130,7 @@ impl Binder<'_> {
         if returns_set(name)
             && !is_built_in
             && (name != "unnest" || args.len() == 1)
-            && let Some(read) = self.replacing_table_function(name, &args, with_ordinality, alias)?
+            && let Some(read) = self.replacing_table_function(identity.id(), name, &args, with_ordinality, alias)?
         {
             return Ok(read);
         }

@@ -125,22 +125,24 @@ impl Binder<'_> {
                 ast::GroupingItem::Sets(listed) => items.extend(listed),
             }
         }
-        let is_star = |output: &&ast::Output| matches!(output.expr, ast::Expr::Star(_));
+        let is_star = |output: &&ast::Output| matches!(output.expr.kind, ast::ExprKind::Star(_));
         while let Some(key) = keys.pop() {
-            let output = match key {
-                ast::Expr::Row(fields) => {
+            let output = match &key.kind {
+                ast::ExprKind::Row(fields) => {
                     keys.extend(fields);
                     continue;
                 }
-                ast::Expr::Column(_) if self.is_input_column(key) => None,
-                ast::Expr::Column(name) => select.outputs.iter().find(|output| output.alias.as_slice() == *name),
-                ast::Expr::Literal(ast::Literal::Number(digits)) if let Ok(number @ 1..) = digits.parse::<usize>() => {
+                ast::ExprKind::Column(_) if self.is_input_column(key) => None,
+                ast::ExprKind::Column(name) => select.outputs.iter().find(|output| output.alias.as_slice() == *name),
+                ast::ExprKind::Literal(ast::Literal::Number(digits))
+                    if let Ok(number @ 1..) = digits.parse::<usize>() =>
+                {
                     select.outputs.iter().take_while(|output| !is_star(output)).nth(number - 1)
                 }
                 _ => None,
             };
             let syntax = output.map_or(key, |output| &output.expr);
-            if !matches!(syntax, ast::Expr::Column(_) | ast::Expr::Literal(_)) {
+            if !matches!(&syntax.kind, ast::ExprKind::Column(_) | ast::ExprKind::Literal(_)) {
                 self.level().written_keys.push(WrittenKey { syntax: syntax.clone(), first: None });
             }
         }
@@ -160,7 +162,7 @@ impl Binder<'_> {
         let keys = self.levels.last().map_or(&[][..], |level| &level.written_keys);
         match keys.iter().position(|key| key.syntax == *node) {
             Some(key) if self.has_deferred(&value) => {
-                let (first, value) = self.level().written_keys[key].first.get_or_insert((node, value)).clone();
+                let (first, value) = self.level().written_keys[key].first.get_or_insert((node.id(), value)).clone();
                 self.record_shared_key(node, first);
                 value
             }
@@ -212,7 +214,7 @@ impl Binder<'_> {
     }
 
     fn is_input_column(&mut self, item: &ast::Expr) -> bool {
-        matches!(item, ast::Expr::Column(name)
+        matches!(&item.kind, ast::ExprKind::Column(name)
             if unqualified_fields(&self.level().sources).any(|field| *name == [field.name.as_str()]))
     }
 
@@ -274,7 +276,7 @@ impl Binder<'_> {
     }
 
     fn grouping_set(&mut self, item: &ast::Expr, keys: &mut Vec<Key>, targets: &mut Targets) -> Result<Set> {
-        if let ast::Expr::Row(items) = item {
+        if let ast::ExprKind::Row(items) = &item.kind {
             return items.iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
         }
         let key = self.grouping_key(item, targets)?;

@@ -10,7 +10,7 @@ use super::from::FromItem;
 use crate::binder::Binder;
 use crate::modifiers::agreed;
 use crate::scope::{Clause, Field, Presence, Source, WholeRow, check_distinct_names, unqualified_fields};
-use crate::syntax::ast::{JoinConstraint, Preserved};
+use crate::syntax::ast::{self, JoinConstraint, Preserved};
 
 /// What a USING list gives.
 struct Using {
@@ -25,13 +25,9 @@ struct Using {
 }
 
 impl Binder<'_> {
-    pub(super) fn join(
-        &mut self,
-        left: FromItem,
-        right: FromItem,
-        preserved: Preserved,
-        constraint: &JoinConstraint,
-    ) -> Result<FromItem> {
+    pub(super) fn join(&mut self, left: FromItem, right: FromItem, join: &ast::Join) -> Result<FromItem> {
+        let preserved = join.preserved;
+        let constraint = &join.constraint;
         self.count_join()?;
         check_distinct_names(&left.sources, &right.sources)?;
         let mut sources = [left.sources.as_slice(), &right.sources].concat();
@@ -51,7 +47,7 @@ impl Binder<'_> {
         };
         let Using { condition, equal, merged, computed, rest } =
             self.using(&names, &left.sources, &right.sources, preserved)?;
-        self.record_using(constraint, &equal, &computed);
+        self.record_using(join, &equal, &computed);
         self.count_outer_join(&mut sources, [&left, &right], preserved);
         if !names.is_empty() {
             sources.retain(|source| !source.name.is_empty());

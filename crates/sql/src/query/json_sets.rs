@@ -88,8 +88,11 @@ impl Binder<'_> {
         definitions: &[(String, ast::TypeName)],
     ) -> Result<(DefinedColumns, &'e [ast::Expr])> {
         let unsupported = || SqlError::unsupported(format!("{name} of anything but NULL cast to a table's name"));
-        let [ast::Expr::Cast(base, row_type), json] = args else { return Err(unsupported()) };
-        let is_null = **base == ast::Expr::Literal(ast::Literal::Null) && !row_type.is_array && definitions.is_empty();
+        let [ast::Expr { kind: ast::ExprKind::Cast(base, row_type), .. }, json] = args else {
+            return Err(unsupported());
+        };
+        let is_null =
+            base.kind == ast::ExprKind::Literal(ast::Literal::Null) && !row_type.is_array && definitions.is_empty();
         let relation = self.row_type(row_type).filter(|_| is_null).ok_or_else(unsupported)?;
         refuse(self.recorder.is_some(), &format!("{name} in a view"))?;
         let columns = relation.own_columns();

@@ -47,8 +47,8 @@ enum Distinct {
 impl Targets {
     /// The output that an item of `clause` names by its number or its name, if it does.
     pub fn output(&self, item: &ast::Expr, clause: &str) -> Result<Option<usize>> {
-        match item {
-            ast::Expr::Column(name) if let [name] = name.as_slice() => {
+        match &item.kind {
+            ast::ExprKind::Column(name) if let [name] = name.as_slice() => {
                 let mut matches = (0..self.names.len()).filter(|n| self.names[*n] == *name);
                 let first = matches.next();
                 if first.is_some_and(|first| matches.any(|other| self.exprs[other] != self.exprs[first])) {
@@ -57,14 +57,14 @@ impl Targets {
                 }
                 Ok(first)
             }
-            ast::Expr::Literal(ast::Literal::Number(digits)) if let Ok(number) = digits.parse::<i32>() => {
+            ast::ExprKind::Literal(ast::Literal::Number(digits)) if let Ok(number) = digits.parse::<i32>() => {
                 if !(1..=self.names.len() as i32).contains(&number) {
                     let message = format!("{clause} position {number} is not in select list");
                     return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
                 }
                 Ok(Some(number as usize - 1))
             }
-            ast::Expr::Literal(_) => Err(syntax_error(format!("non-integer constant in {clause}"))),
+            ast::ExprKind::Literal(_) => Err(syntax_error(format!("non-integer constant in {clause}"))),
             _ => Ok(None),
         }
     }
@@ -186,8 +186,8 @@ impl Binder<'_> {
         let count = targets.exprs.len();
         if self.recorder.is_some() && self.target(targets, item, "DISTINCT ON")? != target {
             targets.exprs.truncate(count);
-            self.record_shared_key(key, key);
-            self.record_shared_key(item, key);
+            self.record_shared_key(key, key.id());
+            self.record_shared_key(item, key.id());
         }
         Ok(())
     }
@@ -364,7 +364,7 @@ impl Binder<'_> {
         let limit = self.with_one_effect(limit)?;
         let known_offset = self.row_count(&offset, Clause::Offset, SqlState::INVALID_ROW_COUNT_IN_OFFSET)?;
         let known_limit = self.row_count(&limit, Clause::Limit, SqlState::INVALID_ROW_COUNT_IN_LIMIT)?;
-        if ordering.with_ties && ordering.limit == Some(ast::Expr::Literal(ast::Literal::Null)) {
+        if ordering.with_ties && ordering.limit == Some(ast::ExprKind::Literal(ast::Literal::Null).into()) {
             let message = "row count cannot be null in FETCH FIRST ... WITH TIES clause";
             return Err(SqlError::new(SqlState::INVALID_ROW_COUNT_IN_LIMIT, message));
         }

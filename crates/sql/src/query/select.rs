@@ -99,7 +99,7 @@ impl Binder<'_> {
                 && sets.is_empty()
                 && ordering.is_empty()
                 && select.distinct.is_none();
-            let only_exists = binder.only_exists == Some(std::ptr::from_ref(select));
+            let only_exists = binder.only_exists == Some(select.id());
             if only_exists && !counts_rows && windows.is_empty() && sets.is_empty() {
                 // PostgreSQL discards such a select list. What moves a sequence stays, to be refused.
                 for output in &mut targets.exprs {
@@ -225,7 +225,7 @@ impl Binder<'_> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
         for ast::Output { expr: item, alias } in items {
-            if let ast::Expr::Star(qualifier) = item {
+            if let ast::ExprKind::Star(qualifier) = &item.kind {
                 let fields = self.wildcard(item, qualifier)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {

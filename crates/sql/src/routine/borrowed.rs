@@ -28,7 +28,7 @@ impl Binder<'_> {
             return Ok(false);
         }
         // No borrowed function has names for its parameters.
-        if call.args.iter().any(|arg| matches!(arg, ast::Expr::NamedArgument(..))) {
+        if call.args.iter().any(|arg| matches!(&arg.kind, ast::ExprKind::NamedArgument(..))) {
             return Ok(true);
         }
         let types = self.types_of(&call.args)?;

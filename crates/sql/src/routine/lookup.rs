@@ -11,6 +11,7 @@ use super::borrowed::is_borrowed;
 use crate::Environment;
 use crate::binder::{Binder, Parameters};
 use crate::invocation::Callee;
+use crate::node_id::NodeId;
 use crate::relation::no_such_relation;
 use crate::scalar::{no_such_function, round_time};
 use crate::syntax::{ast, syntax_error};
@@ -320,16 +321,22 @@ impl Binder<'_> {
         Ok(self.replacement(name, values)?.is_some())
     }
 
-    pub(super) fn resolve_replacement(&mut self, name: &str, values: &[Expr]) -> Result<Option<Call>> {
-        self.replacement(name, values)?.map(|best| self.call_of(name, &best, values.to_vec(), false)).transpose()
+    pub(super) fn resolve_replacement(&mut self, node: NodeId, name: &str, values: &[Expr]) -> Result<Option<Call>> {
+        self.replacement(name, values)?.map(|best| self.call_of(node, &best, values.to_vec(), false)).transpose()
     }
 
-    pub(super) fn resolve_call(&mut self, name: &str, args: &[ast::Expr], is_procedure: bool) -> Result<Resolved> {
+    pub(super) fn resolve_call(
+        &mut self,
+        node: NodeId,
+        name: &str,
+        args: &[ast::Expr],
+        is_procedure: bool,
+    ) -> Result<Resolved> {
         let mut names = Vec::new();
         let mut values = Vec::new();
         for arg in args {
-            let (name, value) = match arg {
-                ast::Expr::NamedArgument(name, value) => (Some(name.as_str()), &**value),
+            let (name, value) = match &arg.kind {
+                ast::ExprKind::NamedArgument(name, value) => (Some(name.as_str()), &**value),
                 _ if names.iter().any(Option::is_some) => {
                     return Err(syntax_error("positional argument cannot follow named argument"));
                 }
@@ -359,10 +366,10 @@ impl Binder<'_> {
             ))
             .hint("Write the schema of the one that is meant."));
         }
-        self.call_of(name, &best, values, is_procedure).map(Resolved::Routine)
+        self.call_of(node, &best, values, is_procedure).map(Resolved::Routine)
     }
 
-    fn call_of(&mut self, name: &str, best: &Candidate, values: Vec<Expr>, is_procedure: bool) -> Result<Call> {
+    fn call_of(&mut self, node: NodeId, best: &Candidate, values: Vec<Expr>, is_procedure: bool) -> Result<Call> {
         let types: Vec<_> = values.iter().map(Expr::ty).collect();
         let routine = &best.routine;
         if routine.is_procedure != is_procedure {
@@ -379,9 +386,9 @@ impl Binder<'_> {
             let wanted = (0..types.len()).map(|argument| best.wanted(argument));
             let casts =
                 wanted.zip(types).map(|(to, from)| Some(to).filter(|to| *to != Type::Unknown && !is_exact(from, *to)));
-            recorder.routines.insert(name.as_ptr(), (routine.id, casts.collect()));
+            recorder.routines.insert(node, (routine.id, casts.collect()));
         }
-        Ok(Call { is_made_once: self.calls.made_once.contains(&name.as_ptr()), ..call })
+        Ok(Call { is_made_once: self.calls.made_once.contains(&node), ..call })
     }
 
     fn pass_arguments(

@@ -20,6 +20,7 @@ use model::{ObjectId, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
+use crate::node_id::NodeId;
 use crate::refusal::refuse;
 use crate::scalar::round_time;
 use crate::scope::{Clause, Field, Source, WholeRow};
@@ -41,7 +42,7 @@ impl Binder<'_> {
     }
 
     pub fn is_made_once(&self, call: &ast::Call) -> bool {
-        self.calls.made_once.contains(&call.name.as_ptr())
+        self.calls.made_once.contains(&call.id())
     }
 
     /// Notes that an expression, which is yet to be bound, will be computed exactly once.
@@ -56,19 +57,19 @@ impl Binder<'_> {
     }
 
     /// Binds a call in an expression, unless it is of a built-in function.
-    pub fn user_function(&mut self, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
+    pub fn user_function(&mut self, node: NodeId, name: &str, args: &[ast::Expr]) -> Result<Option<Expr>> {
         if !self.may_be_users(name)? {
             return Ok(None);
         }
-        match self.resolve_call(name, args, false)? {
+        match self.resolve_call(node, name, args, false)? {
             lookup::Resolved::BuiltIn(value) => Ok(Some(value)),
             lookup::Resolved::Routine(call) => self.value_of_call(call).map(Some),
         }
     }
 
     /// Binds a call in an expression, if a user's function replaces the built-in set-returning one.
-    pub fn replacing_function(&mut self, name: &str, args: &[Expr]) -> Result<Option<Expr>> {
-        self.resolve_replacement(name, args)?.map(|call| self.value_of_call(call)).transpose()
+    pub fn replacing_function(&mut self, node: NodeId, name: &str, args: &[Expr]) -> Result<Option<Expr>> {
+        self.resolve_replacement(node, name, args)?.map(|call| self.value_of_call(call)).transpose()
     }
 
     fn note_volatility(&mut self, call: &lookup::Call) {
@@ -93,6 +94,7 @@ impl Binder<'_> {
     /// Binds a call in FROM, unless it is of a built-in function.
     pub fn user_table_function(
         &mut self,
+        node: NodeId,
         name: &str,
         args: &[ast::Expr],
         with_ordinality: bool,
@@ -101,19 +103,20 @@ impl Binder<'_> {
         if !self.may_be_users(name)? {
             return Ok(None);
         }
-        let resolved = self.in_clause(Clause::From, |it| it.resolve_call(name, args, false))?;
+        let resolved = self.in_clause(Clause::From, |it| it.resolve_call(node, name, args, false))?;
         self.rows_of_call(name, resolved, with_ordinality, alias).map(Some)
     }
 
     /// Binds a call in FROM, if a user's function replaces the built-in set-returning one.
     pub fn replacing_table_function(
         &mut self,
+        node: NodeId,
         name: &str,
         args: &[Expr],
         with_ordinality: bool,
         alias: Option<&ast::Alias>,
     ) -> Result<Option<(Logical, Source)>> {
-        let call = self.in_clause(Clause::From, |it| it.resolve_replacement(name, args))?;
+        let call = self.in_clause(Clause::From, |it| it.resolve_replacement(node, name, args))?;
         call.map(|call| self.rows_of_call(name, lookup::Resolved::Routine(call), with_ordinality, alias)).transpose()
     }
 
@@ -178,7 +181,7 @@ impl Binder<'_> {
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
         self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
             let name = if call.is_built_in { &format!("pg_catalog.{}", call.name) } else { &call.name };
-            let lookup::Resolved::Routine(call) = binder.resolve_call(name, &call.args, true)? else {
+            let lookup::Resolved::Routine(call) = binder.resolve_call(call.id(), name, &call.args, true)? else {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };

@@ -4,14 +4,15 @@ use std::collections::HashSet;
 
 use model::catalog::Catalog;
 
+use crate::node_id::NodeId;
 use crate::set_functions::returns_set;
-use crate::syntax::ast::{Body, Expr, FromItem, FromSource, Literal, Query, WriteAction};
+use crate::syntax::ast::{Body, Expr, ExprKind, FromItem, FromSource, Literal, Query, WriteAction};
 use crate::syntax::{Command, CreateTable, TableContent};
 
-type Names = HashSet<*const u8>;
+type CallIds = HashSet<NodeId>;
 
-/// Gives the addresses of their names.
-pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
+/// Gives the ids of those calls.
+pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> CallIds {
     match command {
         Command::Query(query)
         | Command::CreateTable(CreateTable { content: TableContent::Query { query, with_data: true, .. }, .. }) => {
@@ -26,25 +27,25 @@ pub(super) fn calls_made_once(command: &Command, catalog: &Catalog) -> Names {
             search.found
         }
         Command::Explain { command, analyze: true, .. } => calls_made_once(command, catalog),
-        _ => Names::new(),
+        _ => CallIds::new(),
     }
 }
 
 /// The same for a query that is itself run once.
-pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> Names {
+pub(super) fn calls_in_body(query: &Query, catalog: &Catalog) -> CallIds {
     let mut search = Search::new(catalog);
     search.query(query);
     search.found
 }
 
 /// The same for an expression that is itself computed once.
-pub(super) fn calls_in_expr(expr: &Expr, catalog: &Catalog) -> Names {
+pub(super) fn calls_in_expr(expr: &Expr, catalog: &Catalog) -> CallIds {
     let mut search = Search::new(catalog);
     search.expr(expr);
     search.found
 }
 
-/// The names themselves, without their schemas, of the calls in that query's expressions.
+/// The names, without their schemas, of the calls in that query's expressions.
 pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> HashSet<&'a str> {
     let mut search = Search::new(catalog);
     search.query(query);
@@ -53,13 +54,13 @@ pub(super) fn names_called_once<'a>(query: &'a Query, catalog: &'a Catalog) -> H
 
 struct Search<'a> {
     catalog: &'a Catalog,
-    found: Names,
+    found: CallIds,
     names: HashSet<&'a str>,
 }
 
 impl<'a> Search<'a> {
     fn new(catalog: &'a Catalog) -> Self {
-        Self { catalog, found: Names::new(), names: HashSet::new() }
+        Self { catalog, found: CallIds::new(), names: HashSet::new() }
     }
 
     fn query(&mut self, query: &'a Query) {
@@ -77,9 +78,9 @@ impl<'a> Search<'a> {
                     let once = if sets.is_empty() { outputs().collect() } else { sets };
                     once.into_iter().for_each(|expr| self.expr(expr));
                 }
-                [FromItem { source: FromSource::Function { name, args, .. }, .. }] => {
-                    self.found.insert(name.as_ptr());
-                    args.iter().for_each(|arg| self.expr(arg));
+                [FromItem { source: FromSource::Function(function), .. }] => {
+                    self.found.insert(function.id());
+                    function.args.iter().for_each(|arg| self.expr(arg));
                 }
                 _ => {}
             },
@@ -88,12 +89,12 @@ impl<'a> Search<'a> {
     }
 
     fn expr(&mut self, expr: &'a Expr) {
-        match expr {
-            Expr::Call(call) if call.filter.is_none() => {
-                self.found.insert(call.name.as_ptr());
+        match &expr.kind {
+            ExprKind::Call(call) if call.filter.is_none() => {
+                self.found.insert(call.id());
                 self.names.extend(call.name.rsplit('.').next());
             }
-            Expr::Subquery(query) => self.query(query),
+            ExprKind::Subquery(query) => self.query(query),
             _ => {}
         }
         always_evaluated(expr).into_iter().for_each(|operand| self.expr(operand));
@@ -106,21 +107,29 @@ impl<'a> Search<'a> {
             let own_name = name.rsplit('.').next().unwrap_or(name);
             returns_set(own_name) || self.catalog.routines_named(own_name).any(|routine| routine.returns_set)
         };
-        if inner.is_empty() && matches!(expr, Expr::Call(call) if is_set(&call.name)) { vec![expr] } else { inner }
+        if inner.is_empty() && matches!(&expr.kind, ExprKind::Call(call) if is_set(&call.name)) {
+            vec![expr]
+        } else {
+            inner
+        }
     }
 }
 
 /// PostgreSQL's planner drops the other operands of a constant that decides the result.
 fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
     let mut operands = operands(expr);
-    let kept = match expr {
-        Expr::Infix(..) if operands.iter().copied().any(is_null) => 0,
-        Expr::And(_) | Expr::Or(_) if operands.iter().any(|operand| matches!(operand, Expr::Literal(_))) => 0,
-        Expr::And(_) | Expr::Or(_) => 1,
-        Expr::Call(call) if call.filter.is_some() => 0,
-        Expr::Call(call) if call.name == "coalesce" => 1,
+    let kept = match &expr.kind {
+        ExprKind::Infix(..) if operands.iter().copied().any(is_null) => 0,
+        ExprKind::And(_) | ExprKind::Or(_)
+            if operands.iter().any(|operand| matches!(operand.kind, ExprKind::Literal(_))) =>
+        {
+            0
+        }
+        ExprKind::And(_) | ExprKind::Or(_) => 1,
+        ExprKind::Call(call) if call.filter.is_some() => 0,
+        ExprKind::Call(call) if call.name == "coalesce" => 1,
         // The binder adds the others as it finds that they are reached.
-        Expr::Call(call) if call.name == "decode" => 2,
+        ExprKind::Call(call) if call.name == "decode" => 2,
         _ => operands.len(),
     };
     operands.truncate(kept);
@@ -128,25 +137,30 @@ fn always_evaluated(expr: &Expr) -> Vec<&Expr> {
 }
 
 fn is_null(expr: &Expr) -> bool {
-    match expr {
-        Expr::Cast(operand, _) => is_null(operand),
-        _ => matches!(expr, Expr::Literal(Literal::Null)),
+    match &expr.kind {
+        ExprKind::Cast(operand, _) => is_null(operand),
+        _ => matches!(&expr.kind, ExprKind::Literal(Literal::Null)),
     }
 }
 
 /// Those of the common forms. Of a CASE, only what comes first.
 fn operands(expr: &Expr) -> Vec<&Expr> {
-    match expr {
-        Expr::Call(call) => call.args.iter().collect(),
-        Expr::Cast(operand, _) | Expr::Prefix(_, operand) | Expr::Not(operand) | Expr::NamedArgument(_, operand) => {
+    match &expr.kind {
+        ExprKind::Call(call) => call.args.iter().collect(),
+        ExprKind::Cast(operand, _)
+        | ExprKind::Prefix(_, operand)
+        | ExprKind::Not(operand)
+        | ExprKind::NamedArgument(_, operand) => {
             vec![operand]
         }
-        Expr::IsNull { operand, .. } | Expr::IsTruth { operand, .. } | Expr::InList { value: operand, .. } => {
+        ExprKind::IsNull { operand, .. }
+        | ExprKind::IsTruth { operand, .. }
+        | ExprKind::InList { value: operand, .. } => {
             vec![operand]
         }
-        Expr::Infix(left, _, right) | Expr::IsDistinct { left, right, .. } => vec![left, right],
-        Expr::Array(items) | Expr::And(items) | Expr::Or(items) => items.iter().collect(),
-        Expr::Case { operand, branches, .. } => {
+        ExprKind::Infix(left, _, right) | ExprKind::IsDistinct { left, right, .. } => vec![left, right],
+        ExprKind::Array(items) | ExprKind::And(items) | ExprKind::Or(items) => items.iter().collect(),
+        ExprKind::Case { operand, branches, .. } => {
             operand.as_deref().into_iter().chain(branches.first().map(|(when, _)| when)).collect()
         }
         _ => Vec::new(),

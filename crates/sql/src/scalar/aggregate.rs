@@ -333,7 +333,7 @@ impl Binder<'_> {
                 && !args.contains(&expr::fixed_scale(key.expr.clone()))
             {
                 key.expr = value.clone();
-                [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument));
+                [argument, &written.expr].into_iter().for_each(|copy| self.record_shared_key(copy, argument.id()));
             }
         }
     }

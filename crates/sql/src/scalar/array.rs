@@ -32,7 +32,10 @@ pub(super) fn array_agg(value: Expr, distinct: bool, order_by: Vec<SortKey>) -> 
 impl Binder<'_> {
     /// `element` is given when a cast follows, which then applies to each item.
     pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
-        refuse(items.iter().any(|item| matches!(item, ast::Expr::Array(_))), "an array of more than one dimension")?;
+        refuse(
+            items.iter().any(|item| matches!(&item.kind, ast::ExprKind::Array(_))),
+            "an array of more than one dimension",
+        )?;
         let items = self.scalars(items)?;
         match element {
             Some(element) if items.is_empty() => Ok(expr::empty_array(expr::array_type(element)?)),
@@ -60,10 +63,10 @@ impl Binder<'_> {
 
     /// `t.a[1]`, `(record).field` and the like.
     pub(super) fn access(&mut self, root: &ast::Expr, mut path: &[ast::Access]) -> Result<Expr> {
-        self.taken_apart = Some(match root {
+        self.taken_apart = Some(match &root.kind {
             // That is how a view stores a whole row.
-            ast::Expr::Cast(row, to) if to.name == "record" => &**row,
-            _ => root,
+            ast::ExprKind::Cast(row, to) if to.name == "record" => row.id(),
+            _ => root.id(),
         });
         let value = self.scalar(root);
         self.taken_apart = None;
@@ -71,12 +74,14 @@ impl Binder<'_> {
         while let Some(step) = path.split_off_first() {
             let has_more = matches!(path.first(), Some(ast::Access::Index(_) | ast::Access::Slice(..)));
             value = match step {
-                ast::Access::Field(name) => {
+                ast::Access::Field(name, _) => {
                     self.record_row_type(step, &value);
                     self.modifiers.of_field = self.modifier_of_field(&value, name);
                     self.field_of(value, name)?
                 }
-                ast::Access::AllFields => return Err(SqlError::unsupported("expanding a row with .* in this place")),
+                ast::Access::AllFields(_) => {
+                    return Err(SqlError::unsupported("expanding a row with .* in this place"));
+                }
                 _ if value.ty() == Type::Jsonb => self.json_subscript(value, step)?,
                 _ if has_more && value.ty().element().is_some() => {
                     return Err(SqlError::unsupported("an array of more than one dimension"));
@@ -94,7 +99,8 @@ impl Binder<'_> {
     fn subscript(&mut self, function: &str, array: Expr, bounds: &[(Option<&ast::Expr>, i32)]) -> Result<Expr> {
         let mismatch = |message: String| SqlError::new(SqlState::DATATYPE_MISMATCH, message);
         // `pg_dump` tells an array's type by the first byte of its name.
-        if let (Type::Name, [(Some(ast::Expr::Literal(ast::Literal::Number(index))), _)]) = (array.ty(), bounds)
+        if let (Type::Name, [(Some(ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Number(index)), .. }), _)]) =
+            (array.ty(), bounds)
             && index == "0"
         {
             let text = expr::coerce(array, Type::Text, Coercion::Explicit)?;

@@ -33,15 +33,15 @@ pub(super) fn any(mut parts: Vec<Expr>) -> Expr {
 
 /// The fields of `(a, b)` or `ROW(a, b)`.
 pub(super) fn row_fields(expr: &ast::Expr) -> Option<&[ast::Expr]> {
-    if let ast::Expr::Row(fields) = expr { Some(fields) } else { None }
+    if let ast::ExprKind::Row(fields) = &expr.kind { Some(fields) } else { None }
 }
 
 impl Binder<'_> {
     /// A row's fields, a subquery's columns, or else one value.
     pub fn row(&mut self, expr: &ast::Expr) -> Result<Vec<Expr>> {
-        match expr {
-            ast::Expr::Row(fields) => self.row_items(fields),
-            ast::Expr::Subquery(query) => Ok(match <[Expr; 1]>::try_from(self.subquery_row(query)?) {
+        match &expr.kind {
+            ast::ExprKind::Row(fields) => self.row_items(fields),
+            ast::ExprKind::Subquery(query) => Ok(match <[Expr; 1]>::try_from(self.subquery_row(query)?) {
                 Ok([value]) => vec![self.sharing_keys(expr, value)],
                 Err(fields) => fields,
             }),
@@ -50,7 +50,7 @@ impl Binder<'_> {
     }
 
     pub(super) fn comparison(&mut self, op: CompareOp, left: &ast::Expr, right: &ast::Expr) -> Result<Expr> {
-        if row_fields(left).is_none() || !matches!(right, ast::Expr::Row(_) | ast::Expr::Subquery(_)) {
+        if row_fields(left).is_none() || !matches!(&right.kind, ast::ExprKind::Row(_) | ast::ExprKind::Subquery(_)) {
             let left = self.scalar(left)?;
             let right = self.scalar(right)?;
             let right = self.in_shape_of(&left, right);
@@ -99,9 +99,9 @@ impl Binder<'_> {
 
     /// A row IS NULL when all its fields are, and IS NOT NULL when none is.
     pub(super) fn null_test(&mut self, operand: &ast::Expr, negated: bool) -> Result<Expr> {
-        let fields = match operand {
-            ast::Expr::Star(name) => self.whole_row(operand, name)?,
-            ast::Expr::Row(fields) => self.row_items(fields)?,
+        let fields = match &operand.kind {
+            ast::ExprKind::Star(name) => self.whole_row(operand, name)?,
+            ast::ExprKind::Row(fields) => self.row_items(fields)?,
             _ => match self.scalar(operand)? {
                 record if matches!(record.ty(), Type::Record(_)) => {
                     return expr::call(
@@ -112,7 +112,7 @@ impl Binder<'_> {
                 value => vec![value],
             },
         };
-        if matches!(operand, ast::Expr::Star(_) | ast::Expr::Row(_)) {
+        if matches!(&operand.kind, ast::ExprKind::Star(_) | ast::ExprKind::Row(_)) {
             self.note_tested_row(&fields);
         }
         let test = |field| resolve_unknown(field).map(|field| not_if(negated, is_null(field)));
@@ -224,7 +224,7 @@ impl Binder<'_> {
     ) -> Result<Expr> {
         match set {
             ast::QuantifiedSet::Query(query) => self.quantified_subquery(value, row_fields(value), symbol, query, all),
-            ast::QuantifiedSet::Array(array) if let ast::Expr::ArraySubquery(query) = &**array => {
+            ast::QuantifiedSet::Array(array) if let ast::ExprKind::ArraySubquery(query) = &array.kind => {
                 // A row is one value here, as an element is.
                 let fields = row_fields(value).filter(|_| self.row_reading.is_earlier());
                 let test = self.quantified_subquery(value, fields, symbol, query, all)?;

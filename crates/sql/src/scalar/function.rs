@@ -71,7 +71,9 @@ impl Binder<'_> {
             if self.is_made_once(call) {
                 call.args.iter().for_each(|arg| self.note_computed_once(arg));
             }
-            return self.user_function(name, &call.args)?.ok_or_else(|| SqlError::internal("a function has vanished"));
+            return self
+                .user_function(call.id(), name, &call.args)?
+                .ok_or_else(|| SqlError::internal("a function has vanished"));
         }
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
@@ -93,22 +95,24 @@ impl Binder<'_> {
             }
             ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases, self.is_made_once(call)),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
-            (_, [json, ast::Expr::Variadic(path)]) if let Some(operator) = path_operator(name) => {
+            (_, [json, ast::Expr { kind: ast::ExprKind::Variadic(path), .. }])
+                if let Some(operator) = path_operator(name) =>
+            {
                 self.path_of_array(name, operator, json, path)
             }
             _ if returns_set(name) => {
                 let args = self.scalars(&call.args)?;
-                let replaced = if call.is_built_in { None } else { self.replacing_function(name, &args)? };
+                let replaced = if call.is_built_in { None } else { self.replacing_function(call.id(), name, &args)? };
                 replaced.map_or_else(|| self.set_in_select_list(name, args), Ok)
             }
             (
                 "current_timestamp" | "localtimestamp" | "localtime",
-                [ast::Expr::Literal(ast::Literal::Number(digits))],
+                [ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Number(digits)), .. }],
             ) if let Ok(digits) = digits.parse::<u8>() => {
                 round_time(self.scalar_function(name, Vec::new())?, Some(digits))
             }
             _ if !call.is_built_in
-                && let Some(value) = self.user_function(name, &call.args)? =>
+                && let Some(value) = self.user_function(call.id(), name, &call.args)? =>
             {
                 Ok(value)
             }
@@ -134,9 +138,9 @@ impl Binder<'_> {
             "num_nulls",
         ];
         match args {
-            [first @ .., ast::Expr::Variadic(array)]
+            [first @ .., ast::Expr { kind: ast::ExprKind::Variadic(array), .. }]
                 if VARIADIC.contains(&name)
-                    && let ast::Expr::Array(_) = **array =>
+                    && let ast::ExprKind::Array(_) = array.kind =>
             {
                 let first = self.scalars(first)?;
                 let Expr::Call { args: rest, .. } = self.scalar(array)? else {
@@ -200,8 +204,8 @@ impl Binder<'_> {
         if call.name != "make_interval" || call.aggregate_syntax().is_some() || call.over.is_some() {
             return Ok(None);
         }
-        let named = call.args.iter().map(|arg| match arg {
-            ast::Expr::NamedArgument(name, value) => Some((PARTS.iter().position(|part| part == name)?, value)),
+        let named = call.args.iter().map(|arg| match &arg.kind {
+            ast::ExprKind::NamedArgument(name, value) => Some((PARTS.iter().position(|part| part == name)?, value)),
             _ => None,
         });
         let given = named.collect::<Option<Vec<_>>>().unwrap_or_default();

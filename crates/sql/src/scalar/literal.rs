@@ -24,7 +24,7 @@ pub(super) fn literal(value: &ast::Literal) -> Result<Expr> {
 
 impl Binder<'_> {
     pub(super) fn cast(&mut self, operand: &ast::Expr, written: &ast::TypeName) -> Result<Expr> {
-        if let ast::Expr::Literal(ast::Literal::Text(text)) = operand
+        if let ast::ExprKind::Literal(ast::Literal::Text(text)) = &operand.kind
             && let [fields, precision @ ..] = written.modifiers.as_slice()
             && written.name == "interval"
             && !written.is_array
@@ -41,19 +41,21 @@ impl Binder<'_> {
             Some(_) => SqlError::unsupported("a cast to a table's row type"),
             None => error,
         })?;
-        let input = match operand {
-            ast::Expr::Array(_) if matches!(written.name.as_str(), "oidvector" | "int2vector") => {
+        let input = match &operand.kind {
+            ast::ExprKind::Array(_) if matches!(written.name.as_str(), "oidvector" | "int2vector") => {
                 return Err(SqlError::unsupported(format!("making an {} with ARRAY", written.name)));
             }
-            ast::Expr::Array(items) => self.array(items, target.ty.element())?,
+            ast::ExprKind::Array(items) => self.array(items, target.ty.element())?,
             // A stored constant names a built-in function, whatever users have defined since.
-            ast::Expr::Literal(ast::Literal::Text(text))
+            ast::ExprKind::Literal(ast::Literal::Text(text))
                 if matches!(target.ty, Type::Reg(Registry::Proc | Registry::Procedure))
                     && self.is_in_stored_text()
                     && self.has_users_namesake(text)
                     && text.split('(').next().is_some_and(|name| !name.contains('.')) =>
             {
-                self.scalar(&ast::Expr::Literal(ast::Literal::Text(format!("pg_catalog.{}", text.trim_start()))))?
+                self.scalar(
+                    &ast::ExprKind::Literal(ast::Literal::Text(format!("pg_catalog.{}", text.trim_start()))).into(),
+                )?
             }
             _ => self.scalar(operand)?,
         };

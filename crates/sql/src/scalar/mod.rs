@@ -93,7 +93,7 @@ impl Binder<'_> {
     }
 
     pub fn scalar(&mut self, expr: &ast::Expr) -> Result<Expr> {
-        if let ast::Expr::Literal(ast::Literal::Text(text)) = expr
+        if let ast::ExprKind::Literal(ast::Literal::Text(text)) = &expr.kind
             && self.calls.inlining.is_empty()
         {
             self.prepared_literals.note(text, self.environment.context());
@@ -136,7 +136,7 @@ impl Binder<'_> {
             Clause::Check => "CHECK",
             _ => clause.name(),
         };
-        self.level().condition = Some(std::ptr::from_ref(expr));
+        self.level().condition = Some(expr.id());
         let bound = self.in_clause(clause, |binder| binder.boolean(construct, expr));
         self.level().condition = None;
         bound
@@ -152,8 +152,8 @@ impl Binder<'_> {
     }
 
     fn scalar_node(&mut self, node: &ast::Expr) -> Result<Expr> {
-        use ast::Expr as Node;
-        match node {
+        use ast::ExprKind as Node;
+        match &node.kind {
             Node::Default => Err(syntax_error("DEFAULT is not allowed in this context")),
             Node::Column(_) if self.is_in_default() => {
                 Err(SqlError::unsupported("a column reference in a DEFAULT expression"))
@@ -174,7 +174,7 @@ impl Binder<'_> {
             Node::Collate(operand, collation) => self.collate(operand, collation),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
-            Node::And(operands) if self.level().condition == Some(std::ptr::from_ref(node)) => {
+            Node::And(operands) if self.level().condition == Some(node.id()) => {
                 self.booleans("AND", operands).map(|parts| self.guard_conjuncts(parts))
             }
             Node::And(operands) => self.booleans("AND", operands).map(|parts| self.guard_branches(Expr::And(parts))),
@@ -248,8 +248,8 @@ impl Binder<'_> {
     fn booleans(&mut self, operator: &str, operands: &[ast::Expr]) -> Result<Vec<Expr>> {
         let mut parts = Vec::new();
         for operand in operands {
-            match (operator, operand) {
-                ("AND", ast::Expr::And(inner)) | ("OR", ast::Expr::Or(inner)) => {
+            match (operator, &operand.kind) {
+                ("AND", ast::ExprKind::And(inner)) | ("OR", ast::ExprKind::Or(inner)) => {
                     parts.extend(self.nested(|binder| binder.booleans(operator, inner))?);
                 }
                 _ => parts.push(self.boolean(operator, operand)?),
@@ -272,7 +272,7 @@ impl Binder<'_> {
     fn binary(&mut self, left: &ast::Expr, operator: &str, right: &ast::Expr) -> Result<Expr> {
         match comparison::compare_op(operator) {
             Some(op) => self.comparison(op, left, right),
-            None if let (ast::Expr::Row(_), ast::Expr::Row(_)) = (left, right) => {
+            None if let (ast::ExprKind::Row(_), ast::ExprKind::Row(_)) = (&left.kind, &right.kind) => {
                 Err(SqlError::unsupported(format!("the operator {operator} between rows")))
             }
             None => self.call(operator, [left, right]),
@@ -289,7 +289,8 @@ impl Binder<'_> {
             Some(operand) => {
                 let operand = resolve_unknown(self.scalar(operand)?)?;
                 // PostgreSQL casts a stand-in for the operand to text, so a key that casts the operand is not found here.
-                let may_be_cast = self.level().written_keys.iter().any(|key| matches!(key.syntax, ast::Expr::Cast(..)));
+                let may_be_cast =
+                    self.level().written_keys.iter().any(|key| matches!(key.syntax.kind, ast::ExprKind::Cast(..)));
                 let is_shielded =
                     may_be_cast && matches!(operand, Expr::Column(it) if matches!(it.ty, Type::Varchar(_)));
                 Some(if is_shielded { Expr::Coalesce(vec![operand]) } else { self.evaluated_once(operand) })

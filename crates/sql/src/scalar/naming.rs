@@ -1,7 +1,5 @@
 //! The name that an output gets when it is given none.
 
-use std::sync::Arc;
-
 use crate::binder::Binder;
 use crate::syntax::ast;
 
@@ -12,20 +10,20 @@ impl Binder<'_> {
 
     /// A name that survives a cast, or being the ELSE of a CASE.
     fn own_name(&self, item: &ast::Expr) -> Option<String> {
-        use ast::Expr as Node;
-        let name = match item {
+        use ast::ExprKind as Node;
+        let name = match &item.kind {
             Node::Column(name) | Node::Star(name) => name.last()?,
             Node::Row(_) => "row",
             Node::Call(call) => call.name.rsplit('.').next()?,
             Node::Grouping(_) => "grouping",
             Node::Array(_) | Node::ArraySubquery(_) => "array",
-            Node::Access(root, path) => match path.iter().rfind(|step| matches!(step, ast::Access::Field(_))) {
-                Some(ast::Access::Field(field)) => field,
+            Node::Access(root, path) => match path.iter().rfind(|step| matches!(step, ast::Access::Field(..))) {
+                Some(ast::Access::Field(field, _)) => field,
                 _ => return self.own_name(root),
             },
             Node::Cast(operand, _) | Node::Collate(operand, _) => return self.own_name(operand),
             Node::Case { otherwise, .. } => return self.own_name(otherwise.as_deref()?),
-            Node::Subquery(query) => self.subquery_names.get(&Arc::as_ptr(query))?,
+            Node::Subquery(query) => self.subquery_names.get(&query.id())?,
             Node::Exists(_) => "exists",
             _ => return None,
         };
@@ -34,10 +32,10 @@ impl Binder<'_> {
 }
 
 fn fallback_name(item: &ast::Expr) -> Option<String> {
-    match item {
-        ast::Expr::Cast(_, target) => Some(target.name.clone()),
-        ast::Expr::Collate(operand, _) | ast::Expr::Access(operand, _) => fallback_name(operand),
-        ast::Expr::Case { .. } => Some("case".to_owned()),
+    match &item.kind {
+        ast::ExprKind::Cast(_, target) => Some(target.name.clone()),
+        ast::ExprKind::Collate(operand, _) | ast::ExprKind::Access(operand, _) => fallback_name(operand),
+        ast::ExprKind::Case { .. } => Some("case".to_owned()),
         _ => None,
     }
 }

@@ -20,9 +20,9 @@ const MAX_FIELDS: usize = 1664;
 
 /// Whether it ends in `.*`, and so stands for several items of a list.
 pub(crate) fn is_expansion(item: &ast::Expr) -> bool {
-    match item {
-        ast::Expr::Access(_, path) => path.last() == Some(&ast::Access::AllFields),
-        _ => matches!(item, ast::Expr::Star(_)),
+    match &item.kind {
+        ast::ExprKind::Access(_, path) => matches!(path.last(), Some(ast::Access::AllFields(_))),
+        _ => matches!(&item.kind, ast::ExprKind::Star(_)),
     }
 }
 
@@ -74,8 +74,8 @@ impl Binder<'_> {
     pub(super) fn row_items(&mut self, items: &[ast::Expr]) -> Result<Vec<Expr>> {
         let mut fields = Vec::new();
         for item in items {
-            match item {
-                ast::Expr::Star(name) => fields.extend(self.whole_row(item, name)?),
+            match &item.kind {
+                ast::ExprKind::Star(name) => fields.extend(self.whole_row(item, name)?),
                 _ if is_expansion(item) => fields.extend(self.expansion(item)?.into_iter().map(|(_, field, _)| field)),
                 _ => fields.push(self.scalar(item)?),
             }
@@ -102,7 +102,7 @@ impl Binder<'_> {
         if let WholeRow::OfResult(id) = source.row {
             let columns = self.catalog.row_columns(id)?;
             let has_aliases = fields.iter().zip(columns.iter()).any(|((name, _), column)| *name != column.name);
-            if has_aliases && (self.taken_apart == Some(std::ptr::from_ref(node)) || self.row_reading.is_earlier()) {
+            if has_aliases && (self.taken_apart == Some(node.id()) || self.row_reading.is_earlier()) {
                 heading =
                     Some(expr::record_heading(columns.iter().map(|it| (it.name.as_str(), it.ty.unconstrained()))));
             } else {
@@ -157,7 +157,9 @@ impl Binder<'_> {
 
     /// The names, values and modifiers that `(record).*` stands for.
     pub fn expansion(&mut self, item: &ast::Expr) -> Result<Vec<(String, Expr, Option<Modifier>)>> {
-        let ast::Expr::Access(root, path) = item else { return Err(SqlError::internal("only a value is expanded")) };
+        let ast::ExprKind::Access(root, path) = &item.kind else {
+            return Err(SqlError::internal("only a value is expanded"));
+        };
         let record = self.access(root, &path[..path.len() - 1])?;
         self.infer_from(&record);
         self.record_row_type(&path[path.len() - 1], &record);

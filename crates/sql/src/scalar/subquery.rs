@@ -41,7 +41,7 @@ impl Binder<'_> {
     /// The columns of a subquery that may have one row at most.
     pub(super) fn subquery_row(&mut self, query: &ast::Query) -> Result<Vec<Expr>> {
         let (plan, fields) = self.named_subquery(query)?;
-        self.subquery_names.extend(fields.first().map(|field| (std::ptr::from_ref(query), field.name.clone())));
+        self.subquery_names.extend(fields.first().map(|field| (query.id(), field.name.clone())));
         // Fresh columns, which carry the outputs' names.
         let renamed: Vec<_> =
             fields.iter().map(|field| (self.columns.add(&field.name, field.column.ty), field.column.into())).collect();
@@ -52,7 +52,7 @@ impl Binder<'_> {
     pub(super) fn exists(&mut self, query: &ast::Query) -> Result<Expr> {
         let outer = self.only_exists.take();
         if let ast::Body::Select(select) = &query.body {
-            self.only_exists = Some(std::ptr::from_ref(select));
+            self.only_exists = Some(select.id());
         }
         let bound = self.subquery(query);
         self.only_exists = outer;

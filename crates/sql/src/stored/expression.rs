@@ -1,7 +1,5 @@
 //! Writes an expression. As in PostgreSQL, each operation is in parentheses, and the pretty form keeps those it needs.
 
-use std::ptr::from_ref;
-
 use expr::{ColumnId, quote_identifier};
 use itertools::Itertools;
 use model::catalog::{Relation, Term};
@@ -11,9 +9,10 @@ use plan::{FrameExclusion, FrameUnits};
 
 use super::record::without_collation;
 use super::writer::{Writer, recorded};
+use crate::node_id::NodeId;
 use crate::scalar::INTERVAL_FIELDS;
 use crate::scope::{Source, WholeRow};
-use crate::syntax::ast::{self, Access, Expr, FrameBound, Literal, QuantifiedSet};
+use crate::syntax::ast::{self, Access, Expr, ExprKind, FrameBound, Literal, QuantifiedSet};
 use crate::type_name::ROW_ARRAY_OFFSET;
 
 /// How tightly an expression holds together, loosest first.
@@ -30,15 +29,17 @@ enum Precedence {
 }
 
 fn precedence(expr: &Expr) -> Precedence {
-    match expr {
-        Expr::Or(_) => Precedence::Or,
-        Expr::And(_) => Precedence::And,
-        Expr::Not(_) => Precedence::Not,
-        Expr::Infix(_, operator, _) if matches!(operator.as_str(), "+" | "-") => Precedence::Sum,
-        Expr::Infix(_, operator, _) if matches!(operator.as_str(), "*" | "/" | "%") => Precedence::Product,
-        Expr::Infix(..) | Expr::Prefix(..) | Expr::Collate(..) | Expr::Quantified { .. } => Precedence::Test,
-        Expr::IsNull { .. } | Expr::IsTruth { .. } | Expr::IsDistinct { .. } => Precedence::Test,
-        Expr::Between { .. } | Expr::InList { .. } => Precedence::Test,
+    match &expr.kind {
+        ExprKind::Or(_) => Precedence::Or,
+        ExprKind::And(_) => Precedence::And,
+        ExprKind::Not(_) => Precedence::Not,
+        ExprKind::Infix(_, operator, _) if matches!(operator.as_str(), "+" | "-") => Precedence::Sum,
+        ExprKind::Infix(_, operator, _) if matches!(operator.as_str(), "*" | "/" | "%") => Precedence::Product,
+        ExprKind::Infix(..) | ExprKind::Prefix(..) | ExprKind::Collate(..) | ExprKind::Quantified { .. } => {
+            Precedence::Test
+        }
+        ExprKind::IsNull { .. } | ExprKind::IsTruth { .. } | ExprKind::IsDistinct { .. } => Precedence::Test,
+        ExprKind::Between { .. } | ExprKind::InList { .. } => Precedence::Test,
         _ => Precedence::Atom,
     }
 }
@@ -105,7 +106,7 @@ impl Writer {
     /// A default that is a quoted literal shows its type, as in PostgreSQL.
     pub fn default_value(&mut self, default: &Expr, ty: Type) -> Result<()> {
         self.expr(default)?;
-        if matches!(default, Expr::Literal(Literal::Text(_) | Literal::Null)) && !self.is_constant(default) {
+        if matches!(&default.kind, ExprKind::Literal(Literal::Text(_) | Literal::Null)) && !self.is_constant(default) {
             self.sql(&format!("::{}", spell_type(ty.unconstrained())?));
         }
         Ok(())
@@ -154,18 +155,20 @@ impl Writer {
     }
 
     fn node(&mut self, node: &Expr) -> Result<()> {
-        match node {
-            _ if let Some(source) = self.recorded.clone().whole_rows.get(&from_ref(node)) => self.whole_row(source)?,
-            Expr::Column(name) => return self.column(node, name),
-            Expr::Star(_) => {
+        match &node.kind {
+            _ if let Some(source) = self.recorded.clone().whole_rows.get(&node.id()) => self.whole_row(source)?,
+            ExprKind::Column(name) => return self.column(node, name),
+            ExprKind::Star(_) => {
                 let notes = self.recorded.clone();
-                let fields = recorded(&notes.stars, from_ref(node))?;
+                let fields = recorded(&notes.stars, node.id())?;
                 self.between("ROW(", ")", |w| w.list(fields, ", ", |w, field| w.reference(field.column.id)))?;
             }
-            Expr::Literal(literal) => self.literal(node, literal)?,
-            Expr::Parameter(_) | Expr::Default => return Err(SqlError::internal("a definition has a placeholder")),
-            Expr::Cast(operand, target) => self.cast(operand, target)?,
-            Expr::Collate(operand, collation) => {
+            ExprKind::Literal(literal) => self.literal(node, literal)?,
+            ExprKind::Parameter(_) | ExprKind::Default => {
+                return Err(SqlError::internal("a definition has a placeholder"));
+            }
+            ExprKind::Cast(operand, target) => self.cast(operand, target)?,
+            ExprKind::Collate(operand, collation) => {
                 self.operand(operand, Precedence::Atom)?;
                 // No type that is stored as a constant has collations.
                 if !self.is_constant(without_collation(operand)) {
@@ -173,11 +176,11 @@ impl Writer {
                     self.term(Term::Name(collation.clone()));
                 }
             }
-            Expr::Prefix(operator, operand) => {
+            ExprKind::Prefix(operator, operand) => {
                 self.sql(&format!("{operator} "));
                 self.operand(operand, Precedence::Atom)?;
             }
-            Expr::Infix(left, operator, right) => {
+            ExprKind::Infix(left, operator, right) => {
                 let (for_left, for_right) = match precedence(node) {
                     Precedence::Sum => (Precedence::Sum, Precedence::Product),
                     Precedence::Product => (Precedence::Product, Precedence::Atom),
@@ -187,39 +190,41 @@ impl Writer {
                 self.sql(&format!(" {operator} "));
                 self.operand(right, for_right)?;
             }
-            Expr::And(operands) => self.list(operands, " AND ", |w, operand| w.operand(operand, Precedence::Not))?,
-            Expr::Or(operands) => self.list(operands, " OR ", |w, operand| w.operand(operand, Precedence::And))?,
-            Expr::Not(operand) => {
+            ExprKind::And(operands) => {
+                self.list(operands, " AND ", |w, operand| w.operand(operand, Precedence::Not))?
+            }
+            ExprKind::Or(operands) => self.list(operands, " OR ", |w, operand| w.operand(operand, Precedence::And))?,
+            ExprKind::Not(operand) => {
                 self.sql("NOT ");
                 self.operand(operand, Precedence::Test)?;
             }
-            Expr::IsNull { operand, negated } => self.tested(operand, &format!(" IS{} NULL", not_if(*negated)))?,
-            Expr::IsTruth { operand, value, negated } => {
+            ExprKind::IsNull { operand, negated } => self.tested(operand, &format!(" IS{} NULL", not_if(*negated)))?,
+            ExprKind::IsTruth { operand, value, negated } => {
                 let word = value.map_or("UNKNOWN", |value| if value { "TRUE" } else { "FALSE" });
                 self.tested(operand, &format!(" IS{} {word}", not_if(*negated)))?;
             }
-            Expr::IsDistinct { left, right, negated } => {
+            ExprKind::IsDistinct { left, right, negated } => {
                 self.tested(left, &format!(" IS{} DISTINCT FROM ", not_if(*negated)))?;
                 self.operand(right, Precedence::Atom)?;
             }
-            Expr::Between { value, low, high, symmetric, negated } => {
+            ExprKind::Between { value, low, high, symmetric, negated } => {
                 self.tested(value, &format!("{} BETWEEN ", not_if(*negated)))?;
                 self.sql_if(*symmetric, "SYMMETRIC ");
                 self.tested(low, " AND ")?;
                 self.operand(high, Precedence::Atom)?;
             }
-            Expr::InList { value, items, negated } => {
+            ExprKind::InList { value, items, negated } => {
                 self.tested(value, not_if(*negated))?;
                 self.between(" IN (", ")", |w| w.exprs(items))?;
             }
-            Expr::Quantified { value, operator, set, all } => {
+            ExprKind::Quantified { value, operator, set, all } => {
                 self.tested(value, &format!(" {operator} "))?;
                 self.between(if *all { "ALL (" } else { "ANY (" }, ")", |w| match set {
                     QuantifiedSet::Array(array) => w.expr(array),
                     QuantifiedSet::Query(query) => w.query(query),
                 })?;
             }
-            Expr::Case { operand, branches, otherwise } => {
+            ExprKind::Case { operand, branches, otherwise } => {
                 self.sql("CASE");
                 self.clause(" ", operand.as_deref())?;
                 for (condition, result) in branches {
@@ -229,22 +234,22 @@ impl Writer {
                 self.clause(" ELSE ", otherwise.as_deref())?;
                 self.sql(" END");
             }
-            Expr::Exists(query) => self.between("EXISTS (", ")", |w| w.query(query))?,
-            Expr::Subquery(query) => self.between("(", ")", |w| w.query(query))?,
-            Expr::ArraySubquery(query) => self.between("ARRAY(", ")", |w| w.query(query))?,
-            Expr::Array(items) => self.between("ARRAY[", "]", |w| w.exprs(items))?,
-            Expr::Row(fields) => self.between("ROW(", ")", |w| w.list(fields, ", ", Self::row_item))?,
-            Expr::Access(root, path) => {
+            ExprKind::Exists(query) => self.between("EXISTS (", ")", |w| w.query(query))?,
+            ExprKind::Subquery(query) => self.between("(", ")", |w| w.query(query))?,
+            ExprKind::ArraySubquery(query) => self.between("ARRAY(", ")", |w| w.query(query))?,
+            ExprKind::Array(items) => self.between("ARRAY[", "]", |w| w.exprs(items))?,
+            ExprKind::Row(fields) => self.between("ROW(", ")", |w| w.list(fields, ", ", Self::row_item))?,
+            ExprKind::Access(root, path) => {
                 self.between("(", ")", |w| w.expr(root))?;
                 path.iter().try_for_each(|step| self.access(step))?;
             }
-            Expr::Call(call) => self.call(call)?,
-            Expr::Grouping(args) => self.between("GROUPING(", ")", |w| w.exprs(args))?,
-            Expr::NamedArgument(name, value) => {
+            ExprKind::Call(call) => self.call(call)?,
+            ExprKind::Grouping(args) => self.between("GROUPING(", ")", |w| w.exprs(args))?,
+            ExprKind::NamedArgument(name, value) => {
                 self.term(Term::Name(name.clone()));
                 self.clause(" => ", Some(value))?;
             }
-            Expr::Variadic(array) => self.clause("VARIADIC ", Some(array))?,
+            ExprKind::Variadic(array) => self.clause("VARIADIC ", Some(array))?,
         }
         Ok(())
     }
@@ -265,14 +270,14 @@ impl Writer {
 
     fn row_item(&mut self, item: &Expr) -> Result<()> {
         let notes = self.recorded.clone();
-        match notes.stars.get(&from_ref(item)) {
+        match notes.stars.get(&item.id()) {
             Some(fields) => self.list(fields, ", ", |w, field| w.reference(field.column.id)),
             None => self.expr(item),
         }
     }
 
     fn column(&mut self, node: &Expr, name: &[String]) -> Result<()> {
-        let column = recorded(&self.recorded.columns, from_ref(node))?.id;
+        let column = recorded(&self.recorded.columns, node.id())?.id;
         match name {
             // The ORDER BY of a VALUES list uses columns that belong to no FROM item.
             [name] if !self.references.contains_key(&column) => self.term(Term::Name(name.clone())),
@@ -282,11 +287,11 @@ impl Writer {
     }
 
     fn is_constant(&self, node: &Expr) -> bool {
-        self.recorded.constants.contains_key(&from_ref(node))
+        self.recorded.constants.contains_key(&node.id())
     }
 
     fn literal(&mut self, node: &Expr, literal: &Literal) -> Result<()> {
-        match (self.recorded.constants.get(&from_ref(node)).cloned(), literal) {
+        match (self.recorded.constants.get(&node.id()).cloned(), literal) {
             (Some((Value::Bytes(value), Type::Reg(registry))), _) => {
                 self.object(registry, expr::reg_parts(&value).0)?
             }
@@ -315,7 +320,7 @@ impl Writer {
 
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
         match operand {
-            _ if target.name == "record" && matches!(operand, Expr::Star(_)) => self.node(operand),
+            _ if target.name == "record" && matches!(&operand.kind, ExprKind::Star(_)) => self.node(operand),
             // The constant has this type already.
             _ if self.is_constant(operand) && target.modifiers.is_empty() => self.node(operand),
             _ => self.cast_to(operand, &spell_type_name(target)),
@@ -323,8 +328,8 @@ impl Writer {
     }
 
     fn cast_to(&mut self, operand: &Expr, ty: &str) -> Result<()> {
-        match operand {
-            Expr::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
+        match &operand.kind {
+            ExprKind::Literal(Literal::Number(digits)) if digits.starts_with('-') => self.sql(&format!("({digits})")),
             _ => self.operand(operand, Precedence::Atom)?,
         }
         self.sql(&format!("::{ty}"));
@@ -342,7 +347,7 @@ impl Writer {
 
     /// A field of a relation's row is one of its columns, and follows it through a rename.
     fn field(&mut self, step: &Access, name: &str) {
-        let column = self.recorded.row_types.get(&from_ref(step)).and_then(|id| {
+        let column = step.id().and_then(|step| self.recorded.row_types.get(&step)).and_then(|id| {
             Some((*id, self.catalog.get(*id)?.columns().iter().find(|column| column.name == name)?.number))
         });
         let term = match column {
@@ -355,11 +360,11 @@ impl Writer {
 
     fn access(&mut self, step: &Access) -> Result<()> {
         match step {
-            Access::Field(name) => {
+            Access::Field(name, _) => {
                 self.field(step, name);
                 Ok(())
             }
-            Access::AllFields => {
+            Access::AllFields(_) => {
                 self.sql(".*");
                 Ok(())
             }
@@ -371,8 +376,8 @@ impl Writer {
     }
 
     /// A call that has nothing but arguments. SQL spells some functions as keywords.
-    pub fn function(&mut self, name: &str, args: &[Expr]) -> Result<()> {
-        if let Some((routine, casts)) = self.recorded.routines.get(&name.as_ptr()).cloned() {
+    pub fn function(&mut self, node: NodeId, name: &str, args: &[Expr]) -> Result<()> {
+        if let Some((routine, casts)) = self.recorded.routines.get(&node).cloned() {
             self.term(Term::Routine(routine));
             return self
                 .between("(", ")", |w| w.list(args.iter().zip(casts), ", ", |w, (arg, ty)| w.argument(arg, ty)));
@@ -383,10 +388,13 @@ impl Writer {
                 self.sql(&name.to_uppercase());
                 return Ok(());
             }
-            ("current_timestamp" | "localtime" | "localtimestamp", [Expr::Literal(Literal::Number(_))])
+            (
+                "current_timestamp" | "localtime" | "localtimestamp",
+                [Expr { kind: ExprKind::Literal(Literal::Number(_)), .. }],
+            )
             | ("coalesce" | "greatest" | "least", [_, ..])
             | ("nullif", [_, _]) => self.sql(&name.to_uppercase()),
-            ("extract", [Expr::Literal(Literal::Text(field)), source]) => {
+            ("extract", [Expr { kind: ExprKind::Literal(Literal::Text(field)), .. }, source]) => {
                 return self.between(&format!("EXTRACT({} FROM ", quote_text(field)), ")", |w| w.expr(source));
             }
             _ => self.function_name(name),
@@ -396,13 +404,13 @@ impl Writer {
 
     /// The cast keeps a call from finding an overload that is defined later.
     fn argument(&mut self, argument: &Expr, cast: Option<Type>) -> Result<()> {
-        match (argument, cast) {
-            (Expr::NamedArgument(name, value), _) => {
+        match (&argument.kind, cast) {
+            (ExprKind::NamedArgument(name, value), _) => {
                 self.term(Term::Name(name.clone()));
                 self.sql(" => ");
                 self.argument(value, cast)
             }
-            (_, Some(ty)) if self.recorded.constants.get(&from_ref(argument)).is_none_or(|(_, own)| *own != ty) => {
+            (_, Some(ty)) if self.recorded.constants.get(&argument.id()).is_none_or(|(_, own)| *own != ty) => {
                 self.cast_to(argument, &spell_type(ty)?)
             }
             _ => self.expr(argument),
@@ -418,6 +426,7 @@ impl Writer {
 
     fn call(&mut self, call: &ast::Call) -> Result<()> {
         let ast::Call {
+            identity,
             name,
             is_built_in: _,
             is_sql_syntax: _,
@@ -440,7 +449,7 @@ impl Writer {
             return Ok(());
         }
         if call.aggregate_syntax().is_none() && over.is_none() {
-            return self.function(name, args);
+            return self.function(identity.id(), name, args);
         }
         self.function_name(name);
         self.between(if *distinct { "(DISTINCT " } else { "(" }, ")", |w| {

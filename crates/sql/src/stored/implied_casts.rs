@@ -13,7 +13,7 @@ use model::oids::TYPES;
 use model::{Result, Type};
 
 use super::{exact_sql, pinned_routine};
-use crate::ast::{Access, Expr, Literal, QuantifiedSet, TypeName};
+use crate::ast::{Access, Expr, ExprKind, Literal, QuantifiedSet, TypeName};
 use crate::binder::Binder;
 use crate::recorder::Recorder;
 use crate::scope::{Clause, Level};
@@ -58,7 +58,7 @@ impl Binder<'_> {
 
     /// Returns whether the expression uses one of the changed columns.
     fn write_casts(&mut self, node: &mut Expr, changed: &[&str]) -> Result<bool> {
-        if let Expr::Column(name) = node {
+        if let ExprKind::Column(name) = &mut node.kind {
             return Ok(name.last().is_some_and(|name| changed.contains(&name.as_str())));
         }
         let mut is_affected = false;
@@ -72,12 +72,12 @@ impl Binder<'_> {
     }
 
     fn cast_operands(&mut self, node: &mut Expr) -> Result<()> {
-        match node {
-            Expr::Cast(operand, target) if self.is_idle_cast(operand, target)? => *node = (**operand).clone(),
-            Expr::Prefix(operator, operand) => self.cast_arguments(operator, vec![operand])?,
-            Expr::Infix(left, operator, right) => self.cast_arguments(operator, vec![left, right])?,
-            Expr::IsDistinct { left, right, .. } => self.cast_arguments("=", vec![left, right])?,
-            Expr::Between { value, low, high, symmetric, negated } => {
+        match &mut node.kind {
+            ExprKind::Cast(operand, target) if self.is_idle_cast(operand, target)? => *node = (**operand).clone(),
+            ExprKind::Prefix(operator, operand) => self.cast_arguments(operator, vec![operand])?,
+            ExprKind::Infix(left, operator, right) => self.cast_arguments(operator, vec![left, right])?,
+            ExprKind::IsDistinct { left, right, .. } => self.cast_arguments("=", vec![left, right])?,
+            ExprKind::Between { value, low, high, symmetric, negated } => {
                 let (operators, is_any) = if *negated { (["<", ">"], true) } else { ([">=", "<="], false) };
                 let mut ranges = Vec::new();
                 for bounds in [[&**low, high], [high, low]].into_iter().take(1 + usize::from(*symmetric)) {
@@ -86,11 +86,11 @@ impl Binder<'_> {
                 }
                 *node = joined(!is_any, ranges);
             }
-            Expr::InList { value, items, negated } => *node = self.list_test(value, items, *negated)?,
-            Expr::Quantified { value, operator, set: QuantifiedSet::Array(array), .. } => {
+            ExprKind::InList { value, items, negated } => *node = self.list_test(value, items, *negated)?,
+            ExprKind::Quantified { value, operator, set: QuantifiedSet::Array(array), .. } => {
                 self.cast_quantified(value, operator, array)?
             }
-            Expr::Case { operand, branches, otherwise } => {
+            ExprKind::Case { operand, branches, otherwise } => {
                 if let Some(operand) = operand {
                     let ty = self.type_of(operand)?;
                     // PostgreSQL prints no cast here but that of a quoted literal.
@@ -100,14 +100,14 @@ impl Binder<'_> {
                         }
                     }
                 }
-                let otherwise = otherwise.get_or_insert_with(|| Box::new(Expr::Literal(Literal::Null)));
+                let otherwise = otherwise.get_or_insert_with(|| Box::new(ExprKind::Literal(Literal::Null).into()));
                 self.cast_alike(
                     [&mut **otherwise].into_iter().chain(branches.iter_mut().map(|it| &mut it.1)).collect(),
                 )?;
             }
-            Expr::Array(items) => self.cast_alike(items.iter_mut().collect())?,
+            ExprKind::Array(items) => self.cast_alike(items.iter_mut().collect())?,
             // PostgreSQL prints SQL's own syntax with no casts but those of quoted literals.
-            Expr::Call(call) if call.sql_syntax().is_some() => {
+            ExprKind::Call(call) if call.sql_syntax().is_some() => {
                 let types: Vec<_> = call.args.iter().map(|arg| self.type_of(arg)).try_collect()?;
                 for (arg, from, to) in izip!(&mut call.args, &types, expr::operand_types(&call.name, &types)) {
                     if *from == Type::Unknown {
@@ -115,7 +115,7 @@ impl Binder<'_> {
                     }
                 }
             }
-            Expr::Call(call) => match (call.name.as_str(), call.args.as_mut_slice()) {
+            ExprKind::Call(call) => match (call.name.as_str(), call.args.as_mut_slice()) {
                 ("coalesce" | "greatest" | "least", args) => self.cast_alike(args.iter_mut().collect())?,
                 ("nullif", [left, right]) => self.cast_arguments("=", vec![left, right])?,
                 // Its first argument is a keyword.
@@ -138,9 +138,9 @@ impl Binder<'_> {
     /// PostgreSQL keeps no cast of a value to the type that it has.
     fn is_idle_cast(&mut self, operand: &Expr, target: &TypeName) -> Result<bool> {
         let Ok(target) = type_name::resolve(target) else { return Ok(false) };
-        let ty = match operand {
-            Expr::Array(_) => return Ok(false),
-            Expr::Column(_) | Expr::Cast(..) => self.scalar(operand)?.ty(),
+        let ty = match &operand.kind {
+            ExprKind::Array(_) => return Ok(false),
+            ExprKind::Column(_) | ExprKind::Cast(..) => self.scalar(operand)?.ty(),
             _ => self.type_of(operand)?,
         };
         Ok(ty == target.ty && target.second_digits.is_none())
@@ -149,15 +149,16 @@ impl Binder<'_> {
     /// Nor does it keep a cast that is written as a call, such as `date(day)`.
     fn is_idle_call(&mut self, name: &str, operand: &Expr) -> Result<bool> {
         let Ok(target) = type_name::by_name(name, &[]) else { return Ok(false) };
-        Ok(!matches!(operand, Expr::NamedArgument(..) | Expr::Variadic(_)) && self.type_of(operand)? == target.ty)
+        Ok(!matches!(&operand.kind, ExprKind::NamedArgument(..) | ExprKind::Variadic(_))
+            && self.type_of(operand)? == target.ty)
     }
 
     fn cast_arguments(&mut self, name: &str, mut args: Vec<&mut Expr>) -> Result<()> {
-        if let [Expr::Row(left), Expr::Row(right)] = args.as_mut_slice() {
+        if let [Expr { kind: ExprKind::Row(left), .. }, Expr { kind: ExprKind::Row(right), .. }] = args.as_mut_slice() {
             let mut fields = left.iter_mut().zip(right);
             return fields.try_for_each(|(a, b)| self.nested(|binder| binder.cast_arguments(name, vec![a, b])));
         }
-        if args.iter().any(|arg| matches!(arg, Expr::NamedArgument(..) | Expr::Variadic(_))) {
+        if args.iter().any(|arg| matches!(arg.kind, ExprKind::NamedArgument(..) | ExprKind::Variadic(_))) {
             return Ok(());
         }
         let types: Vec<_> = args.iter().map(|arg| self.type_of(arg)).try_collect()?;
@@ -172,11 +173,11 @@ impl Binder<'_> {
         self.record_stored_text();
         let bound = self.scalar(node);
         let recorded = self.recorder.take().expect("it was just set");
-        let Expr::Call(call) = node else { return Ok(()) };
-        let casts = recorded.routines.get(&call.name.as_ptr()).map_or(&[][..], |(_, casts)| casts);
+        let ExprKind::Call(call) = &mut node.kind else { return Ok(()) };
+        let casts = recorded.routines.get(&call.id()).map_or(&[][..], |(_, casts)| casts);
         for (arg, to) in call.args.iter_mut().zip(casts) {
-            let arg = if let Expr::NamedArgument(_, value) = arg { &mut **value } else { arg };
-            if let Some(to) = to.filter(|_| !matches!(arg, Expr::Variadic(_))) {
+            let arg = if let ExprKind::NamedArgument(_, value) = &mut arg.kind { &mut **value } else { arg };
+            if let Some(to) = to.filter(|_| !matches!(&mut arg.kind, ExprKind::Variadic(_))) {
                 cast(arg, self.type_of(arg)?, to);
             }
         }
@@ -203,7 +204,8 @@ impl Binder<'_> {
     }
 
     fn operation(&mut self, left: &Expr, operator: &str, right: &Expr) -> Result<Expr> {
-        let mut operation = Expr::Infix(Box::new(left.clone()), operator.to_owned(), Box::new(right.clone()));
+        let mut operation =
+            ExprKind::Infix(Box::new(left.clone()), operator.to_owned(), Box::new(right.clone())).into();
         self.cast_operands(&mut operation)?;
         Ok(operation)
     }
@@ -225,10 +227,10 @@ impl Binder<'_> {
                 elements.push(element);
             }
             let mut value = Box::new(value.clone());
-            let mut array = Box::new(Expr::Array(elements));
+            let mut array = Box::new(ExprKind::Array(elements).into());
             self.cast_quantified(&mut value, operator, &mut array)?;
             let set = QuantifiedSet::Array(array);
-            tests.push(Expr::Quantified { value, operator: operator.to_owned(), set, all: negated });
+            tests.push(ExprKind::Quantified { value, operator: operator.to_owned(), set, all: negated }.into());
             compared = others.into_iter().map(|(item, _)| item).collect();
         }
         for item in compared {
@@ -241,15 +243,15 @@ impl Binder<'_> {
 fn joined(is_any: bool, mut tests: Vec<Expr>) -> Expr {
     match tests.len() {
         1 => tests.remove(0),
-        _ if is_any => Expr::Or(tests),
-        _ => Expr::And(tests),
+        _ if is_any => ExprKind::Or(tests).into(),
+        _ => ExprKind::And(tests).into(),
     }
 }
 
 /// Lengths and scales play no part in an implied cast.
 fn cast(node: &mut Expr, from: Type, to: Type) {
     let element = to.element().unwrap_or(to);
-    if let Expr::Collate(operand, _) = node
+    if let ExprKind::Collate(operand, _) = &mut node.kind
         && element.is_string()
     {
         return cast(operand, from, to);
@@ -263,40 +265,42 @@ fn cast(node: &mut Expr, from: Type, to: Type) {
             has_quoted_dot: false,
             schema: None,
         };
-        let operand = std::mem::replace(node, Expr::Default);
-        *node = Expr::Cast(Box::new(operand), Box::new(target));
+        let operand = std::mem::replace(node, ExprKind::Default.into());
+        *node = ExprKind::Cast(Box::new(operand), Box::new(target)).into();
     }
 }
 
 /// A check has no subqueries, aggregates or windows.
 fn operands(node: &mut Expr) -> Vec<&mut Expr> {
-    match node {
-        Expr::Cast(operand, _) => match &mut **operand {
+    match &mut node.kind {
+        ExprKind::Cast(operand, _) => match &mut **operand {
             // The cast gives the elements their type, so they need have none in common.
-            Expr::Array(items) => items.iter_mut().collect(),
+            Expr { kind: ExprKind::Array(items), .. } => items.iter_mut().collect(),
             operand => vec![operand],
         },
-        Expr::Collate(operand, _) | Expr::Prefix(_, operand) | Expr::Not(operand) => vec![operand],
-        Expr::IsNull { operand, .. } | Expr::IsTruth { operand, .. } => vec![operand],
-        Expr::NamedArgument(_, operand) | Expr::Variadic(operand) => vec![operand],
-        Expr::Infix(left, _, right) | Expr::IsDistinct { left, right, .. } => vec![left, right],
-        Expr::Quantified { value, set: QuantifiedSet::Array(array), .. } => vec![value, array],
-        Expr::And(list) | Expr::Or(list) | Expr::Array(list) | Expr::Row(list) => list.iter_mut().collect(),
-        Expr::Between { value, low, high, .. } => vec![value, low, high],
-        Expr::InList { value, items, .. } => [&mut **value].into_iter().chain(items).collect(),
-        Expr::Case { operand, branches, otherwise } => {
+        ExprKind::Collate(operand, _) | ExprKind::Prefix(_, operand) | ExprKind::Not(operand) => vec![operand],
+        ExprKind::IsNull { operand, .. } | ExprKind::IsTruth { operand, .. } => vec![operand],
+        ExprKind::NamedArgument(_, operand) | ExprKind::Variadic(operand) => vec![operand],
+        ExprKind::Infix(left, _, right) | ExprKind::IsDistinct { left, right, .. } => vec![left, right],
+        ExprKind::Quantified { value, set: QuantifiedSet::Array(array), .. } => vec![value, array],
+        ExprKind::And(list) | ExprKind::Or(list) | ExprKind::Array(list) | ExprKind::Row(list) => {
+            list.iter_mut().collect()
+        }
+        ExprKind::Between { value, low, high, .. } => vec![value, low, high],
+        ExprKind::InList { value, items, .. } => [&mut **value].into_iter().chain(items).collect(),
+        ExprKind::Case { operand, branches, otherwise } => {
             let arms = branches.iter_mut().flat_map(|(condition, result)| [condition, result]);
             operand.as_deref_mut().into_iter().chain(arms).chain(otherwise.as_deref_mut()).collect()
         }
-        Expr::Access(root, path) => {
+        ExprKind::Access(root, path) => {
             let subscripts = path.iter_mut().flat_map(|step| match step {
                 Access::Index(index) => vec![index],
                 Access::Slice(lower, upper) => lower.iter_mut().chain(upper).collect(),
-                Access::Field(_) | Access::AllFields => Vec::new(),
+                Access::Field(..) | Access::AllFields(_) => Vec::new(),
             });
             [&mut **root].into_iter().chain(subscripts).collect()
         }
-        Expr::Call(call) => call.args.iter_mut().collect(),
+        ExprKind::Call(call) => call.args.iter_mut().collect(),
         _ => Vec::new(),
     }
 }

@@ -133,7 +133,7 @@ impl<'a> Binder<'a> {
     pub fn define_default(&self, column: &TableColumn, default: Option<&ast::Expr>) -> Result<Option<Definition>> {
         let has_digits = column.second_digits.is_some() && column.ty != Type::Interval;
         let keeps_null = has_digits || column.ty != column.ty.unconstrained();
-        let is_null = |default: &ast::Expr| *default == ast::Expr::Literal(ast::Literal::Null);
+        let is_null = |default: &ast::Expr| default.kind == ast::ExprKind::Literal(ast::Literal::Null);
         let Some(default) = default.filter(|default| keeps_null || !is_null(default)) else {
             return Ok(None);
         };

@@ -4,7 +4,6 @@
 //! aliases of joins. `*`, USING and NATURAL are expanded, and an item of ORDER BY that means an output is its number.
 
 use std::collections::HashSet;
-use std::ptr::from_ref;
 
 use expr::Column;
 use itertools::Itertools;
@@ -14,6 +13,7 @@ use model::catalog::{QualifiedName, RangeEntry, RangeIndex, Relation, Term};
 use super::expression::spell_type_name;
 use super::print::UniqueNames;
 use super::writer::{Writer, recorded};
+use crate::node_id::NodeId;
 use crate::scope::{Source, columns_of};
 use crate::syntax::ast::{self, Body, FromSource, GroupingItem, JoinConstraint, Preserved, SetOperator};
 
@@ -24,7 +24,7 @@ impl Writer {
 
     /// The first outputs get these names in place of their own.
     pub fn labelled_query(&mut self, query: &ast::Query, names: &[String]) -> Result<()> {
-        let ast::Query { with, body, ordering } = query;
+        let ast::Query { identity: _, with, body, ordering } = query;
         self.nested(|w| {
             if let Some(ast::With { recursive, ctes }) = with {
                 w.sql(if *recursive { "WITH RECURSIVE " } else { "WITH " });
@@ -118,14 +118,24 @@ impl Writer {
     }
 
     fn key(&mut self, key: &ast::Expr) -> Result<()> {
-        let Some(position) = self.recorded.outputs.get(&from_ref(key)).copied() else { return self.expr(key) };
+        let Some(position) = self.recorded.outputs.get(&key.id()).copied() else { return self.expr(key) };
         self.sql(&(position + 1).to_string());
         Ok(())
     }
 
     fn select(&mut self, select: &ast::Select, names: &[String]) -> Result<()> {
-        let ast::Select { distinct, outputs, from, condition, group_by, distinct_sets, having, windows: _, locks_rows } =
-            select;
+        let ast::Select {
+            identity: _,
+            distinct,
+            outputs,
+            from,
+            condition,
+            group_by,
+            distinct_sets,
+            having,
+            windows: _,
+            locks_rows,
+        } = select;
         crate::refusal::refuse(*locks_rows, "FOR UPDATE or FOR SHARE in a view")?;
         let items = self.aside(|w| w.list(from, ",\n    ", Self::table_reference))?;
         self.sql("SELECT ");
@@ -147,7 +157,7 @@ impl Writer {
     /// A window that no call uses, even through another, was never bound and is left out.
     fn window_clause(&mut self, select: &ast::Select) -> Result<()> {
         let notes = self.recorded.clone();
-        let mut used: HashSet<&String> = recorded(&notes.used_windows, from_ref(select))?.iter().collect();
+        let mut used: HashSet<&String> = recorded(&notes.used_windows, select.id())?.iter().collect();
         for (name, window) in select.windows.iter().rev() {
             if used.contains(name) {
                 used.extend(&window.base);
@@ -171,13 +181,13 @@ impl Writer {
             position += 1;
             Ok(())
         };
-        outputs.iter().try_for_each(|ast::Output { expr, alias: _ }| match expr {
-            ast::Expr::Star(_) => (recorded(&notes.stars, from_ref(expr))?.iter())
+        outputs.iter().try_for_each(|ast::Output { expr, alias: _ }| match &expr.kind {
+            ast::ExprKind::Star(_) => (recorded(&notes.stars, expr.id())?.iter())
                 .try_for_each(|field| output(self, &field.name, &|w| w.reference(field.column.id))),
-            ast::Expr::Access(root, path) if let Some(fields) = notes.expansions.get(&from_ref(expr)) => {
+            ast::ExprKind::Access(root, path) if let Some(fields) = notes.expansions.get(&expr.id()) => {
                 fields.iter().try_for_each(|name| output(self, name, &|w| w.expanded_field(root, path, name)))
             }
-            _ => output(self, recorded(&notes.labels, from_ref(expr))?, &|w| w.expr(expr)),
+            _ => output(self, recorded(&notes.labels, expr.id())?, &|w| w.expr(expr)),
         })
     }
 
@@ -193,13 +203,13 @@ impl Writer {
     }
 
     fn grouping_keys(&mut self, keys: &ast::Expr) -> Result<()> {
-        let ast::Expr::Row(keys) = keys else { return self.key(keys) };
+        let ast::ExprKind::Row(keys) = &keys.kind else { return self.key(keys) };
         self.nested(|w| w.between("(", ")", |w| w.list(keys, ", ", Self::grouping_keys)))
     }
 
     fn table_reference(&mut self, item: &ast::FromItem) -> Result<()> {
         let notes = self.recorded.clone();
-        let source = || recorded(&notes.sources, from_ref(item));
+        let source = || recorded(&notes.sources, item.id());
         let alias = item.alias.as_ref();
         match &item.source {
             FromSource::Join(join) => self.nested(|w| w.join(join)),
@@ -216,8 +226,10 @@ impl Writer {
                 self.between(&format!(" TABLESAMPLE {} (", sample.method), ")", |w| w.expr(&sample.percentage))?;
                 sample.seed.iter().try_for_each(|seed| self.between(" REPEATABLE (", ")", |w| w.expr(seed)))
             }
-            FromSource::Function { name, args, definitions, .. } if !definitions.is_empty() => {
-                self.function(name, args)?;
+            FromSource::Function(ast::TableFunction { identity, name, args, definitions, .. })
+                if !definitions.is_empty() =>
+            {
+                self.function(identity.id(), name, args)?;
                 self.alias(source()?, alias, false)?;
                 self.between("(", ")", |w| {
                     w.list(definitions, ", ", |w, (name, ty)| {
@@ -227,10 +239,10 @@ impl Writer {
                     })
                 })
             }
-            FromSource::Function { name, args, with_ordinality, .. } => {
-                self.function(name, args)?;
+            FromSource::Function(ast::TableFunction { identity, name, args, with_ordinality, .. }) => {
+                self.function(identity.id(), name, args)?;
                 self.sql_if(*with_ordinality, " WITH ORDINALITY");
-                let routine = notes.routines.get(&name.as_ptr()).and_then(|(id, _)| self.catalog.routine(*id));
+                let routine = notes.routines.get(&identity.id()).and_then(|(id, _)| self.catalog.routine(*id));
                 let relation = routine.and_then(|routine| self.catalog.get(routine.row_type()?)).cloned();
                 let source = source()?;
                 // A whole row has the names that the alias gives it.
@@ -316,7 +328,7 @@ impl Writer {
         Ok(())
     }
 
-    fn join(&mut self, ast::Join { left, right, preserved, constraint }: &ast::Join) -> Result<()> {
+    fn join(&mut self, ast::Join { identity, left, right, preserved, constraint }: &ast::Join) -> Result<()> {
         self.table_reference(left)?;
         self.sql(match preserved {
             _ if *constraint == JoinConstraint::Cross => "\n     CROSS JOIN ",
@@ -332,13 +344,13 @@ impl Writer {
         match constraint {
             JoinConstraint::Cross => Ok(()),
             JoinConstraint::On(condition) => self.clause(" ON ", Some(condition)),
-            JoinConstraint::Using { .. } | JoinConstraint::Natural => self.using(constraint),
+            JoinConstraint::Using { .. } | JoinConstraint::Natural => self.using(identity.id()),
         }
     }
 
-    fn using(&mut self, constraint: &JoinConstraint) -> Result<()> {
+    fn using(&mut self, join: NodeId) -> Result<()> {
         let notes = self.recorded.clone();
-        let using = recorded(&notes.usings, from_ref(constraint))?;
+        let using = recorded(&notes.usings, join)?;
         self.sql(if using.equal.is_empty() { " ON true" } else { " ON " });
         // With the parentheses that it will have when it has been dumped and restored.
         let equal = |w: &mut Self, (left, right): &(Column, Column)| {

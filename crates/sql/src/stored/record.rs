@@ -1,13 +1,11 @@
 //! What the names and literals of a syntax tree turned out to mean, noted while it is bound.
 //!
-//! Nodes are told apart by their addresses, so the tree must stay where it is until it has been written.
+//! Nodes are told apart by their ids, so the tree that is written must be the one that was bound, and not a copy.
 //!
 //! A quoted literal takes its type from the construct around it. If reading it then needs the session, `expr` leaves a
 //! cast of the untyped text. So when such a construct has been bound, the casts in it are evaluated, and matched by
 //! their text with the literals that were still untyped. Each use of a text, copies included, must have a cast to one
 //! and the same type. Otherwise there is no telling which literal is the moment, and the definition is refused.
-
-use std::ptr::from_ref;
 
 use expr::{Column, Expr};
 use itertools::Itertools;
@@ -15,6 +13,7 @@ use model::{Registry, Result, SqlError, Type, Value};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
+use crate::node_id::NodeId;
 use crate::query::Rows;
 use crate::recorder::{Recorder, Untyped, Using};
 use crate::refusal::refuse;
@@ -60,7 +59,7 @@ fn untyped_text(expr: &Expr) -> Option<&str> {
 
 /// COLLATE leaves a literal untyped.
 pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
-    while let ast::Expr::Collate(operand, _) = node {
+    while let ast::ExprKind::Collate(operand, _) = &node.kind {
         node = operand;
     }
     node
@@ -68,8 +67,8 @@ pub(super) fn without_collation(mut node: &ast::Expr) -> &ast::Expr {
 
 impl Untyped {
     fn of(node: &ast::Expr) -> Option<Self> {
-        let ast::Expr::Literal(ast::Literal::Text(text)) = node else { return None };
-        Some(Self { node, text: text.clone(), column: None, is_output: false, is_copy: false })
+        let ast::ExprKind::Literal(ast::Literal::Text(text)) = &node.kind else { return None };
+        Some(Self { node: node.id(), text: text.clone(), column: None, is_output: false, is_copy: false })
     }
 
     fn key(&self) -> (String, Option<usize>) {
@@ -79,9 +78,9 @@ impl Untyped {
 
 /// Whether binding moves the node's operands out of its expression, into the plan.
 fn has_operands_in_plan(node: &ast::Expr) -> bool {
-    match node {
-        ast::Expr::Call(call) => returns_set(&call.name),
-        ast::Expr::Quantified { set: ast::QuantifiedSet::Array(_), .. } => true,
+    match &node.kind {
+        ast::ExprKind::Call(call) => returns_set(&call.name),
+        ast::ExprKind::Quantified { set: ast::QuantifiedSet::Array(_), .. } => true,
         _ => false,
     }
 }
@@ -105,7 +104,7 @@ impl Recorder {
 
     /// The entry of a node that has just been bound, if it is an untyped literal.
     fn just_bound(&mut self, node: &ast::Expr) -> Option<&mut Untyped> {
-        self.untyped.last_mut().filter(|literal| literal.node == from_ref(without_collation(node)))
+        self.untyped.last_mut().filter(|literal| literal.node == without_collation(node).id())
     }
 }
 
@@ -121,7 +120,7 @@ impl Binder<'_> {
     }
 
     pub fn record_star(&mut self, star: &ast::Expr, fields: &[Field]) {
-        self.record(|recorder| drop(recorder.stars.insert(star, fields.to_vec())));
+        self.record(|recorder| drop(recorder.stars.insert(star.id(), fields.to_vec())));
     }
 
     pub fn record_whole_row(&mut self, node: &ast::Expr, source: &Source) -> Result<()> {
@@ -132,13 +131,13 @@ impl Binder<'_> {
             self.recorder.is_some() && self.levels.iter().any(|level| level.clause == Clause::Check),
             "a whole row in a check",
         )?;
-        self.record(|recorder| drop(recorder.whole_rows.insert(node, source.clone())));
+        self.record(|recorder| drop(recorder.whole_rows.insert(node.id(), source.clone())));
         Ok(())
     }
 
     pub fn record_expansion(&mut self, node: &ast::Expr, fields: &[(String, Expr)]) {
         let names = || fields.iter().map(|(name, _)| name.clone()).collect();
-        self.record(|recorder| drop(recorder.expansions.insert(node, names())));
+        self.record(|recorder| drop(recorder.expansions.insert(node.id(), names())));
     }
 
     /// Notes the type of a value whose fields a step takes.
@@ -146,7 +145,7 @@ impl Binder<'_> {
         if let Some(relation) = self.shape_of(row.ty()).and_then(|shape| shape.relation) {
             self.record(|recorder| {
                 if !recorder.aliased_rows.contains(&row.ty()) {
-                    recorder.row_types.insert(step, relation);
+                    recorder.row_types.extend(step.id().map(|step| (step, relation)));
                 }
             });
         }
@@ -166,7 +165,7 @@ impl Binder<'_> {
 
     pub fn record_label(&mut self, output: &ast::Expr, position: usize, label: &str) {
         let Some(recorder) = &mut self.recorder else { return };
-        recorder.labels.insert(output, label.to_owned());
+        recorder.labels.insert(output.id(), label.to_owned());
         if let Some(literal) = recorder.just_bound(output) {
             literal.column = Some(position);
             literal.is_output = true;
@@ -189,17 +188,17 @@ impl Binder<'_> {
     }
 
     pub fn record_output(&mut self, item: &ast::Expr, position: usize) {
-        self.record(|recorder| recorder.outputs.extend([(from_ref(item), position)]));
+        self.record(|recorder| recorder.outputs.extend([(item.id(), position)]));
     }
 
     pub fn record_subquery(&mut self, node: &ast::Expr, value: &Expr) {
-        let is_all = match node {
-            ast::Expr::Subquery(_) | ast::Expr::ArraySubquery(_) | ast::Expr::Exists(_) => false,
-            ast::Expr::Quantified { set: ast::QuantifiedSet::Query(_), all, .. } => *all,
+        let is_all = match &node.kind {
+            ast::ExprKind::Subquery(_) | ast::ExprKind::ArraySubquery(_) | ast::ExprKind::Exists(_) => false,
+            ast::ExprKind::Quantified { set: ast::QuantifiedSet::Query(_), all, .. } => *all,
             _ => return,
         };
         self.record(|recorder| {
-            recorder.subqueries.extend(value.columns().into_iter().map(|id| (id, (from_ref(node), is_all))))
+            recorder.subqueries.extend(value.columns().into_iter().map(|id| (id, (node.id(), is_all))))
         });
     }
 
@@ -215,8 +214,8 @@ impl Binder<'_> {
         });
     }
 
-    pub fn record_shared_key(&mut self, copy: &ast::Expr, first: *const ast::Expr) {
-        self.record(|recorder| recorder.shared_keys.extend([(from_ref(copy), first)]));
+    pub fn record_shared_key(&mut self, copy: &ast::Expr, first: NodeId) {
+        self.record(|recorder| recorder.shared_keys.extend([(copy.id(), first)]));
     }
 
     pub fn recorded_so_far(&self) -> Mark {
@@ -236,7 +235,7 @@ impl Binder<'_> {
         source: &Source,
     ) -> Result<()> {
         let Some(recorder) = &mut self.recorder else { return Ok(()) };
-        recorder.sources.insert(item, source.clone());
+        recorder.sources.insert(item.id(), source.clone());
         let literals = recorder.untyped.split_off(start.untyped);
         if !literals.is_empty() {
             self.read_literals_in_plan(plan)?;
@@ -273,19 +272,14 @@ impl Binder<'_> {
         }
     }
 
-    pub fn record_using(
-        &mut self,
-        join: &ast::JoinConstraint,
-        equal: &[(Column, Column)],
-        computed: &[(Column, Expr)],
-    ) {
+    pub fn record_using(&mut self, join: &ast::Join, equal: &[(Column, Column)], computed: &[(Column, Expr)]) {
         let using = || Using { equal: equal.to_vec(), computed: computed.to_vec() };
-        self.record(|recorder| drop(recorder.usings.insert(join, using())));
+        self.record(|recorder| drop(recorder.usings.insert(join.id(), using())));
     }
 
     pub fn record_used_windows(&mut self, select: &ast::Select) {
         let names = std::mem::take(&mut self.level().used_windows);
-        self.record(|recorder| drop(recorder.used_windows.insert(select, names)));
+        self.record(|recorder| drop(recorder.used_windows.insert(select.id(), names)));
     }
 
     /// Notes the literals in an expression that binding is about to replace by its value.
@@ -300,8 +294,8 @@ impl Binder<'_> {
         let start = self.recorded_so_far();
         let mut bound = bind(self)?;
         let recorder = self.recorder();
-        if let (ast::Expr::Column(_), Expr::Column(column)) = (node, &bound) {
-            recorder.columns.insert(node, *column);
+        if let (ast::ExprKind::Column(_), Expr::Column(column)) = (&node.kind, &bound) {
+            recorder.columns.insert(node.id(), *column);
         }
         recorder.untyped.extend(Untyped::of(node));
         if bound.ty() == Type::Unknown || recorder.untyped.len() == start.untyped {

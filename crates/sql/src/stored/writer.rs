@@ -11,6 +11,7 @@ use model::{ObjectId, Result, SqlError};
 use super::expression::spell_type;
 use super::print::UniqueNames;
 use crate::binder::Binder;
+use crate::node_id::NodeId;
 use crate::recorder::Recorder;
 use crate::syntax::{ast, too_complex};
 
@@ -26,7 +27,7 @@ pub(super) struct Writer {
     /// How to refer to each column of the FROM items that have been written.
     pub references: HashMap<ColumnId, Vec<Term>>,
     /// How each grouping key that holds a subquery was written.
-    shared_keys: HashMap<*const ast::Expr, Vec<Term>>,
+    shared_keys: HashMap<NodeId, Vec<Term>>,
     terms: Vec<Term>,
     written: usize,
 }
@@ -133,7 +134,7 @@ impl Writer {
     /// Writes all copies of a grouping key that holds a subquery alike, down to their aliases, since the binder
     /// recognises them by their syntax.
     pub fn sharing_keys(&mut self, node: &ast::Expr, write: impl FnOnce(&mut Self) -> Result<()>) -> Result<()> {
-        let Some(&key) = self.recorded.shared_keys.get(&std::ptr::from_ref(node)) else { return write(self) };
+        let Some(&key) = self.recorded.shared_keys.get(&node.id()) else { return write(self) };
         if !self.shared_keys.contains_key(&key) {
             let terms = self.aside(write)?;
             self.shared_keys.insert(key, terms);

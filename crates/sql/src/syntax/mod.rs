@@ -94,7 +94,7 @@ pub(crate) fn parse_name(text: &str) -> Result<Name> {
     if !text::is_balanced(&grammar::scan(text)?.1) {
         return Err(invalid());
     }
-    if let ast::Expr::Column(name) = parse_expr(text)? { Ok(name) } else { Err(invalid()) }
+    if let ast::ExprKind::Column(name) = parse_expr(text)?.kind { Ok(name) } else { Err(invalid()) }
 }
 
 /// Parses the name of a type that was given as a string.
@@ -112,8 +112,8 @@ pub(crate) fn parse_named_type(text: &str) -> Result<crate::type_name::NamedType
     if !text::is_balanced(&grammar::scan(text)?.1) {
         return Err(invalid());
     }
-    match parse_expr(&format!("CAST(NULL AS {text}\n)"))? {
-        ast::Expr::Cast(_, name) => crate::type_name::resolve(&name),
+    match parse_expr(&format!("CAST(NULL AS {text}\n)"))?.kind {
+        ast::ExprKind::Cast(_, name) => crate::type_name::resolve(&name),
         _ => Err(invalid()),
     }
 }

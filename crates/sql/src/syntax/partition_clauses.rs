@@ -154,7 +154,7 @@ impl Reader<'_> {
     fn partition_identity(&mut self) -> Result<Selector> {
         if self.eat("for ( rank") {
             let rank = match &self.list(Reader::expr)?[..] {
-                [ast::Expr::Literal(ast::Literal::Number(digits))] => digits.parse().ok(),
+                [ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Number(digits)), .. }] => digits.parse().ok(),
                 _ => None,
             };
             self.expect(")")?;

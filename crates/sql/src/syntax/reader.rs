@@ -90,7 +90,7 @@ impl Reader<'_> {
             self.next()?;
         }
         match parse_expr(self.text.between(start..self.position)) {
-            Ok(ast::Expr::Column(name)) => Ok(name),
+            Ok(ast::Expr { kind: ast::ExprKind::Column(name), .. }) => Ok(name),
             Err(error) if error.state == SqlState::OUT_OF_MEMORY => Err(error),
             _ => Err(unexpected),
         }
@@ -118,7 +118,7 @@ impl Reader<'_> {
         let unexpected = self.unexpected();
         self.next()?;
         match parse_expr(self.text.between(self.position - 1..self.position)) {
-            Ok(ast::Expr::Literal(ast::Literal::Text(text))) => Ok(text),
+            Ok(ast::Expr { kind: ast::ExprKind::Literal(ast::Literal::Text(text)), .. }) => Ok(text),
             _ => Err(unexpected),
         }
     }

@@ -79,9 +79,9 @@ impl Definer<'_> {
         }
         let mut bounds: Vec<RangeBound> = Vec::new();
         for (written, column) in edge.values.iter().zip(key) {
-            let bound = match written {
-                ast::Expr::Column(name) if *name == ["minvalue"] => RangeBound::MinValue,
-                ast::Expr::Column(name) if *name == ["maxvalue"] => RangeBound::MaxValue,
+            let bound = match &written.kind {
+                ast::ExprKind::Column(name) if *name == ["minvalue"] => RangeBound::MinValue,
+                ast::ExprKind::Column(name) if *name == ["maxvalue"] => RangeBound::MaxValue,
                 _ => match self.key_value(written, column)? {
                     Value::Null => return Err(invalid_object("cannot specify NULL in range bound")),
                     value => RangeBound::Value(value),

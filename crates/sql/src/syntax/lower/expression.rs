@@ -8,7 +8,10 @@ use model::{Result, SqlError};
 use plan::{FrameExclusion, FrameUnits};
 
 use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, required, string, strings};
-use crate::ast::{Access, Call, Expr, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window};
+use crate::ast::{
+    Access, Call, Expr, ExprKind, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window,
+};
+use crate::node_id::Identity;
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
 use crate::type_name::{by_name, check_collation, missing_type, resolve};
@@ -28,7 +31,7 @@ mod frame_option {
 
 impl Lowering<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Expr> {
-        self.nested(|lowering| lowering.expr_node(node))
+        self.nested(|lowering| lowering.expr_node(node)).map(Expr::from)
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
@@ -43,49 +46,49 @@ impl Lowering<'_> {
         self.expr(required(node)?).map(Box::new)
     }
 
-    fn cast(&mut self, cast: &raw::TypeCast) -> Result<Expr> {
+    fn cast(&mut self, cast: &raw::TypeCast) -> Result<ExprKind> {
         let operand = self.operand(&cast.arg)?;
         let target = type_name(required(&cast.type_name)?)?;
         // Unlike PostgreSQL, the library reads `date $1` as a cast, with no location. After any other name an operator is missing.
-        if let Expr::Parameter(number) = *operand
+        if let ExprKind::Parameter(number) = operand.kind
             && cast.location < 0
             && resolve(&target).is_err_and(|error| missing_type(&error).is_some())
         {
             return Err(syntax_error(format!("syntax error at or near \"${number}\"")));
         }
-        Ok(Expr::Cast(operand, Box::new(target)))
+        Ok(ExprKind::Cast(operand, Box::new(target)))
     }
 
-    fn expr_node(&mut self, node: &Node) -> Result<Expr> {
+    fn expr_node(&mut self, node: &Node) -> Result<ExprKind> {
         Ok(match kind(node)? {
             Kind::ColumnRef(column) => self.column(column)?,
-            Kind::AConst(constant) => Expr::Literal(literal(constant)?),
-            Kind::ParamRef(parameter) => Expr::Parameter(parameter.number),
-            Kind::SetToDefault(_) => Expr::Default,
+            Kind::AConst(constant) => ExprKind::Literal(literal(constant)?),
+            Kind::ParamRef(parameter) => ExprKind::Parameter(parameter.number),
+            Kind::SetToDefault(_) => ExprKind::Default,
             Kind::TypeCast(cast) => self.cast(cast)?,
             Kind::CollateClause(collate) => {
                 let name = strings(&collate.collname)?;
                 check_collation(&name)?;
-                Expr::Collate(self.operand(&collate.arg)?, name.last().cloned().unwrap_or_default())
+                ExprKind::Collate(self.operand(&collate.arg)?, name.last().cloned().unwrap_or_default())
             }
             Kind::AExpr(operation) => self.operation(operation)?,
             Kind::BoolExpr(logic) => match (logic.boolop(), logic.args.as_slice()) {
-                (BoolExprType::AndExpr, args) => Expr::And(self.exprs(args)?),
-                (BoolExprType::OrExpr, args) => Expr::Or(self.exprs(args)?),
-                (BoolExprType::NotExpr, [operand]) => Expr::Not(Box::new(self.expr(operand)?)),
+                (BoolExprType::AndExpr, args) => ExprKind::And(self.exprs(args)?),
+                (BoolExprType::OrExpr, args) => ExprKind::Or(self.exprs(args)?),
+                (BoolExprType::NotExpr, [operand]) => ExprKind::Not(Box::new(self.expr(operand)?)),
                 _ => return Err(malformed()),
             },
             Kind::NullTest(test) => {
                 let negated = test.nulltesttype() == raw::NullTestType::IsNotNull;
-                Expr::IsNull { operand: self.operand(&test.arg)?, negated }
+                ExprKind::IsNull { operand: self.operand(&test.arg)?, negated }
             }
             Kind::BooleanTest(test) => self.truth_test(test)?,
             Kind::CaseExpr(case) => self.case(case)?,
             Kind::SubLink(link) => self.subquery(link)?,
-            Kind::AArrayExpr(array) => Expr::Array(self.exprs(&array.elements)?),
-            Kind::RowExpr(row) => Expr::Row(self.exprs(&row.args)?),
+            Kind::AArrayExpr(array) => ExprKind::Array(self.exprs(&array.elements)?),
+            Kind::RowExpr(row) => ExprKind::Row(self.exprs(&row.args)?),
             Kind::AIndirection(path) => {
-                Expr::Access(self.operand(&path.arg)?, self.each(&path.indirection, Self::access)?)
+                ExprKind::Access(self.operand(&path.arg)?, self.each(&path.indirection, Self::access)?)
             }
             Kind::FuncCall(call) => self.call(call)?,
             Kind::CoalesceExpr(call) => plain_call("coalesce", self.exprs(&call.args)?),
@@ -94,42 +97,44 @@ impl Lowering<'_> {
             }
             Kind::MinMaxExpr(call) => plain_call("greatest", self.exprs(&call.args)?),
             Kind::SqlvalueFunction(function) => value_function(function)?,
-            Kind::GroupingFunc(call) => Expr::Grouping(self.exprs(&call.args)?),
-            Kind::NamedArgExpr(named) => Expr::NamedArgument(named.name.clone(), self.operand(&named.arg)?),
+            Kind::GroupingFunc(call) => ExprKind::Grouping(self.exprs(&call.args)?),
+            Kind::NamedArgExpr(named) => ExprKind::NamedArgument(named.name.clone(), self.operand(&named.arg)?),
             Kind::CurrentOfExpr(_) => return Err(SqlError::unsupported("WHERE CURRENT OF")),
             Kind::XmlExpr(_) | Kind::XmlSerialize(_) => return Err(SqlError::unsupported("XML")),
             _ => return Err(SqlError::unsupported("this kind of expression")),
         })
     }
 
-    fn column(&self, column: &raw::ColumnRef) -> Result<Expr> {
+    fn column(&self, column: &raw::ColumnRef) -> Result<ExprKind> {
         if let [qualifier @ .., Node { node: Some(Kind::AStar(_)) }] = column.fields.as_slice() {
-            return strings(qualifier).map(Expr::Star);
+            return strings(qualifier).map(ExprKind::Star);
         }
-        strings(&column.fields).map(Expr::Column)
+        strings(&column.fields).map(ExprKind::Column)
     }
 
-    fn operation(&mut self, operation: &raw::AExpr) -> Result<Expr> {
+    fn operation(&mut self, operation: &raw::AExpr) -> Result<ExprKind> {
         use AExprKind::*;
         let operator = builtin_name(&operation.name)?;
         let Some(left) = self.optional_expr(&operation.lexpr)?.map(Box::new) else {
-            return Ok(Expr::Prefix(operator, self.operand(&operation.rexpr)?));
+            return Ok(ExprKind::Prefix(operator, self.operand(&operation.rexpr)?));
         };
         let right = required(&operation.rexpr)?;
         Ok(match operation.kind() {
-            AexprOp | AexprLike | AexprIlike | AexprSimilar => Expr::Infix(left, operator, Box::new(self.expr(right)?)),
+            AexprOp | AexprLike | AexprIlike | AexprSimilar => {
+                ExprKind::Infix(left, operator, Box::new(self.expr(right)?))
+            }
             kind @ (AexprOpAny | AexprOpAll) => {
                 let set = QuantifiedSet::Array(Box::new(self.expr(right)?));
-                Expr::Quantified { value: left, operator, set, all: kind == AexprOpAll }
+                ExprKind::Quantified { value: left, operator, set, all: kind == AexprOpAll }
             }
             kind @ (AexprDistinct | AexprNotDistinct) => {
-                Expr::IsDistinct { left, right: Box::new(self.expr(right)?), negated: kind == AexprNotDistinct }
+                ExprKind::IsDistinct { left, right: Box::new(self.expr(right)?), negated: kind == AexprNotDistinct }
             }
             AexprNullif => plain_call("nullif", vec![*left, self.expr(right)?]),
-            AexprIn => Expr::InList { value: left, items: self.exprs(items(right))?, negated: operator == "<>" },
+            AexprIn => ExprKind::InList { value: left, items: self.exprs(items(right))?, negated: operator == "<>" },
             kind @ (AexprBetween | AexprNotBetween | AexprBetweenSym | AexprNotBetweenSym) => {
                 let [low, high] = items(right) else { return Err(malformed()) };
-                Expr::Between {
+                ExprKind::Between {
                     value: left,
                     low: Box::new(self.expr(low)?),
                     high: Box::new(self.expr(high)?),
@@ -141,7 +146,7 @@ impl Lowering<'_> {
         })
     }
 
-    fn truth_test(&mut self, test: &raw::BooleanTest) -> Result<Expr> {
+    fn truth_test(&mut self, test: &raw::BooleanTest) -> Result<ExprKind> {
         let (value, negated) = match test.booltesttype() {
             BoolTestType::IsTrue => (Some(true), false),
             BoolTestType::IsNotTrue => (Some(true), true),
@@ -151,25 +156,25 @@ impl Lowering<'_> {
             BoolTestType::IsNotUnknown => (None, true),
             BoolTestType::Undefined => return Err(malformed()),
         };
-        Ok(Expr::IsTruth { operand: self.operand(&test.arg)?, value, negated })
+        Ok(ExprKind::IsTruth { operand: self.operand(&test.arg)?, value, negated })
     }
 
-    fn case(&mut self, case: &raw::CaseExpr) -> Result<Expr> {
+    fn case(&mut self, case: &raw::CaseExpr) -> Result<ExprKind> {
         let operand = self.optional_expr(&case.arg)?.map(Box::new);
         let branches = self.each(&case.args, |lowering, branch| {
             let branch = contents!(branch, CaseWhen)?;
             Ok((lowering.expr(required(&branch.expr)?)?, lowering.expr(required(&branch.result)?)?))
         })?;
-        Ok(Expr::Case { operand, branches, otherwise: self.optional_expr(&case.defresult)?.map(Box::new) })
+        Ok(ExprKind::Case { operand, branches, otherwise: self.optional_expr(&case.defresult)?.map(Box::new) })
     }
 
-    fn subquery(&mut self, link: &raw::SubLink) -> Result<Expr> {
+    fn subquery(&mut self, link: &raw::SubLink) -> Result<ExprKind> {
         let query = Arc::new(self.query(required(&link.subselect)?)?);
         Ok(match link.sub_link_type() {
-            SubLinkType::ExistsSublink => Expr::Exists(query),
-            SubLinkType::ExprSublink => Expr::Subquery(query),
-            SubLinkType::ArraySublink => Expr::ArraySubquery(query),
-            kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink) => Expr::Quantified {
+            SubLinkType::ExistsSublink => ExprKind::Exists(query),
+            SubLinkType::ExprSublink => ExprKind::Subquery(query),
+            SubLinkType::ArraySublink => ExprKind::ArraySubquery(query),
+            kind @ (SubLinkType::AnySublink | SubLinkType::AllSublink) => ExprKind::Quantified {
                 value: self.operand(&link.testexpr)?,
                 operator: if link.oper_name.is_empty() { "=".to_owned() } else { builtin_name(&link.oper_name)? },
                 set: QuantifiedSet::Query(query),
@@ -185,13 +190,14 @@ impl Lowering<'_> {
                 Access::Slice(self.optional_expr(&indices.lidx)?, self.optional_expr(&indices.uidx)?)
             }
             Kind::AIndices(indices) => Access::Index(self.expr(required(&indices.uidx)?)?),
-            Kind::AStar(_) => Access::AllFields,
-            _ => Access::Field(string(step)?),
+            Kind::AStar(_) => Access::AllFields(Identity::new()),
+            _ => Access::Field(string(step)?, Identity::new()),
         })
     }
 
-    pub(super) fn call(&mut self, call: &raw::FuncCall) -> Result<Expr> {
+    pub(super) fn call(&mut self, call: &raw::FuncCall) -> Result<ExprKind> {
         let mut lowered = Call {
+            identity: Identity::new(),
             name: builtin_name(&call.funcname)?,
             is_built_in: matches!(strings(&call.funcname)?.as_slice(), [schema, _] if schema == "pg_catalog"),
             is_sql_syntax: call.funcformat() == raw::CoercionForm::CoerceSqlSyntax,
@@ -205,7 +211,7 @@ impl Lowering<'_> {
         };
         if call.func_variadic {
             let array = lowered.args.pop().ok_or_else(malformed)?;
-            lowered.args.push(Expr::Variadic(Box::new(array)));
+            lowered.args.push(ExprKind::Variadic(Box::new(array)).into());
         }
         if call.agg_within_group {
             lowered.within_group = std::mem::take(&mut lowered.order_by);
@@ -216,7 +222,7 @@ impl Lowering<'_> {
                 None => Over::Defined(self.window(over)?),
             });
         }
-        Ok(Expr::Call(Box::new(lowered)))
+        Ok(ExprKind::Call(Box::new(lowered)))
     }
 
     pub(super) fn order_keys(&mut self, keys: &[Node]) -> Result<Vec<OrderKey>> {
@@ -280,8 +286,8 @@ impl Lowering<'_> {
     }
 }
 
-fn plain_call(name: &str, args: Vec<Expr>) -> Expr {
-    Expr::Call(Box::new(Call { name: name.to_owned(), is_built_in: true, args, ..Call::default() }))
+fn plain_call(name: &str, args: Vec<Expr>) -> ExprKind {
+    ExprKind::Call(Box::new(Call { name: name.to_owned(), is_built_in: true, args, ..Call::default() }))
 }
 
 fn literal(constant: &raw::AConst) -> Result<Literal> {
@@ -296,7 +302,7 @@ fn literal(constant: &raw::AConst) -> Result<Literal> {
 }
 
 /// CURRENT_DATE and the other functions that are written without parentheses.
-fn value_function(function: &raw::SqlValueFunction) -> Result<Expr> {
+fn value_function(function: &raw::SqlValueFunction) -> Result<ExprKind> {
     use SqlValueFunctionOp::*;
     let name = match function.op() {
         SvfopCurrentDate => "current_date",
@@ -312,7 +318,8 @@ fn value_function(function: &raw::SqlValueFunction) -> Result<Expr> {
         SvfopCurrentSchema => "current_schema",
         SqlvalueFunctionOpUndefined => return Err(malformed()),
     };
-    let precision = (function.typmod >= 0).then(|| Expr::Literal(Literal::Number(function.typmod.to_string())));
+    let precision =
+        (function.typmod >= 0).then(|| ExprKind::Literal(Literal::Number(function.typmod.to_string())).into());
     Ok(plain_call(name, precision.into_iter().collect()))
 }
 

@@ -8,10 +8,11 @@ use super::{
     Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, relation_name, required, strings,
 };
 use crate::ast::{
-    Alias, Body, Cte, Distinct, Expr, FromItem, FromSource, GroupingItem, Join, JoinConstraint, Ordering, Output,
-    Preserved, Query, Sample, Select, SetOperation, SetOperator, With,
+    Alias, Body, Cte, Distinct, Expr, ExprKind, FromItem, FromSource, GroupingItem, Join, JoinConstraint, Ordering,
+    Output, Preserved, Query, Sample, Select, SetOperation, SetOperator, TableFunction, With,
 };
 use crate::command::Command;
+use crate::node_id::Identity;
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
 
@@ -63,7 +64,7 @@ impl Lowering<'_> {
                 with_ties: select.limit_option() == raw::LimitOption::WithTies,
             };
             *lowering.ties_lowered.get_or_insert(0) += usize::from(ordering.with_ties);
-            Ok(Query { with, body, ordering })
+            Ok(Query { identity: Identity::new(), with, body, ordering })
         })
     }
 
@@ -179,7 +180,7 @@ impl Lowering<'_> {
             return Err(malformed());
         };
         let ordering = Ordering { order_by: Vec::new(), offset: None, limit: None, with_ties: false };
-        Ok(Query { with: None, body: Body::Write(write), ordering })
+        Ok(Query { identity: Identity::new(), with: None, body: Body::Write(write), ordering })
     }
 
     fn select(&mut self, select: &SelectStmt) -> Result<Box<Select>> {
@@ -194,6 +195,7 @@ impl Lowering<'_> {
             keys => Some(Distinct::On(self.exprs(keys)?)),
         };
         Ok(Box::new(Select {
+            identity: Identity::new(),
             distinct,
             outputs: self.outputs(&select.target_list)?,
             from: self.each(&select.from_clause, Self::table_reference)?,
@@ -219,7 +221,7 @@ impl Lowering<'_> {
     fn grouping_item(&mut self, node: &Node) -> Result<GroupingItem> {
         let Kind::GroupingSet(set) = kind(node)? else { return self.grouping_keys(node).map(GroupingItem::Keys) };
         self.nested(|lowering| match set.kind() {
-            GroupingSetKind::GroupingSetEmpty => Ok(GroupingItem::Keys(Expr::Row(Vec::new()))),
+            GroupingSetKind::GroupingSetEmpty => Ok(GroupingItem::Keys(ExprKind::Row(Vec::new()).into())),
             GroupingSetKind::GroupingSetRollup => {
                 lowering.each(&set.content, Self::grouping_keys).map(GroupingItem::Rollup)
             }
@@ -237,7 +239,7 @@ impl Lowering<'_> {
     fn grouping_keys(&mut self, node: &Node) -> Result<Expr> {
         let Kind::RowExpr(row) = kind(node)? else { return self.expr(node) };
         refuse(row.row_format() == raw::CoercionForm::CoerceExplicitCall, "ROW(...) as a grouping key")?;
-        self.nested(|lowering| lowering.each(&row.args, Self::grouping_keys)).map(Expr::Row)
+        self.nested(|lowering| lowering.each(&row.args, Self::grouping_keys)).map(|keys| ExprKind::Row(keys).into())
     }
 
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
@@ -254,7 +256,7 @@ impl Lowering<'_> {
             Kind::RangeTableSample(sample) => (FromSource::Sample(self.sample(sample)?), &None),
             _ => return Err(SqlError::unsupported("this kind of FROM item")),
         };
-        Ok(FromItem { source, alias: alias(given)? })
+        Ok(FromItem { identity: Identity::new(), source, alias: alias(given)? })
     }
 
     fn table_function(&mut self, function: &raw::RangeFunction) -> Result<FromSource> {
@@ -268,14 +270,15 @@ impl Lowering<'_> {
             refuse(column.coll_clause.is_some(), "COLLATE in a column definition list")?;
             Ok((column.colname.clone(), type_name(required(&column.type_name)?)?))
         })?;
-        match self.expr(call)? {
-            Expr::Call(call) if call.aggregate_syntax().is_none() => Ok(FromSource::Function {
+        match self.expr(call)?.kind {
+            ExprKind::Call(call) if call.aggregate_syntax().is_none() => Ok(FromSource::Function(TableFunction {
+                identity: Identity::new(),
                 name: call.name,
                 is_built_in: call.is_built_in,
                 args: call.args,
                 with_ordinality: function.ordinality,
                 definitions,
-            }),
+            })),
             _ => Err(SqlError::unsupported("this kind of FROM item")),
         }
     }
@@ -319,7 +322,7 @@ impl Lowering<'_> {
                 alias: join.join_using_alias.as_ref().map(|alias| alias.aliasname.clone()),
             },
         };
-        Ok(Box::new(Join { left, right, preserved, constraint }))
+        Ok(Box::new(Join { identity: Identity::new(), left, right, preserved, constraint }))
     }
 }
 

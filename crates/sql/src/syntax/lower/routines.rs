@@ -53,7 +53,7 @@ impl Lowering<'_> {
 
     pub(super) fn call_procedure(&mut self, call: &raw::CallStmt) -> Result<Command> {
         match self.call(required(&call.funccall)?)? {
-            ast::Expr::Call(call) if call.aggregate_syntax().is_none() => Ok(Command::Call(call)),
+            ast::ExprKind::Call(call) if call.aggregate_syntax().is_none() => Ok(Command::Call(call)),
             _ => Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, "a procedure is not an aggregate function")),
         }
     }
