@@ -6,7 +6,6 @@
 //! |---|---|
 //! | `query` | plans a query, and decides whether to run it again after a failure |
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
-//! | `limits` | computes beforehand a LIMIT that a subquery gives, if it decides how many calls are made |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
 //! | `replay` | keeps a client's COPY data, so that a round of the load can be run again |
@@ -25,7 +24,6 @@ mod copy_files;
 mod copy_values;
 mod dispatcher;
 mod format;
-mod limits;
 mod on_demand;
 mod outlet;
 mod pending_checks;

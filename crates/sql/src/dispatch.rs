@@ -77,7 +77,7 @@ impl Definer<'_> {
         }
         let parameter_types = binder.parameter_types();
         // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
-        // locks one only when it draws from it.
+        // locks one only when it calls `nextval` on it.
         let catalog = binder.environment.catalog();
         binder.locks.sort_by_key(|(object, mode)| (catalog.sequence(*object).is_some(), *object, mode.rank()));
         binder.locks.dedup();
