@@ -58,3 +58,24 @@ One script renamed them in 368 files, this time before other work began, so that
 | `Census` of a store, of a host, of a filter | `FileCounts`, `HostInventory`, `FilterSizing`. The planner keeps `Census`. |
 | a valve; a hollow file | a gate; a bloated file |
 | `Drawer`, `Draws`, `DrawnValues` | `SequenceCaller`, `Allocations`, `CurrentValues` |
+
+## The binder
+
+One type, `Binder`, bound both queries and definitions, and kept its notes about the syntax tree under the nodes' addresses.
+Definitions now belong to `Definer`, which holds a `Binder`, and notes are kept under a `NodeId`.
+
+| | Before | After |
+| --- | --- | --- |
+| Fields of `Binder` | 47 | 38, one of which groups the eight about writes |
+| Methods of `Binder` | 712 | 515 |
+| Files with `impl Binder` | 81 | 54 (and 30 with `impl Definer`) |
+| Lines of `binder.rs` | 610 | 381 |
+| `*const` in the crate | 28 | 0 |
+
+**`Definer` dereferences to its `Binder`.** Writing `self.binder.` would be plainer, but would have changed over 400 places while others were editing them.
+Either way, the compiler refuses a call from a query into a definition. Seven helpers had been called in that direction, and six moved down.
+The seventh creates COPY's log of rejected rows, so COPY is bound by `Definer`.
+
+**Ids come from one counter for the process.** A counter for each parsed text would collide, since one binder reads a statement, its views and its inlined functions.
+A copy of a node gets a new id, as it had a new address: carrying a check over a change of type copies BETWEEN's operand, and each copy may take another type.
+Equality ignores ids, since GROUP BY compares trees. We did not measure the cost, which is eight bytes and one atomic addition for a node.
