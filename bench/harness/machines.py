@@ -55,9 +55,9 @@ class Machines:
         shell(f"ip link set lo up && ip addr add {self.address(name)}/24 dev eth0 && ip link set eth0 up", on=self.on(name))
 
     def configuration(self, names: Sequence[str], segments_per_host: int, threads: int = 2, settings: str = "") -> str:
-        """The file of a cluster of these machines, of which the first three have the coordinators."""
+        """The file of a cluster of these machines. The first three of all the machines have the coordinators."""
         text = f"cluster_id = 7\nsegments_per_host = {segments_per_host}\nthreads_per_segment = {threads}\n"
-        text += f"coordinators = {json.dumps(list(names[:3]))}\n{settings}\n"
+        text += f"coordinators = {json.dumps(list(self.numbers)[:3])}\n{settings}\n"
         return text + "".join(f'[[hosts]]\nname = "{name}"\naddress = "{self.address(name)}"\nport = {PORT}\n' for name in names)
 
     def configure(self, text: str) -> None:

@@ -19,8 +19,8 @@ from pathlib import Path
 from .entrances import SOURCE, STARTUP, dial, message
 
 EDGES = [b"\0\0\0\0", b"\xff\xff\xff\xff", b"\x7f\xff\xff\xff", b"\x80\0\0\0", b"\xff\xff", b"\xff" * 9 + b"\x01", b"\0"]
-# The leader's requests are declared by a macro.
-CALLS = sorted((own or request).encode() for own, request in re.findall(r'const NAME: &\'static str = "(.*)"|(?m:^)    "(leader\.\w+)": ', SOURCE))
+# The leader's requests and the archive's calls are declared by macros.
+CALLS = sorted((own or request).encode() for own, request in re.findall(r'const NAME: &\'static str = "(.*)"|(?m:^)    "([\w.]+)": [A-Z]\w+ (?:{|->)', SOURCE))
 # The golden bytes of docs/formats.md give a well-formed sample of each call, and of each kind of header.
 GOLDEN = "".join(path.read_text() for path in sorted(Path(__file__).parents[3].glob("crates/*/src/**/*golden_bytes.snap")))
 SAMPLES = {name.encode(): bytes.fromhex(sample) for sample, name in re.findall(r' (\w+)\nreply to "(.*)"', GOLDEN)}
