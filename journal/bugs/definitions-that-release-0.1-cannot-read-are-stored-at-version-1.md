@@ -6,6 +6,6 @@
 
 **Fix.** A definition that has a later aggregate, catalog or catalog function is refused with 55000 (`stored/first_release.rs`).
 
-**Tests.** `crates/cli/tests/bugs/upgrades/definitions-that-release-0.1-cannot-read-are-stored-at-version-1.py`.
+**Tests.** None now. The fix and its reproduction were deleted when [version 1 ceased to be served](../one-served-version.md).
 
 **Cost.** Such definitions wait for `raise-version`. Queries do not.

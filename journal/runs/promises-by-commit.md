@@ -153,6 +153,6 @@ Every bug that was open at that commit had its reproduction run, and was mapped 
 - **A slow VACUUM** on a standby had run for 82 s, through a drain, a pause and two lost leaders, when its own host was killed. By reading, it begins again after each failure. That it would have ended was not shown.
 - **A slow load** from a bucket ended after 75 s, of which 46 s were on its frozen coordinator. The 29 s before that, in which the client also put the files there, are not explained.
 - **A bucket** that made the copy which publishes one file, and yet answered 400, got `58030` and not `08007`. [An outright refusal is believed](../../docs/external-data.md).
-- **A drain** beside release 0.2 gave up after 90 s, in which writing transactions of over 2 s always overlapped. [It waits for those](../../docs/deploy.md#what-a-client-can-notice).
+- **A drain** beside release 0.2 gave up after 90 s, in which writing transactions of over 2 s always overlapped. [It waits for those](../../docs/upgrading.md#what-a-client-can-notice).
 
 At 7d264f49, release 0.2.2, O and T were run again on a new seed. Only the bucket's alarm came again. That review also counts P20 and P29 as broken, by `promise/a-check-loses-the-casts*`. [promises.md](fault-checks.md#7d264f49) has the figures.

@@ -4,7 +4,7 @@
 //! points*. At one of them, every few milliseconds:
 //!
 //! 1. It asks whoever is [`watching`] whether it is still wanted. If not, it is unwound as by a [`crate::refusal`].
-//! 2. If it has used up its pool's timeout, its thread *leaves the pool*, which starts another in its place.
+//! 2. If it has run past its pool's timeout, its thread *leaves the pool*, which starts another in its place.
 //! 3. Threads that have left take [`crate::turns`], so that only a few compute at once, however many there are.
 //!
 //! Invariant: a thread that waits for a turn holds no freed pages, and the process has room for its stack and its blocks.

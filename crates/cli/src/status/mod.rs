@@ -35,7 +35,7 @@ const LEADER_TIMEOUT_PER_SEGMENT: Duration = Duration::from_millis(3);
 const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host whose copies answer the leader is up, however busy.
 const LIVE_HOST_TIMEOUT: Duration = Duration::from_secs(5);
-/// Dialling every host at once would use up their timeout, and this process's descriptors.
+/// Dialling every host at once would make the dials time out, and use up this process's descriptors.
 const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]

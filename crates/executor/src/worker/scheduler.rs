@@ -35,7 +35,7 @@ const HANDICAP_FACTOR: u32 = 4;
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
 /// Well over the longest slice.
 const TIMEOUT: Duration = Duration::from_millis(20);
-/// With this many absent threads for each of its own, a pool has no more timeout.
+/// With this many absent threads for each of its own, a pool's timeout falls to [`MIN_SLICE`].
 const CROWD_PER_THREAD: usize = 4;
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;

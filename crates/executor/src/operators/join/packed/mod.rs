@@ -7,12 +7,13 @@
 //! ```text
 //!   rows (7, 'gold') (4, 'gold') (9, 'tin') (7, 'tin')   →   keys     from 4: 1 0 0 1 0 1
 //!                                                            repeats  7
-//!                                                            packed column     0 0 1 1        words  gold, tin
+//!                                                            values   0 0 1 1        words  gold, tin
 //! ```
 //!
 //! The keys are a bitmap, and the rows lie in the order of their keys, so a key's rank in the bitmap finds its row. Each
-//! column is a *packed column* of values of one width. Columns of few words share a packed column of bytes, which numbers their combinations,
-//! so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it in pieces.
+//! column is a *packed column* of values of one width. Columns of few words share one of bytes, which numbers their
+//! combinations, so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it
+//! in pieces.
 //!
 //! Invariant: there is one row for each bit and one for each repeat, and every packed column has a value for each row. A piece is
 //! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
