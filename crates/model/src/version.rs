@@ -134,8 +134,9 @@ pub fn check_served(subject: impl fmt::Display, version: FormatVersion) -> Resul
     let problem =
         format!("{subject} is at cluster version {version}, and this build serves none below {OLDEST_SERVED}");
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem).hint(
-        "Stop every host. Then run `ledgerline raise-version --dir DIR` on the folder given to `up`, or on each host's. \
-         That keeps all data, and cannot be undone. Until then the earlier build can still run the cluster.",
+        "Stop every host that runs the earlier build. Then run `ledgerline raise-version --dir DIR` on the folder given to \
+         `up`, or on each host's. That keeps all data, and cannot be undone. Until any folder is migrated, the earlier \
+         build can still run the cluster.",
     ))
 }
 

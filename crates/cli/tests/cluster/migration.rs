@@ -170,3 +170,15 @@ async fn a_raise_that_release_0_2_left_unfinished_is_finished() {
         assert_whole(&cluster, release, version.0).await;
     }
 }
+
+/// Some ways of copying a folder leave out its empty files.
+#[tokio::test]
+async fn old_folders_without_their_markers_open_whole_and_rise_no_further_than_they_must() {
+    let release = "crashed/220bd883";
+    let cluster = unpack(release).await;
+    for host in HOSTS {
+        fs::remove_file(marker(&cluster, host, 2)).unwrap();
+    }
+    cluster.up().await;
+    assert_whole(&cluster, release, OLDEST_SERVED.0).await;
+}

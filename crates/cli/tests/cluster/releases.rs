@@ -81,7 +81,11 @@ pub async fn check_contents(session: &Session, release: &str) {
     for paragraph in answers.trim_end().split("\n\n") {
         let lines: Vec<_> = paragraph.lines().collect();
         // Below version 4 every foreign key was a hint, and did not say so.
-        let rows: Vec<_> = session.rows(lines[0]).await.iter().map(|row| row.replace(" NOT ENFORCED", "")).collect();
+        let rows = session.rows(lines[0]).await;
+        for key in rows.iter().filter(|row| row.contains("FOREIGN KEY")) {
+            assert!(key.contains(" NOT ENFORCED"), "{release}: {key}");
+        }
+        let rows: Vec<_> = rows.iter().map(|row| row.replace(" NOT ENFORCED", "")).collect();
         assert_eq!(rows, lines[1..], "{release}: {}", lines[0]);
     }
 }
