@@ -70,6 +70,8 @@ pub(crate) struct Binder<'a> {
     pub relied_on: Vec<ObjectId>,
     pub locks_rows: bool,
     pub sequence_uses: SequenceUses,
+    /// The outputs of queries that have one value in all their rows.
+    pub constant_columns: std::collections::HashSet<ColumnId>,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     pub modifiers: Modifiers,
@@ -135,6 +137,7 @@ impl<'a> Binder<'a> {
             writes: Writes::default(),
             relied_on: Vec::new(),
             sequence_uses: SequenceUses::default(),
+            constant_columns: Default::default(),
             recorder: None,
             modifiers: Modifiers::default(),
             collation: None,
