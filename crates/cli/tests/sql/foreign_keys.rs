@@ -1,7 +1,7 @@
 //! Foreign keys among sessions that run at the same time, and what PostgreSQL has no counterpart for.
 
 use testbed::dumps::run;
-use testbed::{Cluster, Reply, Session, Wire, sqlstate};
+use testbed::{Cluster, Reply, Wire, sqlstate};
 
 use crate::LEDGERLINE;
 use crate::keys::{assert_fails, commit_once_awaited, two_sessions};
