@@ -3,7 +3,10 @@
 //! The cause does not matter: a name that does not resolve, no free port, a firewall and a rejected certificate all count. The
 //! leader decides who is at fault. The redialling goes on after it has routed around the fault, since no query dials that peer then.
 //!
-//! Invariant: a peer is listed only while its latest dial is one that failed.
+//! A connection that opens and is then reset, or goes dead, counts too. A handshake proves nothing after that, so the peer stays
+//! listed until a new connection has carried data both ways.
+//!
+//! Invariant: a peer is listed only until a new connection gets further than the last one that failed.
 
 use std::collections::HashMap;
 use std::convert::Infallible;
@@ -16,10 +19,11 @@ use futures::stream::FuturesUnordered;
 use model::call::{Address, TrafficClass};
 use parking_lot::Mutex;
 use tokio::sync::Notify;
-use tokio::time::{Instant, sleep};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::Network;
+use crate::network::HANDSHAKE_TIMEOUT_FOR_QUERIES;
 
 /// This many are enough to show that the fault is at this end.
 const MAX_PEERS: usize = 32;
@@ -36,10 +40,18 @@ pub(crate) struct FailedDials {
     peer_added: Notify,
 }
 
+/// The stages of a connection's life, in order.
+#[derive(Clone, Copy, PartialEq, PartialOrd)]
+pub(crate) enum Stage {
+    Handshake,
+    Traffic,
+}
+
 /// An unbroken run of failures to dial one peer.
 struct Streak {
     first_failure: Instant,
     last_failure: Instant,
+    last_stage: Stage,
     /// Dropping it ends the redialling.
     redialling: Option<DropGuard>,
 }
@@ -51,16 +63,20 @@ impl Streak {
 }
 
 impl FailedDials {
-    pub fn note_success(&self, peer: &str) {
-        self.peers.lock().remove(peer);
+    pub fn note_success(&self, peer: &str, stage: Stage) {
+        let mut peers = self.peers.lock();
+        if peers.get(peer).is_some_and(|streak| streak.last_stage <= stage) {
+            peers.remove(peer);
+        }
     }
 
-    pub fn note_failure(&self, peer: &str, error: &io::Error) {
+    pub fn note_failure(&self, peer: &str, stage: Stage, error: &io::Error) {
         let mut peers = self.peers.lock();
         let now = Instant::now();
         if let Some(streak) = peers.get_mut(peer) {
             let was_logged = streak.length() >= LOG_AFTER;
             streak.last_failure = now;
+            streak.last_stage = stage;
             if !was_logged && streak.length() >= LOG_AFTER {
                 tracing::warn!("cannot connect to {peer}: {error}");
             }
@@ -69,7 +85,10 @@ impl FailedDials {
         if peers.len() == MAX_PEERS && peers.extract_if(|_, it| it.length() >= EVICTABLE_AFTER).next().is_none() {
             return;
         }
-        peers.insert(peer.to_owned(), Streak { first_failure: now, last_failure: now, redialling: None });
+        peers.insert(
+            peer.to_owned(),
+            Streak { first_failure: now, last_failure: now, last_stage: stage, redialling: None },
+        );
         self.peer_added.notify_one();
     }
 
@@ -91,10 +110,13 @@ impl Network {
         self.failed_dials.peers.lock().iter().map(|(peer, streak)| (peer.clone(), streak.length())).collect()
     }
 
-    /// Opens a connection as a query would, with as much patience for a starved peer, and closes it again.
+    /// Opens a connection as a query would, with as much patience for a starved peer, and passes some data through it.
     pub async fn try_dial(self: &Arc<Self>, peer: &str) {
-        if let Ok(connection) = self.clone().dial(peer.to_owned(), TrafficClass::Rows).await {
-            connection.link.close();
+        let Ok(connection) = self.clone().dial(peer.to_owned(), TrafficClass::Rows).await else { return };
+        match timeout(HANDSHAKE_TIMEOUT_FOR_QUERIES, connection.echo_and_close(peer, crate::LARGE_PACKET_BYTES)).await {
+            Ok(Ok(())) => self.failed_dials.note_success(peer, Stage::Traffic),
+            Ok(Err(error)) => self.failed_dials.note_failure(peer, Stage::Traffic, &io::Error::other(error)),
+            Err(elapsed) => self.failed_dials.note_failure(peer, Stage::Traffic, &elapsed.into()),
         }
     }
 
@@ -156,14 +178,24 @@ mod tests {
     }
 
     #[test]
+    fn a_handshake_does_not_clear_a_peer_whose_connections_break_after_it() {
+        let dials = FailedDials::default();
+        dials.note_failure("peer", Stage::Traffic, &io::ErrorKind::ConnectionReset.into());
+        dials.note_success("peer", Stage::Handshake);
+        assert!(dials.peers.lock().contains_key("peer"));
+        dials.note_success("peer", Stage::Traffic);
+        assert!(dials.peers.lock().is_empty());
+    }
+
+    #[test]
     fn a_full_list_gives_up_only_a_peer_that_has_long_been_failing() {
         let dials = FailedDials::default();
         let error = io::ErrorKind::TimedOut.into();
-        (0..MAX_PEERS).for_each(|peer| dials.note_failure(&peer.to_string(), &error));
-        dials.note_failure("new", &error);
+        (0..MAX_PEERS).for_each(|peer| dials.note_failure(&peer.to_string(), Stage::Handshake, &error));
+        dials.note_failure("new", Stage::Handshake, &error);
         assert!(!dials.peers.lock().contains_key("new"));
         dials.peers.lock().get_mut("7").unwrap().last_failure += EVICTABLE_AFTER;
-        dials.note_failure("new", &error);
+        dials.note_failure("new", Stage::Handshake, &error);
         assert!(dials.peers.lock().contains_key("new"));
         assert!(!dials.peers.lock().contains_key("7"));
     }

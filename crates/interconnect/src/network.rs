@@ -20,14 +20,14 @@ use trust::{Credentials, PreAuthQueue};
 
 use crate::calls::{Handlers, Pending, Running};
 use crate::cipher::Cipher;
-use crate::failed_dials::FailedDials;
+use crate::failed_dials::{FailedDials, Stage};
 use crate::link::{Arrivals, FrameReader, Header, Link};
 use crate::mailbox::{Mailboxes, Path};
 use crate::watchdog::AtWork;
 
 const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(5);
 /// A dial that fails on a query's traffic classes fails the query, so a peer whose kernel has answered gets longer there. It may be starved.
-const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
+pub(crate) const HANDSHAKE_TIMEOUT_FOR_QUERIES: Duration = Duration::from_secs(20);
 const MAX_REDIALS: u32 = 2;
 /// Every segment of a large cluster may dial at once.
 const MAX_ARRIVING: usize = 4096;
@@ -354,8 +354,8 @@ impl Network {
         let (link, mut reader) = self
             .introduce_patiently(&to, traffic_class)
             .await
-            .inspect_err(|error| self.failed_dials.note_failure(&to, error))?;
-        self.failed_dials.note_success(&to);
+            .inspect_err(|error| self.failed_dials.note_failure(&to, Stage::Handshake, error))?;
+        self.failed_dials.note_success(&to, Stage::Handshake);
         let connection = Connection { link: link.0.clone(), pending: Arc::default() };
         let pending = connection.pending.clone();
         tokio::spawn(async move {
@@ -363,6 +363,10 @@ impl Network {
                 match reader.next().await {
                     Ok((Header::Reply { id }, payload)) => pending.resolve(id, payload),
                     Ok((Header::Answer(stream, answer), _)) => self.mailboxes.answer(stream, answer),
+                    // Only the dialler closes a sound connection.
+                    Err(error) if !link.0.is_closed() => {
+                        break self.failed_dials.note_failure(&to, Stage::Traffic, &error);
+                    }
                     _ => break,
                 }
             }

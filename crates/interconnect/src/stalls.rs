@@ -49,15 +49,13 @@ impl Network {
             async || matches!(timeout(MAX_DIAL, self.prove_membership(address)).await, Ok(Ok(())));
         let large_echo = async {
             let trial = self.clone().dial(address.to_owned(), Echo::TRAFFIC_CLASS).await.ok()?;
-            let _close = CloseOnDrop(trial.link.clone());
-            trial.link.discard_unsent_on_close();
-            trial.call(address, &Echo(vec![0; LARGE_PACKET_BYTES].into())).await.ok()
+            trial.echo_and_close(address, LARGE_PACKET_BYTES).await.ok()
         };
         if !answers_small_packets().await {
             return LinkTrial::Silent;
         }
         match timeout(MAX_LARGE_ECHO, large_echo).await {
-            Ok(Some(_)) => LinkTrial::Passed,
+            Ok(Some(())) => LinkTrial::Passed,
             Err(_) if answers_small_packets().await => LinkTrial::OnlySmallPackets,
             _ => LinkTrial::Silent,
         }
@@ -70,6 +68,15 @@ impl Network {
             Ok(connection) => !matches!(connection.call(address, &Echo(Bytes::new())).await, Err(CallError::Lost(_))),
             Err(error) => error.kind() != std::io::ErrorKind::TimedOut,
         }
+    }
+}
+
+impl Connection {
+    /// Tries a connection that was opened for the purpose. It is closed even if the caller gives up.
+    pub(crate) async fn echo_and_close(self, address: &str, bytes: usize) -> Result<(), CallError> {
+        let _close = CloseOnDrop(self.link.clone());
+        self.link.discard_unsent_on_close();
+        self.call(address, &Echo(vec![0; bytes].into())).await.map(drop)
     }
 }
 
@@ -134,8 +141,5 @@ async fn is_new_connection_quick(network: &Arc<Network>, address: &str, turn: &M
     let Ok(Ok(trial)) = timeout(MAX_DIAL, network.clone().dial(address.to_owned(), Echo::TRAFFIC_CLASS)).await else {
         return false;
     };
-    let _close = CloseOnDrop(trial.link.clone());
-    trial.link.discard_unsent_on_close();
-    let echo = Echo(vec![0; TRIAL_BYTES].into());
-    matches!(timeout(QUICK_TRIAL, trial.call(address, &echo)).await, Ok(Ok(_)))
+    matches!(timeout(QUICK_TRIAL, trial.echo_and_close(address, TRIAL_BYTES)).await, Ok(Ok(())))
 }

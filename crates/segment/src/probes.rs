@@ -176,9 +176,12 @@ impl Probed {
 
     async fn keep_dialling(&self, peers: &Peers) {
         let ProbeTarget { place, bandwidth_probe_interval: Some(interval), .. } = self.target else { return };
+        let interval = BANDWIDTH_PROBES_PER_DIAL * interval;
+        // Every copy gets its plan at the same moment.
+        sleep(interval.mul_f64(rand::random())).await;
         loop {
-            sleep(BANDWIDTH_PROBES_PER_DIAL * interval).await;
             peers.try_dial(place).await;
+            sleep(interval).await;
         }
     }
 

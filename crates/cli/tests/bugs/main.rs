@@ -18,7 +18,8 @@ const SHOWN: i32 = 10;
 /// A race does not show every time, so an open bug gets this many runs before it is taken to be mended.
 const RUNS_OF_AN_OPEN_BUG: usize = 3;
 /// A reproduction that has one of these words needs root.
-const PRIVILEGED: [&str; 7] = ["_machines", "_held", "_resets", "_disks", "need_own_network", "strace", "unshare"];
+const PRIVILEGED: [&str; 8] =
+    ["_machines", "_sick_host", "_held", "_resets", "_disks", "need_own_network", "strace", "unshare"];
 
 fn main() -> ExitCode {
     let mut arguments = Arguments::from_args();
