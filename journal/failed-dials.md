@@ -38,7 +38,15 @@ Five hosts of two segments in network namespaces, an unoptimised build, and a bu
 
 Fifteen seconds of that are three dials that each time out.
 
+## What a review changed
+
+- **Connections that break after the handshake.** A firewall that reset each new connection after 2,000 bytes left all six clients unserved for the whole minute, since every handshake cleared the peer. A broken connection now lists
+  the peer too, and only an echo of 10 KiB on a new one clears it. The longest wait was then 10 s (a plain host) and 13 s (the leader's). With the packets dropped instead it was 21 s (a standby's) and 23 s (the leader's).
+- **Racks.** Three hosts of seven are over 40%, so such a rack was never blamed. And hosts that cannot dial all list the same few peers, which then have more broken links each than the culprits. A rack that has an end of every link now takes the blame.
+- **A moment's failure acquitted a host.** With three or four hosts, one unconfirmed link elsewhere made the fault everyone's. Once a host is blamed, only confirmed links can do that.
+- **The cost of blame.** Each choice of a host counted all links again, and with the name server down nearly every host is chosen. A priority queue makes the same choices.
+
 ## What is left
 
-- Connections that open and then stall are still the business of `segment::blocked`, and slow ones of the bandwidth probes. A fault that lets a handshake through and then resets the connection is reported by neither.
+- Connections that open and then stall are still the business of `segment::blocked`, and slow ones of the bandwidth probes. A fault that resets connections only after more than 10 KiB each way is reported by none of them.
 - An idle cluster makes no dials of its own accord, so neighbours and coordinators make one now and then. A fault of some other single link shows with the first query that uses it.

@@ -9,7 +9,7 @@
 //! stood for long, while every copy at the other end answered the leader: a firewall can stop one host's dials and pass the other's.
 //!
 //! A link on which [no new connection can be opened](super::failed_links) is a cut too, and may have a coordinator at either end.
-//! The blame goes to the host that the most cuts have in common. A coordinator that is blamed leaves its clients to the others.
+//! The blame goes to [what the cuts have in common](super::culprits). A coordinator that is blamed leaves its clients to the others.
 //! If dials fail nearly everywhere, as when the name server is down, nobody is blamed for them. The open connections may still serve.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,6 +17,7 @@ use std::time::Duration;
 
 use model::HostId;
 
+use super::culprits::{culprits, is_everyones_fault};
 use super::failed_links::{End, Link, failed_links};
 use super::sightings::Sightings;
 use crate::{ClusterState, CoordinatorReport, PROBE_SILENCE};
@@ -27,8 +28,6 @@ const REMEMBERED: Duration = Duration::from_secs(10);
 const LONE_COMPLAINT: Duration = Duration::from_secs(15);
 /// A link is broken once its dials have failed for this long, and the wait of any cut. A dial that gets no answer takes 5 s to fail.
 const FAILED_DIAL_TIMEOUT: Duration = Duration::from_secs(8);
-/// Failed dials are everyone's fault if it takes more than one host, and more than this share of them, to explain them.
-const MAX_BLAMED_PERCENT: usize = 40;
 
 #[derive(Debug, Default)]
 pub(super) struct Cuts {
@@ -93,6 +92,7 @@ impl Cuts {
         let is_standby = |end: &End| matches!(end, End::Coordinator(host) if Some(*host) != self.leaders_host);
         failing.retain(|link, _| !link.iter().all(is_standby));
         self.last_broken.retain(|_, found| now < *found + REMEMBERED + wait);
+        let has_blamed = !self.last_broken.is_empty() && !self.do_dials_fail_everywhere;
         for (link, failing_for) in &failing {
             if *failing_for >= FAILED_DIAL_TIMEOUT + wait || self.last_broken.contains_key(link) {
                 self.last_broken.insert(*link, now);
@@ -100,10 +100,9 @@ impl Cuts {
         }
         let mut cuts: BTreeSet<Link> = self.last_reported.keys().map(|hosts| hosts.map(End::Copies)).collect();
         let mut failing: BTreeSet<Link> = failing.keys().chain(self.last_broken.keys()).copied().collect();
-        let suspects = self.blame_one_end_of_each(state, &BTreeSet::new(), &failing).suspects;
-        let suspect_hosts: BTreeSet<_> = suspects.into_iter().map(End::host).collect();
-        let max_blamed = usize::from(state.layout().host_count()) * MAX_BLAMED_PERCENT / 100;
-        self.do_dials_fail_everywhere = suspect_hosts.len() > max_blamed.max(1);
+        // Once a host has been blamed, a dial that fails for a moment elsewhere does not acquit it.
+        let evidence = if has_blamed { self.last_broken.keys().copied().collect() } else { failing.clone() };
+        self.do_dials_fail_everywhere = is_everyones_fault(state, self.leaders_host, &evidence);
         if self.do_dials_fail_everywhere {
             failing.clear();
         } else {
@@ -170,16 +169,10 @@ impl Cuts {
 
     /// The links that are only `failing` help to choose, since the links of one fault are not all confirmed at the same moment.
     fn blame_one_end_of_each(&self, state: &ClusterState, cuts: &BTreeSet<Link>, failing: &BTreeSet<Link>) -> Blame {
-        let mut links = cuts | failing;
-        let mut primaries = BTreeMap::<HostId, i32>::new();
-        if !links.is_empty() {
-            let appointed = state.layout().segment_ids().filter_map(|segment| state.membership(segment).primary);
-            appointed.for_each(|primary| *primaries.entry(primary.place.host).or_default() += 1);
-        }
         let mut blame = Blame::default();
-        while let Some(host) = self.most_likely_at_fault(state, &primaries, &links) {
+        for (host, links) in culprits(state, self.leaders_host, &(cuts | failing)) {
             let mut lost_by_copies = BTreeSet::new();
-            for link in links.extract_if(.., |link| link.iter().any(|end| end.host() == host)) {
+            for link in links {
                 let [near, far] = if link[1].host() == host { [link[1], link[0]] } else { link };
                 let blamed = if cuts.contains(&link) { &mut blame.ends } else { &mut blame.suspects };
                 blamed.insert(near);
@@ -193,29 +186,5 @@ impl Cuts {
         }
         blame.has_every_coordinator = state.layout().coordinators.iter().all(|host| blame.has_coordinator_on(*host));
         blame
-    }
-
-    /// The host that is cut from the most others. Among equals it is one whose copies are at an end, since benching those ends no
-    /// session. Then it is one without a coordinator, whose sessions must reach every primary, then one that is not the leader's, and
-    /// then the one with fewest primaries, so a choice stays made.
-    fn most_likely_at_fault(
-        &self,
-        state: &ClusterState,
-        primaries: &BTreeMap<HostId, i32>,
-        links: &BTreeSet<Link>,
-    ) -> Option<HostId> {
-        let mut cut_from = BTreeMap::<HostId, BTreeSet<HostId>>::new();
-        for [a, b] in links.iter().map(|link| link.map(End::host)) {
-            cut_from.entry(a).or_default().insert(b);
-            cut_from.entry(b).or_default().insert(a);
-        }
-        let ends: BTreeSet<_> = links.iter().flatten().collect();
-        let worst = cut_from.into_iter().max_by_key(|(host, others)| {
-            let has_cut_copies = ends.contains(&End::Copies(*host));
-            let has_coordinator = state.layout().coordinators.contains(host);
-            let is_leaders = self.leaders_host == Some(*host);
-            (others.len(), has_cut_copies, !has_coordinator, !is_leaders, -primaries.get(host).unwrap_or(&0))
-        });
-        worst.map(|(host, _)| host)
     }
 }

@@ -9,6 +9,7 @@
 //! [`FailureDetector::decide`] returns and waits for the result.
 
 mod absence;
+mod culprits;
 mod cuts;
 mod degraded;
 mod failed_links;

@@ -8,14 +8,10 @@ use crate::world::World;
 
 const HOSTS: u16 = 6;
 
-fn hosts() -> impl Iterator<Item = HostId> {
-    (0..HOSTS).map(HostId)
-}
-
 /// Fails the dials between the copies of each two hosts that `is_broken` names, from the first to the second.
-fn fail_dials(world: &mut World, is_broken: impl Fn(HostId, HostId) -> bool) {
+pub fn fail_dials(world: &mut World, is_broken: impl Fn(HostId, HostId) -> bool) {
     for (_, to) in world.state.copies() {
-        for from in hosts().filter(|from| *from != to.host && is_broken(*from, to.host)) {
+        for from in world.state.layout().host_ids().filter(|from| *from != to.host && is_broken(*from, to.host)) {
             world.network.failed_dials.entry((from, Peer::Copy(to))).or_insert(world.now);
         }
     }
@@ -74,6 +70,17 @@ fn dials_that_fail_everywhere_are_blamed_on_nobody() {
     fail_dials(&mut world, |_, _| true);
     assert_eq!(world.run_until(seconds(40), |world| !unfit_coordinators(world).is_empty()).unwrap(), None);
     assert_eq!(world.state.epoch(), epoch);
+}
+
+#[test]
+fn a_dial_that_fails_for_a_moment_does_not_acquit_a_host_that_has_been_blamed() {
+    for hosts in [3, 4] {
+        let (mut world, _) = busy_cluster(0, hosts, 2);
+        fail_dials(&mut world, |from, _| from == HostId(1));
+        wait(&mut world, 30);
+        fail_dials(&mut world, |from, to| (from, to) == (HostId(0), HostId(2)));
+        assert_eq!(world.run_until(seconds(3), |world| unfit_coordinators(world) != [1]).unwrap(), None);
+    }
 }
 
 #[test]

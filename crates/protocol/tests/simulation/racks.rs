@@ -8,7 +8,9 @@ use model::config::ClusterConfig;
 use model::{ClusterId, HostId, SegmentId};
 use rand::Rng;
 
+use crate::dials::fail_dials;
 use crate::faults::{Chaos, cut_off_rack, kill_rack};
+use crate::scenarios::has_primaries;
 use crate::world::World;
 
 /// Hosts, racks and segments on each host.
@@ -114,6 +116,21 @@ fn each_rack_can_be_lost_in_turn_within_the_memory_of_the_others() {
             undo(&mut world);
             run_until(&mut world, 120, assert_members_apart, is_in_place);
         }
+    }
+}
+
+#[test]
+fn a_rack_that_cannot_dial_loses_its_primaries_however_large_it_is_and_however_few_hosts_it_has_tried() {
+    let cases: [(u16, &[u16]); 4] = [(4, &[2, 3]), (7, &[3, 4, 5, 6]), (7, &[0, 1, 2, 3, 4, 5, 6]), (12, &[4, 8, 9])];
+    for (hosts, tried) in cases {
+        let mut world = start_in_racks(0, (hosts, 3, 2));
+        let rack = world.state.layout().racks()["r0"].clone();
+        fail_dials(&mut world, |from, to| rack.contains(&from) && tried.contains(&to.0));
+        let spares_the_others = |world: &World| {
+            let mut others = (0..hosts).map(HostId).filter(|host| !rack.contains(host));
+            assert!(others.all(|host| has_primaries(world, host)), "{hosts} hosts");
+        };
+        run_until(&mut world, 30, spares_the_others, |world| !rack.iter().any(|host| has_primaries(world, *host)));
     }
 }
 
