@@ -24,7 +24,7 @@ pub fn run(input: &[u8]) -> bool {
 }
 
 fn open(folder: &Path) -> Result<Arc<Store>> {
-    Store::open(folder, IDENTITY, Box::new(|_, _, _| Err(SqlError::internal("there is no other copy"))))
+    Store::open(folder, IDENTITY, Box::new(|_, _, _, _| Err(SqlError::internal("there is no other copy"))))
 }
 
 /// Each frame is a length, a hash that is seeded with the hash before it, and a payload.

@@ -18,9 +18,23 @@ pub trait FileBytes: Send + Sync {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
     /// Says that these bytes will soon be read. It does not wait for them.
     fn prefetch(&self, _offset: u64, _length: u64) {}
-    /// Called when these bytes could not be read or failed their checksum: fetches the other copy's, blocking.
-    /// The reader checks those too.
-    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes>;
+    /// Called when these bytes could not be read or failed their checksum: fetches another copy's, blocking.
+    /// A copy whose bytes fail `expected` is passed over. The reader checks the result too.
+    fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes>;
+}
+
+/// Tells a block's sound bytes from damaged ones.
+#[derive(Clone, Copy)]
+pub struct BlockChecksum(u32);
+
+impl BlockChecksum {
+    pub fn of(bytes: &[u8]) -> BlockChecksum {
+        BlockChecksum(checksum(bytes))
+    }
+
+    pub fn matches(self, bytes: &[u8]) -> bool {
+        checksum(bytes) == self.0
+    }
 }
 
 /// What the log records about a file, and a segment keeps at hand for each: enough to skip the file.
@@ -127,7 +141,7 @@ impl Extent {
         if checksum(bytes) == self.checksum {
             return Ok(());
         }
-        let other = file.read_other_copy(self.offset.into(), bytes.len())?;
+        let other = file.read_other_copy(self.offset.into(), bytes.len(), Some(BlockChecksum(self.checksum)))?;
         if other.len() != bytes.len() || checksum(&other) != self.checksum {
             let message = format!("invalid block at offset {} of a table's file, on both copies", self.offset);
             return Err(SqlError::corrupted(message));

@@ -98,7 +98,7 @@ impl FileBytes for InMemory {
         Ok(())
     }
 
-    fn read_other_copy(&self, _offset: u64, _length: usize) -> Result<Bytes> {
+    fn read_other_copy(&self, _offset: u64, _length: usize, _: Option<crate::BlockChecksum>) -> Result<Bytes> {
         Err(SqlError::corrupted("there is no other copy"))
     }
 }

@@ -40,7 +40,7 @@ mod zone;
 
 pub use deleted::{Deleted, RowSet, SettledDeletes};
 pub use encoding::Encodings;
-pub use file::{FileBytes, FileSummary, VisibleFile};
+pub use file::{BlockChecksum, FileBytes, FileSummary, VisibleFile};
 pub use footer::forget_footers_of_removed_files;
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};

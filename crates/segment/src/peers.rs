@@ -8,6 +8,7 @@ use std::sync::{Arc, mpsc};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use columnar::BlockChecksum;
 use interconnect::{CallError, Network};
 use model::call::{Address, Call, TrafficClass};
 use model::directory::Directory;
@@ -206,23 +207,36 @@ impl Peers {
     pub fn as_other_copy(self: &Arc<Self>) -> OtherCopy {
         let peers = self.clone();
         let runtime = Handle::current();
-        Box::new(move |file, offset, length| {
+        Box::new(move |file, offset, length, expected| {
             let (peers, (sender, result)) = (peers.clone(), mpsc::channel());
-            runtime.spawn(async move { sender.send(peers.range_from_any(file, offset, length).await) });
+            runtime.spawn(async move {
+                sender.send(peers.range_from_any(peers.places(), file, offset, length, expected).await)
+            });
             result.recv().unwrap_or_else(|_| Err(SqlError::interrupted("the copy is stopping")))
         })
     }
 
-    async fn range_from_any(&self, file: FileId, offset: u64, length: usize) -> Result<Bytes> {
+    async fn range_from_any(
+        &self,
+        places: Vec<Place>,
+        file: FileId,
+        offset: u64,
+        length: usize,
+        expected: Option<BlockChecksum>,
+    ) -> Result<Bytes> {
         let began = Instant::now();
         let mut bytes = Vec::with_capacity(length);
-        for place in self.places() {
+        for place in places {
             while bytes.len() < length
                 && let Ok(chunk) = self
                     .file_chunk(place, TrafficClass::Files, file, offset + bytes.len() as u64, offset + length as u64)
                     .await
             {
                 bytes.extend_from_slice(&chunk);
+            }
+            // A copy that has salvaged this one's file has the same damage.
+            if bytes.len() == length && expected.is_some_and(|checksum| !checksum.matches(&bytes)) {
+                bytes.clear();
             }
         }
         if bytes.len() == length {
@@ -273,5 +287,34 @@ impl Peers {
             }
         };
         Err(SqlError::interrupted(format!("reading from the copy on host {}: {problem}", place.host)))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use interconnect::Credentials;
+    use model::config::ClusterConfig;
+    use model::{ClusterId, Epoch, HostId, Slot, Term, TxnId};
+    use protocol::Incarnation;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_block_is_read_from_the_first_copy_on_which_it_is_sound() {
+        let new_network = || Network::new(Credentials::new(ClusterId(1), b"key", None));
+        let mut config = ClusterConfig::loopback(ClusterId(1), 3, 1, 1024).unwrap();
+        let [here, damaged, sound] = [0, 1, 2].map(|host| Place { host: HostId(host), slot: Slot(0) });
+        for (place, block) in [(damaged, "sxund"), (sound, "sound")] {
+            let peer = new_network();
+            peer.handle(move |_: ReadFile| std::future::ready(Ok(block.into())));
+            let port = peer.listen("127.0.0.1:0").await.unwrap().port();
+            config.hosts[usize::from(place.host.0)].port = port - (config.ports_per_host() - config.slots_per_host());
+        }
+        let replica = watch::Sender::new(Replica::new(Member { place: here, incarnation: Incarnation(1) }));
+        let peers = Peers::new(Directory::new(Arc::new(config)), SegmentId(0), new_network(), replica.subscribe());
+        let file = FileId { txn: TxnId { term: Term(1), sequence: 1 }, tenure: Epoch(1), number: 1 };
+        let read = |places| peers.range_from_any(places, file, 0, 5, Some(BlockChecksum::of(b"sound")));
+        assert_eq!(read(vec![damaged, sound]).await.unwrap(), "sound");
+        assert!(read(vec![damaged]).await.is_err());
     }
 }

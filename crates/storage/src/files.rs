@@ -12,7 +12,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
-use columnar::FileBytes;
+use columnar::{BlockChecksum, FileBytes};
 use memory::{DiskWork, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
@@ -30,7 +30,7 @@ const VERIFY_CHUNK_BYTES: usize = 256 << 10;
 const DIRECT_ALIGNMENT: usize = 4096;
 
 /// Reads a range of a file from another copy of the segment, blocking. Fails with 57P03 if a copy that may have it is down.
-pub type OtherCopy = Box<dyn Fn(FileId, u64, usize) -> Result<Bytes> + Send + Sync>;
+pub type OtherCopy = Box<dyn Fn(FileId, u64, usize, Option<BlockChecksum>) -> Result<Bytes> + Send + Sync>;
 
 /// What is known of a file that the manifest names.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -370,7 +370,7 @@ impl FileBytes for Reader {
         if let Some(bytes) = &self.record.inline {
             buffer.copy_from_slice(&bytes[offset as usize..][..buffer.len()]);
         } else if memory::charge_to_process(|| self.files.read_at(self.record.id, offset, buffer)).is_err() {
-            buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len())?);
+            buffer.copy_from_slice(&self.read_other_copy(offset, buffer.len(), None)?);
         }
         Ok(())
     }
@@ -384,11 +384,11 @@ impl FileBytes for Reader {
         }
     }
 
-    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
+    fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes> {
         let id = self.record.id;
         let fetched = memory::charge_to_process(|| {
             self.files.note(id, Condition::Damaged);
-            (self.files.other_copy)(id, offset, length)
+            (self.files.other_copy)(id, offset, length, expected)
         });
         let is_unreadable_here =
             || memory::charge_to_process(|| self.files.read_at(id, offset, &mut vec![0; length]).is_err());
@@ -429,8 +429,8 @@ impl FileBytes for PatchReader {
         part.prefetch(offset, length);
     }
 
-    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
+    fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes> {
         let (part, offset) = self.part_at(offset);
-        part.read_other_copy(offset, length)
+        part.read_other_copy(offset, length, expected)
     }
 }

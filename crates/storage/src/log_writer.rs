@@ -347,7 +347,8 @@ mod tests {
     #[test]
     fn a_checkpoint_that_does_not_fit_leaves_the_old_log_and_no_draft() {
         let dir = tempfile::tempdir().unwrap();
-        let files_on = |medium| Files::open(dir.path(), Disk::new(medium), Box::new(|_, _, _| unreachable!())).unwrap();
+        let files_on =
+            |medium| Files::open(dir.path(), Disk::new(medium), Box::new(|_, _, _, _| unreachable!())).unwrap();
         let checkpoint = |horizon| vec![Record::Dropped { horizon: CommitNumber(horizon), storages: Vec::new() }];
         let Settings { medium, part_bytes, .. } = Settings::default();
         let path = dir.path().join("log");

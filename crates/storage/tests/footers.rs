@@ -26,7 +26,7 @@ impl FileBytes for CountedFile {
         Ok(())
     }
 
-    fn read_other_copy(&self, _: u64, _: usize) -> Result<Bytes> {
+    fn read_other_copy(&self, _: u64, _: usize, _: Option<columnar::BlockChecksum>) -> Result<Bytes> {
         unreachable!("no block is damaged")
     }
 }
@@ -49,7 +49,7 @@ fn tidying_drops_the_cached_footer_of_a_file_that_nothing_names_any_more() {
     };
     let dir = tempfile::tempdir().unwrap();
     let identity = Identity { cluster: ClusterId(1), segment: SegmentId(0) };
-    let store = Store::open(dir.path(), identity, Box::new(|_, _, _| unreachable!("it has no files"))).unwrap();
+    let store = Store::open(dir.path(), identity, Box::new(|_, _, _, _| unreachable!("it has no files"))).unwrap();
     let summary = Arc::new(summary);
     let with_footer = reads_of_a_scan(summary.clone());
     store.tidy().unwrap();

@@ -38,7 +38,12 @@ impl FileBytes for OnDisk {
         Ok(self.file.read_exact_at(buffer, offset)?)
     }
 
-    fn read_other_copy(&self, _offset: u64, _length: usize) -> Result<Bytes> {
+    fn read_other_copy(
+        &self,
+        _offset: u64,
+        _length: usize,
+        _: Option<ledgerline_columnar::BlockChecksum>,
+    ) -> Result<Bytes> {
         Err(SqlError::corrupted("there is only one copy"))
     }
 }

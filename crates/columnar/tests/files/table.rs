@@ -43,7 +43,12 @@ impl FileBytes for Copies {
         Ok(())
     }
 
-    fn read_other_copy(&self, offset: u64, length: usize) -> Result<Bytes> {
+    fn read_other_copy(
+        &self,
+        offset: u64,
+        length: usize,
+        _: Option<ledgerline_columnar::BlockChecksum>,
+    ) -> Result<Bytes> {
         self.repairs.fetch_add(1, Relaxed);
         Ok(Bytes::copy_from_slice(&self.other[offset as usize..][..length]))
     }

@@ -201,7 +201,7 @@ impl FileBytes for File {
         Ok(())
     }
 
-    fn read_other_copy(&self, _: u64, _: usize) -> Result<bytes::Bytes> {
+    fn read_other_copy(&self, _: u64, _: usize, _: Option<columnar::BlockChecksum>) -> Result<bytes::Bytes> {
         unreachable!("memory does not fail its checksum")
     }
 }

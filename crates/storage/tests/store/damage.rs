@@ -27,7 +27,7 @@ fn flip_a_bit(path: &Path, offset: u64) {
 }
 
 fn refusal(dir: &Path) -> String {
-    Store::open(dir, IDENTITY, Box::new(|_, _, _| unreachable!())).err().unwrap().message.clone()
+    Store::open(dir, IDENTITY, Box::new(|_, _, _, _| unreachable!())).err().unwrap().message.clone()
 }
 
 #[test]

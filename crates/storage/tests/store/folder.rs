@@ -38,7 +38,7 @@ pub struct Txn {
 
 impl Folder {
     pub fn new() -> Folder {
-        Folder::open(TempDir::new().unwrap(), Box::new(|_, _, _| Err(SqlError::internal("no other copy"))))
+        Folder::open(TempDir::new().unwrap(), Box::new(|_, _, _, _| Err(SqlError::internal("no other copy"))))
     }
 
     pub fn open(dir: TempDir, other_copy: OtherCopy) -> Folder {
@@ -61,7 +61,7 @@ impl Folder {
     pub fn restart_after(self, damage: impl FnOnce(&Path)) -> Folder {
         let dir = self.close();
         damage(dir.path());
-        Folder::open(dir, Box::new(|_, _, _| Err(SqlError::internal("no other copy"))))
+        Folder::open(dir, Box::new(|_, _, _, _| Err(SqlError::internal("no other copy"))))
     }
 
     pub fn data_files(&self) -> Vec<PathBuf> {

@@ -69,7 +69,7 @@ fn a_folder_of_another_cluster_or_segment_is_refused_untouched() {
     folder.autocommit(|it| insert(it, &[1]));
     let folder = folder.restart_after(|dir| {
         for other in [Identity { cluster: ClusterId(2), ..IDENTITY }, Identity { segment: SegmentId(1), ..IDENTITY }] {
-            let error = Store::open(dir, other, Box::new(|_, _, _| unreachable!())).err().unwrap();
+            let error = Store::open(dir, other, Box::new(|_, _, _, _| unreachable!())).err().unwrap();
             assert_eq!(error.state, SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE);
         }
     });
@@ -101,7 +101,7 @@ fn a_damaged_block_is_read_from_the_other_copy_and_is_an_error_without_one() {
     let alone = folder.restart_after(|_| fs::write(&path, damaged).unwrap());
     assert_eq!(rows_of(alone.files_at(commit).unwrap()).unwrap_err().state, SqlState::DATA_CORRUPTED);
 
-    let other_copy = move |_, offset, length| Ok(sound.slice(offset as usize..offset as usize + length));
+    let other_copy = move |_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
     let mirrored = Folder::open(alone.close(), Box::new(other_copy));
     assert_eq!(mirrored.rows(), many_rows(1));
     let [file] = &mirrored.store.files_that_are(Condition::Damaged)[..] else { panic!("no repair was asked for") };
