@@ -12,4 +12,8 @@ The protocol is unchanged: the copy is promoted like any other with known damage
 
 **Test.** `damage::a_bad_block_on_the_last_copy_leaves_the_other_tables_their_failover`; `recovery/a-sector-that-cannot-be-read-leaves-a-segment-without-failover.py`; `faults --only damage_the_last_copy`.
 
-**What is left.** A file that is gone or mostly unreadable on the last copy still keeps new copies from being whole. It cannot be told from a dead disk, which must not make a copy of zeros look whole.
+**A file that is gone.** A dead disk must not make a copy of zeros look whole. So a file is filled with zeros only when it has been among the last 16 missing ones for 10 s, and the primary can read as many others.
+
+**The copy with the same damage.** A scan took a bad block from the first copy that answered, which was now the salvaged one, though a third had it sound. It now tries each until the checksum matches.
+
+**What is left.** A last copy that restarts without one of its files is not whole, so the segment has no primary from which to salvage.

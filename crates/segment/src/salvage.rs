@@ -4,16 +4,20 @@
 //! primary's damaged bytes it is as good as the primary. Each block has a checksum of its own, so a query that needs a bad one fails.
 //! The file is marked as damaged, so its repair is still tried, and no other copy is dropped on the strength of this one.
 //!
-//! Invariant: only the primary's file is taken, and only if nearly all of it can be read. So a dead disk, or a copy that lacks the
+//! A file that the primary has lost, wholly or mostly, is filled with zeros in the same way. That waits until it is one of the last few.
+//!
+//! Invariant: only the primary's files are taken, and only while it can read most of them. So a dead disk, or a copy that lacks the
 //! file too, never makes this one look whole.
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::call::TrafficClass;
 use model::{Result, SqlError};
 use protocol::Place;
-use storage::FileRecord;
+use storage::{Condition, FileId, FileRecord};
+use tokio::time::Instant;
 
 use crate::blocking;
 use crate::peers::{CHUNK_BYTES, Peers};
@@ -22,14 +26,58 @@ use crate::server::Server;
 /// The unit in which a disk fails to read.
 const SECTOR_BYTES: usize = 4096;
 const MAX_UNREADABLE_BYTES: u64 = 1 << 20;
+const MAX_LOST_FILES: u64 = 16;
+/// A file that the primary has merely reclaimed leaves this copy's manifest well within this time.
+const LOST_AFTER: Duration = Duration::from_secs(10);
 
+/// Takes a file of which nearly all can be read.
 pub async fn salvage(server: &Server, file: &Arc<FileRecord>) -> Result<()> {
-    let primary = server.replica.borrow().membership().primary;
-    let primary = primary.ok_or_else(|| SqlError::interrupted("the segment has no primary"))?.place;
-    let mut source = Source { peers: &server.peers, primary, file, unreadable_bytes: 0 };
+    let source = Source::on_primary(server, file, MAX_UNREADABLE_BYTES.min(file.length / 2))?;
     if !source.has_file().await? {
         return Err(SqlError::interrupted(format!("the primary cannot read file {}", file.id)));
     }
+    copy(server, source).await
+}
+
+/// The few files that backfill has been unable to get, and since when it has been just those.
+#[derive(Default)]
+pub struct LostFiles(Option<(Vec<FileId>, Instant)>);
+
+impl LostFiles {
+    /// Called after each pass of backfill. Takes whatever the primary still has of the files that nobody supplies.
+    pub async fn review(&mut self, server: &Server) -> Result<()> {
+        let before = self.0.take();
+        if !(1..=MAX_LOST_FILES).contains(&server.store.file_counts().missing) || !server.replica.borrow().is_member() {
+            return Ok(());
+        }
+        let missing = server.store.files_that_are(Condition::Missing);
+        let ids: Vec<_> = missing.iter().map(|file| file.id).collect();
+        let since = before.filter(|(known, _)| *known == ids).map_or_else(Instant::now, |(_, since)| since);
+        if since.elapsed() < LOST_AFTER {
+            self.0 = Some((ids, since));
+        } else if has_primary_other_files(server, missing.len()).await? {
+            for file in &missing {
+                copy(server, Source::on_primary(server, file, file.length)?).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+/// Whether the primary can still read `count` of the files that this copy has.
+async fn has_primary_other_files(server: &Server, count: usize) -> Result<bool> {
+    let held = [Condition::Sound, Condition::Unverified].map(|condition| server.store.files_that_are(condition));
+    let sample: Vec<_> = held.iter().flatten().filter(|file| file.inline.is_none()).take(count).collect();
+    for file in &sample {
+        if !Source::on_primary(server, file, 0)?.has_file().await? {
+            return Ok(false);
+        }
+    }
+    Ok(sample.len() == count)
+}
+
+async fn copy(server: &Server, mut source: Source<'_>) -> Result<()> {
+    let file = source.file;
     let mut draft = server.fetcher.new_draft().await?;
     for chunk in pieces(0..file.length, CHUNK_BYTES) {
         let bytes = source.read_around_bad_sectors(chunk).await?;
@@ -43,11 +91,18 @@ pub async fn salvage(server: &Server, file: &Arc<FileRecord>) -> Result<()> {
 struct Source<'a> {
     peers: &'a Peers,
     primary: Place,
-    file: &'a FileRecord,
+    file: &'a Arc<FileRecord>,
     unreadable_bytes: u64,
+    max_unreadable_bytes: u64,
 }
 
-impl Source<'_> {
+impl<'a> Source<'a> {
+    fn on_primary(server: &'a Server, file: &'a Arc<FileRecord>, max_unreadable_bytes: u64) -> Result<Source<'a>> {
+        let primary = server.replica.borrow().membership().primary;
+        let primary = primary.ok_or_else(|| SqlError::interrupted("the segment has no primary"))?.place;
+        Ok(Source { peers: &server.peers, primary, file, unreadable_bytes: 0, max_unreadable_bytes })
+    }
+
     /// A file that has been removed, or is on a dead disk, is not worth a call for each sector.
     async fn has_file(&self) -> Result<bool> {
         let last_byte = self.file.length.saturating_sub(1)..self.file.length;
@@ -60,14 +115,16 @@ impl Source<'_> {
             return Ok(bytes);
         }
         let mut bytes = Vec::new();
-        for sector in pieces(chunk, SECTOR_BYTES) {
+        // The rest of a file that is mostly lost is not worth a call for each sector.
+        let unit = if self.unreadable_bytes > MAX_UNREADABLE_BYTES { CHUNK_BYTES } else { SECTOR_BYTES };
+        for sector in pieces(chunk, unit) {
             if let Some(read) = self.read(&sector).await? {
                 bytes.extend(read);
                 continue;
             }
             let length = sector.end - sector.start;
             self.unreadable_bytes += length;
-            if self.unreadable_bytes > MAX_UNREADABLE_BYTES.min(self.file.length / 2) {
+            if self.unreadable_bytes > self.max_unreadable_bytes {
                 return Err(SqlError::corrupted(format!("too much of file {} cannot be read", self.file.id)));
             }
             bytes.resize(bytes.len() + length as usize, 0);

@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use crate::blocking;
 use crate::fetch::Urgency;
 use crate::mirroring::MANIFEST_TIMEOUT;
-use crate::salvage::salvage;
+use crate::salvage::{LostFiles, salvage};
 use crate::server::Server;
 
 /// A pass of the scrub begins this often, or as soon as the last has ended if that took longer.
@@ -97,12 +97,16 @@ async fn adopt_a_manifest(server: &Server) -> bool {
 }
 
 async fn backfill(server: &Server) -> Infallible {
+    let mut lost_files = LostFiles::default();
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
         let is_deferred = server.defers_backfill.load(Ordering::Relaxed);
         if !is_deferred && !changes.borrow().needs_manifest(server.store.applied()) {
             fetch_all(server, Condition::Missing).await;
+            if let Err(error) = lost_files.review(server).await {
+                tracing::debug!(%error, "could not salvage the files that are lost");
+            }
         }
     }
 }

@@ -192,6 +192,35 @@ async fn a_bad_block_on_the_last_copy_leaves_the_other_tables_their_failover() {
 }
 
 #[tokio::test]
+async fn a_file_that_the_last_copy_has_lost_leaves_the_other_tables_their_failover() {
+    let (cluster, session) = loaded_cluster(5).await;
+    let status = cluster.status().await;
+    let primary = copy(&status, 3, Role::Primary);
+    let mirror = copy(&status, 3, Role::Mirror);
+    let files_of_t = data_files(&primary);
+    session.run("CREATE TABLE scratch AS SELECT * FROM t DISTRIBUTED BY (n)").await;
+    status.on_host(&mirror.host).kill();
+    let lost: Vec<_> = data_files(&primary).into_iter().filter(|file| !files_of_t.contains(file)).collect();
+    lost.iter().for_each(|file| fs::write(file, "").unwrap());
+    let is_stand_in = |it: &Process| it.segment == Some(3) && it.host != primary.host && it.host != mirror.host;
+    let is_rebuilt = |it: &Process| is_stand_in(it) && data_files(it).len() == data_files(&primary).len();
+    let status = cluster.await_status("a stand-in has every file", |it| !it.select(is_rebuilt).0.is_empty()).await;
+    await_report(&cluster, "public.scratch: segment 3 on ").await;
+
+    status.on_host(&primary.host).kill();
+    let session = cluster.connect().await;
+    assert_eq!(session.value(CHECK).await, after_loads(1));
+    let check_scratch = CHECK.replace("FROM t", "FROM scratch");
+    assert!(session.error(&check_scratch).await.starts_with("XX001"));
+    assert!(session.error("UPDATE scratch SET hash = upper(hash)").await.starts_with("XX001"));
+
+    // The old mirror has not been dropped in favour of a file of zeros.
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_eq!(session.value(&check_scratch).await, after_loads(1));
+}
+
+#[tokio::test]
 async fn a_coordinators_log_that_cannot_be_decoded_stays_where_it_is() {
     let (cluster, _) = loaded_cluster(3).await;
     cluster.down().await;
