@@ -8,6 +8,6 @@ act on the error alone. And the leader's request that waited for the sequence sh
 
 **Fix.** The error waits for the rollback too, for up to 5 s instead of 1. The end of a lease frees the transaction's locks and waits at once.
 
-**Test.** `a-wait-that-has-ended-still-closes-a-deadlock.py` drops the standby's packets to the leader for a second, which stages the first race. The second was found by reading.
+**Test.** `a-wait-that-has-ended-still-closes-a-deadlock.py` drops the standby's packets to the leader for a second, which stages the first race. A unit test in `lease_table.rs` stages the second.
 
 **Cost.** On a standby, the error of a transaction that had locks comes one round trip later. If no leader answers, it comes up to 5 s later, and the 40P01 is then still possible.

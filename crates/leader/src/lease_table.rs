@@ -152,7 +152,44 @@ impl LeaseTable {
 
 #[cfg(test)]
 mod tests {
+    use std::net::TcpListener;
+    use std::path::Path;
+    use std::time::Duration;
+
+    use coordinator::{Coordinator, Leader, Leadership};
+    use interconnect::Credentials;
+    use model::config::ClusterConfig;
+    use model::directory::Directory;
+    use model::{ClusterId, LockMode, ObjectId};
+
     use super::*;
+
+    /// Runs three coordinators in this process, on ports that the kernel has just found free.
+    async fn elect_a_leader(folder: &Path) -> Arc<Leader> {
+        let mut config = ClusterConfig::loopback(ClusterId(1), 3, 1, 1024).unwrap();
+        let address = config.coordinator_address(CoordinatorId(0));
+        let offset = address.rsplit_once(':').unwrap().1.parse::<u16>().unwrap() - config.hosts[0].port;
+        for host in &mut config.hosts {
+            host.port = TcpListener::bind("127.0.0.1:0").unwrap().local_addr().unwrap().port() - offset;
+        }
+        let config = Arc::new(config);
+        let mut coordinators = Vec::new();
+        for id in config.coordinator_ids() {
+            let credentials = Credentials::new(config.cluster_id, b"key", None);
+            let directory = Directory::new(config.clone());
+            let folder = folder.join(id.to_string());
+            std::fs::create_dir(&folder).unwrap();
+            coordinators.push(Coordinator::start(config.clone(), directory, credentials, id, &folder).await.unwrap());
+        }
+        loop {
+            for coordinator in &coordinators {
+                if let Leadership::Here(leader) = coordinator.leadership() {
+                    return leader;
+                }
+            }
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+    }
 
     fn session(pid: i32) -> Leased {
         Leased::Session(SessionEntry { pid, role: RoleId::BOOTSTRAP })
@@ -168,6 +205,25 @@ mod tests {
         (0..3).for_each(|number| table.keep(LeaseId(number), session(number as i32)).unwrap());
         table.renew(LiveLeases { next: LeaseId(2), live: vec![LeaseId(1)] });
         assert_eq!(pids(&table), [1, 2]);
+    }
+
+    #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+    async fn the_end_of_a_lease_frees_its_locks_though_a_request_still_shares_the_transaction() {
+        let folder = tempfile::tempdir().unwrap();
+        let leader = tokio::time::timeout(Duration::from_secs(120), elect_a_leader(folder.path())).await.unwrap();
+        let try_lock = |transaction: &Transaction| transaction.try_lock(ObjectId(20_000).into(), LockMode::Exclusive);
+        let holder = leader.begin();
+        let holders_id = holder.id();
+        assert!(try_lock(&holder));
+        let table = LeaseTable::new(CoordinatorId(1), Vec::new());
+        table.keep(LeaseId(0), Leased::Transaction(holders_id, Arc::new(RwLock::new(Some(holder))))).unwrap();
+        let shared = table.transaction(holders_id).unwrap();
+        let _waiting_request = shared.read().await;
+        let other = leader.begin();
+        assert!(!try_lock(&other));
+
+        table.renew(LiveLeases { next: LeaseId(1), live: Vec::new() });
+        assert!(try_lock(&other));
     }
 
     #[test]
