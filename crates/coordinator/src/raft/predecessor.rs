@@ -9,6 +9,7 @@
 //! - The new process takes the remaining peer's log, which must be as recent as the predecessor's, and a vote that contradicts neither.
 //! - It must be the first of its generation. Any process that has joined was answered by two of the three: the two peers and the old host.
 //!   So it is the first if two of them say that no other has asked. Each says so only if it cannot have forgotten ([`FirstCallers`]).
+//!   A process that joined on one answer and an operator's declaration is the exception. That rests on the lost peer staying away.
 //!
 //! Invariant: at most one process joins on a predecessor's word, and only if no other of its generation has joined before.
 
