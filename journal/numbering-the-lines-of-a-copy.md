@@ -9,9 +9,10 @@ along the lines, and "the last line for each key wins" picked the wrong line.
 | Send values along with each piece | The coordinator would have to evaluate defaults, and wait for the leader before each piece. Not built. |
 | **Number the calls** | Chosen. |
 
-The parser outputs each row's line. From it, each `nextval` in a default computes its number among all of the load's calls for that sequence, and a batch asks
+The parser outputs each row's number. From it, each `nextval` in a default computes its number among all of the load's calls for that sequence, and a batch asks
 for the values of those numbers. The coordinator advances the counter as far as the highest number so far, and keeps the runs until their round has ended
 (`crates/dispatch/src/copy_values.rs`). A batch still makes one request, and no segment waits for another. A round that is run again gets the same values.
 
-The coordinator counts line feeds and not rows, so a rejected row, or a quoted value of several lines, can leave a gap.
+The first version numbered rows by the line feeds before them, which the coordinator counts anyway. But 40,000 rows of two lines then took 79,654 values,
+and documents would have used up a `serial`. So the coordinator walks the rows of a piece that has a quote or an escaped line feed. A rejected row can leave a gap.
 A load of files is not numbered, nor a default that names its sequence by a text or calls `currval`. The request is new, so it needs cluster version 4.

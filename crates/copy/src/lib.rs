@@ -34,7 +34,7 @@ pub use folder_threads::FolderThread;
 pub use listed::Listed;
 pub use parser::Parser;
 pub use partitions::no_partition;
-pub use piece::{Piece, Rejection, fault_of_row};
+pub use piece::{Piece, Rejection, fault_of_row, numbered_from};
 pub use sharing::{HostFiles, MatchedFiles, Sharing, divide_into_rounds, share_out, share_out_bucket};
 pub use splitter::{FileSplitter, PIECE_BYTES, Splitter};
 pub use writer::RowWriter;

@@ -25,12 +25,9 @@ impl<'a> Piece<'a> {
         Batch::new(vec![Arc::new(line), Arc::new(bytes), Arc::new(file)], 1)
     }
 
-    /// Adds [`plan::logical::CopyIn::line`] to the rows that were parsed from it.
-    pub fn with_lines(self, rows: &Batch) -> Batch {
-        let lines = Int64Array::from_iter_values(self.first_line..self.first_line + rows.rows() as i64);
-        let mut columns = rows.columns().to_vec();
-        columns.push(Arc::new(lines));
-        Batch::new(columns, rows.rows())
+    /// The number of the first row of a piece whose splitter [numbers rows](crate::Splitter::numbering_rows).
+    pub fn first_row(batch: &Batch, row: usize) -> i64 {
+        batch.column(3).as_primitive::<Int64Type>().value(row)
     }
 
     pub fn unpack(batch: &'a Batch, row: usize) -> Self {
@@ -45,6 +42,13 @@ impl<'a> Piece<'a> {
             bytes: batch.column(1).as_binary::<i32>().value(row),
         }
     }
+}
+
+/// Adds a column that counts up from `first`.
+pub fn numbered_from(first: i64, rows: &Batch) -> Batch {
+    let mut columns = rows.columns().to_vec();
+    columns.push(Arc::new(Int64Array::from_iter_values(first..first + rows.rows() as i64)));
+    Batch::new(columns, rows.rows())
 }
 
 pub struct Rejection<'a> {

@@ -13,7 +13,7 @@ use model::{Batch, Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
 use crate::bucket::Access;
-use crate::piece::{Piece, place};
+use crate::piece::{Piece, numbered_from, place};
 use crate::source::OpenFile;
 use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
 
@@ -34,6 +34,8 @@ pub struct Splitter {
     /// not searched again for every message.
     cut_at: usize,
     line: i64,
+    /// How many rows the pieces so far have had, if they are counted.
+    rows: Option<i64>,
     awaits_header: bool,
     has_ended: bool,
     /// Whether the first line ended in CRLF rather than LF.
@@ -57,10 +59,17 @@ impl Splitter {
             pending: Vec::new(),
             cut_at: PIECE_BYTES,
             line: 1,
+            rows: None,
             awaits_header,
             has_ended: false,
             uses_crlf: None,
         }
+    }
+
+    /// Has each piece carry [the number of its first row](Piece::first_row).
+    #[must_use]
+    pub fn numbering_rows(self, is_wanted: bool) -> Self {
+        Self { rows: is_wanted.then_some(0), ..self }
     }
 
     pub fn push(&mut self, data: &[u8]) -> Result<Option<Batch>> {
@@ -145,7 +154,24 @@ impl Splitter {
         self.check_marker_end(marker_is_crlf)?;
         let first_line = self.line;
         self.line += if self.options.format == CopyFormat::Binary { lines } else { count_of(b'\n', &piece) as i64 };
-        Ok(Some(Piece::pack(self.file.as_deref(), first_line, piece)))
+        let first_row = self.rows;
+        self.rows = first_row.map(|earlier| earlier + self.count_rows(&piece, self.line - first_line));
+        let packed = Piece::pack(self.file.as_deref(), first_line, piece);
+        Ok(Some(match first_row {
+            Some(first) => numbered_from(first, &packed),
+            None => packed,
+        }))
+    }
+
+    /// The rows are walked only if a value may have a line feed in it.
+    fn count_rows(&self, bytes: &[u8], lines: i64) -> i64 {
+        let is_in_doubt = match self.options.format {
+            CopyFormat::Binary => false,
+            CopyFormat::Csv => memchr::memchr(self.options.quote, bytes).is_some(),
+            CopyFormat::Text => memmem::find(bytes, b"\\\n").is_some(),
+        };
+        let piece = Piece { file: None, first_line: self.line, bytes };
+        if is_in_doubt { rows_of(piece, &self.options).count() as i64 } else { lines }
     }
 
     /// So that a stray `\.` is less likely to drop the rows after it, the end marker must end as the first line did.

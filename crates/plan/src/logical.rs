@@ -196,7 +196,7 @@ pub struct CopyIn {
     pub partitions: Option<Box<LoadedPartitions>>,
     /// Whether the files are read by another role's right, so that no error may quote them.
     pub hides_values: bool,
-    /// One more output, which rises along a client's stream: the first line of the row's piece, plus its position there.
+    /// One more output, which numbers the rows of a client's stream from 0. A row counts once, however many lines it has.
     pub line: Option<Column>,
 }
 

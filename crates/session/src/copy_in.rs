@@ -122,7 +122,7 @@ impl Load<'_> {
 
     /// If this fails, a round may take the data that it has for complete. That round is never recorded.
     async fn start_rounds(&self, client: &mut impl CopySource, started: mpsc::Sender<Round>) -> Result<()> {
-        let splitter = Some(copy::Splitter::new(&self.copy.options));
+        let splitter = Some(copy::Splitter::new(&self.copy.options).numbering_rows(self.copy.line.is_some()));
         let mut pieces = Pieces { client, splitter, memory: self.dispatch.memory.reservation(), session: self.session };
         // A round is admitted only once it has data, so a client that dawdles before its first piece holds nothing.
         let mut next = pieces.next().await?;

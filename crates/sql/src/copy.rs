@@ -77,7 +77,7 @@ impl Definer<'_> {
         let values = positions.into_iter().zip(&columns).map(value).collect::<Result<_>>()?;
         let mut row = self.with_defaults(&table, values)?;
         let keeps_order = origin == CopyOrigin::Client && version::allows(FormatVersion::V4);
-        let line = if keeps_order { self.number_by_line(&mut row, 1 + i64::from(options.header))? } else { None };
+        let line = if keeps_order { self.number_by_line(&mut row)? } else { None };
         let copy = CopyIn {
             table_name: table.name.name.clone(),
             columns,
@@ -100,7 +100,7 @@ impl Definer<'_> {
 
     /// Gives each `nextval` in a row its number among all the load's calls for that sequence, so that the values rise
     /// along the lines, whichever segment comes to them first. Returns the column for the line, if there is such a call.
-    fn number_by_line(&mut self, row: &mut [Expr], first_line: i64) -> Result<Option<Column>> {
+    fn number_by_line(&mut self, row: &mut [Expr]) -> Result<Option<Column>> {
         // `currval` must follow each call, so such rows are computed one at a time.
         if row.iter().any(|value| value.reads_sequence() || value.sets_sequence()) {
             return Ok(None);
@@ -110,9 +110,8 @@ impl Definer<'_> {
             return Ok(None);
         }
         let line = self.columns.add("line", Type::Int8);
-        let earlier_rows = expr::call("-", vec![line.into(), Expr::bigint(first_line)])?;
         for of_sequence in calls.into_values() {
-            let earlier_calls = expr::call("*", vec![earlier_rows.clone(), Expr::bigint(of_sequence.len() as i64)])?;
+            let earlier_calls = expr::call("*", vec![line.into(), Expr::bigint(of_sequence.len() as i64)])?;
             for (args, position) in of_sequence.into_iter().zip(0..) {
                 args.push(expr::call("+", vec![earlier_calls.clone(), Expr::bigint(position)])?);
             }

@@ -57,7 +57,8 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
                     Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
                     None => parser.parse(piece)?,
                 };
-                let parsed = if has_lines { piece.with_lines(&parsed) } else { parsed };
+                let parsed =
+                    if has_lines { copy::numbered_from(Piece::first_row(&batch, row), &parsed) } else { parsed };
                 for rows in usual_batches(parsed.project(&outputs)) {
                     output.emit(rows).await;
                 }

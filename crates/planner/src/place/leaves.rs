@@ -300,7 +300,8 @@ impl Planner<'_> {
             return Choices::only(profile, Path::new(source, Vec::new(), sites.into(), rows, cost));
         }
         let columns = [("first line", Type::Int8), ("data", Type::Bytea), ("file", Type::Text)];
-        let columns = columns.map(|(name, ty)| self.columns.add(name, ty)).to_vec();
+        let columns = columns.into_iter().chain(copy.line.map(|_| ("first row", Type::Int8)));
+        let columns: Vec<_> = columns.map(|(name, ty)| self.columns.add(name, ty)).collect();
         let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);
         let pieces = self.round_robin(Path { columns: columns.clone(), ..data }, profile.width());
         let path = Path { input_columns: vec![columns], ..pieces.then(Operator::ParseCopy(copy), rows, cost) };

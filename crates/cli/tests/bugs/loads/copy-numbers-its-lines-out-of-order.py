@@ -21,8 +21,16 @@ def plain(number):
     return f"{number},{PADDING}\n"
 
 
+def tall(number):
+    return f'{number},"two\n{PADDING}"\n'
+
+
+def escaped(number):
+    return f"{number}\ttwo\\\n{PADDING}\n"
+
+
 def ragged(number):
-    return "bad,row\n" if number % 10_000 == 5000 else f'{number},"two\n{PADDING}"\n'
+    return "bad,row\n" if number % 10_000 == 5000 else tall(number)
 
 
 def take_values(db, taken, done):
@@ -40,6 +48,11 @@ with rig.Cluster() as cluster:
     found = [load(db, "feed", "CSV HEADER", plain), db.execute("SELECT currval('feed_n_seq')").fetchone()]
     found += [load(db, "twice", "CSV", plain), db.execute("SELECT count(*) FROM twice WHERE m <> n + 1").fetchone()]
 
+    # A row takes one value, however many lines it has.
+    for options, line in ("CSV", tall), ("", escaped):
+        db.execute("TRUNCATE feed RESTART IDENTITY")
+        found.append(load(db, "feed", options, line))
+
     # Another session takes values meanwhile, and a host dies.
     victim = cluster.processes(host="h3")
     taken = []
@@ -50,5 +63,6 @@ with rig.Cluster() as cluster:
     done.set()
     other.join()
     found.append(db.execute("SELECT count(*) FROM shared WHERE n = ANY (%s)", [taken]).fetchone())
-    expected = [(LINES - 1, 0, LINES - 1), (LINES - 1,), (LINES, 0, 2 * LINES - 1), (0,), (LINES - 20, 0), (0,)]
+    expected = [(LINES - 1, 0, LINES - 1), (LINES - 1,), (LINES, 0, 2 * LINES - 1), (0,)]
+    expected += [(LINES, 0, LINES), (LINES, 0, LINES), (LINES - 20, 0), (0,)]
     rig.verdict(found != expected, f"expected {expected}, found {found}")
