@@ -168,6 +168,18 @@ impl Type {
         if matches!(self, Type::Int2Vector | Type::OidVector | Type::ZeroBasedArray(_)) { 0 } else { 1 }
     }
 
+    /// The form of this type that holds a value of type `source` without moving its subscripts.
+    #[must_use]
+    pub fn with_subscripts_of(self, source: Type) -> Type {
+        match self {
+            Type::Array(element) | Type::ZeroBasedArray(element) if source.lower_bound() == 0 => {
+                Type::ZeroBasedArray(element)
+            }
+            Type::ZeroBasedArray(element) => Type::Array(element),
+            other => other,
+        }
+    }
+
     /// Whether it is a record, or an array of them.
     pub fn has_records(self) -> bool {
         matches!(self.element().unwrap_or(self), Type::Record(_))

@@ -65,7 +65,14 @@ impl Routines {
         Evaluator::new(facts, runtime, self.context(), body_owner, self.tentative.clone())
     }
 
-    fn interpret(&self, id: ObjectId, element: Option<Type>, letters: Letters, arguments: &[Value]) -> Result<Value> {
+    fn interpret(
+        &self,
+        id: ObjectId,
+        element: Option<Type>,
+        letters: Letters,
+        zero_based: &[u8],
+        arguments: &[Value],
+    ) -> Result<Value> {
         struct Restore(usize);
         impl Drop for Restore {
             fn drop(&mut self) {
@@ -82,7 +89,7 @@ impl Routines {
             return Err(interpreter::too_deep());
         }
         let _restore = Restore(DEPTH.replace(depth + 1));
-        let callee = Callee { letters, ..sql::callee_of(catalog, routine, element)? };
+        let callee = Callee { letters, zero_based: zero_based.to_vec(), ..sql::callee_of(catalog, routine, element)? };
         let mut evaluator = self.evaluator(catalog.access(id).map(|it| it.owner));
         evaluator.is_nested = true;
         let mut host = RowHost { evaluator: Arc::new(evaluator) };
@@ -118,9 +125,12 @@ impl System for Routines {
 
     fn call(&self, function: FunctionId, args: &[Value]) -> Result<Value> {
         match (function, args) {
-            (FunctionId::ROUTINE, [Value::Int(id), element, Value::Int(letters), arguments @ ..]) => {
+            (
+                FunctionId::ROUTINE,
+                [Value::Int(id), element, Value::Int(letters), Value::Bytes(zero_based), arguments @ ..],
+            ) => {
                 let element = element.as_int().and_then(|oid| Type::from_oid(oid as u32));
-                self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], arguments)
+                self.interpret(ObjectId(*id as u32), element, Letters::ALL[*letters as usize], zero_based, arguments)
             }
             (
                 FunctionId::FAILURE,

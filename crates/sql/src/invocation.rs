@@ -20,6 +20,8 @@ pub struct Callee {
     pub element: Option<Type>,
     /// The collation of its arguments.
     pub letters: Letters,
+    /// The positions of the arguments that are arrays which start at subscript 0.
+    pub zero_based: Vec<u8>,
     /// The columns of its result.
     pub columns: Vec<(String, Type)>,
 }

@@ -35,12 +35,13 @@ pub const FUNCTIONS: &[Overload] = &[
     function("array_key", &[ANY_ARRAY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?)),
     function("(key)", &[ANY], Bytea, |r| ok(array::key(r.bytes(0), r.ty(0))?))
         .infallible_if(|args, _| args[0].ty() == Type::Jsonb),
-    function("cardinality", &[ANY_ARRAY], Int4, |r| ok(elements(r, 0).count())).infallible(),
+    function("cardinality", &[ANY_ARRAY], Int4, |r| ok(elements(r, 0).count())).infallible().ignores_subscripts(),
     function("array_ndims", &[ANY_ARRAY], Int4, |r| ok(bounds(r).map(|_| 1))).infallible(),
     function("array_dims", &[ANY_ARRAY], Text, |r| ok(bounds(r).map(|(lower, upper)| format!("[{lower}:{upper}]")))),
     function("array_lower", &[ANY_ARRAY, Int4], Int4, |r| ok(bounds(r).map(|(lower, _)| lower))).infallible(),
     function("array_upper", &[ANY_ARRAY, Int4], Int4, |r| ok(bounds(r).map(|(_, upper)| upper))).infallible(),
     function("array_length", &[ANY_ARRAY, Int4], Int4, |r| ok(bounds(r).map(|(lower, upper)| upper - lower + 1)))
+        .ignores_subscripts()
         .infallible(),
     making(function("array_cat", &[ANY_ARRAY, ANY_ARRAY], ANY, |r| match (r.cell(0), r.cell(1)) {
         (Cell::Null, other) | (other, Cell::Null) => Ok(other),
@@ -66,20 +67,27 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .sees_nulls(),
     function("@>", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 0)?.all(|found| found)))
-        .means(Meaning::Containment),
+        .means(Meaning::Containment)
+        .ignores_subscripts(),
     function("<@", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| ok(found_in(r, 1)?.all(|found| found)))
-        .means(Meaning::Containment),
+        .means(Meaning::Containment)
+        .ignores_subscripts(),
     function("&&", &[ANY_ARRAY, ANY_ARRAY], Bool, |r| {
         ok(found_in(r, usize::from(r.call.are_literals(&[1])))?.any(|found| found))
     })
-    .means(Meaning::Containment),
+    .means(Meaning::Containment)
+    .ignores_subscripts(),
     function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq)).sees_nulls(),
     function("<>any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::NotEq)).sees_nulls(),
     function("<any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Lt)).sees_nulls(),
     function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls(),
     function(">any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Gt)).sees_nulls(),
     function(">=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::GtEq)).sees_nulls(),
-    writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string).stable().optional(1).sees_nulls(),
+    writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string)
+        .ignores_subscripts()
+        .stable()
+        .optional(1)
+        .sees_nulls(),
     writer("string_to_array", &[Text, Text, Text], Type::TEXT_ARRAY, from_string).optional(1).sees_nulls(),
     // A record's fields are held as arrays of one element, end to end.
     function("(numbered)", &[ANY_ARRAY, Int8], ANY, |r| {

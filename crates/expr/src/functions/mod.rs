@@ -186,6 +186,8 @@ pub(crate) struct Overload {
     pub sees_padding: bool,
     /// Whether its result starts at the same subscript as the array that it is given.
     pub keeps_lower_bound: bool,
+    /// Whether its result is the same wherever an array's subscripts start.
+    pub ignores_subscripts: bool,
     pub is_infallible: Proof,
     pub meaning: Option<Meaning>,
 }
@@ -213,6 +215,7 @@ const fn overload(names: &'static str, parameters: &'static [Type], returns: Typ
         is_stable: false,
         sees_padding: false,
         keeps_lower_bound: false,
+        ignores_subscripts: false,
         is_infallible: |_, _| false,
         meaning: None,
     }
@@ -254,6 +257,10 @@ impl Overload {
 
     const fn keeps_lower_bound(self) -> Self {
         Self { keeps_lower_bound: true, ..self }
+    }
+
+    const fn ignores_subscripts(self) -> Self {
+        Self { ignores_subscripts: true, ..self }
     }
 
     const fn volatile(self) -> Self {

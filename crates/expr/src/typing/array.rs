@@ -67,6 +67,7 @@ pub(super) fn with_one_element_type(name: &str, args: Vec<Expr>) -> Result<Vec<E
             let array = array_type(element)?;
             coerce(coerce(arg, array, Coercion::Explicit)?, array, Coercion::Implicit)
         }
+        ANY_ARRAY if overload.ignores_subscripts && arg.ty().element() == Some(element) => ignoring_subscripts(arg),
         ANY_ARRAY if arg.ty().element() != Some(element) => with_elements(arg, element),
         ANY => array_type(element).and_then(|_| coerce(arg, element, Coercion::Implicit)),
         _ => Ok(arg),
@@ -80,13 +81,30 @@ fn with_elements(array: Expr, element: Type) -> Result<Expr> {
     coerce(array, array_type(element)?, coercion)
 }
 
+/// For a reader that takes only the elements: lets a CASE or COALESCE choose an array that starts at 0, which it would refuse.
+pub fn ignoring_subscripts(array: Expr) -> Result<Expr> {
+    Ok(match array {
+        Expr::Cast { input, to: to @ Type::Array(_), .. } if input.ty().lower_bound() == 0 => {
+            let [first, last] = [0, i32::MAX].map(|bound| Expr::Literal(Value::Int(bound.into()), Type::Int4));
+            coerce(call("slice", vec![*input, first, last])?, to, Coercion::Assignment)?
+        }
+        Expr::Coalesce(args) => Expr::Coalesce(args.into_iter().map(ignoring_subscripts).collect::<Result<_>>()?),
+        Expr::Case { branches, otherwise } => {
+            let branches = branches.into_iter().map(|(test, result)| Ok((test, ignoring_subscripts(result)?)));
+            let branches = branches.collect::<Result<_>>()?;
+            Expr::Case { branches, otherwise: Box::new(ignoring_subscripts(*otherwise)?) }
+        }
+        other => other,
+    })
+}
+
 /// `value op ANY (array)`.
 pub fn compare_any(op: CompareOp, value: Expr, array: Expr) -> Result<Expr> {
     let ty = value.ty();
     let element = array.ty().element().unwrap_or(Type::Unknown);
     let shared = comparison_type(ty, element).ok_or_else(|| no_such_operator(op.symbol(), &[ty, element]))?;
     let shared = if shared == Type::Unknown { Type::Text } else { shared };
-    let args = vec![coerce(value, shared, Coercion::Implicit)?, with_elements(array, shared)?];
+    let args = vec![coerce(value, shared, Coercion::Implicit)?, with_elements(ignoring_subscripts(array)?, shared)?];
     call(&format!("{}any", op.symbol()), args)
 }
 

@@ -46,9 +46,7 @@ pub(super) fn required(from: Type, to: Type) -> Option<Coercion> {
 pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
     let from = expr.ty();
     let to = match to {
-        Type::Array(element) if coercion == Coercion::Explicit && from.lower_bound() == 0 => {
-            Type::ZeroBasedArray(element)
-        }
+        Type::Array(_) if coercion == Coercion::Explicit => to.with_subscripts_of(from),
         // A vector's subscripts start at 0, which a plain array cannot hold. The second cast refuses all but an empty one.
         Type::Array(element) if matches!(from, Type::Int2Vector | Type::OidVector) => {
             return coerce(coerce(expr, Type::ZeroBasedArray(element), coercion)?, to, coercion);

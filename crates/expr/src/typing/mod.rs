@@ -11,7 +11,7 @@ mod overload;
 mod scale;
 mod system_function;
 
-pub use array::{array_type, compare_any, empty_array};
+pub use array::{array_type, compare_any, empty_array, ignoring_subscripts};
 pub use coercion::{Coercion, coerce, common_type, key_of, unify};
 pub(crate) use comparison::bare_operand;
 pub use comparison::{compare, in_list, items_of_in};

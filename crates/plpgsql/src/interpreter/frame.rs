@@ -156,7 +156,8 @@ impl Frame {
             return Err(SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, message));
         }
         let declared = self.variables.list[position].types.get(field.unwrap_or(0)).copied();
-        let declared = declared.unwrap_or(DeclaredType::plain(ty.unconstrained()));
+        let mut declared = declared.unwrap_or(DeclaredType::plain(ty.unconstrained()));
+        declared.ty = declared.ty.with_subscripts_of(value.1);
         let value = Expr::Literal(convert(value, declared, context)?, declared.ty);
         let Some(field) = field else { return self.put(position, Content::Scalar(value)) };
         let mut fields = self.variables.fields(position)?.to_vec();

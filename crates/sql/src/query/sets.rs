@@ -60,7 +60,7 @@ impl Binder<'_> {
                 ])?)])
             }
             ("unnest", [_, ..]) if args.iter().all(is_array) => {
-                args.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
+                args.into_iter().map(|array| Ok(self.elements(expr::ignoring_subscripts(array)?)?.1)).collect()
             }
             ("unnest", [only]) if only.ty() == Type::Unknown => {
                 Err(SqlError::new(SqlState::AMBIGUOUS_FUNCTION, "function unnest(unknown) is not unique"))
@@ -70,7 +70,7 @@ impl Binder<'_> {
             }
             ("regexp_matches", _) => Ok(vec![self.elements_from(name, name, args)?]),
             (EXPAND_ARRAY, [array]) if is_array(array) => {
-                let array = self.evaluated_once(args.remove(0));
+                let array = self.evaluated_once(expr::ignoring_subscripts(args.remove(0))?);
                 let places = self.series(vec![one()?, expr::call("cardinality", vec![array.clone()])?])?;
                 Ok(vec![self.elements(array)?.1, Set::Series(places)])
             }
@@ -87,7 +87,7 @@ impl Binder<'_> {
                     is_leaf,
                     column("(partition levels)")?,
                 ];
-                columns.into_iter().map(|array| Ok(self.elements(array)?.1)).collect()
+                columns.into_iter().map(|array| Ok(self.elements(expr::ignoring_subscripts(array)?)?.1)).collect()
             }
             ("pg_options_to_table", [_]) => ["option_names", "option_values"]
                 .map(|part| self.elements_from(part, name, args.clone()))

@@ -49,7 +49,8 @@ impl Binder<'_> {
         let routine = &callee.routine;
         let oid = |oid: Option<u32>| Expr::Literal(oid.map_or(Value::Null, |oid| Value::Int(oid.into())), Type::Oid);
         let letters = Expr::bigint(callee.letters as i64);
-        let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters]
+        let zero_based = Expr::Literal(Value::Bytes(callee.zero_based), Type::Bytea);
+        let args = [oid(Some(routine.id.0)), oid(callee.element.map(Type::oid)), letters, zero_based]
             .into_iter()
             .chain(arguments)
             .collect();

@@ -89,7 +89,7 @@ pub fn callee_of(catalog: &Catalog, routine: &Arc<Routine>, element: Option<Type
         Returns::Outputs => (1..).zip(routine.outputs()).map(output).collect::<Result<_>>()?,
         Returns::Row(relation) => catalog.row_columns(relation)?.iter().map(|it| (it.name.clone(), it.ty)).collect(),
     };
-    Ok(Callee { routine: routine.clone(), element, letters: Letters::Default, columns })
+    Ok(Callee { routine: routine.clone(), element, letters: Letters::Default, zero_based: Vec::new(), columns })
 }
 
 /// A parameter as a column, so that its default is stored and bound as a column's is.
@@ -398,7 +398,10 @@ impl Binder<'_> {
             if parameter.is_input() {
                 let ty = parameter.ty.given(*element)?;
                 let mut value = match argument.and_then(|argument| values[argument].take()) {
-                    Some(value) => expr::coerce(value, ty, Coercion::Implicit)?,
+                    Some(value) => {
+                        let ty = ty.with_subscripts_of(value.ty());
+                        expr::coerce(value, ty, Coercion::Implicit)?
+                    }
                     None if self.recorder.is_some() => Expr::null(ty),
                     None => self.default_of(&as_column(parameter, ty))?,
                 };
@@ -408,7 +411,9 @@ impl Binder<'_> {
             }
         }
         let letters = self.letter_cases.of_all(arguments.iter());
-        let callee = Callee { letters, ..callee_of(&self.catalog, routine, *element)? };
+        let zero_based = (0..=u8::MAX).zip(&arguments).filter(|(_, it)| matches!(it.ty(), Type::ZeroBasedArray(_)));
+        let zero_based = zero_based.map(|(position, _)| position).collect();
+        let callee = Callee { letters, zero_based, ..callee_of(&self.catalog, routine, *element)? };
         Ok(Call { callee, arguments, is_made_once: false, output_arguments })
     }
 }
