@@ -13,11 +13,18 @@ use sql::Statement;
 
 use super::Session;
 use super::advisory_calls::calls_made_once;
-use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to};
+use crate::system_views::pg_settings::{CURRENT_SETTING, SET_CONFIG, names_passed_to, order_reads_of_one_row};
 
 const TIME_ZONE: &str = "timezone";
 const DATE_STYLE: &str = "datestyle";
 const QUOTING: &str = "quote_all_identifiers";
+const SEARCH_PATH: &str = "search_path";
+
+/// Whether it calls a system function that looks up a name, or spells one, by the search path.
+fn uses_search_path(expr: &Expr) -> bool {
+    let Expr::SystemFunctionCall { function, ty, .. } = expr else { return false };
+    matches!(ty, Type::Reg(_)) || function.name == "current_schemas" || function.name.ends_with("_is_visible")
+}
 
 fn is_setting_call(expr: &Expr) -> bool {
     matches!(expr, Expr::SystemFunctionCall { function, .. } if [SET_CONFIG, CURRENT_SETTING].contains(&&*function.name))
@@ -40,6 +47,7 @@ fn settings_of(expr: &Expr) -> &'static [&'static str] {
     let has_moment = || may_hold_moment(expr.ty()) || expr.children().iter().any(|it| may_hold_moment(it.ty()));
     match expr {
         _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING],
+        _ if uses_search_path(expr) => &[SEARCH_PATH],
         Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
         Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
         Expr::Call { .. } | Expr::Cast { .. } if has_moment() && !expr.is_immutable() => &[TIME_ZONE, DATE_STYLE],
@@ -49,6 +57,11 @@ fn settings_of(expr: &Expr) -> &'static [&'static str] {
 
 fn visit_parts(plan: &Logical, mut visit: impl FnMut(&Expr)) {
     plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| visit(part))));
+}
+
+fn is_one_select_list(plan: &Logical) -> bool {
+    let Logical::Project { input, .. } = plan else { return *plan == Logical::unit() };
+    is_one_select_list(input)
 }
 
 fn settings_in_use(query: &Query) -> Vec<&'static str> {
@@ -88,9 +101,12 @@ impl Session {
 
     /// Puts their results in the places of a plan's calls for settings, if all of them can be made beforehand.
     async fn make_calls_of_one_row(&mut self, root: &mut Logical, view: &ReadView) -> Result<()> {
+        if is_one_select_list(root) {
+            order_reads_of_one_row(root)?;
+        }
         let mut others = 0;
         visit_parts(root, |part| others += usize::from(is_setting_call(part)));
-        let calls = calls_made_once(root, is_setting_call).unwrap_or_default();
+        let calls = calls_made_once(root, |it| is_setting_call(it) || uses_search_path(it)).unwrap_or_default();
         calls.iter().for_each(|call| call.visit(&mut |part| others -= usize::from(is_setting_call(part))));
         let needs_query = |call: &Expr| !call.columns().is_empty() || call.moves_sequence() || call.reads_sequence();
         if others > 0 || calls.iter().any(|call| needs_query(call)) {

@@ -164,7 +164,7 @@ pub(crate) fn order_reads(statement: &mut Statement) -> Result<()> {
     ordered.unwrap_or_else(|| order_reads_of_one_row(root))
 }
 
-fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
+pub(crate) fn order_reads_of_one_row(root: &mut Logical) -> Result<()> {
     let unsupported = || SqlError::unsupported("calling set_config and current_setting for the rows of a relation");
     let mut node = match root {
         Logical::Limit { input, offset: 0, limit: None } => &mut **input,

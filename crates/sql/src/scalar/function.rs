@@ -244,6 +244,14 @@ impl Binder<'_> {
                 let cast = expr::coerce(args.remove(0), ty, Coercion::Explicit);
                 return cast.map_err(|error| if error.state == SqlState::CANNOT_COERCE { missing } else { error });
             }
+            ("set_config", [setting, ..]) => {
+                self.calls.may_set_path |= !matches!(setting, Expr::Literal(Value::Text(name), _) if !name.eq_ignore_ascii_case("search_path"));
+            }
+            // It is otherwise a constant, which would miss the change.
+            ("current_schema", []) if self.calls.may_set_path && self.recorder.is_none() => {
+                let schemas = self.any_function("current_schemas", vec![Expr::FALSE])?;
+                return expr::call("subscript", vec![schemas, Expr::Literal(Value::Int(1), Type::Int4)]);
+            }
             ("nextval" | "currval" | "setval" | "lastval", _) => return self.sequence_function(name, args),
             ("nullif", [a, b])
                 if (a.ty(), b.ty()) == (Type::Numeric, Type::Float4) && self.row_reading.is_earlier() =>
