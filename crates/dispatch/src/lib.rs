@@ -44,7 +44,7 @@ mod status;
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
 pub use dispatcher::Dispatcher;
-pub use on_demand::has_effect;
+pub use on_demand::changes_state;
 pub use outlet::Resumption;
 pub use pending_checks::{PendingChecks, UnconfirmedForeignKey, UnconfirmedKeys};
 pub use preemption::{Task, preemptible};

@@ -5,31 +5,33 @@
 //! each read runs the last steps as a small query of their own, over just the rows that it takes.
 //!
 //! A query that has an effect always runs so, and is refused if an effect lies where the split cannot reach it. Any other
-//! runs as usual, and is run again in this way only if it fails before it has given a row.
+//! runs as usual, and is run again in this way only if it fails.
+//!
+//! If its rows have an order, the second run goes on from where the first stopped, as far as the bad row. If they have none,
+//! the bad row may as well be the next one. Then it is looked for only among the first rows, and only if none has been given.
 //!
 //! Invariant: steps that have an effect are run once for a row, and only for a row that the reader has asked for.
 
 use std::collections::BTreeSet;
 
 use expr::{Column, ColumnId, Expr};
-use model::{Batch, Result, SqlError, Type};
+use model::{Batch, Result, SqlError, SqlState, Type};
+use plan::RowOrder;
 use plan::logical::Logical;
 
 use crate::query::{Dispatch, fields, is_of_cluster};
-use crate::rows::{Delivery, Rows};
+use crate::resume::fingerprint::{self, Digest};
+use crate::rows::{Delivery, Rows, Spool};
 
 /// The last steps are run over at most so many rows, and bytes, at a time.
 const MAX_STEP_ROWS: usize = 1024;
 const MAX_STEP_BYTES: usize = 64 << 10;
-/// A query that has failed is searched for its first bad row only so far. Then its error stands.
+/// Rows without an order are searched for the first bad one only so far. Then its error stands.
 const MAX_SEARCHED_ROWS: usize = 100_000;
-
-/// Says whether one node of an expression is a call with an effect.
-pub type IsEffect<'a> = &'a dyn Fn(&Expr) -> bool;
 
 /// A query that has been split.
 pub(crate) struct OnDemand {
-    /// The whole query, until it has given a row or failed. It is never run if it has an effect.
+    /// The whole query, until it has failed or been handed to the reader. It is never run if it has an effect.
     whole: Option<Rows>,
     /// The query beneath the last steps, until it is started.
     unstarted: Option<Dispatch>,
@@ -41,6 +43,10 @@ pub(crate) struct OnDemand {
     /// The error of the whole query, if that is why the split is used.
     error: Option<SqlError>,
     searched_rows: usize,
+    is_ordered: bool,
+    /// The rows that the whole query gave, and as many of them as the second run has given again.
+    given: Digest,
+    repeated: Digest,
 }
 
 /// What to read next.
@@ -57,27 +63,43 @@ pub(crate) fn may_be_of_row(error: &SqlError) -> bool {
     !is_of_cluster(error)
 }
 
+fn cannot_go_on(error: &SqlError) -> SqlError {
+    SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, format!("a later row fails: {}", error.message))
+        .detail("The rows before it cannot be given, since the query's rows, or their order, differ from run to run.")
+}
+
 impl Dispatch {
     /// Like [`Dispatch::stream`], for a reader that may not take every row.
-    pub fn stream_on_demand(self, is_effect: IsEffect) -> Result<Rows> {
+    pub fn stream_on_demand(self) -> Result<Rows> {
         let root = &self.query.root;
-        let has_effect = has_effect(root, is_effect);
+        let has_effect = changes_state(root);
         if !has_effect && (root.has_at_most_one_row() || !can_fail_in_last_steps(root)) {
             return self.stream();
         }
         let (beneath, steps) = self.split();
-        if !are_effects_needed_at_once(&beneath.query.root, is_effect) {
+        if !are_effects_needed_at_once(&beneath.query.root) {
             return Err(SqlError::unsupported("a call with an effect inside a query whose rows may not all be read")
                 .hint(
                     "Make the call in the outermost select list, or run the query without a cursor or a row limit.",
                 ));
         }
+        let is_ordered = matches!(root.row_order(), RowOrder::Positional | RowOrder::Written);
         let fields = fields(&self.query);
         let account = self.memory.clone();
         let whole = if has_effect { None } else { Some(self.stream()?) };
         let unstarted = Some(if has_effect { beneath } else { beneath.as_new_query() });
-        let split =
-            OnDemand { whole, unstarted, input: None, steps, put_back: Vec::new(), error: None, searched_rows: 0 };
+        let split = OnDemand {
+            whole,
+            unstarted,
+            input: None,
+            steps,
+            put_back: Vec::new(),
+            error: None,
+            searched_rows: 0,
+            is_ordered,
+            given: Digest::default(),
+            repeated: Digest::default(),
+        };
         Ok(Rows::on_demand(fields, split, account))
     }
 
@@ -162,30 +184,28 @@ fn can_fail_in_last_steps(plan: &Logical) -> bool {
     }
 }
 
-fn has_own_effect(node: &Logical, is_effect: IsEffect) -> bool {
-    let mut is_found = false;
-    node.exprs().into_iter().for_each(|expr| expr.visit(&mut |part| is_found |= is_effect(part)));
-    is_found
+fn has_own_effect(node: &Logical) -> bool {
+    node.exprs().into_iter().any(Expr::changes_state)
 }
 
-pub fn has_effect(plan: &Logical, is_effect: IsEffect) -> bool {
-    has_own_effect(plan, is_effect) || plan.inputs().into_iter().any(|input| has_effect(input, is_effect))
+/// Whether any of its expressions [changes state](Expr::changes_state).
+pub fn changes_state(plan: &Logical) -> bool {
+    has_own_effect(plan) || plan.inputs().into_iter().any(changes_state)
 }
 
 /// Whether the first row of a plan already needs all of its effects.
-fn are_effects_needed_at_once(plan: &Logical, is_effect: IsEffect) -> bool {
+fn are_effects_needed_at_once(plan: &Logical) -> bool {
     match plan {
         Logical::Aggregate { .. } | Logical::GroupingSets { .. } => true,
         Logical::Sort { keys, .. } if !keys.is_empty() => true,
-        Logical::UnionAll { .. } | Logical::Recursive { .. } => !has_effect(plan, is_effect),
+        Logical::UnionAll { .. } | Logical::Recursive { .. } => !changes_state(plan),
         _ if plan.has_at_most_one_row() => true,
         _ => {
             // An input that uses outer columns runs again for each outer row.
             let is_needed_at_once = |input: &Logical| {
-                !has_effect(input, is_effect)
-                    || input.free_columns().is_empty() && are_effects_needed_at_once(input, is_effect)
+                !changes_state(input) || input.free_columns().is_empty() && are_effects_needed_at_once(input)
             };
-            !has_own_effect(plan, is_effect) && plan.inputs().into_iter().all(is_needed_at_once)
+            !has_own_effect(plan) && plan.inputs().into_iter().all(is_needed_at_once)
         }
     }
 }
@@ -204,17 +224,54 @@ impl OnDemand {
 
     /// Has the effects of at most `limit` rows.
     pub async fn next(&mut self, limit: usize) -> Result<Next> {
-        if let Some(whole) = &mut self.whole {
-            let outcome = whole.wait_for_row().await;
-            let whole = self.whole.take().expect("it was just read");
-            match outcome {
-                Err(error) if may_be_of_row(&error) => self.error = Some(error),
-                _ => return outcome.map(|()| Next::Rest(whole)),
+        match self.next_of_whole().await {
+            Ok(Some(next)) => return Ok(next),
+            Ok(None) => {}
+            Err(error) if may_be_of_row(&error) => {
+                self.whole = None;
+                self.error = Some(error);
             }
+            Err(error) => return Err(error),
         }
-        if let Some(error) = self.error.as_ref().filter(|_| self.searched_rows >= MAX_SEARCHED_ROWS) {
-            return Err(error.clone());
+        let Some(error) = self.error.clone() else { return self.next_of_steps(limit).await };
+        if !self.is_ordered && self.searched_rows >= MAX_SEARCHED_ROWS {
+            return Err(error);
         }
+        let mut next = self.next_of_steps(limit).await;
+        let is_consistent = match &mut next {
+            Ok(Next::Part(rows)) => self.skip_given(rows).await?,
+            Err(error) if !may_be_of_row(error) => true,
+            _ => self.repeated == self.given,
+        };
+        if is_consistent { next } else { Err(cannot_go_on(&error)) }
+    }
+
+    /// Gives `None` if the whole query is not running.
+    async fn next_of_whole(&mut self) -> Result<Option<Next>> {
+        let Some(whole) = &mut self.whole else { return Ok(None) };
+        if !self.is_ordered {
+            whole.wait_for_row().await?;
+            return Ok(self.whole.take().map(Next::Rest));
+        }
+        let Some(batch) = whole.next(usize::MAX).await? else { return Ok(Some(Next::End)) };
+        self.given.add(&fingerprint::of_rows(&batch, 0)?);
+        let mut spool = Spool::new(self.steps.memory.clone());
+        spool.push(batch)?;
+        Ok(Some(Next::Part(Rows::finished(Vec::new(), spool))))
+    }
+
+    /// Takes out the rows that the reader has had. Returns false once it is clear that they are not the same rows.
+    async fn skip_given(&mut self, rows: &mut Rows) -> Result<bool> {
+        while self.repeated.rows < self.given.rows {
+            let Some(batch) = rows.next((self.given.rows - self.repeated.rows) as usize).await? else {
+                return Ok(true);
+            };
+            self.repeated.add(&fingerprint::of_rows(&batch, 0)?);
+        }
+        Ok(self.repeated == self.given)
+    }
+
+    async fn next_of_steps(&mut self, limit: usize) -> Result<Next> {
         let wanted = if self.has_effect() { limit.min(MAX_STEP_ROWS) } else { MAX_STEP_ROWS };
         let taken = match self.put_back.pop() {
             Some(taken) => Some(taken),

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use dispatch::Rows;
+use dispatch::{ReadView, Rows};
 use futures::future::BoxFuture;
 use model::{Notice, Result, SqlError, Type, Value};
 use sql::Parsed;
@@ -13,6 +13,18 @@ use crate::settings::Settings;
 
 /// Stands for the most rows that a loop or a cursor reads. It may be all of them, but the reader may stop at any.
 pub const ON_DEMAND: u64 = u64::MAX - 1;
+/// The same for a cursor that is only being opened, and may never be read.
+pub const ON_OPEN: u64 = u64::MAX - 2;
+
+/// A cursor's query that cannot start without having an effect, and so waits for the first FETCH.
+pub struct Postponed {
+    pub statement: Parsed,
+    pub parameters: Vec<(Value, Type)>,
+    /// The snapshot and the setting when the cursor was opened.
+    pub view: ReadView,
+    pub search_path: String,
+    pub _memory: memory::Reservation,
+}
 
 /// What a SQL statement has given.
 #[derive(Default)]
@@ -23,6 +35,8 @@ pub struct Reply {
     pub count: u64,
     /// Whether the rows are a RETURNING list, or those of a query with a write in its WITH.
     pub is_of_write: bool,
+    /// Stands in place of the rows, and only [`ON_OPEN`].
+    pub postponed: Option<Box<Postponed>>,
     /// See [`sql::Invocation::output_arguments`].
     pub output_arguments: Vec<Option<usize>>,
 }
@@ -50,6 +64,9 @@ pub trait Host: Send {
         parameters: &'a [(Value, Type)],
         most_rows: u64,
     ) -> BoxFuture<'a, Result<Reply>>;
+    fn start(&mut self, _query: Box<Postponed>) -> BoxFuture<'_, Result<Reply>> {
+        unreachable!("a host that postpones a query also starts it")
+    }
     /// Puts in force the settings that reading a row has changed.
     fn adopt_settings(&mut self) -> BoxFuture<'_, Result<()>> {
         Box::pin(async { Ok(()) })

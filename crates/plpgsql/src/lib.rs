@@ -19,7 +19,7 @@ mod survey;
 
 pub use conditions::is_ledgerlines_own;
 pub use evaluator::{Evaluator, SessionFacts, constant_row};
-pub use host::{Host, ON_DEMAND, Reply};
+pub use host::{Host, ON_DEMAND, ON_OPEN, Postponed, Reply};
 pub use interpreter::{call, too_deep};
 pub use per_row::with_routines;
 pub use runtime::{Notices, Runtime};

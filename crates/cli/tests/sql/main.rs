@@ -28,6 +28,7 @@ mod scripts;
 mod sqllogictest;
 mod tls;
 mod transactions;
+mod unread_rows;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

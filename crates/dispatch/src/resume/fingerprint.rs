@@ -7,20 +7,20 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use model::{Batch, Layout, Result, numeric};
 use xxhash_rust::xxh3::xxh3_128_with_seed;
 
-pub(super) type Fingerprint = u128;
+pub(crate) type Fingerprint = u128;
 
 /// Rows are laid out for hashing in runs of about this many bytes, which stay in the processor's cache.
 const SCRATCH_BYTES: usize = 32 << 10;
 
 /// A summary of a multiset of rows. It does not depend on their order.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub(super) struct Digest {
+pub(crate) struct Digest {
     pub rows: u64,
     sum: u128,
 }
 
 impl Digest {
-    pub(super) fn add(&mut self, fingerprints: &[Fingerprint]) {
+    pub(crate) fn add(&mut self, fingerprints: &[Fingerprint]) {
         self.rows += fingerprints.len() as u64;
         self.sum = fingerprints.iter().fold(self.sum, |sum, fingerprint| sum.wrapping_add(*fingerprint));
     }
@@ -28,7 +28,7 @@ impl Digest {
 
 /// Lays out each row as a record of fixed width, and hashes that. A value takes a byte that is 0 for NULL, and then its
 /// bits, or their hash if their length varies.
-pub(super) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
+pub(crate) fn of_rows(batch: &Batch, seed: u64) -> Result<Vec<Fingerprint>> {
     let batch = batch.flatten()?;
     let record_bytes = batch.columns().iter().map(|column| 1 + value_bytes(column)).sum::<usize>().max(1);
     let run_rows = SCRATCH_BYTES.div_ceil(record_bytes);

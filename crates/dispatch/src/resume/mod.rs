@@ -13,7 +13,7 @@
 //!
 //! A row counts as sent once it is in the outlet's spool, which outlives the attempts.
 
-mod fingerprint;
+pub(crate) mod fingerprint;
 mod order;
 mod subtract;
 #[cfg(test)]

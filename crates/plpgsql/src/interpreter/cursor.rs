@@ -6,7 +6,7 @@ use model::{Result, SqlError, SqlState, Type, Value};
 use sql::DeclaredType;
 
 use crate::evaluator::Row;
-use crate::host::{Host, Reply};
+use crate::host::{Host, Postponed, Reply};
 
 pub(super) struct Cursor {
     pub columns: Vec<(String, Type)>,
@@ -21,6 +21,8 @@ enum Source {
     /// What the evaluator has computed.
     Row(Option<(Vec<Value>, Reservation)>),
     Rows(Box<Rows>),
+    /// `None` once it has failed to start.
+    Postponed(Option<Box<Postponed>>),
 }
 
 impl Cursor {
@@ -32,6 +34,10 @@ impl Cursor {
     }
 
     pub fn of_reply(reply: Reply) -> Result<Self> {
+        if reply.postponed.is_some() {
+            let source = Source::Postponed(reply.postponed);
+            return Ok(Self { columns: Vec::new(), declared: Vec::new(), count: 0, is_of_write: false, source });
+        }
         let no_rows = || SqlError::new(SqlState::SYNTAX_ERROR, "a command that cannot return data was asked for rows");
         let rows = reply.rows.ok_or_else(no_rows)?;
         let columns = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
@@ -49,12 +55,20 @@ impl Cursor {
         let values = match &mut self.source {
             Source::Row(row) => row.take().map(|(values, _)| values),
             Source::Rows(rows) => rows.next(1).await?.map(|batch| batch.row(0)),
+            Source::Postponed(_) => {
+                return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cursor cannot be run"));
+            }
         };
         Ok(values.map(|values| self.named(values)))
     }
 
     /// The next row of a loop or a declared cursor, whose effects happen now.
     pub async fn fetch(&mut self, host: &mut dyn Host) -> Result<Option<Row>> {
+        if let Source::Postponed(query) = &mut self.source
+            && let Some(query) = query.take()
+        {
+            *self = Self::of_reply(host.start(query).await?)?;
+        }
         let has_effect = matches!(&self.source, Source::Rows(rows) if rows.has_effect());
         let row = self.next().await?;
         if has_effect {

@@ -19,7 +19,7 @@ use self::frame::{Frame, Typed, convert, literal_of, text_of};
 use self::stack::on_a_deep_stack;
 use crate::conditions::Exception;
 use crate::evaluator::Evaluator;
-use crate::host::{Host, ON_DEMAND, Reply};
+use crate::host::{Host, ON_DEMAND, ON_OPEN, Reply};
 use crate::program::{Expression, Source};
 
 /// What a call takes besides its values, mostly in futures.
@@ -102,10 +102,17 @@ impl Interpreter<'_> {
     fn declare_parameters(&mut self, arguments: Vec<Value>) -> Result<()> {
         let routine = &self.callee.routine;
         let is_sql = routine.language == Language::Sql;
-        let mut arguments = arguments.into_iter();
+        let mut arguments = arguments.into_iter().enumerate();
         for parameter in routine.parameters.iter().filter(|parameter| parameter.is_input() || !is_sql) {
             let value = if parameter.is_input() { arguments.next() } else { None };
-            let value = (value.unwrap_or(Value::Null), parameter.ty.given(self.callee.element)?);
+            let is_zero_based = |position| self.callee.zero_based.iter().any(|it| usize::from(*it) == position);
+            let value = match (value, parameter.ty.given(self.callee.element)?) {
+                (Some((position, value)), Type::Array(element)) if is_zero_based(position) => {
+                    (value, Type::ZeroBasedArray(element))
+                }
+                (Some((_, value)), ty) => (value, ty),
+                (None, ty) => (Value::Null, ty),
+            };
             let position = self.frame.declare_scalar(&parameter.name, Some(&routine.name.name), value)?;
             self.outputs.extend(parameter.is_output().then_some(position));
         }
@@ -144,8 +151,11 @@ impl Interpreter<'_> {
     /// Runs a statement that may name the variables.
     async fn run(&mut self, statement: &Parsed, most_rows: u64) -> Result<Reply> {
         let statement = statement.with_variables(self.frame.variables.clone());
-        let statement =
-            if matches!(most_rows, 0 | ON_DEMAND | u64::MAX) { statement } else { statement.read_up_to(most_rows) };
+        let statement = if matches!(most_rows, 0 | ON_OPEN | ON_DEMAND | u64::MAX) {
+            statement
+        } else {
+            statement.read_up_to(most_rows)
+        };
         self.host.run(statement, &[], most_rows).await
     }
 
@@ -160,7 +170,10 @@ impl Interpreter<'_> {
     }
 
     async fn query(&mut self, statement: &Parsed, most_rows: u64) -> Result<Cursor> {
-        match self.evaluate_here(statement).await? {
+        // Only a session can have a call, and its error, wait for the first FETCH.
+        let may_wait = most_rows == ON_OPEN && self.evaluator().await?.tentative.is_some();
+        let row = if may_wait { None } else { self.evaluate_here(statement).await? };
+        match row {
             Some(row) => Ok(row),
             None => Cursor::of_reply(self.run(statement, most_rows).await?),
         }

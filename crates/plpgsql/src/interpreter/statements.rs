@@ -11,7 +11,7 @@ use super::cursor::Cursor;
 use super::frame::{Row, convert, literal_of};
 use super::{Flow, Interpreter};
 use crate::conditions::{Exception, state_named};
-use crate::host::ON_DEMAND;
+use crate::host::ON_OPEN;
 use crate::program::*;
 
 fn wrong_structure() -> SqlError {
@@ -89,7 +89,7 @@ impl Interpreter<'_> {
                     ));
                 }
                 let rows = match source {
-                    Some(source) => self.open(source, ON_DEMAND).await?,
+                    Some(source) => self.open(source, ON_OPEN).await?,
                     None => self.open_bound(cursor).await?,
                 };
                 self.frame.slots[position].cursor = Some(rows);
@@ -282,7 +282,7 @@ impl Interpreter<'_> {
         // Its query sees only the variables that were declared before it.
         let all = self.frame.variables.clone();
         Arc::make_mut(&mut self.frame.variables).list.truncate(position);
-        let rows = self.query(&query, ON_DEMAND).await;
+        let rows = self.query(&query, ON_OPEN).await;
         self.frame.variables = all;
         rows
     }

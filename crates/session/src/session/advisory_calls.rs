@@ -18,6 +18,13 @@ fn is_advisory_call(expr: &Expr) -> bool {
     matches!(expr, Expr::SystemFunctionCall { function, .. } if is_advisory(&function.name))
 }
 
+pub(super) fn count_advisory_calls(plan: &Logical) -> usize {
+    let mut count = 0;
+    let mut note = |expr: &Expr| count += usize::from(is_advisory_call(expr));
+    plan.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+    count
+}
+
 /// The calls that are items of the SELECT lists over a single row, in the order in which they are to be made.
 pub(super) fn calls_made_once(plan: &mut Logical, is_wanted: fn(&Expr) -> bool) -> Option<Vec<&mut Expr>> {
     match plan {
@@ -41,9 +48,7 @@ fn operand(expr: &mut Expr) -> &mut Expr {
 
 impl Session {
     pub(super) async fn make_advisory_calls(&mut self, root: &mut Logical, view: &ReadView) -> Result<()> {
-        let mut count = 0;
-        let mut note = |expr: &Expr| count += usize::from(is_advisory_call(expr));
-        root.visit(&mut |node| node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)));
+        let count = count_advisory_calls(root);
         if count == 0 {
             return Ok(());
         }

@@ -1,64 +1,55 @@
-//! Starts a query whose reader may stop early, and tells `dispatch` which of its calls have effects.
-
-use std::collections::HashSet;
+//! Starts a query whose reader may stop early.
 
 use dispatch::{ReadView, Rows};
-use expr::Expr;
-use expr::system::FunctionId;
-use model::{ObjectId, Result, SqlError, Value};
+use model::catalog::Volatility;
+use model::{Result, SqlError, Type, Value};
 use plan::logical::Query;
+use plpgsql::Postponed;
+use sql::{Parameters, Parsed, Statement};
 
 use super::Session;
-use crate::system_views::pg_settings::CURRENT_SETTING;
+use super::advisory_calls::count_advisory_calls;
+use crate::provisions::Provisions;
 
 impl Session {
     pub(super) async fn start_on_demand(&mut self, query: Query, view: ReadView) -> Result<Rows> {
         if query.root.loads().iter().any(|load| load.rejects.is_some()) {
-            self.refuse_effects(&query, &view, "an external table with a reject limit")?;
+            refuse_effects(&query, "an external table with a reject limit")?;
             return self.start_query(query, view).await;
         }
-        self.dispatch(query, view.clone()).stream_on_demand(&|call| self.is_effect(call, &view))
+        self.dispatch(query, view).stream_on_demand()
     }
 
-    /// For a query that runs to its end before its reader has asked for any row.
-    pub(super) fn refuse_effects(&self, query: &Query, view: &ReadView, place: &str) -> Result<()> {
-        match dispatch::has_effect(&query.root, &|call| self.is_effect(call, view)) {
-            true => {
-                Err(SqlError::unsupported(format!("a call with an effect for rows that may not be read, of {place},")))
-            }
-            false => Ok(()),
+    /// A volatile function is called, and an advisory lock taken, before its query starts. So a routine's cursor must not
+    /// start such a query when it is opened. Gives `None` for any other statement.
+    pub(super) async fn postpone(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+    ) -> Result<Option<Box<Postponed>>> {
+        if !parsed.is_query() || parsed.has_write_in_with() {
+            return Ok(None);
         }
+        self.begin_statement(None)?;
+        let view = self.view_for(parsed).await?;
+        let (bound, _memory) = self.bind(parsed, &view, Parameters::Values(parameters), &Provisions::default()).0?;
+        let Statement::Query(query) = &bound.statement else { return Ok(None) };
+        let is_volatile =
+            |name: &String| view.catalog.routines_named(name).any(|it| it.volatility == Volatility::Volatile);
+        let may_write = bound.call.is_some_and(|call| call.is_made_once) && bound.called_names.iter().any(is_volatile);
+        if !may_write && count_advisory_calls(&query.root) == 0 {
+            return Ok(None);
+        }
+        let statement = parsed.clone().prepared_in(&self.context);
+        let search_path = self.settings.text("search_path").to_owned();
+        Ok(Some(Box::new(Postponed { statement, parameters: parameters.to_vec(), view, search_path, _memory })))
     }
+}
 
-    /// A call of `nextval` does not count, since a sequence may have gaps. Nor does a notice.
-    fn is_effect(&self, call: &Expr, view: &ReadView) -> bool {
-        match call {
-            Expr::Call { name, .. } => name == "(setval)",
-            Expr::SystemFunctionCall { function, args, .. } => match (function.id, args.first()) {
-                (FunctionId::ROUTINE, Some(Expr::Literal(Value::Int(id), _))) => {
-                    function.is_volatile && self.calls_effect(ObjectId(*id as u32), view)
-                }
-                (FunctionId::FAILURE | FunctionId::STAND_IN, _) => false,
-                _ => function.is_volatile && function.name != CURRENT_SETTING,
-            },
-            _ => false,
-        }
+/// For a query that runs to its end before its reader has asked for any row.
+pub(super) fn refuse_effects(query: &Query, place: &str) -> Result<()> {
+    if dispatch::changes_state(&query.root) {
+        return Err(SqlError::unsupported(format!("a call with an effect for rows that may not be read, of {place},")));
     }
-
-    /// A function that is called for each row runs no statement, so only a built-in function can give it an effect.
-    fn calls_effect(&self, routine: ObjectId, view: &ReadView) -> bool {
-        let system = self.system_context_at(view).system.expect("a statement's context has the system");
-        let mut pending = Vec::from_iter(view.catalog.routine(routine));
-        let mut seen = HashSet::new();
-        while let Some(routine) = pending.pop() {
-            let Ok(survey) = self.routines.runtime.survey(routine) else { return true };
-            for name in survey.called.into_iter().filter(|name| seen.insert(name.clone())) {
-                if name == "setval" || system.overloads(&name).iter().any(|(_, it)| it.is_volatile) {
-                    return true;
-                }
-                pending.extend(view.catalog.routines_named(&name));
-            }
-        }
-        false
-    }
+    Ok(())
 }

@@ -171,7 +171,7 @@ impl Session {
     }
 
     /// Has the next statement bound as of a portal's Bind.
-    fn return_to_bind(&mut self, view: Option<ReadView>, names: Option<Names>) {
+    pub(super) fn return_to_bind(&mut self, view: Option<ReadView>, names: Option<Names>) {
         self.portal_view = view.map(|view| self.caught_up(view));
         self.portal_names = names;
     }

@@ -16,10 +16,11 @@ use model::{Batch, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, V
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
-use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, Reply, Runtime};
+use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, ON_OPEN, Postponed, Reply, Runtime};
 use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
+use super::portals::Names;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
 use crate::system_views::pg_settings::Assignments;
@@ -189,7 +190,7 @@ impl Session {
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
-        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, is_of_write: false, output_arguments })
+        Ok(Reply { rows: Some(Rows::finished(fields, spool)), count: 1, output_arguments, ..Reply::default() })
     }
 
     pub(super) async fn call_for_client(&mut self, parsed: &Parsed, parameters: &[(Value, Type)]) -> Result<Outcome> {
@@ -392,6 +393,12 @@ impl Session {
         } else {
             let guard = self.guard();
             let run = async {
+                if most_rows == ON_OPEN
+                    && let Some(query) = Box::pin(self.postpone(parsed, parameters)).await?
+                {
+                    return Ok(Reply { postponed: Some(query), ..Reply::default() });
+                }
+                let most_rows = if most_rows == ON_OPEN { ON_DEMAND } else { most_rows };
                 let on_demand = (most_rows == ON_DEMAND).then(|| parsed.clone().read_on_demand());
                 let parsed = on_demand.as_ref().unwrap_or(parsed);
                 let outcome = self.execute_unguarded(parsed, parameters, &mut NoClient).await?;
@@ -520,6 +527,16 @@ impl Host for SessionHost<'_> {
             }
             session.routines.scope.may_end_transaction = may_end_transaction;
             reply.inspect(|reply| self.note_reply(reply))
+        })
+    }
+
+    fn start(&mut self, query: Box<Postponed>) -> BoxFuture<'_, Result<Reply>> {
+        Box::pin(async move {
+            let names = Names { role: self.session.current_role(), search_path: query.search_path, has_rights: false };
+            self.session.return_to_bind(Some(query.view), Some(names));
+            let reply = self.run(query.statement, &query.parameters, ON_DEMAND).await;
+            self.session.return_to_bind(None, None);
+            reply
         })
     }
 

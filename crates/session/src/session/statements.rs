@@ -372,7 +372,7 @@ impl Session {
         let assignments = Assignments::default();
         let rows = if hold {
             if self.is_in_block() {
-                self.refuse_effects(&query, &view, "a cursor WITH HOLD in a transaction block")?;
+                super::on_demand::refuse_effects(&query, "a cursor WITH HOLD in a transaction block")?;
             }
             // It will outlive its transaction, and with it the segments' record of that transaction's own writes.
             self.keep_rows(query, view).await?

@@ -67,7 +67,7 @@ impl Binder<'_> {
     fn survey_with_callees(&self, routine: &Arc<Routine>, is_effect: impl Fn(&str) -> bool) -> Result<Survey> {
         let mut all = Survey::default();
         let mut pending = vec![routine];
-        while let Some(routine) = pending.pop().filter(|_| !all.has_effect) {
+        while let Some(routine) = pending.pop() {
             let own = match self.environment.survey(routine) {
                 Ok(own) => own,
                 Err(error) if error.state == SqlState::OUT_OF_MEMORY => return Err(error),

@@ -89,3 +89,47 @@ FETCH 2 shares;
 FETCH 1 shares;
 FETCH 1 shares;
 ROLLBACK;
+
+-- It does so however many rows, or bytes, come before that row in a written order.
+DO $$ DECLARE n int; BEGIN SELECT i INTO n FROM generate_series(1, 120000) i WHERE i + 0 / (110000 - i) > 109990; ASSERT n = 109991; END $$;
+BEGIN;
+DECLARE wide CURSOR FOR SELECT i + 0 / (30000 - i), repeat(md5(i::text), 6) FROM generate_series(1, 40000) i;
+MOVE 29998 wide;
+FETCH 1 wide;
+FETCH 1 wide;
+ROLLBACK;
+
+-- An effect is found through any number of functions.
+CREATE FUNCTION note_or_zero(id int DEFAULT 0) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN note(id); END $$;
+CREATE FUNCTION note_through(id int) RETURNS text LANGUAGE plpgsql AS $$ BEGIN RETURN note_or_zero(id); END $$;
+DO $$ DECLARE s text; BEGIN FOR s IN SELECT note_through(id) FROM item ORDER BY id LOOP EXIT WHEN s = '2'; END LOOP; END $$;
+SHOW app.last;
+
+-- OPEN makes no call. The first FETCH does, with the variables and the snapshot of the OPEN.
+CREATE TABLE called (n bigint);
+CREATE FUNCTION log_call(n bigint) RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN INSERT INTO called VALUES (n); RETURN 6 / n; END $$;
+DO $$ DECLARE c refcursor; d refcursor; e CURSOR FOR SELECT * FROM log_call(1); BEGIN
+    OPEN c FOR SELECT log_call(1);
+    OPEN d FOR EXECUTE 'SELECT pg_advisory_lock($1)' USING 7311;
+    OPEN e;
+END $$;
+SELECT count(*) FROM called;
+SELECT pg_advisory_unlock(7311);
+DO $$ DECLARE c refcursor; given int := 2; r record; BEGIN
+    OPEN c FOR SELECT log_call(given) AS result, (SELECT count(*) FROM called) AS earlier;
+    given := 3;
+    INSERT INTO called VALUES (100);
+    FETCH c INTO r;
+    ASSERT r.result = 3 AND r.earlier = 0;
+    FETCH c INTO r;
+    ASSERT NOT FOUND AND (SELECT count(*) FROM called) = 2;
+END $$;
+DO $$ DECLARE c CURSOR FOR SELECT log_call(6) AS result; BEGIN FOR r IN c LOOP INSERT INTO called VALUES (r.result); END LOOP; END $$;
+DO $$ DECLARE c CURSOR FOR SELECT log_call(0); n int; BEGIN
+    OPEN c;
+    BEGIN FETCH c INTO n; EXCEPTION WHEN division_by_zero THEN NULL; END;
+    FETCH c INTO n;
+END $$;
+SELECT n FROM called ORDER BY n;
+CREATE FUNCTION refuse() RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE 'refused'; END $$;
+DO $$ DECLARE c CURSOR FOR SELECT refuse(); BEGIN OPEN c; END $$;
