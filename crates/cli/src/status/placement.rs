@@ -48,6 +48,7 @@ impl Placement {
         let mut moving = moving_copies(cluster, &availability);
         moving.extend(moving_coordinators.clone());
         moving.extend(layout.retiring().map(|host| format!("{} is being retired", layout.host(host).name)));
+        moving.extend(obstructing_drain(cluster));
         Placement { racks, would_not_survive: Some(layout.fatal_losses(&availability)), moving, moving_coordinators }
     }
 
@@ -116,6 +117,13 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
         lines.push(format!("that needs {absent} to be started or retired"));
     }
     lines
+}
+
+fn obstructing_drain(cluster: &ClusterStatus) -> Option<String> {
+    let layout = &cluster.layout;
+    let drained = cluster.draining.filter(|host| layout.retiring() != Some(*host))?;
+    let has_moves = !layout.planned_moves().is_empty() || !layout.misplaced_coordinators().is_empty();
+    has_moves.then(|| format!("no move begins until {} is undrained", layout.host(drained).name))
 }
 
 fn moving_coordinators(config: &ClusterConfig, cluster: &ClusterStatus) -> Vec<String> {

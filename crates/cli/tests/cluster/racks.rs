@@ -38,6 +38,7 @@ async fn a_running_cluster_is_told_its_racks_is_killed_while_it_moves_and_then_s
     arguments.extend(racks.iter().map(String::as_str));
     let complaint = cluster.ledgerline(&arguments).await.unwrap_err();
     assert!(complaint.contains("moves have yet to begin") && complaint.contains("shares its rack"), "{complaint}");
+    assert!(complaint.contains("no move begins until h5 is undrained"), "{complaint}");
     assert!(fatal_losses(&cluster).await.contains(&"rack r0".to_owned()));
 
     let _has_not_waited = cluster.ledgerline(&["undrain", "--host=h5", "--timeout=0"]).await;
