@@ -100,6 +100,8 @@ pub async fn run(options: Options) -> Result<()> {
     }
     let known_layout = match &layout {
         Some(learned) => learned.layout.clone(),
+        // A running cluster may have refused the file's racks, and that must not keep its hosts from restarting.
+        None if folder.belongs_to(&config, host) => Arc::new(protocol::ClusterLayout::from(&file)),
         None => Arc::new(protocol::ClusterLayout::with_racks_of(&file)?),
     };
     if let Some(shortage) = machine::memory_shortage(&config, &known_layout, [host].into_iter()).filter(|_| !overcommit)
