@@ -5,8 +5,10 @@
 use std::path::{Path, PathBuf};
 
 use anyhow::Result;
+use coordinator::CheckCertificate;
+use interconnect::Network;
 use model::config::ClusterConfig;
-use model::{SqlError, SqlState};
+use model::{HostId, SqlError, SqlState};
 use trust::{Secrets, SecretsFolder};
 
 use crate::folder::{HostFolder, read_config, secrets_in};
@@ -47,6 +49,14 @@ pub fn for_host(
     }
     make_if_missing(config_file, config)?;
     Ok(Secrets::read(&beside.member_file())?)
+}
+
+/// Lets the leader ask, before it moves a coordinator here. One would use the certificate with which the host started.
+pub fn answer_about_certificate(network: &Network, config: &ClusterConfig, host: HostId, secrets: &Secrets) {
+    let address = &config.host(host).address;
+    let is_missing = config.encrypts_clients() && !secrets.certifies(address);
+    let mismatch = is_missing.then(|| format!("the certificate does not name {address}"));
+    network.handle(move |CheckCertificate| std::future::ready(Ok(mismatch.clone())));
 }
 
 /// Only on loopback, where all the hosts are on this machine and will look in the same place.

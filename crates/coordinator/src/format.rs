@@ -30,7 +30,7 @@ use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
-use crate::rebalance::{CheckMemory, Replan};
+use crate::rebalance::{CheckCertificate, CheckMemory, Replan};
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
@@ -167,6 +167,7 @@ model::formats! {
     }
 
     #[since(V4)] call Replan { 0 => config_digest: ConfigDigest, 1 => racks: Vec<(String, String)>, 2 => retiring: Option<HostId> }
+    #[since(V4)] call CheckCertificate {}
     #[since(V4)] call CheckMemory { 0 => copies: u16, 1 => coordinators: u16 }
 
     call PinFolder { 0 => config_digest: ConfigDigest, 1 => version: FormatVersion }

@@ -75,7 +75,7 @@ pub use locks::HeldLocks;
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
-pub use rebalance::{CheckMemory, Replan};
+pub use rebalance::{CheckCertificate, CheckMemory, Replan};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, Snapshot};
 pub use succession::LockHolders;

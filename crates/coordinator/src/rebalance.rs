@@ -5,7 +5,7 @@
 //!
 //! Invariant: all that is left to do follows from the log, so any leader carries on, with or without the command.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
@@ -25,6 +25,9 @@ use crate::{Coordinator, Leader, SupportedVersions};
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const HOST_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// For each host that answers and to which a coordinator may move, why it could not run one, if it could not.
+type Objections = BTreeMap<HostId, Option<String>>;
 
 /// Asks the leader to plan for these racks and this retirement, besides those that it knows of. It may be repeated, and
 /// then changes nothing, unless some copy is waiting to move to a host that does not answer.
@@ -52,6 +55,16 @@ impl Call for CheckMemory {
     /// What it lacks, if anything.
     type Reply = Option<String>;
     const NAME: &'static str = "check_memory";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+}
+
+/// Asks a host process whether clients could verify a coordinator that it ran.
+pub struct CheckCertificate;
+
+impl Call for CheckCertificate {
+    /// Why they could not.
+    type Reply = Option<String>;
+    const NAME: &'static str = "check_certificate";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
 }
 
@@ -87,10 +100,11 @@ impl Leader {
             return Ok(());
         }
         // In a large cluster the search would hold up the heartbeats.
-        let search = move || layout.complete_plan(&mut plan, &available).map(|planned| (plan, planned.after_plan()));
+        let search = move || layout.complete_plan(&mut plan, &available).map(|planned| (plan, planned));
         let searched = tokio::task::spawn_blocking(search).await;
-        let (plan, goal) = searched.map_err(|error| SqlError::internal(error.to_string()))??;
-        self.require_memory_for(&goal).await?;
+        let (plan, planned) = searched.map_err(|error| SqlError::internal(error.to_string()))??;
+        self.require_memory_for(&planned.after_plan()).await?;
+        self.require_hosts_for_coordinators(&planned).await?;
         self.change_layout(LayoutChange::Plan(plan)).await
     }
 
@@ -112,6 +126,31 @@ impl Leader {
         };
         let first = join_all(goal.host_ids().map(shortage)).await.into_iter().flatten().next();
         first.map_or(Ok(()), |problem| Err(refusal(problem).hint("Give it more memory, or use more racks.")))
+    }
+
+    /// A plan cannot be called off, so one that could never be finished must not begin.
+    async fn require_hosts_for_coordinators(&self, planned: &ClusterLayout) -> Result<()> {
+        if planned.misplaced_coordinators().is_empty() {
+            return Ok(());
+        }
+        let objections = self.objections_to_a_coordinator(planned).await;
+        // A host that does not answer may yet be started.
+        let objection = |host| objections.get(&host).cloned().flatten();
+        let Some(stranded) = planned.stranded_coordinator(|host| objection(host).is_none()) else { return Ok(()) };
+        Err(no_host_for(planned, stranded, &objections))
+    }
+
+    async fn objections_to_a_coordinator(&self, layout: &ClusterLayout) -> Objections {
+        let peaks = layout.after_plan().peak_copies();
+        let ask = async |host: HostId| {
+            let question = CheckMemory { copies: peaks[usize::from(host.0)], coordinators: 1 };
+            let shortage = self.ask_host(layout, host, &question).await?;
+            let mismatch = self.ask_host(layout, host, &CheckCertificate).await?;
+            Some((host, shortage.or(mismatch)))
+        };
+        let misplaced = layout.misplaced_coordinators();
+        let candidates: BTreeSet<_> = misplaced.into_iter().flat_map(|id| layout.hosts_for_coordinator(id)).collect();
+        join_all(candidates.into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     async fn ask_host<C: Call>(&self, layout: &ClusterLayout, host: HostId, call: &C) -> Option<C::Reply> {
@@ -145,7 +184,11 @@ impl Leader {
         match (emptied, self.coordinator_to_move(&layout, emptied)) {
             (Some(host), None) => self.change_layout(LayoutChange::RetireHost(host)).await,
             // The drain takes the clients and the leadership off the host without failing a statement.
-            (Some(host), Some(_)) if draining.is_none() => self.decree(Command::Drain(host)).await,
+            // It keeps any other host from being drained, so it waits until the coordinator has somewhere to go.
+            (Some(host), Some(id)) if draining.is_none() => {
+                self.new_host_for(&layout, id).await?;
+                self.decree(Command::Drain(host)).await
+            }
             (Some(_), Some(id)) if draining == emptied && id != self.log.peers.me => {
                 let has_clients = self.count_clients_of_draining_standby().await > 0;
                 if has_clients { Ok(()) } else { self.move_coordinator(&layout, id).await }
@@ -164,7 +207,6 @@ impl Leader {
         layout.misplaced_coordinators().into_iter().filter(is_due).min_by_key(|id| *id == self.log.peers.me)
     }
 
-    /// Moves it to the first host that suits it, answers and has the memory.
     async fn move_coordinator(self: &Arc<Self>, layout: &ClusterLayout, coordinator: CoordinatorId) -> Result<()> {
         if coordinator == self.log.peers.me {
             let successor = self.fit_standby().await.ok_or_else(|| refusal("no standby can take over"))?;
@@ -172,14 +214,25 @@ impl Leader {
             return Ok(());
         }
         let from = layout.coordinator_host(coordinator);
-        let peaks = layout.after_plan().peak_copies();
-        let candidates: Vec<_> = layout.hosts_for_coordinator(coordinator).collect();
-        for to in candidates {
-            let question = CheckMemory { copies: peaks[usize::from(to.0)], coordinators: 1 };
-            if !self.heartbeats.is_degraded(to) && self.ask_host(layout, to, &question).await == Some(None) {
-                return self.change_layout(LayoutChange::MoveCoordinator { coordinator, from, to }).await;
-            }
-        }
-        Err(refusal(format!("no host that answers has room for the coordinator of {}", layout.host(from).name)))
+        let to = self.new_host_for(layout, coordinator).await?;
+        self.change_layout(LayoutChange::MoveCoordinator { coordinator, from, to }).await
     }
+
+    /// The first host that suits the coordinator, answers, and has the memory and the certificate for it.
+    async fn new_host_for(&self, layout: &ClusterLayout, coordinator: CoordinatorId) -> Result<HostId> {
+        let objections = self.objections_to_a_coordinator(layout).await;
+        let can_take_it = |host: &HostId| objections.get(host) == Some(&None) && !self.heartbeats.is_degraded(*host);
+        let first = layout.hosts_for_coordinator(coordinator).find(can_take_it);
+        first.ok_or_else(|| no_host_for(layout, coordinator, &objections))
+    }
+}
+
+fn no_host_for(layout: &ClusterLayout, coordinator: CoordinatorId, objections: &Objections) -> SqlError {
+    let explain = |host| Some(format!("on {}, {}", layout.host(host).name, objections.get(&host)?.as_ref()?));
+    let from = &layout.host(layout.coordinator_host(coordinator)).name;
+    let mut clauses = vec![format!("no host that answers can take the coordinator of {from}")];
+    clauses.extend(layout.hosts_for_coordinator(coordinator).filter_map(explain));
+    refusal(clauses.join("; ")).hint(
+        "To mend a host's certificate, run `ledgerline secrets` with `--also-named ADDRESS`, and restart that host with the new member.toml.",
+    )
 }

@@ -9,6 +9,9 @@ use std::path::Path;
 
 use model::config::ClusterConfig;
 use model::scram::Verifier;
+use rustls::client::verify_server_name;
+use rustls::pki_types::ServerName;
+use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
@@ -60,6 +63,16 @@ impl Secrets {
 
     pub fn acceptor_for_clients(&self) -> io::Result<TlsAcceptor> {
         self.towards_clients.acceptor().map_err(io::Error::other)
+    }
+
+    /// Whether a client that dials this address would find it in the coordinators' certificate.
+    pub fn certifies(&self, address: &str) -> bool {
+        let verify = || -> Fallible<()> {
+            let chain = self.towards_clients.chain()?;
+            let certificate = ParsedCertificate::try_from(chain.first().ok_or("there is no certificate")?)?;
+            Ok(verify_server_name(&certificate, &ServerName::try_from(address)?)?)
+        };
+        verify().is_ok()
     }
 
     pub fn connector_to_coordinators(&self) -> io::Result<CoordinatorTls> {

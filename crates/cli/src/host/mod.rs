@@ -129,6 +129,7 @@ pub async fn run(options: Options) -> Result<()> {
         std::future::ready(Ok((listed.clone(), processes, listed.notes())))
     });
     machine::answer_about_memory(&network, config.clone(), overcommit);
+    secrets::answer_about_certificate(&network, &config, host, &secrets);
     answer_about_versions(&network, &config, &folder)?;
     starvation::answer_about_starvation(&network, &folder);
     let witness = coordinator::serve_as_witness(&network, config.digest(), &folder.0);

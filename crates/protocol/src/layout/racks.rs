@@ -65,6 +65,19 @@ impl ClusterLayout {
         self.host_ids().filter(move |host| !self.coordinators.contains(host) && self.suits_coordinator(id, *host))
     }
 
+    /// A coordinator that would stay misplaced, if they could move only to the hosts that `can_take_one`.
+    pub fn stranded_coordinator(&self, can_take_one: impl Fn(HostId) -> bool) -> Option<CoordinatorId> {
+        let mut layout = self.clone();
+        loop {
+            let misplaced = layout.misplaced_coordinators();
+            let new_host = |id| layout.hosts_for_coordinator(id).find(|host| can_take_one(*host));
+            let Some((id, to)) = misplaced.iter().find_map(|id| Some((*id, new_host(*id)?))) else {
+                return misplaced.first().copied();
+            };
+            layout.coordinators[usize::from(id.0)] = to;
+        }
+    }
+
     pub(crate) fn suits_coordinator(&self, id: CoordinatorId, host: HostId) -> bool {
         let mut others = self.coordinators.iter().enumerate().filter(|(other, _)| *other != usize::from(id.0));
         let has_company = self.has_racks() && others.any(|(_, other)| self.share_a_rack(*other, host));
