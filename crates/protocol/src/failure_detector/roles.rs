@@ -235,8 +235,9 @@ impl<'a> Roles<'a> {
             if has_readers {
                 return None;
             }
+            // A mirror that is late to answer may well be whole, so it stays until it is heard or given up on.
             let mirror_stays = is_behind
-                && self.answer_of(mirror).is_some_and(|mirrors| is_caught_up(mirrors, membership))
+                && is_caught_up(self.answer_of(mirror)?, membership)
                 && self.trouble.catch_up.needs_another_round(self.now, membership.epoch);
             return Some(self.reconfigure(Some(primary), Some(if mirror_stays { mirror } else { returning })));
         }

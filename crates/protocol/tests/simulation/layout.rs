@@ -85,6 +85,26 @@ fn a_segment_goes_on_committing_throughout_every_move() {
 }
 
 #[test]
+fn a_whole_mirror_that_answers_late_is_not_replaced_by_a_new_home_that_lacks_the_history() {
+    for seed in SEEDS {
+        let mut world = busy_cluster(seed);
+        let segment = SegmentId(0);
+        let old = world.state.layout().homes(segment)[1];
+        let history = world.state.last_commit(segment);
+        let lacks_history = |world: &World| {
+            let mirror = world.state.membership(segment).mirror.expect("it always has a mirror");
+            world.folders[&(segment, mirror.place)].disk.log.applied() < history && mirror.place != old
+        };
+        change(&mut world, LayoutChange::MoveHome { segment, from: old.host, to: HostId(3) });
+        for (millis, is_paused) in [(seed * 100, false), (1900, true), (20_000, false)] {
+            world.folders.get_mut(&(segment, old)).unwrap().is_paused = is_paused;
+            assert_eq!(world.run_until(Duration::from_millis(millis), lacks_history).unwrap(), None, "seed {seed}");
+        }
+        assert!(world.is_balanced());
+    }
+}
+
+#[test]
 fn a_new_host_takes_commits_and_an_old_one_is_emptied_and_retired() {
     for seed in SEEDS {
         let mut world = busy_cluster(seed);
