@@ -188,6 +188,7 @@ impl Leader {
         let layout = self.layout();
         let refusal = |reason: String| Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, reason));
         match self.applied().state.draining() {
+            _ if layout.active_host(host).is_none() => return Ok(Vec::new()),
             _ if layout.host_count() < 3 => {
                 return refusal("a cluster of two hosts cannot do without either, so it cannot be drained".into());
             }

@@ -114,7 +114,12 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
     let needed: BTreeSet<_> = homes.chain(layout.planned_moves().iter().map(|planned| planned.to)).collect();
     let absent = needed.difference(&availability.hosts).map(|host| &layout.host(*host).name).join(", ");
     if !absent.is_empty() {
-        lines.push(format!("that needs {absent} to be started or retired"));
+        // Only one host retires at a time. A drain empties it onto stand-ins, without waiting for the copies' new homes.
+        let alternative = match layout.retiring().filter(|host| availability.hosts.contains(host)) {
+            Some(host) => format!(", or {} to be drained", layout.host(host).name),
+            None => " or retired".to_owned(),
+        };
+        lines.push(format!("that needs {absent} to be started{alternative}"));
     }
     lines
 }

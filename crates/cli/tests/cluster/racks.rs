@@ -108,6 +108,26 @@ async fn the_leaders_host_is_retired_under_writers() {
 }
 
 #[tokio::test]
+async fn a_retirement_can_be_finished_as_it_advises_after_the_new_home_of_a_copy_has_died() {
+    // Fewer hosts would lack the slots to do without two.
+    let cluster = Cluster::start(LEDGERLINE, 8, 1).await;
+    let workload = Workload::start(&cluster).await;
+    cluster.status().await.on_host("h3").kill();
+    cluster.connect().await.run("SELECT gp_move_home(6, 'h7', 'h3')").await;
+
+    let complaint = cluster.ledgerline(&["retire", "--host=h7", "--timeout=0"]).await.unwrap_err();
+    assert!(complaint.contains("needs h3 to be started, or h7 to be drained"), "{complaint}");
+    cluster.ledgerline(&["drain", "--host=h7"]).await.unwrap();
+    cluster.await_status("h7 is retired", |status| status.on_host("h7").0.is_empty()).await;
+    cluster.ledgerline(&["retire", "--host=h3", "--timeout=120"]).await.unwrap();
+
+    // A `drain` that is still asking when its host retires must not begin again, or no other host could be drained.
+    cluster.ledgerline(&["drain", "--host=h7"]).await.unwrap();
+    assert_eq!(cluster.await_health().await.draining, None);
+    workload.finish(&cluster).await;
+}
+
+#[tokio::test]
 async fn a_cluster_of_release_0_2_takes_racks_once_its_version_is_raised() {
     let cluster = releases::start("0.2").await;
     let refusal = cluster.try_up(&["--racks=3"]).await.unwrap_err();
