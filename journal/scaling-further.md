@@ -87,3 +87,21 @@ redistributing took 0.4. Now those rows spill after 12 MiB, and admission promis
 - Packed tables for sparse, composite or text keys, for long text, and beyond 48 MB. 200 million consignees are redistributed.
 - One segment packs a table alone, and sends it to 26 others. That wait has not been measured on separate machines.
 - The leader still calls every primary to prepare a commit, and every copy to tell it.
+
+## Bounding the fallback of a packed table
+
+**The problem.** Rows that turn out not to suit a packed table are broadcast as they are. A plain broadcast may send a segment no more rows than a redistribution would have moved,
+but the test of the close's plans lets this fallback send ten times as many. The close's worst is 9.1.
+
+**Tried: offer a packed table only within the plain bound** (559101c8). That is one condition in the join search. It takes away just the packed tables that gain the most, and seven of the close's sixteen plans changed.
+These are alternating runs on 48 hosts of 4 segments, on one machine of 32 threads, with 200 million events, seed 143 and five decks. Every answer was right.
+
+| | Before | With the bound |
+| --- | --- | --- |
+| Queries an hour | 71,059; 78,300; 79,483 | 62,611; 70,949; 71,834 |
+| `dozen_joins`, p95 in seconds | 3.8; 3.1; 3.1 | 15.9; 13.7; 12.8 |
+
+It cost 9 to 12% in each pair of runs, to guard against a rare case, so it was removed.
+
+**Not yet built.** The fallback should be a redistribution of both sides, as that of a capped broadcast is. The bound then holds with no plan lost. It needs a motion on the probe side that costs nothing
+while it is unused, so it belongs with the next design of the shuffle.

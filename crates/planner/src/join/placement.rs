@@ -182,12 +182,6 @@ impl Placer {
         packing::size(graph, split, build, rows).or(is_forced.then(PackedSize::default))
     }
 
-    /// Rows that turn out not to suit a packed table are broadcast as they are. That must send no segment more rows than
-    /// redistributing the probe side would.
-    pub fn can_afford_unpacked(&self, build_rows: f64, probe_rows: f64) -> bool {
-        build_rows <= probe_rows * self.cluster.share(Sites::Spread) || self.forces_table_broadcasts()
-    }
-
     /// The rule that offered a placement, if the join could have done without it.
     pub fn rule_of(&self, split: &Split, placement: &Placement) -> Option<Rule> {
         match placement.moves {

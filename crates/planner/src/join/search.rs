@@ -314,11 +314,7 @@ impl Memo<'_> {
             cost: candidates[side].cost,
         });
         // The columns of partial groups are not those by which the size was judged.
-        let may_pack = |side: usize| {
-            !candidates[side].is_aggregated
-                && self.placer.can_afford_unpacked(candidates[side].rows, candidates[1 - side].rows)
-        };
-        work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| may_pack(side)));
+        work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
         self.placer.placements(split, loci, &work, placements);
         for placement in placements.iter() {
             let is_allowed = |build: &&usize| {
