@@ -25,8 +25,8 @@ fn main() -> ExitCode {
     let mut arguments = Arguments::from_args();
     let is_root = nix::unistd::geteuid().is_root();
     if is_root {
-        // Each runs a cluster of some twenty processes.
-        arguments.test_threads.get_or_insert(std::thread::available_parallelism().unwrap().get() / 5 + 1);
+        // Each runs a cluster of some twenty processes, but mostly waits.
+        arguments.test_threads.get_or_insert(std::thread::available_parallelism().unwrap().get() / 3 + 1);
     } else {
         // Without network namespaces they would meet on the same ports.
         arguments.test_threads = Some(1);
