@@ -99,6 +99,8 @@ impl Reader {
     fn pass_limit(&mut self, offset: u64, limit: Option<u64>, input: &Logical) {
         self.retain(|_| false);
         self.needs_fence = false;
+        // Tools add a LIMIT to whatever they send. One that cannot be reached takes every row.
+        let limit = limit.filter(|limit| max_rows(input).is_none_or(|rows| rows > *limit));
         if limit.is_some() {
             self.can_pace = (self.can_pace || self.demand == Demand::All) && input.free_columns().is_empty();
         }
@@ -109,17 +111,17 @@ impl Reader {
         };
     }
 
-    /// What is asked of one side of a join. `on` is the join's condition, if it drops that side's rows.
-    fn of_side(&self, side: &Logical, other: &Logical, is_nullable: bool, on: Option<&Expr>) -> Reader {
+    /// What is asked of one side of a join. `on` is the join's condition, if it drops that side's rows. `others` are the
+    /// columns of the other side whose tests do not choose among this side's rows.
+    fn of_side(&self, side: &Logical, others: &ColumnSet, is_nullable: bool, on: Option<&Expr>) -> Reader {
         let own = ids(&side.outputs());
-        let others = ids(&other.outputs());
         let mut reader = self.clone();
         reader.lose_count(side);
         reader.retain(|test| !is_nullable || rejects_nulls(test, &own));
         reader.add(on.unwrap_or(&Expr::TRUE));
         reader.retain(|test| {
             let read = test.columns();
-            !read.is_disjoint(&own) || read.is_disjoint(&others) && !test.is_volatile()
+            !read.is_disjoint(&own) || read.is_disjoint(others) && !test.is_volatile()
         });
         reader
     }
@@ -196,20 +198,27 @@ impl Fencer<'_> {
     fn visit_inputs(&mut self, node: &mut Logical, mut reader: Reader) -> Result<()> {
         match node {
             Logical::Join { kind, left, right, condition } => {
-                let mut of_right = Reader { needs_fence: true, ..Reader::default() };
+                // A LATERAL item is run for each row of the left side.
+                let is_lateral = !is_subquery(kind) && !correlated_columns(left, right).is_empty();
+                let mut of_left = reader.clone();
+                let mut of_right =
+                    Reader { needs_fence: true, may_take_fewer: reader.may_take_fewer, ..Reader::default() };
                 if !is_subquery(kind) {
                     let is_inner = *kind == JoinKind::Inner;
                     let is_full = *kind == JoinKind::Full;
-                    of_right = reader.of_side(right, left, !is_inner, (!is_full).then_some(condition));
-                    reader = reader.of_side(left, right, is_full, is_inner.then_some(condition));
+                    let on = is_inner.then_some(&*condition);
+                    reader.may_take_fewer |= is_full && !reader.conditions.is_empty();
+                    of_right = reader.of_side(right, &ids(&left.outputs()), !is_inner, (!is_full).then_some(condition));
+                    // A test of a row's partner drops that row too, if an outer join or a LATERAL item has paired them.
+                    let of_paired = reader.of_side(left, &ColumnSet::new(), is_full, on);
+                    reader = reader.of_side(left, &ids(&right.outputs()), is_full, on);
+                    of_left = if is_lateral || !is_inner { of_paired } else { reader.clone() };
                 } else if matches!(kind, JoinKind::Mark { test, .. } if *test == Expr::TRUE) {
                     of_right.pass_limit(0, Some(1), right);
                 }
-                // A LATERAL item is run for each row of the left side.
-                let is_lateral = !is_subquery(kind) && !correlated_columns(left, right).is_empty();
                 of_right.may_take_fewer |= is_lateral && !self.takes_known_rows(left, &reader);
                 let has_calls = condition.runs_even_if_unused();
-                self.visit(left, reader.clone())?;
+                self.visit(left, of_left)?;
                 if has_calls || is_lateral && right.runs_even_if_unused() {
                     self.repeat_conditions(left, &mut reader);
                 }
@@ -367,6 +376,15 @@ fn pass(node: &Logical, reader: &mut Reader) {
         Logical::Values { .. } => reader.retain(|_| false),
         Logical::Join { .. } | Logical::UnionAll { .. } | Logical::With { .. } | Logical::CteScan { .. } => {}
         Logical::Scan(_) | Logical::SystemScan(_) | Logical::CopyIn(_) => {}
+    }
+}
+
+/// The most rows that a plan can output, if its shape shows that.
+fn max_rows(plan: &Logical) -> Option<u64> {
+    match plan {
+        Logical::UnionAll { inputs, .. } => inputs.iter().map(|(input, _)| max_rows(input)).sum(),
+        Logical::Project { input, .. } | Logical::Filter { input, .. } => max_rows(input),
+        _ => plan.has_at_most_one_row().then_some(1),
     }
 }
 
