@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use expr::{Aggregate, CompareOp, Expr};
+use expr::{Aggregate, Column, ColumnId, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};
 use plan::logical::{CteId, JoinKind, Logical, Query};
 use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
@@ -30,8 +30,10 @@ struct Callers {
 struct CallerSearch {
     nodes: usize,
     ctes: HashMap<CteId, Callers>,
-    /// Those of each subquery in an expression.
-    subqueries: Vec<Callers>,
+    /// Those of each subquery in an expression, with its outputs if it is uncorrelated.
+    subqueries: Vec<(Callers, Vec<Column>)>,
+    /// The columns that each call of `nextval` or `setval` takes as arguments.
+    arguments: Vec<BTreeSet<ColumnId>>,
 }
 
 impl CallerSearch {
@@ -49,12 +51,20 @@ impl CallerSearch {
         let own =
             |test: fn(&Expr) -> bool| node.exprs().into_iter().any(test).then_some(self.nodes).into_iter().collect();
         let mut callers = Callers { moving: own(Expr::moves_sequence), reading: own(Expr::reads_sequence) };
+        for expr in node.exprs() {
+            expr.visit(&mut |part| {
+                if part.moves_sequence() && part.volatile_function().is_some() {
+                    self.arguments.push(part.columns());
+                }
+            });
+        }
         for (position, input) in node.inputs().into_iter().enumerate() {
             let of_input = self.visit(input);
             callers.moving.extend(&of_input.moving);
             callers.reading.extend(&of_input.reading);
             if position == 1 && matches!(node, Logical::Join { kind: JoinKind::Single | JoinKind::Mark { .. }, .. }) {
-                self.subqueries.push(of_input);
+                let outputs = if input.free_columns().is_empty() { input.outputs() } else { Vec::new() };
+                self.subqueries.push((of_input, outputs));
             }
         }
         callers
@@ -75,7 +85,10 @@ impl Binder<'_> {
             return Ok(());
         }
         let overtakes = |early: fn(&Expr) -> bool, late: fn(&Expr) -> bool| {
-            list.clone().skip_while(|output| !late(output)).any(|output| self.waits_for(output, early))
+            let mut outputs = list.clone().skip_while(|output| !late(output)).peekable();
+            // A call comes after its own arguments anyway.
+            outputs.next_if(|first| matches!(first, Expr::Call { args, .. } if !args.iter().any(late)));
+            outputs.any(|output| self.waits_for(output, early))
         };
         if overtakes(Expr::moves_sequence, Expr::reads_sequence)
             || overtakes(Expr::reads_sequence, Expr::moves_sequence)
@@ -107,8 +120,11 @@ impl SequenceUses {
         }
         let mut search = CallerSearch::default();
         let all = search.visit(plan);
-        let is_apart = |own: &Callers| {
-            !own.reading.is_empty() && own.moving != all.moving || !own.moving.is_empty() && own.reading != all.reading
+        let is_apart = |(own, outputs): &(Callers, Vec<Column>)| {
+            // PostgreSQL too computes it first in `setval('s', (SELECT currval('s') + 1))`.
+            let is_argument = search.arguments.iter().all(|read| outputs.iter().any(|it| read.contains(&it.id)));
+            let reads_early = !own.reading.is_empty() && own.moving != all.moving && !is_argument;
+            reads_early || !own.moving.is_empty() && own.reading != all.reading
         };
         if search.subqueries.iter().any(is_apart) { Err(out_of_turn()) } else { Ok(()) }
     }
@@ -127,7 +143,9 @@ impl SequenceUses {
         if !plan.has_at_most_one_row() || has_write(plan) {
             return Err(refusal);
         }
-        if !calls_for_many_rows(plan, &["(nextval)"]) || !calls_for_many_rows(plan, &["(currval)", "(lastval)"]) {
+        if !calls_for_many_rows(plan, &["(nextval)", "(setval)"])
+            || !calls_for_many_rows(plan, &["(currval)", "(lastval)"])
+        {
             return Ok(());
         }
         if calls_in_one_pass(plan) {
