@@ -250,8 +250,8 @@ impl Binder<'_> {
         Ok(left)
     }
 
-    /// A condition on a constant column reads no FROM item. So `random() < c.share` samples each row of a join with
-    /// `(SELECT 0.1 AS share) c`.
+    /// A constant in a query of one row is a parameter, and a condition on it reads no FROM item. So `random() < c.share`
+    /// samples each row of a join with `(SELECT 0.1 AS share) c`.
     pub(super) fn note_if_constant(&mut self, column: Column, value: &Expr) {
         if value.columns().iter().all(|id| self.constant_columns.contains(id)) && !value.is_volatile() {
             self.constant_columns.insert(column.id);

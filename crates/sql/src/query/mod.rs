@@ -143,7 +143,10 @@ impl Binder<'_> {
             (column.unwrap_or_else(|| self.column_for(name, &expr)), expr)
         };
         let exprs: Vec<_> = exprs.into_iter().map(&mut name).collect();
-        exprs.iter().for_each(|(column, value)| self.note_if_constant(*column, value));
+        let is_one_row = plan.has_at_most_one_row();
+        for (column, value) in exprs.iter().filter(|(_, value)| is_one_row || !value.columns().is_empty()) {
+            self.note_if_constant(*column, value);
+        }
         let columns: Vec<_> = exprs.iter().map(|(column, _)| *column).collect();
         let plan = if columns == inputs { plan } else { plan.project(exprs) };
         Ok((plan, columns))
