@@ -108,7 +108,7 @@ fn makes_volatile_call(node: &Logical) -> bool {
 }
 
 /// Whether two outer rows that have the same values may get different results from a subquery. They cannot if all that is
-/// volatile in it is computed once, as an uncorrelated `ORDER BY random() LIMIT 100` is.
+/// volatile in it is computed once, as an uncorrelated WITH query is.
 pub(super) fn varies_by_outer_row(plan: &Logical, outer: &Outer) -> bool {
     match plan {
         _ if !outer.is_used_in(plan) => is_evaluated_anew(plan),
@@ -124,10 +124,9 @@ pub(super) fn varies_by_outer_row(plan: &Logical, outer: &Outer) -> bool {
 }
 
 /// Whether a part of a subquery gives new values for each outer row, even if it uses none of that row's columns.
-/// PostgreSQL keeps the rows of a sort, a WITH query or an inner subquery until an outer value that they use changes.
+/// The rows of a WITH query or an inner subquery are kept until an outer value that they use changes.
 pub(super) fn is_evaluated_anew(plan: &Logical) -> bool {
     match plan {
-        Logical::Sort { .. } => false,
         _ if makes_volatile_call(plan) => true,
         Logical::With { body, .. } => is_evaluated_anew(body),
         Logical::Join { kind, left, .. } if is_subquery(kind) => is_evaluated_anew(left),
