@@ -40,11 +40,13 @@ Of 40 plans for everyday statements, those of INSERT ... SELECT with a serial co
 - Putting an effect last in the binder was not enough. Postponing a subquery let the effect overtake it, which a test showed only once no row passed that subquery.
 - Every uncorrelated item in a plain LATERAL query was at first computed once. That broke rule 2 for a list that mentions the outer row.
 - With `setval` in the place of `nextval` in 228 old statements, those with a window beside the call had their effect for rows that a bound on the rank drops. They are refused now.
+- A sampled item in a correlated subquery was paired with every outer row, if only a join linked the two. It is now joined to the distinct keys of its partners first, which reads those twice. Keeping one verdict for each numbered row, after the join, was not built: numbering gathers the item on one segment.
+- A test of the other side of an outer join or a LATERAL item was taken to spare no row, so `(SELECT pid, pg_terminate_backend(pid) ...) a LEFT JOIN b USING (pid) WHERE b.pid = 5` reached every row. Comparing the set of affected rows with PostgreSQL's, in 519 generated statements, showed it.
+- A sorted item was computed once for all outer rows, in the belief that PostgreSQL keeps a sort's rows. Beneath a LIMIT it does not, so `ORDER BY random() LIMIT 3` gave every outer row the same three.
 
 ## What was given up
 
 - `nextval` leaves gaps beneath an outer LIMIT that cannot be repeated beneath it. The executor's gates and forecasts are gone, and only effects are paced.
 - A condition that calls `nextval` twice no longer gets adjacent values. It also no longer runs a row at a time on one segment.
 - `currval` in a subquery beside a `nextval` is refused, where some forms gave PostgreSQL's value. So is an effect beneath a LIMIT over a UNION ALL or a subquery.
-- In a correlated subquery, a sampled item that only a join links to the outer row is paired with every outer row. Before, the sample was cheap and torn.
 - A volatile LATERAL list, or a volatile condition on one item, may fail for a row that a later join drops.

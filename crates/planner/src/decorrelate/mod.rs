@@ -30,6 +30,7 @@ mod lift;
 mod marks;
 mod postpone;
 mod reuse;
+mod samples;
 #[cfg(test)]
 mod tests;
 mod turns;
@@ -47,6 +48,7 @@ pub use gate::can_fail;
 use gate::node_can_fail;
 use lift::Lifted;
 pub use reuse::is_repeatable;
+use samples::Partners;
 pub use turns::Turns;
 use volatile::{is_evaluated_anew, joins_effect, joins_sequence_read, varies_by_outer_row};
 
@@ -261,6 +263,9 @@ impl Decorrelator<'_> {
             // A gate would have it computed in each round. A fenced plan is computed before the first.
             outer.is_exact = false;
             right = right.fenced();
+        }
+        if is_correlated && !self.is_in_step && varies_by_outer_row(&right, &outer) {
+            self.reduce_samples(&mut right, Partners::default(), false, &outer)?;
         }
         if outer.is_exact || !self.turns.among(&outer.columns).is_empty() {
             return self.join_by_domain(left, kind, right, condition, &outer);

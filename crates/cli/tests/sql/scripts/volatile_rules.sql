@@ -38,6 +38,9 @@ SELECT count(DISTINCT (SELECT random() + CASE WHEN false THEN t.k ELSE 0 END)) =
 SELECT count(DISTINCT r) = 144 FROM t, LATERAL (SELECT random() AS r, sum(u.id + t.k) OVER () FROM t u) d;
 -- expect: true
 SELECT count(*) BETWEEN 1 AND 199 FROM shipment s WHERE EXISTS (SELECT s.p WHERE random() < 0.5);
+SELECT count(DISTINCT (SELECT sum(r) + 0 * t.id FROM (SELECT random() AS r FROM shipment ORDER BY 1 LIMIT 3) q)) FROM t;
+SELECT count(DISTINCT (SELECT max(r) + 0 * t.k FROM (SELECT random() AS r FROM shipment ORDER BY id) q)) FROM t;
+SELECT count(DISTINCT x) FROM t, LATERAL (SELECT array_agg(id)::text AS x FROM (SELECT id FROM shipment ORDER BY random() LIMIT 9) q WHERE q.id <> t.id) d;
 -- A volatile WITH query runs once, and so does a sample that an EXISTS or a plain LATERAL query only joins.
 WITH w AS (SELECT id, random() AS r FROM shipment) SELECT count(*) FROM w a JOIN w b USING (id, r);
 WITH w AS (SELECT random() AS r) SELECT count(DISTINCT (SELECT r + 0 * t.id FROM w)) FROM t;
@@ -62,6 +65,22 @@ SELECT DISTINCT count(p) FROM leg LEFT JOIN shipment s ON s.id = leg.id AND rand
 SELECT bool_and(legs IN (0, 8)) AND count(DISTINCT legs) = 2 FROM (SELECT count(n) AS legs FROM shipment s LEFT JOIN leg ON s.id = leg.id AND random() < s.p GROUP BY s.id) q;
 -- expect: true
 SELECT bool_and(legs = 8 OR id > 100) AND max(id) > 100 FROM (SELECT leg.id, count(*) AS legs FROM leg LEFT JOIN shipment s ON s.id = leg.id + 100 WHERE random() < coalesce(s.p, 0.5) GROUP BY 1) q;
+SELECT DISTINCT count(*) FROM (SELECT id, 0.5 AS share FROM shipment LIMIT 100) s JOIN leg USING (id) WHERE random() < share GROUP BY id;
+WITH s AS MATERIALIZED (SELECT id, 0.5 AS share FROM shipment) SELECT DISTINCT count(*) FROM s JOIN leg USING (id) WHERE random() < share GROUP BY id;
+-- A correlated subquery samples only the rows that its joins link to the outer row. None is lost or repeated.
+SELECT setval('s', 1);
+SELECT sum((SELECT count(*) FROM leg l, shipment s WHERE s.id = l.n AND l.id = t.id AND nextval('s') > -s.id)) FROM t;
+SELECT sum(CASE WHEN k > 0 THEN (SELECT count(*) FROM leg l, shipment s WHERE s.id = l.n AND l.id = 2 / t.k AND nextval('s') > -s.id) END) FROM t;
+SELECT sum(x) FROM t, LATERAL (SELECT t.id + s.id AS x FROM leg l, shipment s WHERE s.id = l.n AND l.id = t.id AND nextval('s') > -s.id) d;
+-- expect: true
+SELECT currval('s') <= 1 + 3 * 12 * 8;
+SELECT id, (SELECT count(*) FROM leg l JOIN shipment s USING (id) WHERE l.id / 2 = t.k + 1 AND random() < s.p + 1) FROM t;
+SELECT id, (SELECT count(*) FROM shipment s JOIN leg l USING (id) JOIN t u ON u.id = l.n WHERE u.k = t.id AND random() < s.p + 1 AND random() < l.n) FROM t;
+SELECT id, (SELECT count(*) FROM leg l LEFT JOIN shipment s ON s.id = l.n * 40 AND random() < s.p + 1 WHERE l.id = t.id AND s.id IS NULL) FROM t;
+SELECT id, (SELECT count(*) FROM leg l LEFT JOIN shipment s ON s.id = l.n * 40 AND random() < s.p + 1 WHERE l.id = t.id AND coalesce(s.id, 3) = l.n) FROM t;
+SELECT id, (SELECT count(*) FROM shipment s LEFT JOIN leg l ON l.n = s.id AND l.id = t.id WHERE random() < s.p + 1) FROM t;
+SELECT id FROM t WHERE NOT EXISTS (SELECT FROM leg l JOIN shipment s USING (id) WHERE l.n = t.id AND squared(random()) < s.p + 1);
+SELECT DISTINCT (SELECT count(*) FROM leg l JOIN shipment s USING (id) WHERE l.id = o.id AND random() < s.p) FROM shipment o;
 -- A condition that reads only constants, or only the outer row of a grouping, is tested for each row.
 SELECT count(DISTINCT legs) > 2 FROM (SELECT count(*) AS legs FROM shipment JOIN leg USING (id) WHERE random() < 0.5 GROUP BY id) q;
 WITH c AS (SELECT 0.5 AS share) SELECT count(*) BETWEEN 1 AND 199 FROM c, shipment WHERE random() < c.share;
@@ -99,6 +118,8 @@ SELECT nextval('s') IN (SELECT currval('s') FROM t WHERE id = 1), (SELECT currva
 SELECT (SELECT lastval() FROM t WHERE id = 1) IN (SELECT nextval('s'));
 -- expect: 0A000
 SELECT nextval('s'), twice(currval('s'));
+-- expect: 0A000
+SELECT sum(setval('s', currval('s') + 1)) FROM t;
 
 -- Rule 6. An effect happens for exactly the rows that are taken. The sequence shows the last of them.
 CREATE FUNCTION touch(id int) RETURNS bigint LANGUAGE sql AS $$ SELECT setval('effects', id) $$;
@@ -142,6 +163,16 @@ SELECT currval('effects'), setval('effects', 0);
 -- expect: 0A000
 SELECT * FROM touched JOIN t USING (id) WHERE t.id = 3;
 -- expect: 0A000
+SELECT * FROM touched LEFT JOIN t USING (id) WHERE t.id = 3;
+-- expect: 0A000
+SELECT * FROM touched LEFT JOIN t USING (id) WHERE t.id IS NULL;
+-- expect: 0A000
+SELECT * FROM touched FULL JOIN t USING (id) WHERE id = 3;
+-- expect: 0A000
+SELECT * FROM touched, LATERAL (SELECT id + 1 AS next) d WHERE next = 3;
+-- expect: 0A000
+SELECT 1 UNION ALL SELECT (SELECT setval('effects', 9)) LIMIT 1;
+-- expect: 0A000
 SELECT * FROM touched UNION ALL SELECT * FROM touched LIMIT 1;
 -- expect: 0A000
 SELECT * FROM touched WHERE id = 3 AND nextval('s') > 0;
@@ -175,6 +206,9 @@ SELECT pg_catalog.setval('invoice_id_seq', 500, true);
 SELECT setval('invoice_id_seq', max(id)) FROM invoice;
 SELECT setval('invoice_id_seq', (SELECT max(id) FROM invoice)), currval('invoice_id_seq');
 SELECT setval('invoice_id_seq', greatest((SELECT max(id) FROM invoice), nextval('invoice_id_seq')));
+SELECT setval('invoice_id_seq', (SELECT currval('invoice_id_seq')) + 100);
+SELECT setval('invoice_id_seq', (SELECT greatest(max(id), currval('invoice_id_seq')) FROM invoice));
+SELECT setval('invoice_id_seq', max(id)) FROM invoice UNION ALL SELECT setval('s', max(id)) FROM t UNION ALL SELECT setval('effects', 1) LIMIT 200;
 SELECT setval('invoice_id_seq', id) FROM invoice ORDER BY id DESC LIMIT 1;
 SELECT pg_terminate_backend(pid) FROM pg_stat_activity WHERE pid <> pg_backend_pid() AND pid IN (SELECT -id FROM t);
 SELECT pg_terminate_backend(a.pid) FROM pg_stat_activity a JOIN t ON a.pid = -t.id LIMIT 1;
