@@ -117,5 +117,4 @@ SELECT nextval('s'), setval('s', 1, false);
 
 -- A subquery that two branches of a union would share does not fail unless a row needs it.
 SELECT count(*) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d UNION ALL SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d) u WHERE CASE WHEN id > 100 THEN id = (SELECT 1 / (id - id) FROM t ORDER BY id LIMIT 1) ELSE id = 3 END;
-SELECT setval('s', 2);
 SELECT setval('s', 1, false);

@@ -26,5 +26,3 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDE
 SELECT * FROM (SELECT id, k, nextval('s') AS n, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t ORDER BY id DESC) sorted WHERE k = 1 AND id = 10;
 SELECT * FROM (SELECT id, m, g, nextval('s'), rank() OVER (PARTITION BY m, g ORDER BY id) FROM t) q WHERE m = 2 AND g = 'g0' AND id = 10;
 SELECT currval('s');
-
-SELECT currval('s');

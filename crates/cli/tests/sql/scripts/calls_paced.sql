@@ -57,7 +57,7 @@ SELECT setval('s', 1, false);
 -- expect: 0A000
 SELECT * FROM (SELECT row_number() OVER () AS r, n + 1 AS m FROM (SELECT id, k, set_config('my.last', id::text, false)::int AS n FROM t ORDER BY id) d) q WHERE m > 3 LIMIT 2 OFFSET 1;
 SELECT current_setting('my.last');
-SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT nextval('s') AS n FROM t ORDER BY k) d) q WHERE n > 3 LIMIT 4;
+SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT nextval('s') AS n FROM t ORDER BY k, id) d) q WHERE n > 3 LIMIT 4;
 SELECT setval('s', 1, false);
 SELECT * FROM (SELECT row_number() OVER (), n FROM (SELECT nextval('s') AS n FROM generate_series(1, 20)) d) q WHERE n > 3 LIMIT 4;
 SELECT setval('s', 1, false);

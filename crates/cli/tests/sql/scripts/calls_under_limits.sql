@@ -24,14 +24,12 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT 
 SELECT setval('s', 32);
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT 2 OFFSET CASE WHEN EXISTS (SELECT FROM i) THEN 3 ELSE (SELECT id FROM i) END;
 SELECT setval('s', 37);
-SELECT nextval('s');
 SELECT count(*), max(n) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT NULL::int) OFFSET 2) q;
 SELECT count(*), max(n) FROM (SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT 9223372036854775807) OFFSET 2) q;
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT -1);
 SELECT setval('s', 6038);
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d LIMIT (SELECT id FROM i);
 SELECT setval('s', 6038);
-SELECT nextval('s');
 
 -- The drawn values decide which rows reach the limit.
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d WHERE n % 5 = 0 LIMIT 2;
@@ -48,6 +46,5 @@ SELECT id FROM (SELECT id FROM o ORDER BY id OFFSET 0) q WHERE nextval('s') % 3 
 SELECT setval('s', 7734);
 SELECT * FROM (SELECT g, nextval('s') AS n FROM generate_series(1, 5000) g) q WHERE n % 3 = 0 LIMIT 2;
 SELECT setval('s', 7740);
-SELECT nextval('s');
 SELECT * FROM (SELECT id, k, nextval('s') AS n FROM o ORDER BY id DESC) d WHERE n < 0 LIMIT 1000;
 SELECT nextval('s');

@@ -118,7 +118,6 @@ SELECT nextval('s'), setval('s', 1, false);
 
 -- A count is not computed ahead of what it depends on, nor for a branch that no row takes.
 WITH a AS (SELECT setval('z', 3) AS v) SELECT (SELECT count(*) FROM (SELECT n + v FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT last_value FROM z)) q) FROM a;
-SELECT setval('s', 3);
 SELECT setval('s', 1, false);
 CREATE SEQUENCE unused;
 SELECT CASE WHEN id > 100 THEN (SELECT n FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) d LIMIT (SELECT currval('unused'))) END FROM i;

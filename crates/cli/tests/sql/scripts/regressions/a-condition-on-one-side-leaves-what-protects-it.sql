@@ -13,6 +13,5 @@ SELECT count(*) FROM t JOIN u USING (id) WHERE (SELECT count(*) FROM nothing) > 
 SELECT count(*) FROM (SELECT twice(t.id) AS x FROM t, u) q WHERE nextval('s') > 0 * x;
 SELECT count(x) FROM t, LATERAL (SELECT twice(u.id) AS x FROM u WHERE nextval('s') > 0 * t.id) d;
 SELECT setval('s', 154);
-SELECT nextval('s');
 SELECT count(DISTINCT x), count(z) FROM t, LATERAL (SELECT x, twice(t.id + z) AS z FROM t b, LATERAL (SELECT nextval('s') AS x, b.id AS z) e) d;
 SELECT count(DISTINCT (SELECT r FROM (SELECT nextval('s') AS r, twice(t.id)) d)) FROM t;

@@ -1,5 +1,5 @@
 -- A volatile condition that read one FROM item was tested for each row of the join.
--- A `nextval` that follows a statement counts its calls. Where there is only a `setval`, the statement may leave a gap.
+-- A `nextval` that follows a statement counts its calls.
 CREATE TABLE t AS SELECT id FROM generate_series(1, 5) id DISTRIBUTED BY (id);
 CREATE TABLE shares AS SELECT id, 0.5 AS p FROM generate_series(1, 100) id;
 CREATE TABLE lines AS SELECT n % 100 + 1 AS id, n FROM generate_series(1, 2000) n DISTRIBUTED BY (n);
@@ -23,11 +23,16 @@ SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE t.id <> (SELECT 3) AND tw
 SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE nextval('s') > 0 * t.id LIMIT 100) d;
 SELECT count(*) FROM t, LATERAL (SELECT random() FROM t u WHERE nextval('s') > 0 * t.id) d;
 SELECT count(*) FROM t, LATERAL (SELECT count(*) FROM t u GROUP BY u.id HAVING nextval('s') > 0 * t.id) d;
+SELECT nextval('s'), setval('s', 1);
+-- These are tested at most once for each row of the item, where PostgreSQL may test each pair.
 SELECT count(*) FROM t, LATERAL (SELECT FROM t u WHERE nextval('s') > 0 * t.id FOR UPDATE) d;
-SELECT setval('s', 116);
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 5;
+SELECT setval('s', 1);
 SELECT count(*) FROM (SELECT t.id FROM t, t u LIMIT ALL) q WHERE nextval('s') > 0 * q.id;
-SELECT setval('s', 141);
-SELECT nextval('s');
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 25;
+SELECT setval('s', 1);
 ANALYZE shares, lines;
 SELECT count(*) FROM (SELECT FROM shares JOIN lines USING (id) WHERE random() < p GROUP BY id HAVING count(*) < 20) q;
 SELECT count(*) FROM (SELECT FROM shares h JOIN lines l ON l.id = h.id AND random() < p GROUP BY h.id HAVING count(*) < 20) q;
@@ -37,20 +42,28 @@ CREATE VIEW joined AS SELECT id, p / 2 AS half FROM shares JOIN lines USING (id)
 SELECT setval('s', 1);
 SELECT count(*) FROM lines LEFT JOIN (SELECT * FROM shares WHERE id <= 50) h USING (id) WHERE nextval('s') > 11 + 0 * p;
 SELECT count(*) FROM lines FULL JOIN (SELECT * FROM shares WHERE id <= 50) h USING (id) WHERE nextval('s') > 0 * p;
-SELECT nextval('s');
+SELECT nextval('s'), setval('s', 1);
 SELECT count(*) FROM t JOIN (SELECT id, id % 3 AS k FROM t) u ON u.id = t.id AND u.k = t.id WHERE nextval('s') > 0 * u.id;
-SELECT setval('s', 104);
-SELECT nextval('s');
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 5;
+SELECT setval('s', 1);
 SELECT count(*) FROM lines LEFT JOIN (SELECT * FROM shares WHERE id <= 50) h USING (id) WHERE nextval('s') > coalesce(p, 0);
-SELECT setval('s', 2105);
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 50 + 50 * 20;
+SELECT setval('s', 1);
 SELECT count(*) FROM shares h LEFT JOIN lines l ON l.id = h.id AND nextval('s') > p;
-SELECT setval('s', 4105);
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 100;
+SELECT setval('s', 1);
 SELECT count(*) FROM shares h FULL JOIN lines l ON l.id = h.id AND nextval('s') > p;
-SELECT setval('s', 6105);
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 100;
+SELECT setval('s', 1);
 SELECT count(*) FROM (SELECT id, 0 AS p FROM shares) h JOIN lines USING (id) WHERE nextval('s') > p;
 SELECT count(*) FROM shares JOIN lines USING (id) WHERE nextval('s') > coalesce(0, p);
-SELECT setval('s', 10105);
-SELECT nextval('s');
+-- expect: true
+SELECT currval('s') BETWEEN 2 AND 1 + 100 + 2000;
+SELECT setval('s', 1);
 DELETE FROM lines USING shares WHERE lines.id = shares.id AND nextval('s') % 2 = 0 * p;
 MERGE INTO t USING shares ON t.id = shares.id WHEN MATCHED AND nextval('s') > p THEN DELETE;
 SELECT nextval('s');

@@ -8,5 +8,3 @@ SELECT * FROM (SELECT id, nextval('s'), rank() OVER (ORDER BY id) FROM t OFFSET 
 SELECT currval('s');
 SELECT * FROM (SELECT id, nextval('s') FROM t ORDER BY id DESC OFFSET 0) q LIMIT 2;
 SELECT * FROM (SELECT id, nextval('s') FROM t ORDER BY id DESC OFFSET 0) q WHERE id > 0 LIMIT 2;
-SELECT setval('s', 904);
-SELECT currval('s');

@@ -40,3 +40,5 @@ SELECT * FROM (SELECT id, k, nextval('s') AS n FROM t ORDER BY id) q WHERE n NOT
 SELECT nextval('s'), setval('s', 1, false);
 CREATE TABLE wide AS SELECT id, id % 1000 AS k, md5(id::text) || repeat('x', 200) AS x FROM generate_series(1, 300000) id;
 ANALYZE wide;
+SELECT array_agg(id), md5(string_agg(x, '')), count(DISTINCT n)
+FROM ((SELECT id, x, 0 AS n FROM wide WHERE k = 1 ORDER BY x) UNION ALL (SELECT id, x, nextval('s') FROM wide ORDER BY id DESC) LIMIT 3 OFFSET 299) q;

@@ -3,7 +3,4 @@ CREATE TABLE t AS SELECT id FROM generate_series(1, 12) id;
 CREATE SEQUENCE first;
 CREATE SEQUENCE second;
 SELECT * FROM (SELECT id, nextval('first') FROM t ORDER BY id) q LIMIT (SELECT 2);
-SELECT setval('first', 2);
 SELECT * FROM (SELECT id, nextval('second') AS n FROM t ORDER BY id) q WHERE n > 3 LIMIT 2;
-SELECT setval('second', 5);
-SELECT nextval('first'), nextval('second');
