@@ -206,7 +206,7 @@ SELECT pg_catalog.setval('invoice_id_seq', 500, true);
 SELECT setval('invoice_id_seq', max(id)) FROM invoice;
 SELECT setval('invoice_id_seq', (SELECT max(id) FROM invoice)), currval('invoice_id_seq');
 SELECT setval('invoice_id_seq', greatest((SELECT max(id) FROM invoice), nextval('invoice_id_seq')));
-SELECT setval('invoice_id_seq', (SELECT currval('invoice_id_seq')) + 100);
+SELECT setval('invoice_id_seq', greatest((SELECT currval('invoice_id_seq')), 700));
 SELECT setval('invoice_id_seq', (SELECT greatest(max(id), currval('invoice_id_seq')) FROM invoice));
 SELECT setval('invoice_id_seq', max(id)) FROM invoice UNION ALL SELECT setval('s', max(id)) FROM t UNION ALL SELECT setval('effects', 1) LIMIT 200;
 SELECT setval('invoice_id_seq', id) FROM invoice ORDER BY id DESC LIMIT 1;
