@@ -94,7 +94,7 @@ impl Definer<'_> {
             table: parent.id,
             referenced,
             options: *options,
-            set_on_delete: column_numbers(table, set_on_delete)?,
+            set_on_delete: column_numbers(table, set_on_delete)?.into_iter().unique().collect(),
             is_unvalidated: *is_unvalidated,
             is_enforced: *is_enforced && can_enforce,
             key: key.filter(|_| can_enforce).map(|key| key.id),

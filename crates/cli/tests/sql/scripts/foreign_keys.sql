@@ -176,3 +176,6 @@ CREATE TEMPORARY TABLE draft (id int PRIMARY KEY, above int REFERENCES draft ON 
 INSERT INTO draft VALUES (1, NULL), (2, 1), (3, NULL);
 DELETE FROM draft WHERE id = 1;
 SELECT count(*) FROM draft;
+
+CREATE TABLE repeated (id int PRIMARY KEY, above int REFERENCES repeated ON DELETE SET NULL (above, above));
+SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'repeated'::regclass AND contype = 'f';
