@@ -29,6 +29,10 @@ def seconds_until_served(machines, began, sql, on):
             time.sleep(1)
 
 
+def failing_hosts(machines):
+    return {it["host"] for it in machines.status()["processes"] if it["state"] == "failing"}
+
+
 def endure(whom, inflict):
     """`whom` is leader, standby or plain. `inflict` is given the machines and the victim."""
     with Machines("abcde") as machines:
@@ -41,8 +45,7 @@ def endure(whom, inflict):
         with ThreadPoolExecutor(6) as pool:
             clients = [pool.submit(seconds_until_served, machines, began, sql, on) for sql in WORK for on in ("abc", "bca", "cab")]
         waits = [client.result() for client in clients]
-        failing_hosts = lambda: {it["host"] for it in machines.status()["processes"] if it["state"] == "failing"}
-        is_blamed = eventually(lambda: not machines.status()["healthy"] and failing_hosts() <= {victim}, 30)
+        is_blamed = eventually(lambda: not machines.status()["healthy"] and failing_hosts(machines) <= {victim}, 30)
         sh(*machines.on(victim), "sh", "-c", "nft flush ruleset && echo > /proc/sys/net/ipv4/ip_local_reserved_ports")
         is_back = machines.await_health(120)
         rig.verdict(None in waits or not is_blamed or not is_back, f"clients waited {waits} s; only {victim} was blamed: {is_blamed}; healthy afterwards: {is_back}")
