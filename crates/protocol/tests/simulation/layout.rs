@@ -97,7 +97,10 @@ fn a_whole_mirror_that_answers_late_is_not_replaced_by_a_new_home_that_lacks_the
         };
         change(&mut world, LayoutChange::MoveHome { segment, from: old.host, to: HostId(3) });
         for (millis, is_paused) in [(seed * 100, false), (1900, true), (20_000, false)] {
-            world.folders.get_mut(&(segment, old)).unwrap().is_paused = is_paused;
+            // The old copy is gone if the move has ended already.
+            if let Some(folder) = world.folders.get_mut(&(segment, old)) {
+                folder.is_paused = is_paused;
+            }
             assert_eq!(world.run_until(Duration::from_millis(millis), lacks_history).unwrap(), None, "seed {seed}");
         }
         assert!(world.is_balanced());
