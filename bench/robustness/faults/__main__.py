@@ -6,6 +6,7 @@
     python bench/robustness/faults --racks                          # the hosts are in three racks, and whole racks are lost too
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
+    python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
@@ -28,7 +29,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_features
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_features
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -39,9 +40,11 @@ def deal(args):
     """Goes through the whole deck before repeating any fault."""
     random, cards = Random(args.seed), []
     has_relays = args.grid_width > 1 or args.segments_per_host * len(HOSTS) > MAX_SEGMENTS_WITHOUT_RELAYS
-    deck = [card for card in repertoire.deck(has_relays, args.racks) if re.search(args.only, " ".join(card))]
+    deck = [card for card in repertoire.deck(has_relays, args.racks or args.archive) if re.search(args.only, " ".join(card))]
     if args.soak and not args.only:
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
+    if args.archive:
+        deck = [card for card in deck if card[0] in with_archive.FAULTS]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
     return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
@@ -105,18 +108,20 @@ parser.add_argument("--grid-width", type=int, default=0, help="relay motions and
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
 parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
+parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
 parser.add_argument("--keep", help="a new folder for the records and logs, even of a run that passes")
 parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
-if arguments.racks and (arguments.soak or arguments.close or arguments.stalls or arguments.features):
-    parser.error("--racks cannot be combined with --soak, --close, --stalls or --features")
+if (arguments.racks or arguments.archive) and (arguments.soak or arguments.close or arguments.stalls):
+    parser.error("--racks and --archive cannot be combined with --soak, --close or --stalls")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kind = soak if arguments.soak else close if arguments.close else stalls if arguments.stalls else with_features if arguments.features else trial
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "features": with_features}
+    kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:
     sys.exit(0 if run_trials(arguments) else 1)

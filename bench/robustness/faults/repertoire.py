@@ -136,7 +136,7 @@ class Fault:
         self.is_outright = name in OUTRIGHT
         try:
             getattr(self, name)(*arguments)
-            self.rig.start(*HOSTS)
+            self.rig.start(*self.rig.names)
         finally:
             self.line["until"] = now()
 
@@ -235,8 +235,8 @@ class Fault:
 
     def cut_host(self, whose, direction):
         host = self.hit_host(self.host(whose))
-        outgoing = [(host, other) for other in HOSTS if other != host and direction != "incoming"]
-        incoming = [(other, host) for other in HOSTS if other != host and direction != "outgoing"]
+        outgoing = [(host, other) for other in self.rig.names if other != host and direction != "incoming"]
+        incoming = [(other, host) for other in self.rig.names if other != host and direction != "outgoing"]
         with self.rig.cut(outgoing + incoming):
             self.endure(at_least=CUT_SECONDS)
 
@@ -669,16 +669,16 @@ class Fault:
 
     def kill_everything(self, disk):
         self.is_multiple()
-        self.rig.kill_hosts(*HOSTS)
-        self.change_disk(self.hit_host(self.random.choice(HOSTS)), disk)
+        self.rig.kill_hosts(*self.rig.names)
+        self.change_disk(self.hit_host(self.random.choice(self.rig.names)), disk)
 
     def flurry(self):
         """Each blow lands on the recovery from the last."""
         self.is_multiple()
         for _ in range(8):
-            self.rig.start(*HOSTS)
+            self.rig.start(*self.rig.names)
             time.sleep(self.random.uniform(0.1, 1.5))
-            pids = self.rig.pids(self.random.choice(HOSTS))
+            pids = self.rig.pids(self.random.choice(self.rig.names))
             pids = pids if self.random.random() < 0.3 else self.random.sample(pids, min(1, len(pids)))
             with paused(*pids):
                 time.sleep(self.random.uniform(0, 4)) if self.random.random() < 0.3 else kill(*pids)
@@ -687,7 +687,7 @@ class Fault:
     def lose_every_primary(self):
         """From here on, only what the mirrors held is left."""
         self.is_multiple()
-        self.rig.kill_hosts(*HOSTS)
+        self.rig.kill_hosts(*self.rig.names)
         for process in self.processes:
             if process["role"] == "primary":
                 shutil.rmtree(process["dir"])

@@ -24,10 +24,10 @@ def copies_are_equal(rig, segment):
         return len(contents) == 2 and contents[0] and contents[0] == contents[1]
 
 
-def inflict_all(rig, recording, random, plan, faults, may_be_brief=True):
+def inflict_all(rig, recording, random, plan, faults, may_be_brief=True, kind=Fault):
     status = rig.await_health()
     for name, *arguments in plan:
-        fault = Fault(rig, recording, random, status, may_be_brief)
+        fault = kind(rig, recording, random, status, may_be_brief)
         faults.append(fault.line)
         fault.inflict(name, *arguments)
         status = fault.await_recovery()

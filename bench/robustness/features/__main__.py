@@ -11,6 +11,7 @@ sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 
 from promises.check import code_of, is_acknowledged
 
+from features import volatile
 from features.check import PROMISES, judge
 
 
@@ -77,6 +78,11 @@ DOCTORS = [
     ("nothing is seen before its COMMIT", lambda record: committed(record, "upsert").update(commit_sent=record[-1]["ended"] + 1)),
     ("a procedure commits in order", lambda record: committed(record, "call_procedure")["steps"][0].update(number=1_000_000)),
     ("a sequence gives no value twice", lambda record: having(record, "drawn")["drawn"].extend(having(record[::-1], "drawn")["drawn"])),
+    (volatile.UNREPEATED, lambda record: having(record, "serials").update(serials=having(record[::-1], "serials")["serials"])),
+    (volatile.RISING, lambda record: having(record, "serials")["serials"].reverse()),
+    (volatile.RISING, lambda record: having(record, "fetched").update(drawn=[-1, -2])),
+    (volatile.IN_ORDER, lambda record: having(record, "fetched")["fetched"].pop()),
+    (volatile.EXACT_EFFECTS, lambda record: having(record, "last_effect").update(last_effect=0)),
     ("each row is exported and loaded once", lambda record: having(record, "loaded")["loaded"].reverse()),
     ("each row is exported and loaded once", lambda record: read_of_an_export(record).update(loaded=[1, 1, 1])),
     ("errors have the contract's SQLSTATEs", miss_an_export),

@@ -6,7 +6,7 @@ from collections import Counter
 
 from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, check_rollbacks, code_of, is_acknowledged
 
-from . import work
+from . import volatile, work
 
 # What a figure that is off would breach.
 PROMISES = {
@@ -20,6 +20,8 @@ PROMISES = {
     "counters held twice": "no key is held twice",
     "tickets": "a write that draws from a sequence is all or nothing",
     "tickets given twice": "a sequence gives no value twice",
+    "serials": "a COPY into a serial column is all or nothing",
+    "serials given twice": "a sequence gives no value twice",
     "parts": "a change of partitions loses and doubles no row",
     "partitions": "a change of partitions is all or nothing",
     "altered": "an ALTER loses and doubles no write",
@@ -193,5 +195,6 @@ def judge(record, faults):
     check_snapshots(reads, writes, verdict)
     check_answers(record, writes, transactions_seen(reads[-1]), verdict)
     check_refused_references(writes, transactions_seen(reads[-1]), verdict)
+    volatile.check(writes, verdict)
     check_failures(record, faults, verdict)
     return verdict

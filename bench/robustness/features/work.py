@@ -8,6 +8,8 @@ import time
 
 from promises.clients import now
 
+from . import volatile
+
 MARK_LINES = 32
 SOURCE_ROWS = 20_000
 # Keys that racing writers take at once, out of twice as many.
@@ -31,6 +33,7 @@ SCHEMA = f"""
     CREATE TABLE feature_counters (id bigint PRIMARY KEY, amount bigint);
     CREATE SEQUENCE feature_sequence;
     CREATE TABLE feature_tickets (id bigint DEFAULT nextval('feature_sequence'), amount int, line int) DISTRIBUTED BY (line);
+    {volatile.SCHEMA};
     CREATE TABLE feature_parts (id bigint, place int, amount int, PRIMARY KEY (id, place)) DISTRIBUTED BY (id) PARTITION BY RANGE (place) ({PARTITIONS});
     CREATE TABLE feature_altered AS SELECT n AS id, 0 AS amount FROM feature_source DISTRIBUTED BY (id);
     CREATE TABLE feature_called (id int, amount int) DISTRIBUTED BY (id);
@@ -78,6 +81,7 @@ FIGURES = {
     "view": "sum(amount) FROM feature_view",
     "turns": "sum(amount) FROM feature_turns",
     "turns taken twice": "count(*) - count(DISTINCT turn) FROM feature_turns",
+    **volatile.FIGURES,
 }
 # Marks come as runs of numbers that have equally many lines.
 EVERYTHING = """
@@ -319,4 +323,5 @@ WRITERS = {
     refresh_view: 2,
     export_and_load: 2,
     take_turn: 0.5,
+    **volatile.WRITERS,
 }
