@@ -64,7 +64,7 @@ async fn memory_that_nobody_reserves_fails_only_its_own_queries() {
 
 #[tokio::test]
 async fn generated_expressions_wide_rows_and_large_plans_stay_within_the_caps() {
-    set_hogs_on_a_cluster("--rows 200000 --clients 10 --seed 50 --generated 20 --timeout 5").await;
+    set_hogs_on_a_cluster("--rows 200000 --clients 10 --seed 50 --generated 20 --patience 5").await;
 }
 
 #[tokio::test]

@@ -335,7 +335,7 @@ fn key_words_of_comparable(array: &ArrayRef) -> Vec<KeyWord> {
             key_word::<Decimal128Type>(array, |value| value as i64),
         ],
         layout @ (Layout::Numeric | Layout::Interval | Layout::Text | Layout::Bytes) => {
-            unreachable!("{layout:?} has no key_words")
+            unreachable!("{layout:?} has no key words")
         }
     }
 }
