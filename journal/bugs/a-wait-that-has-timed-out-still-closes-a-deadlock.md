@@ -11,3 +11,6 @@ act on the error alone. And the leader's request that waited for the sequence sh
 **Test.** `a-wait-that-has-ended-still-closes-a-deadlock.py` drops the standby's packets to the leader for a second, which stages the first race. A unit test in `lease_table.rs` stages the second.
 
 **Cost.** On a standby, the error of a transaction that had locks comes one round trip later. If no leader answers, it comes up to 5 s later, and the 40P01 is then still possible.
+
+**What the fix broke.** A standby that is cut off gives up on its leader after 26 s, and the error then waited 5 s more for a rollback that nobody could confirm.
+That passed the 30 s which `faults --stalls standby_is_cut_from_the_leader` allows. Without a link, the wait is one second again.

@@ -35,8 +35,11 @@ const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
 const LOG_TIMEOUT: Duration = Duration::from_secs(15);
 /// How long a client waits for the leader to hear of a rollback, which it will in any case. It outlasts a
-/// few lost packets, and an election.
+/// few lost packets.
 const ROLLBACK_TIMEOUT: Duration = Duration::from_secs(5);
+/// The same, once the link has ended. The leader then frees the locks by itself, and the statement may already have
+/// waited most of the 30 s within which it must end.
+const UNLINKED_ROLLBACK_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// The methods that only pass a call on are documented at [`coordinator::Leader`] and [`admission::Admission`].
 #[derive(Clone)]
@@ -223,7 +226,9 @@ impl LeaderHandle {
             return;
         }
         let mut confirmed = leases.ends_confirmed.subscribe();
-        if timeout(ROLLBACK_TIMEOUT, confirmed.wait_for(|confirmed| *confirmed >= ended)).await.is_err() {
+        let is_unlinked = self.locator.latest_link().ended.is_cancelled();
+        let limit = if is_unlinked { UNLINKED_ROLLBACK_TIMEOUT } else { ROLLBACK_TIMEOUT };
+        if timeout(limit, confirmed.wait_for(|confirmed| *confirmed >= ended)).await.is_err() {
             // The leader is away. Other sessions need not each find that out.
             leases.ends_confirmed.send_modify(|confirmed| *confirmed = ended.max(*confirmed));
         }
