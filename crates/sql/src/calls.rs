@@ -49,6 +49,8 @@ pub(crate) struct Calls {
     pub has_any: bool,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,
+    /// Whether one names that setting by a constant.
+    pub sets_path: bool,
     /// Whether a call that is made first has a subquery in its arguments. Its result is a constant of the plan.
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.

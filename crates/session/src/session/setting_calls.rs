@@ -5,8 +5,8 @@
 //! `set_config` fails if it changes a setting that the query uses.
 
 use dispatch::ReadView;
-use expr::Expr;
 use expr::system::FunctionId;
+use expr::{Column, Expr};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
 use sql::Statement;
@@ -20,10 +20,71 @@ const DATE_STYLE: &str = "datestyle";
 const QUOTING: &str = "quote_all_identifiers";
 const SEARCH_PATH: &str = "search_path";
 
+/// The columns of system relations that hold SQL, whose names are spelled by the search path.
+const DEFINITION_COLUMNS: [&str; 8] = [
+    "adbin",
+    "check_clause",
+    "column_default",
+    "conbin",
+    "definition",
+    "ev_action",
+    "parameter_default",
+    "view_definition",
+];
+
 /// Whether it calls a system function that looks up a name, or spells one, by the search path.
 fn uses_search_path(expr: &Expr) -> bool {
-    let Expr::SystemFunctionCall { function, ty, .. } = expr else { return false };
-    matches!(ty, Type::Reg(_)) || function.name == "current_schemas" || function.name.ends_with("_is_visible")
+    let Expr::SystemFunctionCall { function, args, ty } = expr else { return false };
+    match &*function.name {
+        _ if is_routine_call(expr) => false,
+        "current_schemas" | "format_type" | "pg_get_expr" | "pg_get_serial_sequence" => true,
+        // One text is the privilege. Another may be the object's name.
+        "has_table_privilege"
+        | "has_any_column_privilege"
+        | "has_column_privilege"
+        | "has_function_privilege"
+        | "has_sequence_privilege" => args.iter().filter(|arg| arg.ty() == Type::Text).count() > 1,
+        name if name.starts_with("pg_get_") => name.ends_with("def") || name.starts_with("pg_get_function_"),
+        name => name.ends_with("_is_visible") || matches!(ty.element().unwrap_or(*ty), Type::Reg(_)),
+    }
+}
+
+fn reads_definitions(query: &Query) -> bool {
+    let is_definition = |column: &Column| {
+        query.columns.name(column.id).rsplit_once('.').is_some_and(|(_, name)| DEFINITION_COLUMNS.contains(&name))
+    };
+    let mut definitions = Vec::new();
+    query.root.visit(&mut |node| {
+        if let Logical::SystemScan(scan) = node {
+            let columns = scan.columns.iter().map(|(column, _)| *column);
+            definitions.extend(columns.filter(is_definition));
+        }
+    });
+    if definitions.is_empty() {
+        return false;
+    }
+    let mut is_read = query.outputs.iter().any(|(_, column)| definitions.contains(column));
+    let mut note = |part: &Expr| is_read |= part.as_column().is_some_and(|it| definitions.contains(&it));
+    query.root.visit(&mut |node| match node {
+        // Until the plan is pruned, a projection passes on columns that nothing reads.
+        Logical::Project { exprs, .. } => {
+            let computed = exprs.iter().filter(|(column, expr)| expr.as_column() != Some(*column));
+            computed.for_each(|(_, expr)| expr.visit(&mut note));
+        }
+        _ => node.exprs().into_iter().for_each(|expr| expr.visit(&mut note)),
+    });
+    is_read
+}
+
+/// The outermost calls in an expression that use the search path, but for those that a CASE or the like may skip.
+fn search_path_calls(expr: &mut Expr) -> Vec<&mut Expr> {
+    match expr {
+        _ if uses_search_path(expr) => vec![expr],
+        Expr::Call { .. } | Expr::Cast { .. } | Expr::Compare(..) | Expr::Not(_) | Expr::IsNull(_) => {
+            expr.children_mut().into_iter().flat_map(search_path_calls).collect()
+        }
+        _ => Vec::new(),
+    }
 }
 
 fn is_setting_call(expr: &Expr) -> bool {
@@ -46,7 +107,7 @@ fn may_hold_moment(ty: Type) -> bool {
 fn settings_of(expr: &Expr) -> &'static [&'static str] {
     let has_moment = || may_hold_moment(expr.ty()) || expr.children().iter().any(|it| may_hold_moment(it.ty()));
     match expr {
-        _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING],
+        _ if is_routine_call(expr) => &[TIME_ZONE, DATE_STYLE, QUOTING, SEARCH_PATH],
         _ if uses_search_path(expr) => &[SEARCH_PATH],
         Expr::Call { name, .. } if name == "format" && has_moment() => &[TIME_ZONE, QUOTING],
         Expr::Call { name, .. } if name == "format" || name == "quote_ident" => &[QUOTING],
@@ -68,6 +129,7 @@ fn settings_in_use(query: &Query) -> Vec<&'static str> {
     let shows_instant = query.outputs.iter().any(|(_, column)| may_hold_instant(column.ty));
     let mut names = Vec::from_iter(shows_instant.then_some(TIME_ZONE));
     visit_parts(&query.root, |part| names.extend(settings_of(part)));
+    names.extend(reads_definitions(query).then_some(SEARCH_PATH));
     names.sort_unstable();
     names.dedup();
     names
@@ -106,7 +168,9 @@ impl Session {
         }
         let mut others = 0;
         visit_parts(root, |part| others += usize::from(is_setting_call(part)));
-        let calls = calls_made_once(root, |it| is_setting_call(it) || uses_search_path(it)).unwrap_or_default();
+        let items = calls_made_once(root, |_| true).unwrap_or_default().into_iter();
+        let calls =
+            Vec::from_iter(items.flat_map(|it| if is_setting_call(it) { vec![it] } else { search_path_calls(it) }));
         calls.iter().for_each(|call| call.visit(&mut |part| others -= usize::from(is_setting_call(part))));
         let needs_query = |call: &Expr| !call.columns().is_empty() || call.moves_sequence() || call.reads_sequence();
         if others > 0 || calls.iter().any(|call| needs_query(call)) {

@@ -30,6 +30,11 @@ impl Binder<'_> {
         if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
     }
 
+    /// Whether a `set_config` may change the search path before what is now being bound is computed.
+    pub fn may_follow_path_change(&self) -> bool {
+        self.calls.sets_path && self.recorder.is_none() && !self.is_describing()
+    }
+
     /// Whether the defaults of an INSERT of one row may have to be computed before one of its calls.
     pub fn may_call_after_defaults(&self) -> bool {
         !self.calls.made_once.is_empty() && !self.writes.has_any_in_with

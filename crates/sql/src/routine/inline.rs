@@ -217,6 +217,10 @@ impl Binder<'_> {
     fn inlinable(&self, Call { callee, .. }: &Call) -> Result<Option<Box<ast::Query>>> {
         let routine = &callee.routine;
         let needs_its_own_session = routine.is_security_definer || !routine.settings.is_empty();
+        // Its names would be looked up before the statement has changed the search path.
+        if self.may_follow_path_change() {
+            return Ok(None);
+        }
         // A definition keeps only the call, and a recursion ends only when it is run.
         if needs_its_own_session || self.calls.are_only_defined || self.calls.inlining.contains(&routine.id) {
             return Ok(None);

@@ -171,6 +171,10 @@ impl Binder<'_> {
         if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
+        // Only a call that is made once waits for the effects to its left.
+        if self.may_follow_path_change() && !call.is_made_once {
+            return Ok(CallResult::Varies);
+        }
         self.calls.has_result_of_rows |= call.arguments.iter().any(|argument| self.has_deferred(argument));
         self.calls.has_hidden_result |= !self.may_name(&call.callee.routine.name);
         if call.is_made_once {

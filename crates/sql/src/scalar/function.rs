@@ -249,7 +249,10 @@ impl Binder<'_> {
                 return cast.map_err(|error| if error.state == SqlState::CANNOT_COERCE { missing } else { error });
             }
             ("set_config", [setting, ..]) => {
-                self.calls.may_set_path |= !matches!(setting, Expr::Literal(Value::Text(name), _) if !name.eq_ignore_ascii_case("search_path"));
+                let is_path =
+                    matches!(setting, Expr::Literal(Value::Text(name), _) if name.eq_ignore_ascii_case("search_path"));
+                self.calls.sets_path |= is_path;
+                self.calls.may_set_path |= is_path || !matches!(setting, Expr::Literal(Value::Text(_), _));
             }
             // It is otherwise a constant, which would miss the change.
             ("current_schema", []) if self.calls.may_set_path && self.recorder.is_none() => {
