@@ -73,7 +73,7 @@ Definitions now belong to `Definer`, which holds a `Binder`, and notes are kept 
 | `*const` in the crate | 28 | 0 |
 
 **`Definer` dereferences to its `Binder`.** Writing `self.binder.` would be plainer, but would have changed over 400 places while others were editing them.
-Either way, the compiler refuses a call from a query into a definition. Seven helpers had been called in that direction, and six moved down.
+Either way, the compiler refuses a call from a query into a definition. Seven functions had been called in that direction, and six moved down.
 The seventh creates COPY's log of rejected rows, so COPY is bound by `Definer`.
 
 **Ids come from one counter for the process.** A counter for each parsed text would collide, since one binder reads a statement, its views and its inlined functions.
