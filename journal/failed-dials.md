@@ -17,7 +17,7 @@ coordinators tried each other's ports for results. The first used an open connec
 ## The design
 
 - `interconnect::failed_dials` lists the peers whose last dial failed, and redials them. Without that the evidence would end as soon as the leader had routed around the fault, and the roles would go back.
-- The leader confirms a link as broken when its dials have failed for 8 s in which the dialled *process* has answered it. A refusal can therefore count, although a dead process refuses too.
+- The leader confirms a link as broken when its dials have failed for 8 s in which the *processes* at both ends have answered it. A refusal can therefore count, although a dead process refuses too.
 - A redial waits 20 s for the handshake, and the 8 s grow by up to 14 on a cluster that runs late. A starved peer's kernel still accepts the connection.
 - Broken links join the cuts, one end of each of which is blamed. Links that are not yet confirmed help to choose that end. Otherwise the first link to be confirmed could bench an innocent host.
   They also keep a new leader from giving the roles back while it gathers its own evidence.
@@ -46,7 +46,18 @@ Fifteen seconds of that are three dials that each time out.
 - **A moment's failure acquitted a host.** With three or four hosts, one unconfirmed link elsewhere made the fault everyone's. Once a host is blamed, only confirmed links can do that.
 - **The cost of blame.** Each choice of a host counted all links again, and with the name server down nearly every host is chosen. A priority queue makes the same choices.
 
+## Hosts that come back
+
+In two of six cuts of a rack for 20 s, a standby in another rack ended its sessions about two seconds after the cut had healed. A peer stays listed until a redial works, so the first reports of the hosts that came back
+still named peers that they had failed to dial for 15 s. The leader limited that time to how long the *dialled* process had been answering it, and those had never stopped. So the links were confirmed at once,
+and the host that two of them shared lost its primaries 0.6 s after the heal. The time is now limited by both ends.
+
+Check-ups had a like gap: a coordinator that had been paused saw no call fail, and so counted the pause as time in which all three had answered. A gap of over 6 s now starts that count again.
+
+Sending the age of each last failure was not built. It needs a new field, and a dial that begins in the cut can time out after the heal.
+
 ## What is left
 
+- For the few seconds until they are redialled, the stale links of a host that has come back still help to choose which end of another, confirmed, link is blamed. That takes two faults at once.
 - Connections that open and then stall are still the business of `segment::blocked`, and slow ones of the bandwidth probes. A fault that resets connections only after more than 10 KiB each way is reported by none of them.
 - An idle cluster makes no dials of its own accord, so neighbours and coordinators make one now and then. A fault of some other single link shows with the first query that uses it.

@@ -31,6 +31,8 @@ const REDIAL_INTERVAL: Duration = Duration::from_millis(200);
 const IDLE_DIAL_INTERVAL: Duration = Duration::from_secs(10);
 const FRESH_CHECK_TIMEOUT: Duration = Duration::from_millis(500);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
+/// A longer gap between two answers is a break even if no call failed, since the coordinator that asks was paused.
+const MAX_ANSWER_GAP: Duration = CHECK_EVERY.saturating_add(CALL_TIMEOUT);
 const STUCK_DISK_THAT_ENDS_A_PROCESS: Duration = Duration::from_secs(20);
 const HEARSAY_LASTS: Duration = Duration::from_millis(2500);
 /// A standby lags if it lacks a commit that the leader had so many checks ago.
@@ -212,7 +214,8 @@ impl Record {
             self.due = applied_here;
             self.checks_behind = 0;
         }
-        self.answering_since = vitals.map(|_| self.answering_since.unwrap_or(now));
+        let unbroken_since = self.answering_since.filter(|_| now <= self.last_answer + MAX_ANSWER_GAP);
+        self.answering_since = vitals.map(|_| unbroken_since.unwrap_or(now));
         if let Some(vitals) = vitals {
             self.last_answer = now;
             self.failed_dials.clone_from(&vitals.failed_dials);
@@ -255,5 +258,26 @@ impl Leader {
             record.checks_behind >= CHECKS_BEHIND || record.disk_trouble >= protocol::FAILING_DISK
         });
         is_amiss || self.is_unfit(coordinator)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nobody_counts_as_answering_while_the_coordinator_that_asks_is_paused() {
+        let vitals = Vitals {
+            incarnation: Incarnation(1),
+            disk_trouble: Duration::ZERO,
+            applied: None,
+            keeps_dying: false,
+            failed_dials: Vec::new(),
+        };
+        let mut record = Record::default();
+        for (now, answering_since) in [(1, 1), (2, 1), (7, 1), (60, 60), (61, 60)] {
+            record.note(Duration::from_secs(now), Some(&vitals), CommitNumber(0));
+            assert_eq!(record.answering_since, Some(Duration::from_secs(answering_since)));
+        }
     }
 }

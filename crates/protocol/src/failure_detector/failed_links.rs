@@ -1,7 +1,8 @@
 //! Sorts the reports of failed dials into those that a dead process explains, and those that show a broken link.
 //!
-//! Invariant: a link is confirmed as broken only when every dial on it has failed for several seconds, in which the process that
-//! was dialled kept answering the leader. So one that is dead, paused or starting is not taken for a broken link.
+//! Invariant: a link is confirmed as broken only when every dial on it has failed for several seconds, in which both processes
+//! kept answering the leader. So one that is dead, paused or starting is not taken for a broken link. Nor is one that has just
+//! come back, and still lists the peers that it could not dial while it was away.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -54,11 +55,11 @@ pub(super) fn failed_links(
     steady_for.extend(coordinators.iter().map(|it| (Peer::Coordinator(it.coordinator), it.steady_for)));
     for (dialler, dials) in reports {
         for &FailedDial { peer, failing_for } in dials {
-            if let Some(steady_for) = steady_for.get(&peer)
+            if let (Some(dialler_steady_for), Some(peer_steady_for)) = (steady_for.get(&dialler), steady_for.get(&peer))
                 && let (Some(from), Some(to)) = (End::of(dialler, layout), End::of(peer, layout))
             {
                 let longest = links.entry([from.min(to), from.max(to)]).or_default();
-                *longest = failing_for.min(*steady_for).max(*longest);
+                *longest = failing_for.min(*dialler_steady_for).min(*peer_steady_for).max(*longest);
             }
         }
     }

@@ -107,6 +107,43 @@ fn dials_that_failed_while_a_host_was_paused_are_not_held_against_it() {
 }
 
 #[test]
+fn dials_that_hosts_failed_to_make_while_they_were_away_are_held_against_nobody() {
+    for is_paused in [false, true] {
+        let (mut world, _) = busy_cluster(0, HOSTS, 2);
+        let away = [HostId(3), HostId(5)];
+        let dialled = HostId(1);
+        if is_paused {
+            world.paused_hosts.extend(away);
+        } else {
+            let links = away.into_iter().flat_map(|host| (0..HOSTS).map(move |other| (host, HostId(other))));
+            world.network.cuts.extend(links.filter(|(a, b)| a != b).flat_map(|(a, b)| [(a, b), (b, a)]));
+        }
+        fail_dials(&mut world, |from, to| away.contains(&from) && to == dialled);
+        wait(&mut world, 30);
+        world.paused_hosts.clear();
+        world.network.cuts.clear();
+        let is_blamed = |world: &World| !unfit_coordinators(world).is_empty() || !has_primaries(world, dialled);
+        assert_eq!(world.run_until(seconds(7), is_blamed).unwrap(), None, "paused: {is_paused}");
+        // Dials that go on failing after the return do count.
+        within(&mut world, 20, is_blamed);
+    }
+}
+
+#[test]
+fn dials_that_a_coordinator_failed_to_make_while_it_was_away_are_held_against_nobody() {
+    for unreached in [1, 2] {
+        let (mut world, homes) = busy_cluster(0, HOSTS, 1);
+        let epoch = world.state.epoch();
+        let failures = homes.map(|home| FailedDial { peer: Peer::Copy(home), failing_for: seconds(60) });
+        let failed_dials = failures[..unreached].to_vec();
+        let report = CoordinatorReport { coordinator: CoordinatorId(1), steady_for: seconds(7), failed_dials };
+        world.leader_mut().note_coordinators(vec![report]);
+        assert_eq!(world.run_until(seconds(15), |world| !unfit_coordinators(world).is_empty()).unwrap(), None);
+        assert_eq!(world.state.epoch(), epoch);
+    }
+}
+
+#[test]
 fn a_coordinator_that_one_host_cannot_reach_costs_that_host_its_primaries() {
     let (mut world, _) = busy_cluster(0, HOSTS, 2);
     hear_coordinators(&mut world, &[]);
