@@ -51,6 +51,8 @@ pub(crate) struct Calls {
     pub may_set_path: bool,
     /// Whether one names that setting by a constant.
     pub sets_path: bool,
+    /// Whether such a one is called among rows, after a user's function whose names may have been looked up already.
+    pub sets_path_after_call: bool,
     /// Whether a call that is made first has a subquery in its arguments. Its result is a constant of the plan.
     pub has_result_of_rows: bool,
     /// Whether such a call is of a routine that the user may not name, which a view, a default or a check has led to.

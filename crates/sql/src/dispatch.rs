@@ -34,6 +34,8 @@ pub struct Bound {
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
     pub has_volatile_reads: bool,
+    /// Whether its own `set_config` must not change the search path, since a function that it calls would miss that.
+    pub relies_on_search_path: bool,
     /// The names of the functions that it calls, without their schemas.
     pub called_names: Vec<String>,
     /// A call that must be made first. The statement is then of no use, and must be bound again with the result.
@@ -84,6 +86,7 @@ impl Definer<'_> {
         Ok(Bound {
             statement,
             parameter_types,
+            relies_on_search_path: binder.relies_on_search_path(),
             locks_rows: binder.locks_rows && !binder.locks.is_empty(),
             locks: binder.locks,
             relied_on: binder.relied_on,

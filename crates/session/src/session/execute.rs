@@ -277,7 +277,7 @@ impl Session {
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
             }
-            Box::pin(self.make_setting_calls(&mut bound.statement, &view)).await?;
+            Box::pin(self.make_setting_calls(&mut bound, &view)).await?;
             self.notices.extend(bound.notices);
             self.bound_memory = Some(Arc::new(memory));
             self.open_transaction().dropped_at_commit.extend(bound.dropped_at_commit);

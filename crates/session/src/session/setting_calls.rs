@@ -9,7 +9,7 @@ use expr::system::FunctionId;
 use expr::{Column, Expr};
 use model::{Result, Type};
 use plan::logical::{Logical, Query};
-use sql::Statement;
+use sql::{Bound, Statement};
 
 use super::Session;
 use super::advisory_calls::calls_made_once;
@@ -142,10 +142,10 @@ impl Session {
         self.context = expr::Context { transaction_start, statement_start, ..self.next_context() };
     }
 
-    pub(super) async fn make_setting_calls(&mut self, statement: &mut Statement, view: &ReadView) -> Result<()> {
+    pub(super) async fn make_setting_calls(&mut self, bound: &mut Bound, view: &ReadView) -> Result<()> {
         self.settings_in_use.clear();
-        let runs_at_once = matches!(statement, Statement::Query(_));
-        let Some(query) = statement.query_mut() else { return Ok(()) };
+        let runs_at_once = matches!(bound.statement, Statement::Query(_));
+        let Some(query) = bound.statement.query_mut() else { return Ok(()) };
         let written = names_passed_to(SET_CONFIG, &query.root);
         let mut calls_routine = false;
         visit_parts(&query.root, |part| calls_routine |= is_routine_call(part));
@@ -158,6 +158,7 @@ impl Session {
             self.make_calls_of_one_row(&mut query.root, view).await?;
         }
         self.settings_in_use = in_use;
+        self.settings_in_use.extend(bound.relies_on_search_path.then_some(SEARCH_PATH));
         Ok(())
     }
 

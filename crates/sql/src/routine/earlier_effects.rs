@@ -35,6 +35,12 @@ impl Binder<'_> {
         self.calls.sets_path && self.recorder.is_none() && !self.is_describing()
     }
 
+    /// Whether a user's function may have been inlined or run beforehand, and so would miss a change of the search path.
+    pub fn relies_on_search_path(&self) -> bool {
+        let has_computed_name = self.calls.may_set_path && !self.calls.sets_path;
+        self.calls.sets_path_after_call || has_computed_name && self.calls.has_any
+    }
+
     /// Whether the defaults of an INSERT of one row may have to be computed before one of its calls.
     pub fn may_call_after_defaults(&self) -> bool {
         !self.calls.made_once.is_empty() && !self.writes.has_any_in_with

@@ -117,8 +117,10 @@ impl Binder<'_> {
                 Ok(value)
             }
             _ => {
+                let follows_call = self.calls.has_any && !self.calls.sets_path;
                 let args = self.arguments(name, &call.args)?;
                 let value = self.scalar_function(name, args)?;
+                self.calls.sets_path_after_call |= follows_call && self.calls.sets_path && !self.is_made_once(call);
                 self.in_order_of_calls(call, value)
             }
         }

@@ -37,6 +37,12 @@ SELECT set_config('search_path', 'path_set_midway', false), path_set_midway.inli
 SELECT set_config('search_path', 'path_set_midway', false), path_set_midway.is_first(1) FROM generate_series(1, 2);
 -- expect: 0A000
 SELECT path_set_midway.inlined(n) FROM generate_series(1, 2) n WHERE set_config('search_path', 'path_set_midway', false) IS NOT NULL;
+-- expect: 0A000
+SELECT set_config(name, 'path_set_midway', false), path_set_midway.inlined(1) FROM unnest(ARRAY['search_path']) name;
+-- expect: 0A000
+SELECT path_set_midway.inlined(n), set_config('search_path', 'path_set_midway', false) FROM generate_series(1, 2) n;
+SELECT path_picks(), set_config('search_path', 'path_set_midway', true);
+SELECT set_config('search_path', 'path_' || path_picks(), true) FROM generate_series(1, 1);
 SELECT current_schema = 'path_set_midway';
 PREPARE sets_by_name(text) AS SELECT set_config($1, 'x', true), path_set_midway.inlined(n) FROM generate_series(1, 2) n;
 EXECUTE sets_by_name('request.path');
