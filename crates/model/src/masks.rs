@@ -58,13 +58,19 @@ pub fn common_prefix(a: &[u8; 32], b: &[u8; 32]) -> usize {
 #[inline]
 pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: Option<&NullBuffer>, filler: T) {
     let Some(nulls) = nulls.filter(|nulls| nulls.null_count() > 0) else { return };
-    assert_eq!(values.len(), nulls.len(), "each row has a bit");
+    fill_unless(values, nulls.inner(), filler);
+}
+
+/// Sets the value of each row whose bit is clear to `filler`.
+#[inline]
+pub fn fill_unless<T: Copy>(values: &mut [T], kept: &BooleanBuffer, filler: T) {
+    assert_eq!(values.len(), kept.len(), "each row has a bit");
     let fill = |values: &mut [T], valid: u32| {
         for (bit, value) in (0..u32::BITS).zip(values) {
             *value = select_unpredictable(valid & 1 << bit != 0, *value, filler);
         }
     };
-    let words = nulls.inner().bit_chunks();
+    let words = kept.bit_chunks();
     let (chunks, rest) = values.as_chunks_mut::<64>();
     for (chunk, valid) in chunks.iter_mut().zip(words.iter()) {
         fill(&mut chunk[..32], valid as u32);
@@ -72,6 +78,27 @@ pub fn fill_nulls<T: Copy>(values: &mut [T], nulls: Option<&NullBuffer>, filler:
     }
     for (half, shift) in rest.chunks_mut(32).zip([0, 32]) {
         fill(half, (words.remainder_bits() >> shift) as u32);
+    }
+}
+
+/// Replaces the value of each row whose bit is set by that of `others`.
+#[inline]
+pub fn blend<T: Copy>(values: &mut [T], taken: &BooleanBuffer, others: &[T]) {
+    assert!(values.len() == taken.len() && values.len() == others.len(), "each row has a bit and two values");
+    let blend = |values: &mut [T], others: &[T], taken: u32| {
+        for ((bit, value), &other) in (0..u32::BITS).zip(values).zip(others) {
+            *value = select_unpredictable(taken & 1 << bit != 0, other, *value);
+        }
+    };
+    let words = taken.bit_chunks();
+    let (chunks, rest) = values.as_chunks_mut::<64>();
+    let (other_chunks, other_rest) = others.as_chunks::<64>();
+    for ((chunk, others), taken) in chunks.iter_mut().zip(other_chunks).zip(words.iter()) {
+        blend(&mut chunk[..32], &others[..32], taken as u32);
+        blend(&mut chunk[32..], &others[32..], (taken >> 32) as u32);
+    }
+    for ((half, others), shift) in rest.chunks_mut(32).zip(other_rest.chunks(32)).zip([0, 32]) {
+        blend(half, others, (words.remainder_bits() >> shift) as u32);
     }
 }
 
@@ -137,6 +164,9 @@ mod tests {
             let numbers: Vec<u32> = (0..rows as u32).collect();
             let filled = with_nulls_filled(&numbers, Some(&NullBuffer::new(bits.clone())), 999);
             assert!(filled.iter().enumerate().all(|(row, &it)| it == if bits.value(row) { row as u32 } else { 999 }));
+            let mut blended = vec![999; rows];
+            blend(&mut blended, &bits, &numbers);
+            assert_eq!(blended, filled);
             let taken = take_bits(&bits, &filled);
             assert!((0..rows).all(|row| taken.value(row) == (bits.value(row) || bits.value(rows - 1))));
             assert_eq!(take_bits(&bits, &numbers), bits);

@@ -58,6 +58,8 @@ pub enum Rule {
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
+    /// Computes and carries a numeric of mixed scales as a decimal of one scale, beside the scale to show it with.
+    SplitScales,
     /// Computes several sums of one integer plus a constant from that integer's sum and count.
     SumOffsetFactoring,
     /// Makes an ordered `array_agg` of only the first rows of each group, if only its first elements are used.

@@ -72,6 +72,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     shorten_arrays, None => *root = rewrite::shorten_arrays(root.take(), cx.columns, cx.rules);
     lower_aggregates, None => *root = rewrite::lower_aggregates(root.take(), cx.columns, cx.rules);
     inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.rules);
+    split_scales, None => rewrite::split_scales(root, cx.outputs, cx.columns, cx.context);
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);

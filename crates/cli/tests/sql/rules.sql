@@ -112,6 +112,12 @@ SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 
 FROM fact GROUP BY ROLLUP (1);
 -- does not fire: sum_without_zeros
 SELECT sum(coalesce(amount, 1)), sum(DISTINCT coalesce(amount, 0)) FROM fact;
+-- fires: split_scales
+SELECT id % 7, sum(coalesce(amount, 0) + coalesce(sparse * 0.5, 0)), max(coalesce(amount, -1)) FROM fact GROUP BY 1;
+-- fires: split_scales
+SELECT count(*) FROM fact WHERE amount IN (3, 4.5, NULL);
+-- does not fire: split_scales
+SELECT sum(coalesce(amount / 3, 0)) FROM fact;
 -- fires: sum_offset_factoring
 SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
 -- does not fire: sum_offset_factoring

@@ -32,6 +32,7 @@ mod regex;
 mod regex_dialect;
 mod released;
 mod sample;
+pub(crate) mod scales;
 mod sequences;
 mod string;
 mod submatch;
@@ -75,6 +76,7 @@ const FAMILIES: &[&[Overload]] = &[
     record::FUNCTIONS,
     regex::FUNCTIONS,
     sample::FUNCTIONS,
+    scales::FUNCTIONS,
     sequences::FUNCTIONS,
     string::FUNCTIONS,
     unicode::FUNCTIONS,

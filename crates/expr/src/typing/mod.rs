@@ -9,6 +9,7 @@ mod comparison;
 mod operands;
 mod overload;
 mod scale;
+mod scaled;
 mod system_function;
 
 pub use array::{array_type, compare_any, empty_array, ignoring_subscripts};
@@ -18,4 +19,5 @@ pub use comparison::{compare, in_list, items_of_in};
 pub use operands::operand_types;
 pub use overload::{call, call_as, is_passable, keep_best_overloads, spell_casts_to_text};
 pub use scale::{fixed_scale, number_literal};
+pub use scaled::{Scaled, bound, fits, split_scales};
 pub use system_function::call_system_function;

@@ -6,11 +6,15 @@ use std::sync::Arc;
 use arrow::array::{ArrayRef, BooleanArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::IntervalMonthDayNano;
+use model::masks::{blend, fill_unless};
 use model::{Layout, Result, Type};
 
 use super::Datum;
 use super::cell::{Builder, View, text_of};
 use super::loops::{Native, array_of, values};
+
+/// Visiting one row takes as long as blending this many bytes.
+const BLENDED_BYTES_PER_VISIT: usize = 48;
 
 /// Values for all rows, and the rows at which they count.
 pub type Piece = (Datum, BooleanBuffer);
@@ -48,8 +52,15 @@ fn overlay<T: Native>(pieces: &[Piece], rows: usize, nulls: Option<NullBuffer>) 
         values => values.to_vec(),
     };
     for (datum, taken) in &pieces[1..] {
-        let values = values::<T>(datum);
-        taken.set_indices().for_each(|row| merged[row] = values[row.min(values.len() - 1)]);
+        // What lies beneath a NULL does not matter, and a few rows are quicker visited than all are blended.
+        match values::<T>(datum) {
+            _ if datum.is_null_scalar() => {}
+            values if taken.count_set_bits() * BLENDED_BYTES_PER_VISIT < rows * size_of::<T>() => {
+                taken.set_indices().for_each(|row| merged[row] = values[row.min(values.len() - 1)]);
+            }
+            &[value] => fill_unless(&mut merged, &!taken, value),
+            values => blend(&mut merged, taken, values),
+        }
     }
     array_of(merged, nulls)
 }
