@@ -4,13 +4,14 @@
 //! by itself, and has a *zone*: its least and greatest value, and how many are NULL.
 //!
 //! ```text
-//!  row group 0                          row group 1      sketch       footer
-//! ┌──────────────┬──────────────┬─────┬───────────────┬────────────┬────────────────────────────────┐
-//! │ a: blocks 0-15 b: blocks 0-15 ... │ a: 16-31  ... │ statistics │ zones, extents and dictionaries│
-//! └──────────────┴──────────────┴─────┴───────────────┴────────────┴────────────────────────────────┘
+//!  chunks, each of one column                                                      sketch       footer
+//! ┌─────────────────┬─────────────────┬─────────────────────────────┬──────────┬────────────┬───────────────────────┐
+//! │ b: blocks 0-299 │ a: blocks 0-511 │ b: blocks 300-511, pages    │ c: 0-511 │ statistics │ zones, extents, ...   │
+//! └─────────────────┴─────────────────┴─────────────────────────────┴──────────┴────────────┴───────────────────────┘
 //! ```
 //!
-//! Between the row groups lie the pages of large dictionaries and of [`bloom`] filters, which are read only on demand.
+//! A column lies in a few long [`chunks`], with its large dictionaries and its vocabulary. Between the chunks lie the
+//! pages of [`bloom`] filters. A reader goes by the footer's extents alone, and assumes no order among them.
 //!
 //! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
 //! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
@@ -21,6 +22,7 @@
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
 mod bloom;
+mod chunks;
 mod deleted;
 mod encoding;
 mod file;

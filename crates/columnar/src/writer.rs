@@ -1,9 +1,8 @@
 //! Turns batches into a file.
 //!
-//! Rows wait until they fill a block, and encoded blocks wait until they fill a row group, which is written column
-//! after column so that a scan can fetch several blocks of a column in one read.
+//! Rows wait until they fill a block, and encoded blocks wait until their column has a long [chunk](crate::chunks).
 //!
-//! A wide table needs more bytes of both, or its blocks would have a few hundred rows and cost more to find than to
+//! A wide table needs more bytes of rows, or its blocks would have a few hundred rows and cost more to find than to
 //! decode. That memory and the room for large dictionaries are borrowed. A writer that is refused makes do without
 //! them for the rest of its file.
 //!
@@ -16,6 +15,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
+use crate::chunks::{Chunks, Output};
 use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
@@ -24,27 +24,30 @@ use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
 use crate::zone::Zone;
 
-const GROUP_BLOCKS: usize = 16;
-const GROUP_BYTES: usize = 1 << 20;
+/// A file is full at this size, if it has [`FILE_ROWS`].
 const FILE_BYTES: usize = 48 << 20;
+/// In a file of fewer rows, a column of a byte or two for each is too short to be worth a request to the disk.
+const FILE_ROWS: usize = 256 << 10;
+/// A file is full at this size, however few rows it has.
+const MAX_FILE_BYTES: usize = 192 << 20;
 /// About how many times smaller rows are in a file than in a batch.
 const USUAL_RATIO: usize = 3;
 const SMALL_FILE_STRING_BYTES: usize = 4 << 10;
 /// Bounds the footer of a file whose blocks take next to nothing.
-const FILE_BLOCK_ENTRIES: usize = 16 << 10;
+const FILE_BLOCK_ENTRIES: usize = 24 << 10;
 /// What the values of a fixed width may take in one block, before they are encoded.
 const BLOCK_FIXED_BYTES: usize = 1 << 20;
 /// Shared by the text columns, for their dictionaries and compressors.
 const TEXT_BYTES: usize = 2 << 20;
 const MAX_WAITING_BATCHES: usize = 64;
-/// A block's strings, and a row group, may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
+/// A block's strings may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
 const BYTES_PER_COLUMN: usize = 32 << 10;
 /// Shared by the paged dictionaries that are being filled, and the encoders of tokens.
 const DICTIONARY_BYTES: usize = 8 << 20;
 /// Shared by the Bloom filters that wait for their stripes to fill.
 const STRIPE_BYTES: usize = 1 << 20;
-/// A writer borrows what it holds beyond this.
-const UNBORROWED_BYTES: usize = 5 << 20;
+/// A writer borrows what it holds beyond this, besides its chunks.
+const UNBORROWED_BYTES: usize = 4 << 20;
 
 /// How a file is to be written.
 #[derive(Clone, Debug, Default)]
@@ -54,28 +57,26 @@ pub struct WriteOptions {
     pub indexed: Vec<ColumnNumber>,
 }
 
-/// How much a writer lets gather before it encodes or writes.
+/// How much a writer lets gather before it encodes.
 #[derive(Clone, Copy, PartialEq)]
 struct Limits {
     block_string_bytes: usize,
-    group_bytes: usize,
     dictionary_bytes: usize,
 }
 
 impl Limits {
-    const FRUGAL: Limits = Limits { block_string_bytes: BATCH_BYTES, group_bytes: GROUP_BYTES, dictionary_bytes: 0 };
+    const FRUGAL: Limits = Limits { block_string_bytes: BATCH_BYTES, dictionary_bytes: 0 };
 
     fn of(columns: usize, encodings: Encodings) -> Limits {
         let large = if encodings.large_blocks { (columns * BYTES_PER_COLUMN).min(LARGE_BLOCK_BYTES) } else { 0 };
         Limits {
             block_string_bytes: large.max(BATCH_BYTES),
-            group_bytes: large.max(GROUP_BYTES),
             dictionary_bytes: if encodings.paged_dictionaries || encodings.token_text { DICTIONARY_BYTES } else { 0 },
         }
     }
 }
 
-/// Encodes batches into one file, holding no more than one row group.
+/// Encodes batches into one file.
 pub struct FileWriter<W> {
     out: Output<W>,
     columns: Vec<ColumnWriter>,
@@ -86,8 +87,7 @@ pub struct FileWriter<W> {
     row_width: usize,
     block_rows: usize,
     block_starts: Vec<u32>,
-    /// The first block of the row group that is not written yet.
-    group_start: usize,
+    chunks: Chunks,
     waiting: Waiting,
     sketch: SketchBuilder,
     reservation: Reservation,
@@ -100,17 +100,11 @@ pub(crate) struct Contents {
     pub sketch: Sketch,
 }
 
-struct Output<W> {
-    file: W,
-    written: usize,
-}
-
 struct ColumnWriter {
     summary: ColumnSummary,
     text: TextEncoder,
-    /// The extents of the unwritten blocks count from the start of `group`.
+    /// The extents of blocks, dictionaries and the vocabulary are in the column's stream until the file is finished.
     blocks: Vec<BlockEntry>,
-    group: Vec<u8>,
     /// `None` unless the footer is to have [`ColumnIndex::string_bytes`].
     string_bytes: Option<Vec<u32>>,
     paged_dictionaries: Vec<PagedDictionary>,
@@ -158,7 +152,6 @@ impl<W: Write> FileWriter<W> {
             summary: ColumnSummary { number, ty, zone: Zone::EMPTY, is_indexed: false },
             text: TextEncoder::new(TEXT_BYTES / string_columns.max(1), ty.layout(), encodings),
             blocks: Vec::new(),
-            group: Vec::new(),
             string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),
             paged_dictionaries: Vec::new(),
             bloom: bloom(number, ty),
@@ -174,7 +167,7 @@ impl<W: Write> FileWriter<W> {
             row_width,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
-            group_start: 0,
+            chunks: Chunks::new(columns.len(), memory),
             waiting: Waiting::default(),
             sketch: SketchBuilder::new(columns),
             reservation: memory.reservation(),
@@ -214,9 +207,11 @@ impl<W: Write> FileWriter<W> {
 
     /// Whether the file is as large as files should be, and the next rows should begin another.
     pub fn is_full(&self) -> bool {
-        self.out.written >= FILE_BYTES
+        let bytes = self.out.written + self.chunks.waiting_bytes();
+        let rows = self.block_starts[self.blocks()] as usize + self.waiting.rows;
+        bytes >= if rows >= FILE_ROWS { FILE_BYTES } else { MAX_FILE_BYTES }
             || self.blocks() * self.columns.len().max(1) >= FILE_BLOCK_ENTRIES
-            || self.block_starts[self.blocks()] as usize + self.waiting.rows >= self.most_rows as usize
+            || rows >= self.most_rows as usize
     }
 
     /// Has the file's offsets begin after so many bytes that lie elsewhere.
@@ -242,18 +237,22 @@ impl<W: Write> FileWriter<W> {
     /// The file also has those of the columns of `others` that it was not given itself.
     pub(crate) fn finish_with(mut self, mut others: Contents) -> Result<(W, FileSummary)> {
         self.encode_block()?;
-        self.write_group()?;
         let is_full = self.is_full();
         self.write_stripes()?;
         let blocks = self.blocks();
         let string_bytes = self.columns.iter().flat_map(|column| column.string_bytes.iter().flatten());
         let is_small = string_bytes.map(|&bytes| bytes as usize).sum::<usize>() <= SMALL_FILE_STRING_BYTES;
-        for column in &mut self.columns {
+        for (position, column) in self.columns.iter_mut().enumerate() {
             // A small file's sizes would be much of its footer, and a reader can do without them.
             column.string_bytes.take_if(|_| is_small);
             column.text.close_dictionary(&mut self.context);
-            column.write_finished_dictionary(blocks, &mut self.out)?;
-            column.vocabulary = column.text.vocabulary().map(|bytes| self.out.append(&bytes)).transpose()?;
+            let mut push = |bytes: &[u8]| self.chunks.push(position, bytes);
+            column.store_finished_dictionary(blocks, &mut push)?;
+            column.vocabulary = column.text.vocabulary().map(|bytes| push(&bytes)).transpose()?;
+        }
+        self.chunks.finish(&mut self.out)?;
+        for (position, column) in self.columns.iter_mut().enumerate() {
+            column.extents_in_stream().for_each(|extent| self.chunks.locate(position, extent));
         }
         others.sketch.replace_columns(self.sketch.sketch());
         let sketch = if self.blocks() > 1 { Some(self.out.append(&others.sketch.encode()?)?) } else { None };
@@ -281,7 +280,10 @@ impl<W: Write> FileWriter<W> {
         let end = self.block_starts[number].checked_add(waiting.rows as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
         let plain_bytes = waiting.rows * self.row_width + waiting.string_bytes;
-        self.context.blocks_per_file = USUAL_RATIO * FILE_BYTES / plain_bytes.max(1);
+        let blocks_of = |file_bytes: usize| USUAL_RATIO * file_bytes / plain_bytes.max(1);
+        self.context.blocks_per_file =
+            (FILE_ROWS / waiting.rows).clamp(blocks_of(FILE_BYTES), blocks_of(MAX_FILE_BYTES));
+        let mut encoded = Vec::new();
         let mut dictionary_bytes: usize = self.columns.iter().map(|column| column.text.dictionary_bytes()).sum();
         // One column is put together at a time, so that it is encoded while it is in the cache.
         for (position, column) in self.columns.iter_mut().enumerate() {
@@ -290,34 +292,22 @@ impl<W: Write> FileWriter<W> {
             let plain = PlainBlock::new(&array);
             self.context.dictionary_room = self.limits.dictionary_bytes.saturating_sub(dictionary_bytes);
             dictionary_bytes -= column.text.dictionary_bytes();
-            column.encode(&plain, &mut self.context)?;
+            encoded.clear();
+            plain.encode(&mut column.text, &mut self.context, &mut encoded);
             dictionary_bytes += column.text.dictionary_bytes();
-            column.write_finished_dictionary(number, &mut self.out)?;
+            column.store_finished_dictionary(number, |page| self.chunks.push(position, page))?;
+            column.add_block(&plain, self.chunks.push(position, &encoded)?);
             self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
             column.bloom.take_if(|bloom| bloom.is_due_for_trial() && !bloom.is_worthwhile(distinct));
         }
         waiting.batches.iter().for_each(|batch| self.sketch.sample(batch));
-        let group_bytes: usize = self.columns.iter().map(|column| column.group.len()).sum();
-        if self.blocks() - self.group_start == GROUP_BLOCKS || group_bytes >= self.limits.group_bytes {
-            self.write_group()?;
-        }
+        self.chunks.settle(&mut self.out)?;
         let blooms = self.columns.iter().filter_map(|column| column.bloom.as_ref());
         let stripe_bytes: usize = blooms.map(BloomBuilder::held_bytes).sum();
         if self.blocks().is_multiple_of(STRIPE_BLOCKS) || stripe_bytes >= STRIPE_BYTES {
             self.write_stripes()?;
         }
-        Ok(())
-    }
-
-    fn write_group(&mut self) -> Result<()> {
-        for column in &mut self.columns {
-            let group = std::mem::take(&mut column.group);
-            let start = Extent::offset_of(self.out.written, group.len())?;
-            column.blocks[self.group_start..].iter_mut().for_each(|block| block.extent.offset += start);
-            self.out.write(&group)?;
-        }
-        self.group_start = self.blocks();
         Ok(())
     }
 
@@ -333,8 +323,7 @@ impl<W: Write> FileWriter<W> {
 
     fn held_bytes(&self) -> usize {
         let column = |column: &ColumnWriter| {
-            column.group.capacity()
-                + column.text.held_bytes()
+            column.text.held_bytes()
                 + column.blocks.capacity() * size_of::<BlockEntry>()
                 + column.bloom.as_ref().map_or(0, BloomBuilder::held_bytes)
         };
@@ -349,37 +338,29 @@ impl<W: Write> FileWriter<W> {
     fn account(&mut self) -> Result<()> {
         let held = self.held_bytes();
         if held > UNBORROWED_BYTES && self.limits != Limits::FRUGAL {
-            if !self.reservation.should_yield() && self.reservation.try_resize(held.max(self.reservation.size())) {
+            if self.borrow(held) {
+                return Ok(());
+            }
+            // Chunks can wait on the disk, and nothing else can.
+            self.chunks.give_back_memory(&mut self.out)?;
+            if self.borrow(held) {
                 return Ok(());
             }
             // With no room left, each large dictionary is written out when its column's next block has a new value.
             self.limits = Limits::FRUGAL;
             self.encode_block()?;
-            self.write_group()?;
             return self.reservation.require(self.held_bytes());
         }
         if held > self.reservation.size() { self.reservation.require(held) } else { Ok(()) }
     }
-}
 
-impl<W: Write> Output<W> {
-    fn write(&mut self, bytes: &[u8]) -> Result<()> {
-        self.file.write_all(bytes)?;
-        self.written += bytes.len();
-        Ok(())
-    }
-
-    fn append(&mut self, bytes: &[u8]) -> Result<Extent> {
-        let extent = Extent::of(self.written, bytes)?;
-        self.write(bytes).map(|()| extent)
+    fn borrow(&mut self, bytes: usize) -> bool {
+        !self.reservation.should_yield() && self.reservation.try_resize(bytes.max(self.reservation.size()))
     }
 }
 
 impl ColumnWriter {
-    fn encode(&mut self, plain: &PlainBlock, context: &mut EncodingContext) -> Result<()> {
-        let start = self.group.len();
-        plain.encode(&mut self.text, context, &mut self.group);
-        let extent = Extent::of(start, &self.group[start..])?;
+    fn add_block(&mut self, plain: &PlainBlock, extent: Extent) {
         self.blocks.push(BlockEntry { zone: plain.zone, extent });
         self.summary.zone = self.summary.zone.union(plain.zone);
         if let Some(sizes) = &mut self.string_bytes {
@@ -389,15 +370,19 @@ impl ColumnWriter {
         if let Some(bloom) = &mut self.bloom {
             bloom.add(plain, extent.length as usize);
         }
+    }
+
+    /// Stores the dictionary, if there is one, that the text encoder finished before block `end_block`.
+    fn store_finished_dictionary(&mut self, end_block: usize, push: impl FnMut(&[u8]) -> Result<Extent>) -> Result<()> {
+        if let Some(pages) = self.text.finished.take() {
+            self.paged_dictionaries.push(pages.store(end_block, push)?);
+        }
         Ok(())
     }
 
-    /// Writes the dictionary, if there is one, that the text encoder finished before block `end_block`.
-    fn write_finished_dictionary(&mut self, end_block: usize, out: &mut Output<impl Write>) -> Result<()> {
-        if let Some(pages) = self.text.finished.take() {
-            self.paged_dictionaries.push(pages.store(end_block, |page| out.append(page))?);
-        }
-        Ok(())
+    fn extents_in_stream(&mut self) -> impl Iterator<Item = &mut Extent> {
+        let pages = self.paged_dictionaries.iter_mut().flat_map(|dictionary| &mut dictionary.pages);
+        self.blocks.iter_mut().map(|block| &mut block.extent).chain(pages).chain(&mut self.vocabulary)
     }
 
     fn finish(self) -> (ColumnSummary, ColumnIndex) {

@@ -224,6 +224,11 @@ impl SpillBlocks {
         Ok(start)
     }
 
+    /// Reads back some of what was appended, unchecked.
+    pub fn read_bytes(&self, buffer: &mut [u8], start: u64) -> Result<()> {
+        self.file.read_at(buffer, start)
+    }
+
     /// Reads the one block that lies at these bytes of the file.
     pub fn read(&self, place: Range<u64>) -> Result<NarrowBatch> {
         let length = (place.end - place.start) as usize;

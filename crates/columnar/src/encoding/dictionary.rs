@@ -1,6 +1,6 @@
 //! Dictionaries of a column's distinct strings.
 //!
-//! A small one is kept in the file's footer. A large one is *paged*: it is stored among the row groups in compressed
+//! A small one is kept in the file's footer. A large one is *paged*: it is stored after its blocks in compressed
 //! pages, so that it takes memory only while it is scanned, and fetching a few rows reads only their pages. When a
 //! paged dictionary is full, the column begins another. Those of bytes, such as UUIDs, are always paged.
 

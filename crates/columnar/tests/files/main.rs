@@ -3,6 +3,7 @@
 mod corruption;
 mod generate;
 mod key_filters;
+mod layout;
 mod lookups;
 mod scans;
 mod statistics;

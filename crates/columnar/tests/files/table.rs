@@ -1,5 +1,6 @@
 //! Files in memory that count their reads, and shorthand for scanning them.
 
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -11,6 +12,7 @@ use ledgerline_columnar::{
 use memory::Account;
 use model::catalog::TableColumn;
 use model::{Batch, ColumnNumber, Result, SegmentId, StorageId, Type, Value};
+use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use plan::physical::TableRef;
 
@@ -21,13 +23,21 @@ pub struct Copies {
     pub own: Vec<u8>,
     other: Vec<u8>,
     pub bytes_read: AtomicU64,
+    pub reads: Mutex<Vec<Range<u64>>>,
     pub repairs: AtomicU64,
 }
 
 impl Copies {
     pub fn new(own: Vec<u8>, other: Vec<u8>) -> Arc<Copies> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(0);
-        Arc::new(Copies { key: NEXT_KEY.fetch_add(1, Relaxed), own, other, bytes_read: 0.into(), repairs: 0.into() })
+        Arc::new(Copies {
+            key: NEXT_KEY.fetch_add(1, Relaxed),
+            own,
+            other,
+            bytes_read: 0.into(),
+            reads: Mutex::default(),
+            repairs: 0.into(),
+        })
     }
 }
 
@@ -38,6 +48,7 @@ impl FileBytes for Copies {
 
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         self.bytes_read.fetch_add(buffer.len() as u64, Relaxed);
+        self.reads.lock().push(offset..offset + buffer.len() as u64);
         let bytes = self.own.get(offset as usize..offset as usize + buffer.len());
         buffer.copy_from_slice(bytes.ok_or(std::io::Error::from(std::io::ErrorKind::UnexpectedEof))?);
         Ok(())

@@ -1,6 +1,6 @@
 //! Adds each row to its partition, in bounded memory and few files, however many partitions the rows are spread over.
 //!
-//! An open file holds a row group, so only a few are open. Rows in about the order of the key go straight to those, and
+//! An open file holds megabytes, so only a few are open. Rows in about the order of the key go straight to those, and
 //! a file that has gone idle gives its place to the next partition. All other rows are sorted by partition, on the disk
 //! if need be, and written one partition after another when the input has ended.
 //!

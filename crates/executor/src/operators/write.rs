@@ -1,7 +1,7 @@
 //! `Insert` and `Delete`, on the segment that holds the rows.
 //!
-//! A site's workers share one open file for each partition, and one set of deleted rows. So a small write makes one file, a load holds
-//! one row group, and rows are stored in about the order in which they came, which is what lets scans skip them.
+//! A site's workers share one open file for each partition, and one set of deleted rows. So a small write makes one file, a load
+//! makes long chunks, and rows are stored in about the order in which they came, which is what lets scans skip them.
 //!
 //! Invariant: the last worker's stream does not end until the change has been handed to [`Tables`].
 

@@ -33,7 +33,7 @@ const QUERY_BYTES: usize = 256 << 10;
 /// The least that is counted for any operator that holds rows.
 const OPERATOR_BYTES: usize = 32 << 10;
 const SCAN_COLUMN_BYTES: usize = 64 << 10;
-/// A row group's worth of one column.
+/// What a writer needs for one column before it borrows.
 const WRITE_COLUMN_BYTES: usize = 512 << 10;
 /// The blocks of a wide table have fewer rows, so beyond some width a column adds only its bookkeeping.
 const MAX_SCAN_BYTES: usize = 2 << 20;
