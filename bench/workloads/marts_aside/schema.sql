@@ -1,0 +1,1 @@
+../marts/schema.sql
