@@ -66,3 +66,9 @@ def pin(pids: Iterable[int], cores: Iterable[int]) -> None:
         for thread in os.listdir(f"/proc/{pid}/task"):
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), cores)
+
+
+def processor_seconds(pids: Iterable[int]) -> float:
+    """What these processes have used so far, to the nanosecond."""
+    # This is how Linux numbers the clock of a process, which `clock_getcpuclockid` would give.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
