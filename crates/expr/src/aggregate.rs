@@ -3,7 +3,7 @@
 //! There are few, because the rest are arithmetic on these: the binder spells `avg` as a sum over a count. A
 //! two-stage aggregate is likewise two ordinary aggregates, so no hidden state crosses a motion.
 
-use model::Type;
+use model::{Layout, Type, Value};
 
 use crate::{Column, Expr};
 
@@ -115,6 +115,20 @@ impl Aggregate {
     pub fn is_swayed_by_order(&self) -> bool {
         let is_collecting = matches!(self.function, AggregateFunction::StringAgg | AggregateFunction::ArrayAgg);
         is_collecting && !self.distinct && self.order_by.is_empty()
+    }
+
+    /// The fraction of a percentile that has no weights, if that is a valid constant.
+    pub fn constant_fraction(&self) -> Option<f64> {
+        let &[Expr::Literal(Value::Float(fraction @ 0.0..=1.0), _)] = self.args.as_slice() else { return None };
+        matches!(self.function, AggregateFunction::PercentileCont | AggregateFunction::PercentileDisc)
+            .then_some(fraction)
+    }
+
+    /// The same, if the values are numbers of one word. The executor finds such a percentile without sorting.
+    pub fn selectable_fraction(&self) -> Option<f64> {
+        let fraction = self.constant_fraction()?;
+        let is_word = matches!(self.order_by[0].expr.ty().layout(), Layout::I32 | Layout::I64 | Layout::F64);
+        (is_word && !self.exprs().any(Expr::is_volatile)).then_some(fraction)
     }
 
     /// The aggregate that combines partial results. Over no rows at all, a combined `Count` is NULL and not 0.

@@ -73,9 +73,9 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, Scaled, bound, fits, split_scales, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
-    operand_types, spell_casts_to_text, unify,
+    Coercion, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type, compare,
+    compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,
+    keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

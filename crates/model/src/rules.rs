@@ -110,6 +110,8 @@ pub enum Rule {
     JoinElimination,
     /// Computes a grouping key that is a function of the other keys for each group, instead of for each row.
     DependentKeyElimination,
+    /// Computes totals over whole partitions in another window that has the same partitions.
+    WindowMerging,
     /// Runs a slow statement again without the joins that small queries beside it show to have an empty input.
     EmptinessProbes,
     /// Reads a segment's mirror when its primary's host is busier, or its primary does not answer.
@@ -182,6 +184,8 @@ pub enum Rule {
     SingleStageDistinct,
     /// Counts the distinct values of a dense integer as the bits of a bitmap, with one group for each 64 values.
     BitmapDistinctCount,
+    /// Computes DISTINCT aggregates before the join to a dimension whose key and texts only name the groups.
+    DescriptionsLast,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.
@@ -209,6 +213,8 @@ pub enum Rule {
     PiecewiseWindow,
     /// Reads a window's common partition keys apart from the rest, so that only their rows are sampled and cut.
     CommonKeyWindowSplit,
+    /// Reads a percentile's common keys apart from the rest, so that only their rows are counted by value.
+    CommonKeyGroupSplit,
     /// Counts the rows with each value before a huge group's percentiles or mode are found.
     WeightedPercentiles,
     /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
@@ -251,7 +257,7 @@ pub enum Rule {
     NullBuildKeySkipping,
     /// Groups or windows a table that is stored in the order of a key one range of that key at a time.
     ClusteredGrouping,
-    /// Finds the percentiles of a few groups by selection instead of by sorting.
+    /// Finds percentiles by selection instead of by sorting, for a few groups or for those of a partition that fits in memory.
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,

@@ -140,6 +140,20 @@ impl Window {
         u32::try_from(reach).ok().filter(|_| self.tie_breakers.is_empty())
     }
 
+    /// The call's aggregate, if it is the same for all the rows of a partition and can be computed in parts.
+    pub fn total_of<'a>(&self, call: &'a WindowCall) -> Option<&'a Aggregate> {
+        let (WindowFunction::Aggregate(aggregate), Frame { units, start, end, exclusion }) =
+            (&call.function, &call.frame)
+        else {
+            return None;
+        };
+        let all_are_peers = self.order_by.is_empty() && *units != FrameUnits::Rows;
+        let is_open =
+            |bound: &FrameBound| *bound == FrameBound::Unbounded || *bound == FrameBound::CurrentRow && all_are_peers;
+        let is_whole = is_open(start) && is_open(end) && *exclusion == FrameExclusion::NoOthers;
+        (is_whole && aggregate.is_decomposable()).then_some(aggregate)
+    }
+
     /// Whether any result depends on which rows have equal sort keys.
     pub fn looks_at_peers(&self) -> bool {
         self.calls.iter().any(|(_, call)| call.looks_at_peers())
@@ -147,6 +161,12 @@ impl Window {
 
     pub fn has_volatile_keys(&self) -> bool {
         self.partition_by.iter().chain(self.order_by.iter().map(|key| &key.expr)).any(Expr::is_volatile)
+    }
+}
+
+impl WindowFunction {
+    pub fn is_rank(&self) -> bool {
+        matches!(self, Self::RowNumber | Self::Rank | Self::DenseRank)
     }
 }
 

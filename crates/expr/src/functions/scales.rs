@@ -1,8 +1,8 @@
 //! The functions of a `Numeric` that is held as a `Decimal` and the scale to show it with. See [`crate::Scaled`].
 
 use arrow::array::{Array, ArrayRef};
-use model::Type::{Int2, Numeric};
 use model::Result;
+use model::Type::{Int2, Numeric};
 
 use super::call::{Call, Row};
 use super::cast::fixed_scale_of;

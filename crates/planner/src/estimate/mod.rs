@@ -167,6 +167,19 @@ impl Profile {
         }
     }
 
+    /// The profile of a grouping of these rows.
+    pub fn aggregate(&self, keys: &[Column], aggregates: &[(Column, Aggregate)]) -> Profile {
+        let mut groups = self.group(keys);
+        aggregates.iter().for_each(|(column, aggregate)| groups.add_aggregate(*column, aggregate, self));
+        groups
+    }
+
+    /// Adds a column whose values might all differ, or might be few.
+    pub fn add_computed(&mut self, column: Column) {
+        let unknown = ColumnProfile::unknown(column.ty, Origin::new(column.id, self.rows));
+        self.columns.insert(column.id, ColumnProfile { is_computed: true, ..unknown });
+    }
+
     /// Adds the result of an aggregate over `input` to the profile of its groups.
     pub fn add_aggregate(&mut self, column: Column, aggregate: &Aggregate, input: &Profile) {
         let mut result = ColumnProfile::unknown(column.ty, Origin::new(column.id, self.rows));
@@ -183,7 +196,7 @@ impl Profile {
             _ => self.rows,
         };
         (result.distinct, result.domain) = (chosen_from.min(self.rows).max(1.0), chosen_from.max(1.0));
-        self.columns.insert(column.id, result);
+        self.columns.insert(column.id, ColumnProfile { is_computed: true, ..result });
     }
 
     /// Adds a column whose values are the integers from 1 to `count`.

@@ -10,12 +10,15 @@ use model::{Result, Rule};
 use plan::logical::Logical;
 use plan::physical::{Gang, HotKeys, Operator};
 
+use super::percentiles::is_weighable;
 use super::{Joined, PendingAggregate, Planner};
 use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile, combinations, expected_distinct};
 use crate::locus::{MAX_KEYS, Sites, Term};
 use crate::path::{Choices, Path};
-use crate::rewrite::{Combination, bitmap_word, combine, expand_postponed, is_postponed, may_be_single_stage};
+use crate::rewrite::{
+    Combination, bitmap_word, combine, expand_postponed, is_cheap_to_repeat, is_postponed, may_be_single_stage,
+};
 use crate::scalar::{columns_of, equal_means_same, ids};
 
 /// With fewer rows than this on a site, a partial stage costs next to nothing, and insures against a low estimate.
@@ -54,6 +57,7 @@ impl Planner<'_> {
         home: Sites,
     ) -> Result<Choices> {
         let first_groups = self.first_groups.take();
+        let has_ordered_sets = aggregates.iter().any(|(_, aggregate)| is_weighable(aggregate));
         let mut wanted = columns_of(aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()));
         wanted.extend(ids(&keys));
         let may_be_early = self.rules().is_enabled(Rule::EagerAggregation)
@@ -62,12 +66,19 @@ impl Planner<'_> {
         let early_aggregation =
             early.as_ref().map(|early| PendingAggregate { keys: &keys, aggregates: &early.partial });
         let postponed = is_postponed(&keys, &aggregates, self.rules()).then(|| input.clone());
+        let repeatable = (has_ordered_sets && is_cheap_to_repeat(&input)).then(|| input.clone());
         let earlier_definitions = self.definitions.len();
         let Joined { plain: Choices { profile: input, paths }, aggregated } =
             (self.search_joins)(self, input, &wanted, early_aggregation)?;
 
-        let mut output = input.group(&keys);
-        aggregates.iter().for_each(|(column, aggregate)| output.add_aggregate(*column, aggregate, &input));
+        if let Some(joins) = &postponed
+            && let Some(described) = self.with_descriptions_last(joins, &keys, &aggregates, &input)?
+        {
+            self.definitions.truncate(earlier_definitions);
+            return self.plan_towards(described, home);
+        }
+
+        let output = input.aggregate(&keys, &aggregates);
         let input_width = input.width_of(wanted);
         let grouping =
             Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
@@ -81,6 +92,11 @@ impl Planner<'_> {
             let rules = self.rules();
             let expanded = expand_postponed(input, keys, aggregates, &dense, self.columns, rules);
             return self.plan_towards(expanded, home);
+        }
+        if let (Some(rows), None) = (repeatable, &first_groups)
+            && let Some(split) = self.group_by_common_keys(rows, &paths[0], &grouping)?
+        {
+            return Ok(split);
         }
         let paths = match &first_groups {
             Some(first) => paths.into_iter().map(|path| self.keep_first_groups(path, first, input_width)).collect(),
@@ -109,7 +125,8 @@ impl Planner<'_> {
             return true;
         }
         let local_rows = self.rows_per_site(input);
-        let arguments = aggregates.iter().filter(|(_, call)| !call.is_decomposable()).flat_map(|(_, call)| &call.args);
+        let arguments = aggregates.iter().filter(|(_, call)| call.distinct).flat_map(|(_, call)| &call.args);
+        let moves_every_row = aggregates.iter().any(|(_, call)| call.selectable_fraction().is_some());
         let finer_groups = |argument: &Expr| {
             let argument = grouping.input.of(argument);
             let columns = keys.iter().map(|key| &grouping.input.columns[&key.id]).chain([&argument]);
@@ -121,7 +138,7 @@ impl Planner<'_> {
             && self.spreads_evenly(&keys.iter().copied().filter(|key| !is_guessed(key)).collect_vec(), grouping.input)
             && grouping.input.rows <= MAX_SINGLE_STAGE_GROUP_ROWS * grouping.output.rows
             && widest(keys, grouping.output).is_some_and(|key| key.clustering < 0.5)
-            && arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0
+            && (moves_every_row || arguments.unique().map(finer_groups).sum::<f64>() >= local_rows / 2.0)
     }
 
     /// Whether an aggregate is a DISTINCT count whose values, in each group, mostly share a bitmap's words with others.
@@ -171,15 +188,8 @@ impl Planner<'_> {
 
         let local_rows = self.rows_per_site(&input);
         let local_groups = self.local_groups(&input, keys, output);
-        // Skew and correlation make groups fewer than estimated, and a partial stage that does not reduce gives up.
-        // So it is left out only if a stored column shows that it would not: of an expression's values little is known.
-        let is_nearly_unique = |key: &Column| {
-            let key = &output.columns[&key.id];
-            !key.is_computed && 2.0 * key.distinct >= input.rows
-        };
-        let reduces = !keys.iter().any(is_nearly_unique);
         let is_decomposable = aggregates.iter().all(|(_, aggregate)| aggregate.is_decomposable());
-        let is_worth_it = reduces || local_rows <= ALWAYS_PARTIAL_ROWS;
+        let is_worth_it = self.may_repeat(keys, grouping.input, input.rows) || local_rows <= ALWAYS_PARTIAL_ROWS;
         if !is_decomposable || !is_worth_it || !self.rules().is_enabled(Rule::PartialAggregation) {
             let input = self.without_repeats(input, grouping);
             let moved = self.bring_together(input, grouping, grouping.input, self.cluster.worker, input_width);
@@ -204,7 +214,23 @@ impl Planner<'_> {
         ways
     }
 
-    /// Has each site drop the rows that it has already seen, if every aggregate is DISTINCT and few rows would be left.
+    /// Whether a partial stage might reduce so many rows by these keys.
+    ///
+    /// Skew, correlation and misjudged filters all make groups fewer than estimated. A partial stage sees that for itself,
+    /// and lets the rows pass if it does not reduce them. So it is left out only for a key that is nearly unique where it
+    /// is stored, has no common value, and is not repeated by joins.
+    fn may_repeat(&self, keys: &[Column], profile: &Profile, rows: f64) -> bool {
+        let is_nearly_unique = |key: &Column| {
+            let key = &profile.columns[&key.id];
+            !key.is_computed
+                && 2.0 * key.distinct >= rows
+                && 2.0 * key.domain >= key.origin.stored_rows
+                && key.largest_share() < self.cluster.hot_fraction()
+        };
+        !keys.iter().any(is_nearly_unique)
+    }
+
+    /// Has each site drop the rows that it has already seen, if every aggregate is DISTINCT.
     fn without_repeats(&self, input: Path, grouping: &Grouping) -> Path {
         let Grouping { keys, aggregates, input_width, .. } = *grouping;
         let ignores_repeats = |(_, call): &(Column, Aggregate)| call.distinct && !call.exprs().any(Expr::is_volatile);
@@ -214,7 +240,7 @@ impl Planner<'_> {
         let read = &columns_of(aggregates.iter().flat_map(|(_, call)| call.exprs())) | &ids(keys);
         let columns = input.columns.iter().copied().filter(|column| read.contains(&column.id)).collect_vec();
         let groups = self.local_groups(&input, &columns, &grouping.input.group(&columns));
-        let reduces = 2.0 * groups.output.rows <= self.rows_per_site(&input);
+        let reduces = self.may_repeat(&columns, grouping.input, input.rows);
         let may_group = !columns.is_empty() && columns.iter().all(|column| equal_means_same(column.ty));
         if !reduces || !may_group || !self.rules().is_enabled(Rule::PartialAggregation) {
             return input;

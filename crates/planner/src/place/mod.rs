@@ -10,7 +10,9 @@
 mod after_limit;
 mod aggregate;
 mod chain;
+mod common_keys;
 mod cte;
+mod descriptions;
 mod digests;
 mod early_evaluation;
 mod fetch;

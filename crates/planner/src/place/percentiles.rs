@@ -6,7 +6,8 @@
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
-use model::{Layout, MotionId, Rule, Type, Value};
+use model::{MotionId, Result, Rule, Type};
+use plan::logical::Logical;
 use plan::physical::{Coarsen, Operator};
 
 use super::Planner;
@@ -14,7 +15,7 @@ use super::aggregate::Grouping;
 use super::ranges::only_where;
 use crate::cost;
 use crate::estimate::{Profile, expected_distinct};
-use crate::path::Path;
+use crate::path::{Choices, Path};
 use crate::rewrite::{Combination, combine};
 
 /// So many finer groups fit in a partial aggregate.
@@ -27,6 +28,42 @@ const MAX_SELECTED_ROWS: f64 = 4e6;
 const MAX_EXPRESSIONS: usize = 3;
 
 impl Planner<'_> {
+    /// The union of two groupings, if that is worth it: one by weights for the common keys, and a plain one for the rest.
+    /// `rows` must be the same each time that they are read, and `planned` is what planning them gave.
+    pub(super) fn group_by_common_keys(
+        &mut self,
+        rows: Logical,
+        planned: &Path,
+        grouping: &Grouping,
+    ) -> Result<Option<Choices>> {
+        let Grouping { keys, aggregates, input: profile, home, .. } = *grouping;
+        let largest_share = keys.iter().map(|key| profile.of(&(*key).into()).largest_share()).product();
+        let common = keys.iter().find_map(|key| self.common_values(&(*key).into(), profile));
+        let Some((key, values)) = common.filter(|_| self.is_worth_cutting(planned, largest_share)) else {
+            return Ok(None);
+        };
+        let is_plain = |it: &Aggregate| !it.exprs().any(|expr| expr.is_volatile() || expr.needs_coordinator());
+        let suits = aggregates.iter().all(|(_, it)| is_plain(it) && (it.is_decomposable() || is_weighable(it)));
+        if !suits || !self.rules().try_fire(Rule::CommonKeyGroupSplit) {
+            return Ok(None);
+        }
+        let whole = rows.aggregate(keys.to_vec(), aggregates.to_vec());
+        let split = self.split_by_common_values(&whole, key, &values, |planner, copy, is_common| {
+            let Logical::Aggregate { input, keys, aggregates } = copy else {
+                unreachable!("it is a copy of a grouping")
+            };
+            let (input, path) = planner.plan(*input)?.into_best();
+            let output = input.aggregate(&keys, &aggregates);
+            let input_width = input.width();
+            let grouping =
+                Grouping { keys: &keys, aggregates: &aggregates, input: &input, input_width, output: &output, home };
+            let weighed = if is_common { planner.by_weights(&path, &grouping) } else { None };
+            let paths = weighed.unwrap_or_else(|| planner.group(path, &grouping));
+            Ok(Choices::new(output, paths))
+        })?;
+        Ok(Some(Choices { profile: Profile { rows: grouping.output.rows, ..split.profile }, ..split }))
+    }
+
     /// The ways to group by weights, if the aggregates allow it and some group is huge.
     pub(super) fn by_weights(&mut self, input: &Path, grouping: &Grouping) -> Option<Vec<Path>> {
         let Grouping { keys, aggregates, .. } = *grouping;
@@ -53,11 +90,13 @@ impl Planner<'_> {
         let weight = self.columns.add("weight", Type::Int8);
         let Combination { mut partial, mut combining, repairs } = combine(&folds, keys.is_empty(), self.columns);
         partial.push((weight, Aggregate::count_rows()));
+        // The finer groups multiply, so each expression may have only its share of them.
+        let few_values = FEW_VALUES.powf(1.0 / values.iter().unique().count() as f64).max(COARSE_VALUES);
         for value in values.iter().unique() {
             let users = ordered.iter().zip(&values).filter(|(_, own)| *own == value).map(|(user, _)| user);
             let fractions = users.clone().map(|(_, aggregate)| ascending_fraction(aggregate)).collect();
             let column;
-            (path, column) = self.counted_value(path, &mut profile, grouping, value, fractions);
+            (path, column) = self.counted_value(path, &mut profile, grouping, value, fractions, few_values);
             fine_keys.push(column);
             for (result, aggregate) in users {
                 let args = aggregate.args.iter().cloned().chain([weight.into()]).collect();
@@ -65,8 +104,7 @@ impl Planner<'_> {
                 combining.push((*result, Aggregate { args, order_by, filter: None, ..aggregate.clone() }));
             }
         }
-        let mut fine = profile.group(&fine_keys);
-        partial.iter().for_each(|(column, aggregate)| fine.add_aggregate(*column, aggregate, &profile));
+        let fine = profile.aggregate(&fine_keys, &partial);
         let counting = Grouping { keys: &fine_keys, aggregates: &partial, input: &profile, output: &fine, ..*grouping };
         // The finer groups are completed on all segments, since there may be many more of them than estimated.
         let counted = self.group(path, &counting).into_iter().next()?.made_by(Rule::WeightedPercentiles);
@@ -82,13 +120,14 @@ impl Planner<'_> {
         grouping: &Grouping,
         value: &Expr,
         fractions: Option<Vec<f64>>,
+        few_values: f64,
     ) -> (Path, Column) {
         let column = self.columns.add("value", value.ty());
         let partition_by = grouping.keys.iter().map(|key| Expr::from(*key)).collect_vec();
         // Coarsening does little for small groups, so only those that are about as large as the largest count.
         let largest_share: f64 = partition_by.iter().map(|key| profile.of(key).largest_share()).product();
         let fine_groups = expected_distinct(profile.of(value).distinct / largest_share, profile.rows);
-        let are_many = fine_groups > FEW_VALUES || self.environment.options.exaggeration % 2 == 1;
+        let are_many = fine_groups > few_values || self.environment.options.exaggeration % 2 == 1;
         let Some(fractions) = fractions.filter(|_| are_many && self.rules().is_enabled(Rule::PercentileCoarsening))
         else {
             let computed = [(column, value.clone())];
@@ -111,14 +150,17 @@ impl Planner<'_> {
 
 /// Whether they are all percentiles of one number, which a segment finds without sorting.
 fn can_be_selected(aggregates: &[(Column, Aggregate)], values: &[Expr]) -> bool {
-    values.iter().all_equal()
-        && matches!(values[0].ty().layout(), Layout::I32 | Layout::I64 | Layout::F64)
-        && aggregates.iter().all(|(_, aggregate)| aggregate.function != AggregateFunction::Mode)
+    values.iter().all_equal() && aggregates.iter().all(|(_, aggregate)| aggregate.selectable_fraction().is_some())
+}
+
+/// Whether it is a mode, or a percentile of a constant fraction.
+pub(super) fn is_weighable(aggregate: &Aggregate) -> bool {
+    aggregate.function == AggregateFunction::Mode || ascending_fraction(aggregate).is_some()
 }
 
 /// What a mode, or a percentile of a constant fraction, is taken of. It is NULL for the rows that a FILTER refuses.
 fn value_of(aggregate: &Aggregate) -> Option<Expr> {
-    if aggregate.function != AggregateFunction::Mode && ascending_fraction(aggregate).is_none() {
+    if !is_weighable(aggregate) {
         return None;
     }
     Some(only_where(aggregate.filter.as_ref(), aggregate.order_by[0].expr.clone()))
@@ -126,11 +168,6 @@ fn value_of(aggregate: &Aggregate) -> Option<Expr> {
 
 /// About what share of the values are less than a percentile's, if its fraction is a valid constant.
 fn ascending_fraction(aggregate: &Aggregate) -> Option<f64> {
-    use AggregateFunction::{PercentileCont, PercentileDisc};
-    let (PercentileCont | PercentileDisc, &[Expr::Literal(Value::Float(fraction @ 0.0..=1.0), _)]) =
-        (aggregate.function, aggregate.args.as_slice())
-    else {
-        return None;
-    };
+    let fraction = aggregate.constant_fraction()?;
     Some(if aggregate.order_by[0].descending { 1.0 - fraction } else { fraction })
 }

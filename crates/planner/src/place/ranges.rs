@@ -4,22 +4,19 @@
 //! planner only decides that there may be such a key. Which partitions are cut, and where, is settled by a sample of the
 //! rows themselves. The price is that every segment holds its rows until all have been sampled.
 //!
-//! Where statistics name the common keys and the input is cheap to read twice, only those keys' rows pay that price.
+//! Where it can, the planner has only the rows of [common keys](super::common_keys) pay that price.
 
-use expr::{Column, CompareOp, Expr, SortKey};
-use itertools::Itertools;
+use expr::{Expr, SortKey};
 use model::{Layout, MotionId, Result, Rule, Type};
 use plan::logical::Logical;
 use plan::physical::{Operator, PiecewiseWindow, RangePartition, Ranges};
 use plan::{Window, WindowFunction};
 
 use super::Planner;
+use super::common_keys::is_among;
 use crate::cost;
-use crate::estimate::Profile;
 use crate::locus::Sites;
-use crate::passes::rewrite;
 use crate::path::{Choices, Path};
-use crate::scalar::{any, equal_means_same, ids};
 
 /// A smaller partition is sorted before the segments could agree where to cut it.
 const MIN_PARTITION_ROWS: f64 = 250e3;
@@ -27,10 +24,6 @@ const MIN_PARTITION_ROWS: f64 = 250e3;
 const MIN_PIECE_ROWS: u32 = 32 << 10;
 /// Every segment gets twice this many rows of every piece, so with more there could be only a few pieces.
 const MAX_EDGE_ROWS: u32 = 4096;
-/// Every row is compared with each common value.
-const MAX_COMMON_VALUES: usize = 8;
-/// With a greater share in the common keys, the others do not repay a second scan.
-const MOST_COMMON_SHARE: f64 = 0.6;
 
 impl Planner<'_> {
     /// Whether a partition with this share of a path's rows would hold up the cluster. Tests ask for it at random.
@@ -80,37 +73,14 @@ impl Planner<'_> {
             return Ok(None);
         }
         let whole = Logical::Window { input: Box::new(input), window: window.clone() };
-        let mut branches = Vec::new();
-        let mut branch_columns = Vec::new();
-        for is_common in [true, false] {
-            let (copy, renamed) = whole.duplicate(self.columns);
-            branch_columns.push(copy.outputs());
+        let split = self.split_by_common_values(&whole, key, &values, |planner, copy, is_common| {
             let Logical::Window { input, window } = copy else { unreachable!("it is a copy of a window") };
-            let key = renamed[&key.id];
-            let condition = if is_common { is_among(key, &values) } else { is_not_among(key, &values) };
-            let outputs = ids(&input.outputs());
-            let rows = rewrite(input.filter(condition), &outputs, self.columns, self.environment.context)?;
-            branches.push(match totals_rule.filter(|_| is_common) {
-                Some(rule) => self.window_by_totals(rows, window, rule)?,
-                None => self.plan(rows).map(|rows| self.place_window(rows, &window, None, is_common))?,
-            });
-        }
-        Ok(Some(self.unite(whole.outputs(), branches, &branch_columns)))
-    }
-
-    /// A key's column and its common values, if those are known, and leave many rows to the other values.
-    fn common_values(&self, key: &Expr, profile: &Profile) -> Option<(Column, Vec<Expr>)> {
-        let column = key.as_column().filter(|column| equal_means_same(column.ty))?;
-        let profile = profile.of(key);
-        let mut common = profile.values_above(self.cluster.hot_fraction()).collect_vec();
-        if self.environment.options.exaggeration != 0 {
-            // Any values give the same answer, so tests take whichever are known.
-            common = profile.frequent.iter().take(2).map(|(value, _)| (value, 0.0)).collect();
-        }
-        let suits = (1..=MAX_COMMON_VALUES).contains(&common.len())
-            && common.iter().all(|(value, _)| !value.is_null())
-            && common.iter().map(|(_, share)| share).sum::<f64>() <= MOST_COMMON_SHARE;
-        suits.then(|| (column, common.iter().map(|&(value, _)| Expr::Literal(value.clone(), column.ty)).collect()))
+            match totals_rule.filter(|_| is_common) {
+                Some(rule) => planner.window_by_totals(*input, window, rule),
+                None => planner.plan(*input).map(|rows| planner.place_window(rows, &window, None, is_common)),
+            }
+        });
+        split.map(Some)
     }
 
     /// Computes the strings that a window's calls take beneath it, so that the sample sees how long they are.
@@ -164,17 +134,4 @@ impl Planner<'_> {
 pub(super) fn only_where(filter: Option<&Expr>, value: Expr) -> Expr {
     let Some(filter) = filter.cloned() else { return value };
     Expr::Case { otherwise: Box::new(Expr::null(value.ty())), branches: vec![(filter, value)] }
-}
-
-fn comparisons(key: Column, op: CompareOp, values: &[Expr]) -> Vec<Expr> {
-    values.iter().map(|value| Expr::Compare(op, Box::new(key.into()), Box::new(value.clone()))).collect()
-}
-
-fn is_among(key: Column, values: &[Expr]) -> Expr {
-    any(comparisons(key, CompareOp::Eq, values))
-}
-
-/// True of exactly the rows of which [`is_among`] is not.
-fn is_not_among(key: Column, values: &[Expr]) -> Expr {
-    any(vec![Expr::all(comparisons(key, CompareOp::NotEq, values)), Expr::IsNull(Box::new(key.into()))])
 }

@@ -101,7 +101,7 @@ impl Planner<'_> {
             same_keys.push(Expr::Compare(CompareOp::NotDistinct, Box::new(key.clone()), Box::new(column.into())));
         }
         let total = |(result, call): &(Column, WindowCall)| {
-            let mut total = total_of(window, call).expect("each call is a total").clone();
+            let mut total = window.total_of(call).expect("each call is a total").clone();
             total.exprs_mut().for_each(|expr| rename(expr, &renamed));
             (*result, total)
         };
@@ -117,7 +117,7 @@ fn or_zero(count: Column) -> Expr {
 }
 
 fn has_only_totals(window: &Window) -> bool {
-    window.calls.iter().all(|(_, call)| total_of(window, call).is_some())
+    window.calls.iter().all(|(_, call)| window.total_of(call).is_some())
 }
 
 /// The columns of the window's keys, if rows that are equal in those get the same results, which totals can give.
@@ -141,17 +141,4 @@ fn peer_group_keys(window: &Window) -> Option<Vec<Column>> {
         && columns.iter().all(|column| equal_means_same(column.ty))
         && window.calls.iter().all(is_by_groups);
     suits.then(|| columns.into_iter().unique().collect())
-}
-
-/// The call's aggregate, if it is the same for all the rows of a partition and can be computed in parts.
-fn total_of<'a>(window: &Window, call: &'a WindowCall) -> Option<&'a Aggregate> {
-    let (WindowFunction::Aggregate(aggregate), Frame { units, start, end, exclusion }) = (&call.function, &call.frame)
-    else {
-        return None;
-    };
-    let all_are_peers = window.order_by.is_empty() && *units != FrameUnits::Rows;
-    let is_open =
-        |bound: &FrameBound| *bound == FrameBound::Unbounded || *bound == FrameBound::CurrentRow && all_are_peers;
-    let is_whole = is_open(start) && is_open(end) && *exclusion == FrameExclusion::NoOthers;
-    (is_whole && aggregate.is_decomposable()).then_some(aggregate)
 }

@@ -8,13 +8,14 @@
 use expr::{CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, Rule, Value};
+use plan::WindowFunction::{FirstValue, Lag, LastValue, Lead};
 use plan::logical::Logical;
 use plan::physical::{HotKeys, Operator, PartitionTopN};
 use plan::{Window, WindowFunction};
 
 use super::Planner;
 use crate::cost::{self, Volume};
-use crate::estimate::combinations;
+use crate::estimate::{ColumnProfile, combinations};
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::rewrite::is_cheap_to_repeat;
@@ -107,12 +108,17 @@ impl Planner<'_> {
             path.then(Operator::Window(window.clone()), rows, cost)
         }));
         for (column, call) in &window.calls {
-            if is_rank(&call.function) {
+            if call.function.is_rank() {
                 profile.add_ordinal(*column, profile.rows / partitions);
             } else if let WindowFunction::Ntile(Expr::Literal(Value::Int(tiles @ 1..), _)) = call.function {
                 profile.add_ordinal(*column, profile.rows.min(tiles as f64));
+            } else if let Lag { value, .. } | Lead { value, .. } | FirstValue(value) | LastValue(value) = &call.function
+            {
+                let picked =
+                    ColumnProfile { is_scanned: false, is_computed: true, clustering: 0.0, ..profile.of(value) };
+                profile.columns.insert(column.id, picked);
             } else {
-                profile.add_unknown([*column]);
+                profile.add_computed(*column);
             }
         }
         Choices::new(profile, computed)
@@ -162,14 +168,10 @@ fn partition_top_n_for(window: &Window, last_rank: Option<i64>) -> Option<Partit
     })
 }
 
-fn is_rank(function: &WindowFunction) -> bool {
-    matches!(function, WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank)
-}
-
 /// The bound that a filter puts on a window's only call, if that is a rank.
 fn last_wanted_rank(window: &Window, filter: &Expr) -> Option<i64> {
     let [(rank, call)] = window.calls.as_slice() else { return None };
-    if !is_rank(&call.function) || window.exprs().into_iter().any(Expr::is_volatile) {
+    if !call.function.is_rank() || window.exprs().into_iter().any(Expr::is_volatile) {
         return None;
     }
     filter.clone().into_conjuncts().iter().filter_map(as_bound).find_map(|(subject, op, value)| {

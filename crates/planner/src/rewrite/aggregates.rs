@@ -128,9 +128,10 @@ pub fn is_postponed(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: 
         && rules.is_enabled(Rule::DistinctAggregateExpansion)
 }
 
-/// Whether a grouping has keys and DISTINCT counts or sums, and no other aggregate that needs its groups whole.
+/// Whether a grouping has keys and DISTINCT counts or sums, and no other aggregate that needs its groups sorted.
 pub fn may_be_single_stage(keys: &[Column], aggregates: &[(Column, Aggregate)], rules: &Rules) -> bool {
-    let mut others = aggregates.iter().filter(|(_, aggregate)| !aggregate.is_decomposable()).peekable();
+    let needs_more = |(_, it): &&(Column, Aggregate)| !it.is_decomposable() && it.selectable_fraction().is_none();
+    let mut others = aggregates.iter().filter(needs_more).peekable();
     !keys.is_empty()
         && others.peek().is_some()
         && others.all(|(_, aggregate)| distinct_argument(aggregate).is_some())

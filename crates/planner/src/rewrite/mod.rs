@@ -16,6 +16,7 @@ mod set_operations;
 mod sum_offsets;
 mod sums;
 mod updates;
+mod window_totals;
 
 use expr::{Column, Context, Expr};
 use model::Rule;
@@ -36,6 +37,7 @@ pub use set_operations::as_joins as set_operations_as_joins;
 pub use sum_offsets::factor as factor_sum_offsets;
 pub use sums::without_zeros as sums_without_zeros;
 pub use updates::carry_only_changes;
+pub use window_totals::merge as merge_window_totals;
 
 use crate::scalar::{ColumnSet, ids, substitute};
 use crate::subquery_joins::is_subquery;

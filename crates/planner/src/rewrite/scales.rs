@@ -16,9 +16,10 @@ use plan::{Columns, Window, WindowCall, WindowFunction};
 
 use crate::scalar::{ColumnSet, ids};
 
-/// How many times its largest term a sum is taken to reach, and a sum of sums. One that passed 38 digits would fail.
-const SUM_GROWTH: f64 = 1e12;
-const FURTHER_SUM_GROWTH: f64 = 1e3;
+/// A sum is taken to stay within so many times the largest term that its type allows, and a sum of sums has about the
+/// same terms. One that passed 38 digits after all would fail, as a sum of `Decimal`s does.
+const SUM_GROWTH: f64 = 1e11;
+const FURTHER_SUM_GROWTH: f64 = 3.0;
 
 pub fn split(root: &mut Logical, outputs: &ColumnSet, columns: &mut Columns, context: &Context) {
     if !context.rules.is_enabled(Rule::SplitScales) {
@@ -187,7 +188,8 @@ impl Splitter<'_> {
                 None => {
                     columns.push(column);
                     self.set_bound(column, sources.iter().map(|it| self.bound(&(*it).into())).fold(0.0, f64::max));
-                    let whole = |it: &Column| self.halves.get(&it.id).map_or((*it).into(), |it| it.scaled().into_numeric());
+                    let whole =
+                        |it: &Column| self.halves.get(&it.id).map_or((*it).into(), |it| it.scaled().into_numeric());
                     sources.iter().map(|source| vec![whole(source)]).collect()
                 }
             };
@@ -205,11 +207,7 @@ impl Splitter<'_> {
     }
 
     /// Returns what is to be computed from the groups.
-    fn aggregate(
-        &mut self,
-        keys: &mut [Column],
-        aggregates: &mut Vec<(Column, Aggregate)>,
-    ) -> Vec<(Column, Expr)> {
+    fn aggregate(&mut self, keys: &mut [Column], aggregates: &mut Vec<(Column, Aggregate)>) -> Vec<(Column, Expr)> {
         let mut computed_after = Vec::new();
         for (result, aggregate) in std::mem::take(aggregates) {
             let parts = self.aggregate_in_halves(result, &aggregate);
@@ -284,7 +282,8 @@ impl Splitter<'_> {
         computed_after: &mut Vec<(Column, Expr)>,
     ) -> Option<Vec<(Column, Aggregate)>> {
         use AggregateFunction::{AnyValue, Max, Min};
-        let scaled = self.scaled_argument(result, aggregate).filter(|_| matches!(aggregate.function, Min | Max | AnyValue))?;
+        let scaled =
+            self.scaled_argument(result, aggregate).filter(|_| matches!(aggregate.function, Min | Max | AnyValue))?;
         let ty = scaled.value.ty();
         let places = scaled.held_scale() + 2;
         let bound = Some(self.bound(&scaled.value)).filter(|bound| expr::fits(bound + 1.0, places))?;
@@ -295,7 +294,8 @@ impl Splitter<'_> {
         let extreme = self.columns.add("extreme", marked.ty());
         // A scale is less than 50, so it is rounded away.
         let value = cast(extreme.into(), ty);
-        let units = Expr::Literal(Value::Int(10i128.pow(places.into())), Type::Decimal { precision: places + 1, scale: 0 });
+        let units =
+            Expr::Literal(Value::Int(10i128.pow(places.into())), Type::Decimal { precision: places + 1, scale: 0 });
         let scale = cast(operator("*", operator("-", extreme.into(), value.clone())?, units)?, Type::Int2);
         computed_after.extend(self.add_halves(result, ty, true, bound).columns().zip([value, scale]));
         Some(vec![(extreme, Aggregate { args: vec![marked], ty: extreme.ty, ..aggregate.clone() })])

@@ -3,17 +3,17 @@
 //! [Sorting](super::sorted) everything at once makes runs on disk, and one reader must merge them all. A bucket is more
 //! likely to be sorted in memory, and every worker can take one.
 //!
-//! [DISTINCT counts and sums](super::distinct) need no order, so for them a bucket is hashed first. If that does not fit,
+//! [DISTINCT counts and sums, and percentiles](super::distinct), need no order, so for them a bucket is hashed first. If that does not fit,
 //! the bucket is divided again, or sorted if its groups are too few to divide.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
 
 use memory::Reservation;
-use model::{Batch, Result, Rule};
+use model::{Batch, Result};
 use plan::physical::Node;
 
-use super::distinct::{DistinctTable, can_hash};
+use super::distinct::{DistinctTable, rule_for};
 use super::hashed::MAX_LEVEL;
 use super::sorted::SortedAggregation;
 use super::{Aggregation, parts};
@@ -45,8 +45,12 @@ impl ByBuckets {
         let (keys, aggregates) = parts(node)?;
         let keys = positions(keys, &node.inputs[0].column_ids())?;
         let sorted = Arc::new(SortedAggregation::new(node, setup)?);
-        let may_hash = aggregates.iter().all(|(_, aggregate)| can_hash(aggregate))
-            && setup.context.rules.try_fire(Rule::HashDistinctAggregation);
+        let rules = &setup.context.rules;
+        let needed: Option<Vec<_>> =
+            aggregates.iter().filter(|(_, it)| !it.is_decomposable()).map(|(_, it)| rule_for(it)).collect();
+        let needed = needed.filter(|needed| needed.iter().all(|rule| rules.is_enabled(*rule)));
+        needed.iter().flatten().for_each(|rule| rules.record(*rule));
+        let may_hash = needed.is_some();
         let hashed = may_hash.then(|| Aggregation::new(node, setup).map(Arc::new)).transpose()?;
         let buckets = given.unwrap_or_else(|| Buckets::new(keys.clone(), 0, &setup.memory));
         Ok(Self { sorted, hashed, keys, buckets, setup: setup.clone() })

@@ -1,4 +1,4 @@
-//! Computes the DISTINCT counts and sums of one bucket by hashing, beside any plain folds.
+//! Computes the DISTINCT counts and sums of one bucket by hashing, and its [percentiles](super::selection), beside any plain folds.
 //!
 //! As rows come, a [`Table`] finds their groups and computes the plain folds, and the rows are kept. At the end, each
 //! DISTINCT argument in turn gets a hash set, which picks out the rows whose value is new to their group. So only one set
@@ -18,11 +18,12 @@ use memory::Reservation;
 use model::batch::{concat, flat_bytes};
 use model::copying::positions_of;
 use model::masks::{self, mask_of};
-use model::{Batch, Layout, Result};
+use model::{Batch, Layout, Result, Rule};
 
 use super::Aggregation;
 use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::key_rows::Comparable;
+use super::selection::GroupedValues;
 use super::table::{AggregateSpec, Call, MIN_TABLE_BYTES, Table};
 use crate::operator::Setup;
 use crate::rowset::key::{bits_for, fill_nulls, first_valid, hash_keys, key_words, nulls_of, range_of};
@@ -43,6 +44,7 @@ const SEED: u64 = 1 << 33;
 
 pub struct DistinctTable {
     aggregation: Arc<Aggregation>,
+    /// The percentiles are among them.
     distinct_calls: Vec<Call>,
     table: Table,
     rows: Vec<Batch>,
@@ -56,16 +58,19 @@ pub struct DistinctTable {
     sharers: usize,
 }
 
-/// Whether a [`DistinctTable`] can compute this aggregate.
-pub fn can_hash(aggregate: &Aggregate) -> bool {
+/// The rule by which a [`DistinctTable`] can compute an aggregate that is not decomposable, if there is one.
+pub fn rule_for(aggregate: &Aggregate) -> Option<Rule> {
     let is_count_or_sum = matches!(aggregate.function, AggregateFunction::Count | AggregateFunction::Sum);
-    let is_plain = aggregate.args.len() == 1 && !aggregate.is_ordered_float_sum();
-    aggregate.is_decomposable() || is_count_or_sum && is_plain
+    if is_count_or_sum && aggregate.args.len() == 1 && !aggregate.is_ordered_float_sum() {
+        return Some(Rule::HashDistinctAggregation);
+    }
+    aggregate.selectable_fraction().map(|_| Rule::PercentileSelection)
 }
 
 impl DistinctTable {
     pub fn new(aggregation: Arc<Aggregation>, setup: &Setup) -> Result<Self> {
-        let (distinct_calls, calls): (Vec<_>, _) = aggregation.spec.calls.iter().partition(|call| call.distinct);
+        let (distinct_calls, calls): (Vec<_>, _) =
+            aggregation.spec.calls.iter().partition(|call| call.needs_whole_groups());
         Ok(Self {
             table: Table::new(&AggregateSpec { keys: aggregation.spec.keys.clone(), calls }, setup)?,
             aggregation,
@@ -129,13 +134,28 @@ impl DistinctTable {
             return Ok(VecDeque::new());
         }
         let group_ids = GroupIds { ids: Membership::Each(&ids), rows: ids.len(), groups: self.groups() };
-        let mut accumulators =
-            Accumulators::new(&self.distinct_calls.iter().map(|call| call.signature).collect::<Vec<_>>())?;
-        for (index, arguments) in self.arguments.iter_mut().enumerate() {
-            let values = concat(&std::mem::take(arguments))?;
-            accumulators.update(index, group_ids, Some(&values), Some(&first_in_their_groups(&values, &ids)));
+        let mut results = Vec::new();
+        // Percentiles of one value tend to be neighbours, and then share its arrangement.
+        let mut arranged: Option<(Option<usize>, GroupedValues)> = None;
+        for (call, arguments) in self.distinct_calls.iter().zip(&mut self.arguments) {
+            let arguments = std::mem::take(arguments);
+            arranged.take_if(|(argument, _)| *argument != call.argument || call.distinct);
+            if let Some(percentile) = call.percentile {
+                let (_, values) = match &mut arranged {
+                    Some(arranged) => arranged,
+                    none => {
+                        none.insert((call.argument, GroupedValues::new(&concat(&arguments)?, &ids, group_ids.groups)))
+                    }
+                };
+                results.push(values.select(percentile)?);
+                continue;
+            }
+            let values = concat(&{ arguments })?;
+            let mut accumulator = Accumulators::new(&[call.signature])?;
+            accumulator.update(0, group_ids, Some(&values), Some(&first_in_their_groups(&values, &ids)));
+            results.extend(accumulator.finish(group_ids.groups)?);
         }
-        let results = Batch::new(accumulators.finish(group_ids.groups)?, group_ids.groups);
+        let results = Batch::new(results, group_ids.groups);
 
         let Aggregation { spec, outputs, .. } = &*self.aggregation;
         let mut done = 0;
@@ -144,7 +164,7 @@ impl DistinctTable {
             let mut distinct = results.slice(done, rows).into_columns().into_iter();
             let mut plain = plain.into_columns().into_iter();
             done += rows;
-            let are_distinct = spec.keys.iter().map(|_| false).chain(spec.calls.iter().map(|call| call.distinct));
+            let are_distinct = spec.keys.iter().map(|_| false).chain(spec.calls.iter().map(Call::needs_whole_groups));
             let columns =
                 are_distinct.filter_map(|is_distinct| if is_distinct { distinct.next() } else { plain.next() });
             Batch::new(columns.collect(), rows).project(outputs)

@@ -5,11 +5,12 @@
 //! when it is finished; so whether it overflows does not depend on the order in which rows happen to arrive.
 
 use std::cmp::Ordering;
+use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
 use model::dictionary::TextDictionary;
@@ -303,15 +304,40 @@ struct PickString {
     layout: Layout,
 }
 
+/// A string that has been picked, or by default none. Most are short, and are compared and kept as one number.
+#[derive(Clone, Default)]
+struct PickedString {
+    /// The first fifteen bytes, and below them one more than the length, up to 17. So prefixes order as their strings do.
+    prefix: u128,
+    /// A longer string, whole. It is shared, because a window copies a state for every row.
+    long: Option<Arc<[u8]>>,
+}
+
+const PREFIX_BYTES: usize = 15;
+
+/// The prefix of the first `length` bytes. It is quicker if there are sixteen to read.
+#[inline(always)]
+fn prefix_of(onward: &[u8], length: usize) -> u128 {
+    let bytes =
+        onward.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|at| *onward.get(at).unwrap_or(&0)));
+    let kept = !(u128::MAX >> (8 * length.min(PREFIX_BYTES)));
+    u128::from_be_bytes(bytes) & kept | (length.min(PREFIX_BYTES + 1) + 1) as u128
+}
+
 impl PickString {
-    fn prefers(&self, value: &[u8], state: &Option<Arc<[u8]>>) -> bool {
-        state.as_ref().is_none_or(|picked| self.replaced_by.is_some_and(|ordering| value.cmp(picked) == ordering))
+    /// `whole` is needed only if the string is longer than its prefix.
+    #[inline(always)]
+    fn prefers(&self, prefix: u128, whole: &[u8], state: &PickedString) -> bool {
+        let ordering = match &state.long {
+            Some(picked) if prefix == state.prefix => whole.cmp(picked),
+            _ => prefix.cmp(&state.prefix),
+        };
+        (state.prefix == 0) | (Some(ordering) == self.replaced_by)
     }
 }
 
 impl Fold for PickString {
-    /// Shared, because a window copies a state for every row.
-    type State = Option<Arc<[u8]>>;
+    type State = PickedString;
     /// The strings; and, for a dictionary, each row's position among them.
     type Values = (BinaryArray, Option<ScalarBuffer<u32>>);
 
@@ -323,35 +349,51 @@ impl Fold for PickString {
         }
     }
 
-    fn empty(&self) -> Self::State {
-        None
+    fn empty(&self) -> PickedString {
+        PickedString::default()
     }
 
     #[inline(always)]
-    fn add(&self, state: &mut Self::State, (strings, keys): &Self::Values, row: usize) {
-        if state.is_none() || self.replaced_by.is_some() {
-            let value = strings.value(keys.as_ref().map_or(row, |keys| keys[row] as usize));
-            if self.prefers(value, state) {
-                *state = Some(value.into());
-            }
+    fn add(&self, state: &mut PickedString, (strings, keys): &Self::Values, row: usize) {
+        if self.replaced_by.is_none() && state.prefix != 0 {
+            return;
+        }
+        let position = keys.as_ref().map_or(row, |keys| keys[row] as usize);
+        let value = strings.value(position);
+        let prefix = prefix_of(&strings.value_data()[strings.value_offsets()[position] as usize..], value.len());
+        let is_preferred = self.prefers(prefix, value, state);
+        state.prefix = select_unpredictable(is_preferred, prefix, state.prefix);
+        if (value.len() > PREFIX_BYTES || state.long.is_some()) && is_preferred {
+            state.long = (value.len() > PREFIX_BYTES).then(|| value.into());
         }
     }
 
-    fn merge(&self, state: &mut Self::State, later: &Self::State) {
-        if later.as_ref().is_some_and(|value| self.prefers(value, state)) {
+    fn merge(&self, state: &mut PickedString, later: &PickedString) {
+        if later.prefix != 0 && self.prefers(later.prefix, later.long.as_deref().unwrap_or_default(), state) {
             state.clone_from(later);
         }
     }
 
-    fn finish(&self, states: Vec<Self::State>, _: Option<NullBuffer>) -> Result<ArrayRef> {
-        let bytes = states.iter().flatten().map(|value| value.len()).sum();
-        let mut builder = BinaryBuilder::with_capacity(states.len(), bytes);
-        states.into_iter().for_each(|state| builder.append_option(state));
-        strings_as(self.layout, builder.finish())
+    fn finish(&self, states: Vec<PickedString>, _: Option<NullBuffer>) -> Result<ArrayRef> {
+        let length = |state: &PickedString| {
+            state.long.as_ref().map_or(usize::from(state.prefix as u8).saturating_sub(1), |long| long.len())
+        };
+        let offsets = OffsetBuffer::from_lengths(states.iter().map(length));
+        let mut bytes = Vec::with_capacity(offsets[states.len()] as usize + size_of::<u128>());
+        for (state, &end) in states.iter().zip(&offsets[1..]) {
+            match &state.long {
+                Some(long) => bytes.extend_from_slice(long),
+                None => bytes.extend_from_slice(&state.prefix.to_be_bytes()),
+            }
+            bytes.truncate(end as usize);
+        }
+        let valid = NullBuffer::new(BooleanBuffer::collect_bool(states.len(), |group| states[group].prefix != 0));
+        let nulls = Some(valid).filter(|nulls| nulls.null_count() > 0);
+        strings_as(self.layout, BinaryArray::new(offsets, bytes.into(), nulls))
     }
 
-    fn heap_bytes(state: &Self::State) -> usize {
-        state.as_ref().map_or(0, |value| value.len() + 24)
+    fn heap_bytes(state: &PickedString) -> usize {
+        state.long.as_ref().map_or(0, |value| value.len() + 24)
     }
 }
 

@@ -6,7 +6,7 @@
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
 //! than memory. An operator with any of these sorts instead ([`sorted`], perhaps [`by_buckets`]), unless they are just [`percentiles`] of a
-//! few groups. A bucket with only [`distinct`] counts and sums is hashed if it fits.
+//! few groups. A bucket with only [`distinct`] counts and sums and percentiles is hashed if it fits.
 
 mod accumulator;
 mod by_buckets;
@@ -23,6 +23,7 @@ mod percentiles;
 mod records;
 #[cfg(test)]
 pub(crate) mod reference;
+mod selection;
 mod sorted;
 mod sum;
 mod table;
@@ -43,6 +44,7 @@ use self::hashed::{Hashed, HashedParts, MIN_PART_BYTES};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
+use self::selection::Percentile;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{AggregateSpec, Call, MIN_TABLE_BYTES};
@@ -155,20 +157,23 @@ impl Call {
     fn new(aggregate: &Aggregate, projection: &mut Projection) -> Result<Self> {
         let filter = aggregate.filter.as_ref();
         let signature = Signature::of(aggregate);
-        if aggregate.distinct && !aggregate.is_decomposable() {
-            let argument = Some(projection.add(&filtered(&aggregate.args[0], filter))?);
-            return Ok(Self { signature, argument, filter: None, distinct: true });
+        let percentile = Percentile::of(aggregate);
+        if !aggregate.is_decomposable() && (aggregate.distinct || percentile.is_some()) {
+            let value = if percentile.is_some() { &aggregate.order_by[0].expr } else { &aggregate.args[0] };
+            let argument = Some(projection.add(&filtered(value, filter))?);
+            return Ok(Self { signature, argument, filter: None, distinct: aggregate.distinct, percentile });
         }
         Ok(Self {
             signature,
             argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
             distinct: false,
+            percentile: None,
         })
     }
 }
 
-/// A node whose aggregates are all folds, perhaps of DISTINCT values, made ready to run.
+/// A node whose aggregates are all folds, perhaps of DISTINCT values, or percentiles, made ready to run.
 struct Aggregation {
     /// Makes the keys, and then the arguments and filters.
     projection: Projection,

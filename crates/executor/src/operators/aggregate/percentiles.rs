@@ -8,22 +8,22 @@ use std::sync::Arc;
 
 use arrow::array::*;
 use arrow::buffer::ScalarBuffer;
-use arrow::datatypes::{Float64Type, Int32Type};
-use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
+use arrow::datatypes::Int32Type;
+use expr::{Aggregate, Column, ColumnId, Expr};
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
-use model::{Batch, Layout, Result, Value};
+use model::{Batch, Result};
 use parking_lot::Mutex;
 use plan::physical::{Node, Operator};
 
-use super::holistic::{interpolate, percentile_place};
 use super::narrowing::{Narrowing, Wanted};
+use super::selection::{Percentile, for_each_value, ordinals};
 use super::sorted::SortedAggregation;
 use super::table::{AggregateSpec, Call, Table};
 use super::{filtered, output_positions, parts};
 use crate::operator::{Breaker, Reader, Setup, Writer};
 use crate::rowset::block::{self, Widths, no_rows};
-use crate::rowset::key::{key_words, range_of};
+use crate::rowset::key::range_of;
 use crate::rowset::projection::Projection;
 use crate::rowset::spool::{Spool, SpoolWriter};
 
@@ -34,10 +34,7 @@ pub struct Percentiles {
     /// Makes the keys, the value, and then the folds' arguments and filters.
     projection: Projection,
     keys: usize,
-    layout: Layout,
-    descending: bool,
-    /// Each percentile's fraction, and whether it interpolates.
-    calls: Vec<(f64, bool)>,
+    calls: Vec<Percentile>,
     /// Positions among the keys, the folds and the percentiles.
     outputs: Vec<usize>,
     /// Takes what `projection` makes.
@@ -62,12 +59,10 @@ impl Percentiles {
     pub fn new(node: &Node, setup: &Setup) -> Result<Option<Self>> {
         let (keys, aggregates) = parts(node)?;
         let (folds, others): (Vec<_>, Vec<_>) = aggregates.iter().cloned().partition(|(_, it)| it.is_decomposable());
-        let calls: Option<Vec<_>> = others.iter().map(|(_, aggregate)| as_percentile(aggregate)).collect();
+        let calls: Option<Vec<_>> = others.iter().map(|(_, aggregate)| Percentile::of(aggregate)).collect();
         let (Some(calls), Some((_, first))) = (calls, others.first()) else { return Ok(None) };
         let order = &first.order_by[0];
-        let layout = first.order_by[0].expr.ty().layout();
         if others.iter().any(|(_, other)| other.order_by != first.order_by || other.filter != first.filter)
-            || !matches!(layout, Layout::I32 | Layout::I64 | Layout::F64)
             || node.estimated_rows * calls.len() as f64 > (MAX_RESULTS * setup.sites / 2).max(MAX_RESULTS) as f64
         {
             return Ok(None);
@@ -89,8 +84,6 @@ impl Percentiles {
         Ok(Some(Self {
             projection,
             keys: keys.len(),
-            layout,
-            descending: order.descending,
             calls,
             outputs: output_positions(&projected)?,
             by_sorting: Arc::new(SortedAggregation::new(&projected, setup)?),
@@ -123,42 +116,22 @@ impl Percentiles {
         Ok(true)
     }
 
-    /// Where a percentile lies among so many values in ascending order: two ranks, and the weight of the second.
-    fn ranks(&self, (fraction, interpolates): (f64, bool), count: usize) -> Option<([usize; 2], f64)> {
-        let place = percentile_place(fraction, interpolates, count)?;
-        let rank = |place: f64| if self.descending { count - 1 - place as usize } else { place as usize };
-        Some(([rank(place.floor()), rank(place.ceil())], place.fract()))
-    }
-
     /// Each group has two answers for each call.
     fn narrowing(&self, counts: &[usize], bounds: (i64, i64)) -> Narrowing {
         let group = |(group, &count): (usize, &usize)| {
-            let ranks = self.calls.iter().filter_map(|&call| self.ranks(call, count)).flat_map(|(ranks, _)| ranks);
+            let ranks = self.calls.iter().filter_map(|call| call.ranks(count)).flat_map(|(ranks, _)| ranks);
             (count, ranks.zip(2 * self.calls.len() * group..).map(|(rank, answer)| Wanted { rank, answer }).collect())
         };
         Narrowing::new(bounds, counts.iter().enumerate().map(group).collect(), 2 * self.calls.len() * counts.len())
     }
 
     fn results(&self, keys: &Batch, counts: &[usize], answers: &[i64]) -> Result<Batch> {
-        let result = |(position, &call): (usize, &(f64, bool))| {
-            let side = |side: usize| {
-                let answers = answers.iter().skip(2 * position + side).step_by(2 * self.calls.len());
-                of_ordinals(self.layout, answers.zip(counts).map(|(&answer, &count)| (count > 0).then_some(answer)))
-            };
-            let weight = |&count: &usize| self.ranks(call, count).map_or(0.0, |(_, weight)| weight);
-            let weights: Vec<f64> = counts.iter().map(weight).collect();
-            if call.1 { interpolate(&side(0), &side(1), &weights) } else { Ok(side(0)) }
+        let result = |(position, call): (usize, &Percentile)| {
+            call.results(counts, |group| answers.as_chunks().0[self.calls.len() * group + position])
         };
         let columns = keys.columns().iter().cloned().map(Ok).chain(self.calls.iter().enumerate().map(result));
         Ok(Batch::new(columns.collect::<Result<_>>()?, counts.len()).project(&self.outputs))
     }
-}
-
-fn as_percentile(aggregate: &Aggregate) -> Option<(f64, bool)> {
-    let interpolates = aggregate.function == AggregateFunction::PercentileCont;
-    let &[Expr::Literal(Value::Float(fraction @ 0.0..=1.0), _)] = aggregate.args.as_slice() else { return None };
-    let is_percentile = interpolates || aggregate.function == AggregateFunction::PercentileDisc;
-    (is_percentile && !aggregate.exprs().any(Expr::is_volatile)).then_some((fraction, interpolates))
 }
 
 /// The same aggregation, of what the projection makes. The first of the `aggregates` are the `folds`.
@@ -184,34 +157,6 @@ fn over_projection(
     let like = |operator, inputs, columns| Node { id: node.id, operator, inputs, columns, estimated_rows: 0.0 };
     let input = like(Operator::ClientData, Vec::new(), columns);
     like(Operator::Aggregate { keys: keys.to_vec(), aggregates, partial: false }, vec![input], node.columns.clone())
-}
-
-/// Numbers that order as the values do, and that [`of_ordinals`] turns back. Unlike key words, they tell -0 from 0.
-fn ordinals(values: &ArrayRef) -> ScalarBuffer<i64> {
-    let Some(floats) = values.as_primitive_opt::<Float64Type>() else { return key_words(values).remove(0) };
-    let ordinal = |&float: &f64| flip_negative(if float.is_nan() { f64::NAN } else { float }.to_bits() as i64);
-    floats.values().iter().map(ordinal).collect::<Vec<_>>().into()
-}
-
-fn of_ordinals(layout: Layout, ordinals: impl Iterator<Item = Option<i64>>) -> ArrayRef {
-    let float = |ordinal| f64::from_bits(flip_negative(ordinal) as u64);
-    match layout {
-        Layout::F64 => Arc::new(Float64Array::from_iter(ordinals.map(|ordinal| ordinal.map(float)))),
-        Layout::I32 => Arc::new(Int32Array::from_iter(ordinals.map(|ordinal| ordinal.map(|wide| wide as i32)))),
-        _ => Arc::new(Int64Array::from_iter(ordinals)),
-    }
-}
-
-/// A negative float's bits run backwards.
-fn flip_negative(bits: i64) -> i64 {
-    bits ^ (bits >> 63 & i64::MAX)
-}
-
-fn for_each_value(values: &ArrayRef, visit: impl FnMut(usize)) {
-    match values.nulls() {
-        Some(nulls) => nulls.valid_indices().for_each(visit),
-        None => (0..values.len()).for_each(visit),
-    }
 }
 
 impl Breaker for Percentiles {

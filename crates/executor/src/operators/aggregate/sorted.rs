@@ -78,7 +78,13 @@ impl Stream {
                 value: ordered_value(),
                 weight: aggregate.args.first().map(|weight| self.projection.add(weight)).transpose()?,
             },
-            _ => Summary::Fold(Call { signature, argument: Some(argument(0)?), filter: None, distinct }),
+            _ => Summary::Fold(Call {
+                signature,
+                argument: Some(argument(0)?),
+                filter: None,
+                distinct,
+                percentile: None,
+            }),
         });
         Ok(())
     }

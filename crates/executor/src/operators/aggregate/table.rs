@@ -17,6 +17,7 @@ use super::coder::is_reversible;
 use super::fold::Signature;
 use super::groups::{Groups, are_alike};
 use super::key_rows::KeyRows;
+use super::selection::Percentile;
 use crate::operator::Setup;
 use crate::rowset::{block, may_hold};
 
@@ -37,6 +38,14 @@ pub struct Call {
     pub filter: Option<usize>,
     /// Whether each value counts once in its group. Such a call has no filter, and is not for a [`Table`].
     pub distinct: bool,
+    /// Set if it is no fold, but a percentile of the argument. The same holds of such a call.
+    pub percentile: Option<Percentile>,
+}
+
+impl Call {
+    pub fn needs_whole_groups(&self) -> bool {
+        self.distinct || self.percentile.is_some()
+    }
 }
 
 /// What a table computes. Its input's first columns are the keys.
@@ -54,6 +63,7 @@ impl AggregateSpec {
             argument: Some(position),
             filter: None,
             distinct: false,
+            percentile: None,
         };
         AggregateSpec { keys: self.keys.clone(), calls: self.calls.iter().zip(self.keys.len()..).map(call).collect() }
     }
@@ -87,9 +97,10 @@ impl Table {
             argument: Some(key),
             filter: None,
             distinct: false,
+            percentile: None,
         };
         let calls: Vec<_> = spec.calls.iter().copied().chain(original_keys.iter().map(original)).collect();
-        assert!(calls.iter().all(|call| !call.distinct), "a table folds every value");
+        assert!(!calls.iter().any(Call::needs_whole_groups), "a table folds every value");
         Ok(Self {
             keys: spec.keys.len(),
             groups: Groups::new(&spec.keys, setup),
