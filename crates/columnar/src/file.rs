@@ -1,9 +1,10 @@
 //! A file as the rest of a segment knows it: a summary in memory, and bytes somewhere else.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use memory::{PageFile, Pageable};
+use memory::{FileRange, PageFile, Pageable};
 use model::{ColumnNumber, Result, SqlError, Type};
 use xxhash_rust::xxh3::xxh3_64;
 
@@ -16,6 +17,11 @@ pub trait FileBytes: Send + Sync {
     fn cache_key(&self) -> u64;
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
+    /// Where these bytes are on the disk, or `None` if they are in memory or cannot be found. They may not lie on both
+    /// sides of [`FileSummary::base_bytes`].
+    fn on_disk(&self, _bytes: Range<u64>) -> Option<FileRange> {
+        None
+    }
     /// Says that these bytes will soon be read. It does not wait for them.
     fn prefetch(&self, _offset: u64, _length: u64) {}
     /// Called when these bytes could not be read or failed their checksum: fetches another copy's, blocking.

@@ -169,6 +169,7 @@ impl Broker {
             allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
             caches: Arc::default(),
+            disk_bytes: AtomicU64::new(0),
         };
         Account { holder: Arc::new(holder), meter: Arc::default() }
     }
@@ -206,6 +207,8 @@ struct Holder {
     reported: AtomicUsize,
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
+    /// What it has asked of [`crate::read_queue`].
+    disk_bytes: AtomicU64,
 }
 
 impl Holder {
@@ -313,6 +316,10 @@ impl Account {
 
     pub fn peak_bytes(&self) -> usize {
         self.meter.peak.load(Relaxed)
+    }
+
+    pub(crate) fn disk_bytes(&self) -> &AtomicU64 {
+        &self.holder.disk_bytes
     }
 
     pub fn spilled_bytes(&self) -> u64 {

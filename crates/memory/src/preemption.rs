@@ -33,6 +33,10 @@ pub trait ThreadPool {
     fn timeout(&self) -> Duration;
     /// Has another thread do the calling thread's share, unless one already does, and then calls `wait`.
     fn leave(&self, wait: &mut dyn FnMut());
+    /// Likewise for a `wait` that only blocks, and may be brief.
+    fn block(&self, wait: &mut dyn FnMut()) {
+        wait();
+    }
 }
 
 /// One poll of a task.
@@ -152,6 +156,17 @@ pub fn keep_waiting() -> Result<()> {
     })
 }
 
+/// Makes a call that blocks, without keeping a thread from the pool's other tasks.
+pub(crate) fn blocking<T>(call: impl FnOnce() -> T) -> T {
+    let mut call = Some(call);
+    let mut outcome = None;
+    let _ = with_stretch(|stretch| {
+        stretch.pool.block(&mut || outcome = call.take().map(|call| call()));
+        Ok(())
+    });
+    call.map(|call| call()).or(outcome).expect("the call has been made once")
+}
+
 #[inline]
 fn is_time_to_look() -> bool {
     clock(libc::CLOCK_MONOTONIC_COARSE) >= NEXT_LOOK.get()
@@ -176,7 +191,7 @@ fn look() -> Result<()> {
     Ok(())
 }
 
-fn check_is_wanted() -> Result<()> {
+pub(crate) fn check_is_wanted() -> Result<()> {
     let mut next = WATCHER.get();
     // SAFETY: `watching` takes each watcher out of the list before it returns or unwinds.
     while let Some(watcher) = unsafe { next.as_ref() } {
@@ -206,7 +221,7 @@ impl Stretch<'_> {
     }
 
     fn has_timed_out(&self) -> bool {
-        let now = clock(libc::CLOCK_THREAD_CPUTIME_ID);
+        let now = processor_time();
         let first = self.first_look.get().unwrap_or(now);
         self.first_look.set(Some(first));
         now - first >= self.pool.timeout()
@@ -244,6 +259,11 @@ impl Drop for Stretch<'_> {
 fn shed_freed_pages() {
     stack::trim_stack();
     heap::flush_thread_cache();
+}
+
+/// The processor time that the calling thread has had. It takes a system call.
+pub fn processor_time() -> Duration {
+    clock(libc::CLOCK_THREAD_CPUTIME_ID)
 }
 
 #[inline]

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::{FileExt, MetadataExt, OpenOptionsExt};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -13,7 +14,7 @@ use std::sync::atomic::{AtomicU64, Ordering};
 
 use bytes::Bytes;
 use columnar::{BlockChecksum, FileBytes};
-use memory::{DiskWork, watched};
+use memory::{DiskWork, FileRange, watched};
 use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
@@ -110,7 +111,7 @@ impl Files {
 
     pub fn read_at(&self, id: FileId, offset: u64, buffer: &mut [u8]) -> io::Result<()> {
         let file = self.descriptor(id)?;
-        watched(DiskWork::Read, || file.read_exact_at(buffer, offset))
+        memory::read_exact_at(&file, buffer, offset)
     }
 
     /// Reads a whole file, and notes whether it matches its checksum.
@@ -375,6 +376,14 @@ impl FileBytes for Reader {
         Ok(())
     }
 
+    fn on_disk(&self, bytes: Range<u64>) -> Option<FileRange> {
+        if self.record.inline.is_some() || bytes.end > self.record.length {
+            return None;
+        }
+        let file = memory::charge_to_process(|| self.files.descriptor(self.record.id).ok())?;
+        Some(FileRange::new(file, bytes))
+    }
+
     fn prefetch(&self, offset: u64, length: u64) {
         if self.record.inline.is_none()
             && let Ok(file) = memory::charge_to_process(|| self.files.descriptor(self.record.id))
@@ -422,6 +431,11 @@ impl FileBytes for PatchReader {
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let (part, offset) = self.part_at(offset);
         part.read_at(offset, buffer)
+    }
+
+    fn on_disk(&self, bytes: Range<u64>) -> Option<FileRange> {
+        let (part, start) = self.part_at(bytes.start);
+        part.on_disk(start..start + (bytes.end - bytes.start))
     }
 
     fn prefetch(&self, offset: u64, length: u64) {

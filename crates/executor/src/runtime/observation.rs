@@ -42,7 +42,7 @@ impl Call for ObserveJob {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
-/// Asks a segment how long one job has computed or slept there. That leaves out its waits for threads and for other sites.
+/// Asks a segment how long one job has computed or slept there. That leaves out its waits for threads, disks and other sites.
 #[derive(Clone, Copy, Debug)]
 pub struct GetTimeSpent {
     pub query: QueryId,
@@ -64,8 +64,7 @@ pub struct PendingSample {
 
 impl Run {
     pub fn time_spent(&self) -> Duration {
-        let busy = Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum());
-        busy.max(self.local.tasks.longest_overrun()) + self.local.sleep.length()
+        self.local.tasks.time_worked().max(self.local.tasks.longest_overrun()) + self.local.sleep.length()
     }
 
     /// Returns what each node that has been opened has done so far.

@@ -67,7 +67,8 @@ impl Meter {
         }
     }
 
-    /// Runs `work` and adds its duration to this node's busy time. The memory guard may unwind `work` at any
+    /// Runs `work` and adds its duration, less waits for the disk, to this node's busy time.
+    /// The memory guard may unwind `work` at any
     /// allocation, so it must change only the operator's own state.
     pub fn time<T>(&self, work: impl FnOnce() -> T) -> T {
         self.time_from(Instant::now(), || memory::refusable(work))
@@ -75,8 +76,10 @@ impl Meter {
 
     fn time_from<T>(&self, start: Instant, work: impl FnOnce() -> T) -> T {
         let before = CHARGED_NANOS.get();
+        let waited_before = memory::time_waited_for_disk();
         let result = work();
-        let elapsed = start.elapsed().as_nanos() as u64;
+        let waited = memory::time_waited_for_disk() - waited_before;
+        let elapsed = start.elapsed().saturating_sub(waited).as_nanos() as u64;
         let inputs = CHARGED_NANOS.replace(before + elapsed) - before;
         self.busy_nanos.fetch_add(elapsed.saturating_sub(inputs), Relaxed);
         result

@@ -9,7 +9,7 @@
 //! seldom take turns among themselves. It is cut short when a much lighter query is next.
 //!
 //! A slice ends only between batches. If one batch takes far longer, its thread leaves the pool at a preemption point, and
-//! ends once the batch is done. Another thread takes its place.
+//! ends once the batch is done. Another thread takes its place. So it does if it must wait for the disk in the middle of a batch.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -37,6 +37,8 @@ const MAX_HANDICAP: Duration = Duration::from_millis(200);
 const TIMEOUT: Duration = Duration::from_millis(20);
 /// With this many absent threads for each of its own, a pool's timeout falls to [`MIN_SLICE`].
 const CROWD_PER_THREAD: usize = 4;
+/// While so many are absent, a thread that waits for the disk stays in the pool. Each holds its stack.
+const MAX_ABSENT_FOR_THE_DISK: usize = 32;
 /// Plans and expressions are walked by recursion. Only the pages that are touched become resident.
 const STACK_BYTES: usize = 256 << 20;
 /// A worker that has had nothing to do for this long gives up the freed memory that it keeps for itself.
@@ -50,6 +52,8 @@ thread_local! {
 /// The turn of the task that a thread is running.
 struct Slice {
     start: Instant,
+    /// The thread's processor time at the start.
+    worked_before: Duration,
     handicap: Duration,
     pool: Arc<Pool>,
 }
@@ -59,7 +63,9 @@ impl Slice {
         let elapsed = now - self.start;
         let next_handicap = || Duration::from_nanos(self.pool.next_handicap_nanos.load(Relaxed));
         elapsed >= MIN_SLICE
-            && (elapsed >= self.handicap / HANDICAP_PER_SLICE || next_handicap() < self.handicap / HEAVIER_FACTOR)
+            && (elapsed >= self.handicap / HANDICAP_PER_SLICE
+                || HAS_LEFT.get()
+                || next_handicap() < self.handicap / HEAVIER_FACTOR)
     }
 }
 
@@ -74,6 +80,7 @@ type Runnable = async_task::Runnable<Arc<Usage>>;
 
 /// What the tasks of one query share.
 pub struct Usage {
+    /// Processor time, so no wait for a disk, a lock or a processor counts.
     nanos: AtomicU64,
     /// The furthest that a slice had gone when it waited for a turn. `nanos` has it only once it ends, which may be never.
     overrun_nanos: AtomicU64,
@@ -162,17 +169,29 @@ impl ThreadPool for Workers {
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {
-        let overrun = SLICE.with_borrow(|slice| slice.as_ref().map_or(Duration::ZERO, |slice| slice.start.elapsed()));
+        let worked_before = SLICE.with_borrow(|slice| slice.as_ref().map(|slice| slice.worked_before));
+        let overrun = worked_before.map_or(Duration::ZERO, |before| memory::processor_time() - before);
         self.usage.overrun_nanos.fetch_max(overrun.as_nanos() as u64, Relaxed);
-        if !HAS_LEFT.get() && self.pool.start_thread().is_ok() {
-            HAS_LEFT.set(true);
-            self.pool.absent.fetch_add(1, Relaxed);
+        self.pool.replace_this_thread();
+        wait();
+    }
+
+    fn block(&self, wait: &mut dyn FnMut()) {
+        if self.pool.absent.load(Relaxed) < MAX_ABSENT_FOR_THE_DISK {
+            self.pool.replace_this_thread();
         }
         wait();
     }
 }
 
 impl Pool {
+    fn replace_this_thread(self: &Arc<Self>) {
+        if !HAS_LEFT.get() && self.start_thread().is_ok() {
+            HAS_LEFT.set(true);
+            self.absent.fetch_add(1, Relaxed);
+        }
+    }
+
     fn start_thread(self: &Arc<Self>) -> std::io::Result<()> {
         let pool = self.clone();
         std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES).spawn(|| pool.serve()).map(drop)
@@ -180,14 +199,17 @@ impl Pool {
 
     fn serve(self: Arc<Self>) {
         memory::share_thread_caches(self.threads);
+        let mut worked_before = memory::processor_time();
         while let Some((task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
-            SLICE.set(Some(Slice { start, handicap: usage.handicap(), pool: self.clone() }));
+            SLICE.set(Some(Slice { start, worked_before, handicap: usage.handicap(), pool: self.clone() }));
             task.run();
             let end = Instant::now();
-            usage.nanos.fetch_add((end - start).as_nanos() as u64, Relaxed);
+            let worked = memory::processor_time();
+            usage.nanos.fetch_add((worked - worked_before).as_nanos() as u64, Relaxed);
+            worked_before = worked;
             self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
             if HAS_LEFT.get() {
                 self.absent.fetch_sub(1, Relaxed);
@@ -284,7 +306,7 @@ impl Spawner {
         task
     }
 
-    /// How long the query's tasks have run in this process.
+    /// The processor time that the query's tasks have had in this process, in slices that have ended.
     pub fn time_worked(&self) -> Duration {
         Duration::from_nanos(self.usage.nanos.load(Relaxed))
     }

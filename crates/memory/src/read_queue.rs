@@ -1,0 +1,461 @@
+//! Brings the bytes that scans will need into the page cache, in large requests and in a fair order.
+//!
+//! A scan submits a *batch* of ranges, and yields until they have all come. Threads of the queue's own make the
+//! requests, and do the waiting.
+//!
+//! | Question | Answer |
+//! |---|---|
+//! | Who goes next? | The batch whose query has read least, so short queries pass long ones at any scale. |
+//! | Can one starve? | Every [`OLDEST_EVERY`]th request is of the oldest batch. |
+//! | How many at once? | The [`Depth`] grows while the disk answers quickly, and shrinks when requests queue in it. |
+//!
+//! The queue is kept here, and not in the device, because other processes share that. Whatever bypasses the queue, such
+//! as a commit's flush, a load's writes or the scrub, finds only a few requests of each process ahead of it.
+//!
+//! Invariant: loading is only a hint. Bytes that did not come, or were evicted again, are read by whoever needs them.
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::task::{Context, Poll, Wake, Waker};
+use std::thread::{self, Thread};
+use std::time::{Duration, Instant};
+
+use model::Result;
+use parking_lot::{Condvar, Mutex, MutexGuard};
+
+use crate::disk_waits::wait_for_disk;
+use crate::page_cache::PAGE_BYTES;
+use crate::{Account, FileRange, Global, charge_to_process, preemption};
+
+/// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
+pub const REQUEST_BYTES: u64 = 512 << 10;
+const OLDEST_EVERY: u64 = 4;
+const MIN_DEPTH: f64 = 2.0;
+const MAX_DEPTH: f64 = 32.0;
+/// An idle disk of any kind answers sooner, so a slower request has waited behind others.
+const CONGESTED: Duration = Duration::from_millis(30);
+/// A query that has read this many times less than one whose request is under way need not wait for that to end ...
+const OVERTAKING_FACTOR: u64 = 4;
+/// ... and may pass the depth by so many requests.
+const OVERTAKING_REQUESTS: usize = 4;
+const THREAD_STACK_BYTES: usize = 256 << 10;
+const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
+/// How often a thread that waits for a batch looks whether its work is still wanted.
+const CHECK_EVERY: Duration = Duration::from_millis(100);
+
+static QUEUE: Global<Mutex<Queue>> = Global::new(Mutex::default);
+static HAS_WORK: Condvar = Condvar::new();
+/// The queue's `threads` that are not idle. While there is none, nothing is under way.
+static BUSY_THREADS: AtomicUsize = AtomicUsize::new(0);
+
+/// A batch that has been submitted. Dropping it withdraws the requests that have not begun.
+pub struct PendingReads {
+    number: u64,
+    progress: Arc<Progress>,
+}
+
+/// How many of a batch's requests have not ended, and who waits for them.
+#[derive(Default)]
+struct Progress(Mutex<(usize, Vec<Waker>)>);
+
+impl Progress {
+    fn add(&self, requests: usize) {
+        self.0.lock().0 += requests;
+    }
+
+    fn end_one(&self) {
+        let (left, wakers) = &mut *self.0.lock();
+        *left -= 1;
+        if *left == 0 {
+            wakers.drain(..).for_each(Waker::wake);
+        }
+    }
+}
+
+impl Account {
+    /// Asks for some ranges to be brought into the page cache, in this order.
+    pub fn read_ahead(&self, ranges: &[FileRange]) -> PendingReads {
+        charge_to_process(|| {
+            let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
+            let bytes = requests.iter().map(FileRange::length).sum();
+            let rank = self.disk_bytes().fetch_add(bytes, Relaxed) + bytes;
+            let mut queue = QUEUE.lock();
+            let pending = queue.submit(requests, rank);
+            rouse_a_thread(queue);
+            pending
+        })
+    }
+
+    /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
+    /// only crowd the page cache.
+    pub fn should_read_further(&self) -> bool {
+        QUEUE.lock().has_room_at(self.disk_bytes().load(Relaxed))
+    }
+}
+
+/// Whether a range can be read without waiting.
+pub fn is_ready_to_read(range: &FileRange) -> bool {
+    let is_under_way = || QUEUE.lock().under_way.iter().any(|request| request.range.overlaps(range));
+    range.is_cached() && (BUSY_THREADS.load(Relaxed) == 0 || !is_under_way())
+}
+
+/// The bytes that have been asked for, and not yet requested from the disk.
+pub fn disk_backlog() -> u64 {
+    QUEUE.lock().batches.values().flat_map(|batch| &batch.requests).map(FileRange::length).sum()
+}
+
+/// The pieces are of about one size, and begin at pages, so that no two share one.
+fn cut_into_requests(range: &FileRange) -> impl Iterator<Item = FileRange> {
+    let start = range.bytes.start - range.bytes.start % *PAGE_BYTES;
+    let end = if range.bytes.is_empty() { start } else { range.bytes.end };
+    let pieces = (end - start).div_ceil(REQUEST_BYTES).max(1);
+    let step = (end - start).div_ceil(pieces).max(1).next_multiple_of(*PAGE_BYTES);
+    (start..end).step_by(step as usize).map(move |start| range.with_bytes(start..end.min(start + step)))
+}
+
+impl PendingReads {
+    pub fn is_done(&self) -> bool {
+        self.progress.0.lock().0 == 0
+    }
+
+    /// Any number of tasks may wait for one batch.
+    pub fn poll(&self, context: &Context<'_>) -> Poll<()> {
+        charge_to_process(|| {
+            let (left, wakers) = &mut *self.progress.0.lock();
+            if *left == 0 {
+                return Poll::Ready(());
+            }
+            if !wakers.iter().any(|waker| waker.will_wake(context.waker())) {
+                wakers.push(context.waker().clone());
+            }
+            Poll::Pending
+        })
+    }
+
+    /// Blocks, for a caller that cannot yield. It fails only if its work is no longer wanted.
+    pub fn wait(&self) -> Result<()> {
+        struct Unpark(Thread);
+        impl Wake for Unpark {
+            fn wake(self: Arc<Self>) {
+                self.0.unpark();
+            }
+        }
+        if self.is_done() {
+            return Ok(());
+        }
+        let waker = charge_to_process(|| Waker::from(Arc::new(Unpark(thread::current()))));
+        wait_for_disk(|| {
+            while self.poll(&Context::from_waker(&waker)).is_pending() {
+                thread::park_timeout(CHECK_EVERY);
+                preemption::check_is_wanted()?;
+            }
+            Ok(())
+        })
+    }
+}
+
+impl Drop for PendingReads {
+    fn drop(&mut self) {
+        if !self.is_done() {
+            // Closing a file can be slow, so the batch outlives the lock.
+            let _withdrawn = charge_to_process(|| QUEUE.lock().withdraw(self.number));
+            let _wakers = std::mem::take(&mut self.progress.0.lock().1);
+        }
+    }
+}
+
+struct Batch {
+    /// The bytes that its query had asked for, with these.
+    rank: u64,
+    requests: VecDeque<FileRange>,
+    progress: Arc<Progress>,
+}
+
+struct Request {
+    serial: u64,
+    range: FileRange,
+    rank: u64,
+    /// Of each batch that needs some of its bytes.
+    waiting: Vec<Arc<Progress>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// By number, which is by age. None is empty.
+    batches: BTreeMap<u64, Batch>,
+    /// Each batch's rank and number.
+    by_rank: BTreeSet<(u64, u64)>,
+    batches_submitted: u64,
+    under_way: Vec<Request>,
+    requests_begun: u64,
+    /// How many have begun since the last one of the batch that was then the oldest.
+    since_the_oldest: u64,
+    depth: Depth,
+    threads: usize,
+}
+
+impl Queue {
+    fn submit(&mut self, requests: VecDeque<FileRange>, rank: u64) -> PendingReads {
+        self.batches_submitted += 1;
+        let number = self.batches_submitted;
+        let progress = Arc::<Progress>::default();
+        progress.add(requests.len());
+        if !requests.is_empty() {
+            self.batches.insert(number, Batch { rank, requests, progress: progress.clone() });
+            self.by_rank.insert((rank, number));
+        }
+        PendingReads { number, progress }
+    }
+
+    fn withdraw(&mut self, number: u64) -> Option<Batch> {
+        self.batches.remove(&number).inspect(|batch| _ = self.by_rank.remove(&(batch.rank, number)))
+    }
+
+    fn has_room_at(&self, rank: u64) -> bool {
+        let as_urgent = self.by_rank.range(..(rank.saturating_add(1), 0));
+        let mut requests = as_urgent.flat_map(|(_, number)| &self.batches[number].requests);
+        requests.nth(self.depth.limit()).is_none()
+    }
+
+    /// The batch whose next request may begin now.
+    fn next_batch(&self) -> Option<u64> {
+        let &(rank, least) = self.by_rank.first()?;
+        if self.under_way.len() < self.depth.limit() {
+            let is_for_the_oldest = self.since_the_oldest + 1 >= OLDEST_EVERY;
+            return if is_for_the_oldest { self.batches.keys().next().copied() } else { Some(least) };
+        }
+        // Without the first limit, a stream of short queries could keep the depth exceeded, and starve the rest.
+        let is_overtaking = self.since_the_oldest < OLDEST_EVERY * OLDEST_EVERY
+            && self.under_way.iter().any(|request| request.rank / OVERTAKING_FACTOR >= rank);
+        (is_overtaking && self.under_way.len() < self.depth.limit() + OVERTAKING_REQUESTS).then_some(least)
+    }
+
+    /// Returns the serial number and the range of a request that is now under way.
+    fn begin(&mut self) -> Option<(u64, FileRange)> {
+        loop {
+            let number = self.next_batch()?;
+            let is_oldest = self.batches.keys().next() == Some(&number);
+            let batch = self.batches.get_mut(&number)?;
+            let range = batch.requests.pop_front()?;
+            let rank = batch.rank;
+            let progress = batch.progress.clone();
+            let earlier = self.under_way.iter_mut().find(|request| request.range.overlaps(&range));
+            let is_shared = earlier.is_some();
+            if let Some(earlier) = earlier {
+                let taken = &earlier.range.bytes;
+                let rest = [taken.end..range.bytes.end, range.bytes.start..taken.start];
+                for part in rest.into_iter().filter(|part| !part.is_empty()) {
+                    batch.requests.push_front(range.with_bytes(part));
+                    progress.add(1);
+                }
+                earlier.waiting.push(progress.clone());
+            }
+            if batch.requests.is_empty() {
+                self.withdraw(number);
+            }
+            if !is_shared {
+                self.requests_begun += 1;
+                self.since_the_oldest = if is_oldest { 0 } else { self.since_the_oldest + 1 };
+                let serial = self.requests_begun;
+                self.under_way.push(Request { serial, range: range.clone(), rank, waiting: vec![progress] });
+                return Some((serial, range));
+            }
+        }
+    }
+
+    /// `took` is `None` if the bytes were cached already, which says nothing of the disk.
+    fn end(&mut self, serial: u64, took: Option<Duration>) -> Request {
+        if let Some(took) = took {
+            let is_full = self.under_way.len() >= self.depth.limit();
+            self.depth.note(took, serial, self.requests_begun, is_full);
+        }
+        let position = self.under_way.iter().position(|request| request.serial == serial);
+        self.under_way.swap_remove(position.expect("a request ends once"))
+    }
+}
+
+/// How many requests may be under way. It is found as TCP finds its window, with delay as the sign of congestion.
+struct Depth {
+    requests: f64,
+    /// Requests up to this serial number were made before the last cut, and say nothing of its effect.
+    cut_at: u64,
+}
+
+impl Default for Depth {
+    fn default() -> Self {
+        Self { requests: 2.0 * MIN_DEPTH, cut_at: 0 }
+    }
+}
+
+impl Depth {
+    fn limit(&self) -> usize {
+        self.requests as usize
+    }
+
+    fn note(&mut self, took: Duration, serial: u64, latest_serial: u64, is_full: bool) {
+        if took >= CONGESTED && serial > self.cut_at {
+            self.requests = (self.requests / 2.0).max(MIN_DEPTH);
+            self.cut_at = latest_serial;
+        } else if took < CONGESTED && is_full {
+            self.requests = (self.requests + 1.0 / self.requests).min(MAX_DEPTH);
+        }
+    }
+}
+
+/// If a request may begin, sees that a thread comes for it. That one will do the same for the next.
+fn rouse_a_thread(mut queue: MutexGuard<Queue>) {
+    if queue.next_batch().is_none() || HAS_WORK.notify_one() || queue.threads > queue.under_way.len() {
+        return;
+    }
+    queue.threads += 1;
+    drop(queue);
+    if thread::Builder::new().name("disk".to_owned()).stack_size(THREAD_STACK_BYTES).spawn(serve).is_ok() {
+        return;
+    }
+    let mut queue = QUEUE.lock();
+    queue.threads -= 1;
+    if queue.threads == 0 {
+        // Nobody would serve them, so their scans must read for themselves.
+        queue.by_rank.clear();
+        let batches = std::mem::take(&mut queue.batches);
+        drop(queue);
+        batches.values().for_each(|batch| batch.requests.iter().for_each(|_| batch.progress.end_one()));
+    }
+}
+
+fn serve() {
+    loop {
+        let mut queue = QUEUE.lock();
+        let mut has_idled = false;
+        let (serial, range) = loop {
+            if let Some(request) = queue.begin() {
+                break request;
+            }
+            if has_idled {
+                queue.threads -= 1;
+                return;
+            }
+            has_idled = HAS_WORK.wait_for(&mut queue, THREAD_IDLE_TIMEOUT).timed_out();
+        };
+        BUSY_THREADS.fetch_add(1, Relaxed);
+        rouse_a_thread(queue);
+        let start = Instant::now();
+        let was_cached = range.is_cached();
+        range.load();
+        let request = QUEUE.lock().end(serial, (!was_cached).then(|| start.elapsed()));
+        BUSY_THREADS.fetch_sub(1, Relaxed);
+        request.waiting.iter().for_each(|progress| progress.end_one());
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::mem::ManuallyDrop;
+
+    use super::*;
+    use crate::page_cache::tests::cold_file;
+
+    const MIB: u64 = 1 << 20;
+
+    /// A queue without threads. Each batch is in a mebibyte of the file that has its rank for a number.
+    struct Rig {
+        queue: Queue,
+        file: FileRange,
+    }
+
+    impl Rig {
+        fn new() -> Rig {
+            let queue = Queue { depth: Depth { requests: MIN_DEPTH, cut_at: 0 }, ..Queue::default() };
+            Rig { queue, file: FileRange::new(Arc::new(tempfile::tempfile().unwrap()), 0..0) }
+        }
+
+        /// The result is never dropped, since that would withdraw a batch from the process's queue.
+        fn submit(&mut self, rank: u64, requests: u64) -> ManuallyDrop<PendingReads> {
+            let request = |number| self.file.with_bytes(rank * MIB + number..rank * MIB + number + 1);
+            ManuallyDrop::new(self.queue.submit((0..requests).map(request).collect(), rank))
+        }
+
+        fn begin(&mut self) -> Option<u64> {
+            self.queue.begin().map(|(_, range)| range.bytes.start / MIB)
+        }
+
+        fn end_all(&mut self, took: Duration) {
+            while let Some(serial) = self.queue.under_way.first().map(|request| request.serial) {
+                self.queue.end(serial, Some(took)).waiting.iter().for_each(|progress| progress.end_one());
+            }
+        }
+    }
+
+    #[test]
+    fn a_query_that_has_read_little_goes_first_and_the_oldest_still_gets_a_share() {
+        let mut rig = Rig::new();
+        rig.submit(100, 10);
+        rig.submit(50, 10);
+        rig.submit(1, 5);
+        let order = [(); 8].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
+        assert_eq!(order, [1, 1, 1, 100, 1, 1, 50, 100]);
+    }
+
+    #[test]
+    fn only_a_much_shorter_query_passes_the_depth() {
+        let mut rig = Rig::new();
+        rig.submit(100, 10);
+        assert_eq!([(); 3].map(|()| rig.begin()), [Some(100), Some(100), None]);
+        rig.submit(50, 10);
+        assert_eq!(rig.begin(), None);
+        rig.submit(1, 10);
+        assert_eq!(std::iter::from_fn(|| rig.begin()).collect::<Vec<_>>(), [1; OVERTAKING_REQUESTS]);
+    }
+
+    #[test]
+    fn the_depth_fills_a_quick_disk_and_backs_off_from_a_congested_one() {
+        let mut rig = Rig::new();
+        rig.submit(1, 100_000);
+        let mut depth_after = |rounds, took| {
+            for _ in 0..rounds {
+                while rig.begin().is_some() {}
+                rig.end_all(took);
+            }
+            rig.queue.depth.limit()
+        };
+        let depths =
+            [depth_after(1000, Duration::from_millis(1)), depth_after(1, CONGESTED), depth_after(9, CONGESTED)];
+        assert_eq!(depths, [32, 16, 2]);
+    }
+
+    #[test]
+    fn bytes_that_are_on_their_way_are_not_requested_again() {
+        let mut rig = Rig::new();
+        let mut submit = |bytes| ManuallyDrop::new(rig.queue.submit([rig.file.with_bytes(bytes)].into(), 1));
+        let batches = [submit(0..100), submit(20..80), submit(50..150)];
+        let requested: Vec<_> = std::iter::from_fn(|| rig.queue.begin()).map(|(_, range)| range.bytes).collect();
+        assert_eq!(requested, [0..100, 100..150]);
+        assert!(!batches.iter().any(|batch| batch.is_done()));
+        rig.end_all(CONGESTED);
+        assert!(batches.iter().all(|batch| batch.is_done()));
+    }
+
+    #[test]
+    fn a_long_range_is_cut_evenly_at_pages() {
+        let range = Rig::new().file.with_bytes(100..1200 << 10);
+        let pieces: Vec<_> = cut_into_requests(&range).map(|piece| piece.bytes).collect();
+        assert_eq!((pieces.len(), pieces[0].start, pieces[2].end), (3, 0, 1200 << 10));
+        assert!(pieces.windows(2).all(|pair| pair[0].end == pair[1].start && pair[1].start % *PAGE_BYTES == 0));
+    }
+
+    #[test]
+    fn batches_from_many_threads_all_arrive() {
+        let Some(whole) = cold_file(16 * MIB) else { return };
+        thread::scope(|scope| {
+            for part in (0..14).map(|start| whole.with_bytes(start * MIB + start..(start + 2) * MIB)) {
+                scope.spawn(move || {
+                    let account = Account::standalone(0);
+                    drop(account.read_ahead(std::slice::from_ref(&part)));
+                    account.read_ahead(std::slice::from_ref(&part)).wait().unwrap();
+                    assert!(part.is_cached());
+                });
+            }
+        });
+    }
+}
