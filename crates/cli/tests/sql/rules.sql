@@ -118,6 +118,18 @@ SELECT id % 7, sum(coalesce(amount, 0) + coalesce(sparse * 0.5, 0)), max(coalesc
 SELECT count(*) FROM fact WHERE amount IN (3, 4.5, NULL);
 -- does not fire: split_scales
 SELECT sum(coalesce(amount / 3, 0)) FROM fact;
+-- fires: descriptions_last
+SELECT n.id, n.body, count(DISTINCT l.owner), count(*) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1, 2 ORDER BY 4 DESC, 1 LIMIT 9;
+-- does not fire: descriptions_last
+SELECT n.body, count(DISTINCT l.id % 5) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1 ORDER BY 1 LIMIT 9;
+-- fires: window_merging
+SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot) FROM fact WHERE id < 3000;
+-- does not fire: window_merging
+SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot, d) FROM fact WHERE id < 3000;
+-- fires: common_key_group_split
+SELECT owner, percentile_disc(0.3) WITHIN GROUP (ORDER BY id), percentile_cont(0.5) WITHIN GROUP (ORDER BY id % 1000 DESC), count(*) FROM lopsided GROUP BY 1;
+-- does not fire: common_key_group_split
+SELECT g, percentile_disc(0.3) WITHIN GROUP (ORDER BY id) FROM long GROUP BY 1;
 -- fires: sum_offset_factoring
 SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
 -- does not fire: sum_offset_factoring
@@ -210,10 +222,6 @@ SELECT a FROM tiny LEFT JOIN (SELECT DISTINCT grp FROM dim) d ON a = grp;
 -- does not fire: join_elimination
 SELECT a FROM tiny LEFT JOIN dim ON a = grp;
 SET ledgerline.force_probes = on;
--- fires: window_merging
-SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot) FROM fact WHERE id < 3000;
--- does not fire: window_merging
-SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot, d) FROM fact WHERE id < 3000;
 -- fires: emptiness_probes
 SELECT a, name FROM tiny JOIN dim ON a < low WHERE low % 2 = 1;
 SET ledgerline.force_probes = on;
@@ -386,10 +394,6 @@ SELECT count(DISTINCT k), count(*) FROM fact WHERE tag LIKE '%1%' OR d > 5;
 -- does not fire: bitmap_distinct_count
 SELECT count(DISTINCT v), count(DISTINCT id), sum(DISTINCT k) FROM fact;
 SET ledgerline.grid_width = 2;
--- fires: descriptions_last
-SELECT n.id, n.body, count(DISTINCT l.owner), count(*) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1, 2 ORDER BY 4 DESC, 1 LIMIT 9;
--- does not fire: descriptions_last
-SELECT n.body, count(DISTINCT l.id % 5) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1 ORDER BY 1 LIMIT 9;
 -- fires: relay_aggregation
 SELECT count(*), sum(amount) FROM fact;
 -- does not fire: relay_aggregation
@@ -479,10 +483,6 @@ SELECT sum(total % id) FROM (SELECT id, sum(g::float8) OVER (ORDER BY id)::bigin
 SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY owner ORDER BY id) AS total FROM lopsided) l;
 -- does not fire: common_key_window_split
 SELECT sum(total % id) FROM (SELECT id, count(*) OVER (PARTITION BY nullif(owner, 0) ORDER BY id) AS total FROM lopsided) l;
--- fires: common_key_group_split
-SELECT owner, percentile_disc(0.3) WITHIN GROUP (ORDER BY id), percentile_cont(0.5) WITHIN GROUP (ORDER BY id % 1000 DESC), count(*) FROM lopsided GROUP BY 1;
--- does not fire: common_key_group_split
-SELECT g, percentile_disc(0.3) WITHIN GROUP (ORDER BY id) FROM long GROUP BY 1;
 -- fires: weighted_percentiles
 SELECT mode() WITHIN GROUP (ORDER BY id % 1001 / 2 DESC), percentile_disc(0.4) WITHIN GROUP (ORDER BY g), sum(id) FROM long;
 -- does not fire: weighted_percentiles
