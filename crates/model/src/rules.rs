@@ -267,6 +267,8 @@ pub enum Rule {
     PerfectHashGrouping,
     /// Finds the group of a batch's rows once, and adds them up in registers, when they all have the same keys.
     SingleGroupBatches,
+    /// Folds an aggregate of a CASE for only the rows that meet its condition.
+    ConditionalAggregates,
     /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.

@@ -130,6 +130,10 @@ SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTI
 SELECT owner, percentile_disc(0.3) WITHIN GROUP (ORDER BY id), percentile_cont(0.5) WITHIN GROUP (ORDER BY id % 1000 DESC), count(*) FROM lopsided GROUP BY 1;
 -- does not fire: common_key_group_split
 SELECT g, percentile_disc(0.3) WITHIN GROUP (ORDER BY id) FROM long GROUP BY 1;
+-- fires: conditional_aggregates
+SELECT d, sum(CASE WHEN k < 300 THEN sparse ELSE 0 END), max(CASE WHEN d > 4 THEN -sparse ELSE -7 END), count(CASE WHEN k < 99 THEN tag END) FROM fact GROUP BY d;
+-- does not fire: conditional_aggregates
+SELECT d, sum(CASE WHEN k < 300 THEN sparse ELSE 1 END), count(CASE WHEN k < 99 THEN sparse ELSE 0 END) FROM fact GROUP BY d;
 -- fires: sum_offset_factoring
 SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
 -- does not fire: sum_offset_factoring

@@ -1,7 +1,8 @@
 //! Numbers distinct strings 1, 2, 3 ... in the order in which they appear. The number 0 stands for NULL.
 //!
 //! Each string has a 128-bit *tag*. Up to fifteen bytes, the tag is the string itself with its length, so the codes
-//! and flags that most text keys are cost one load and one comparison. A longer string's tag is its hash.
+//! and flags that most text keys are cost one load and one comparison. So do most of sixteen bytes, such as uuids: those
+//! whose last byte is neither a length nor the mark of a hash. Any other string's tag is its hash.
 
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer};
@@ -36,7 +37,8 @@ fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
     let end = offsets[row + 1] as usize;
     let onward = &strings.value_data()[start..];
     let value = &onward[..end - start];
-    match (value.len(), onward.first_chunk()) {
+    match (value.len(), onward.first_chunk::<16>()) {
+        (16, Some(&word @ [.., 16..0xff])) => u128::from_le_bytes(word),
         (16.., _) => u128::from(hash_bytes(value)) | LONG,
         (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
         (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
@@ -112,7 +114,7 @@ impl Interner {
         slots.iter().for_each(|&slot| prefetch(&self.slots, slot));
         let codes = || slots.iter().map(|&slot| self.slots[slot] as usize);
         codes().for_each(|code| prefetch(&self.tags, code));
-        if tags.iter().any(|&tag| tag >= LONG) {
+        if 4 * tags.iter().filter(|&&tag| tag >= LONG).count() > tags.len() {
             codes().for_each(|code| prefetch(&self.offsets, code));
             for start in codes().map(|code| self.offsets[code] as usize) {
                 prefetch(&self.bytes, start);

@@ -37,3 +37,16 @@ FROM visit GROUP BY 1;
 SELECT id, sum(paid) OVER (PARTITION BY member, club), sum(page) OVER (PARTITION BY club, member ORDER BY id DESC ROWS 2 PRECEDING),
     max(note) OVER (PARTITION BY member), rank() OVER (PARTITION BY member ORDER BY page), count(*) OVER (), lag(page) OVER (ORDER BY id)
 FROM visit WHERE id % 40 = 0;
+
+-- Pivots. Some groups meet a condition in all their rows or in none, and some only where the value is NULL.
+CREATE VIEW pivot_input AS SELECT *, timestamp '2024-01-01' + id * interval '7 minutes' AS at FROM visit;
+SELECT page, sum(CASE WHEN page = 3 THEN paid ELSE 0.00 END), sum(CASE WHEN paid IS NULL THEN paid ELSE 0.00 END), sum(CASE WHEN page IS NULL THEN page ELSE 0 END),
+    max(CASE WHEN page > 5 THEN -page ELSE -9 END), min(CASE WHEN id > 119990 THEN id ELSE 7000000 END), count(CASE WHEN page < 4 THEN note END),
+    sum(CASE WHEN page > 1 THEN 100 / (page - 1) END), max(CASE WHEN id < 0 THEN 1 ELSE 0 END)
+FROM visit GROUP BY ROLLUP (page);
+SELECT sum(a), count(a), sum(b), count(b) FROM (
+    SELECT sum(CASE WHEN id % 3 > 0 THEN page ELSE 0 END) AS a, max(CASE WHEN id % 2 = 0 THEN paid ELSE 1.50 END) AS b FROM visit GROUP BY id * 7 % 100003) t;
+SELECT sum(CASE WHEN page = 3 THEN 1 ELSE 0 END), max(CASE WHEN page = 3 THEN 1 ELSE 0 END) FROM visit WHERE note = 'none';
+-- Keys that are multiples of a stride, until some are not.
+SELECT date_trunc('month', at), CASE WHEN id = 110000 THEN 1 ELSE page * 1000000000000 END, count(*) FROM pivot_input GROUP BY 1, 2;
+SELECT CASE WHEN id % 4 > 0 THEN decode(lpad(to_hex(id % 300), 32, '0'), 'hex') ELSE decode(lpad(to_hex(id % 300), 30, '0'), 'hex') END, count(*) FROM visit GROUP BY 1;

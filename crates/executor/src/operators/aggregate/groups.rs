@@ -4,7 +4,8 @@
 //! range seen so far, and the fields are packed into as few 64-bit words as will hold them, nearly always one.
 //! If that word is short it indexes an array, and nothing is hashed or compared. Otherwise it goes through an
 //! open-addressed table. A value outside its field widens the field, and the groups are packed again; since
-//! ranges at least double, that is rare.
+//! ranges at least double, that is rare. A field counts in the [`Stride`] that its values have in common, so the starts
+//! of months take the bits of days, and not of microseconds.
 //!
 //! Invariant: two rows have the same words exactly when their keys are not distinct.
 
@@ -25,11 +26,59 @@ const VACANT: u32 = u32::MAX;
 /// Packing no more groups than this again is cheap enough to keep fields as narrow as they can be.
 const FEW_GROUPS: usize = 2048;
 
+/// A field with no more bits than this is not searched for a stride.
+const FEW_BITS: u32 = 8;
+
+/// Divides exactly, by a multiplication and a rotation (Granlund and Montgomery). That maps all words one to one, and
+/// what is no multiple of the stride comes out larger than any quotient.
+#[derive(Clone, Copy, PartialEq)]
+struct Stride {
+    twos: u32,
+    odd: u64,
+    /// Its product with `odd` wraps around to 1.
+    inverse: u64,
+}
+
+impl Default for Stride {
+    fn default() -> Self {
+        Self { twos: 0, odd: 1, inverse: 1 }
+    }
+}
+
+impl Stride {
+    /// The greatest that divides the distance of each of the codes from `least`.
+    fn common_to(codes: impl Iterator<Item = i64>, least: i64) -> Self {
+        let mut stride = 0;
+        for code in codes {
+            stride = num_integer::gcd(stride, code.abs_diff(least));
+            if stride == 1 {
+                break;
+            }
+        }
+        let twos = stride.max(1).trailing_zeros();
+        let odd = stride.max(1) >> twos;
+        // Each of Newton's steps doubles the number of right bits, of which an odd number itself has three.
+        let inverse = (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))));
+        Self { twos, odd, inverse }
+    }
+
+    #[inline(always)]
+    fn divide(self, distance: u64) -> u64 {
+        distance.wrapping_mul(self.inverse).rotate_right(self.twos)
+    }
+
+    #[inline(always)]
+    fn multiply(self, quotient: u64) -> u64 {
+        quotient.rotate_left(self.twos).wrapping_mul(self.odd)
+    }
+}
+
 #[derive(Clone, Copy, Default)]
 struct Field {
     counts_from_zero: bool,
     /// The code that is held as 0. Distances from it wrap around.
     origin: i64,
+    stride: Stride,
     bits: u32,
     word: usize,
     shift: u32,
@@ -42,11 +91,19 @@ impl Field {
 
     /// Adds the codes to the words, and says whether they all fitted.
     fn pack<T: Copy + Into<i64>>(self, codes: &[T], words: &mut [u64]) -> bool {
+        if self.stride == Stride::default() {
+            self.pack_by(codes, words, |distance| distance)
+        } else {
+            self.pack_by(codes, words, |distance| self.stride.divide(distance))
+        }
+    }
+
+    fn pack_by<T: Copy + Into<i64>>(self, codes: &[T], words: &mut [u64], steps: impl Fn(u64) -> u64) -> bool {
         let mut all_bits = 0;
         for (word, &code) in words.iter_mut().zip(codes) {
-            let distance = code.into().wrapping_sub(self.origin) as u64;
-            all_bits |= distance;
-            *word |= distance << self.shift;
+            let steps = steps(code.into().wrapping_sub(self.origin) as u64);
+            all_bits |= steps;
+            *word |= steps << self.shift;
         }
         all_bits <= self.mask()
     }
@@ -63,7 +120,12 @@ impl Field {
         }
         let origin =
             || i32::try_from(self.origin).ok().filter(|origin| origin.checked_add(self.mask() as i32).is_some());
+        let is_strided = self.stride != Stride::default();
         let all_bits = match (codes, origin()) {
+            (Codes::Wide(codes), _) if is_strided => pack(codes, words, self.shift, |code| {
+                self.stride.divide(code.wrapping_sub(self.origin) as u64).min(u32::MAX.into()) as u32
+            }),
+            _ if is_strided => return false,
             (Codes::Zeros, _) => 0,
             (Codes::Positions(codes), _) => pack(codes, words, self.shift, |position| position + 1),
             (Codes::Short(codes), Some(origin)) => {
@@ -82,19 +144,28 @@ impl Field {
 
     fn unpack(self, words: &[Vec<u64>]) -> Vec<i64> {
         let mask = self.mask();
-        words[self.word].iter().map(|word| self.origin.wrapping_add((word >> self.shift & mask) as i64)).collect()
+        let code = |word: &u64| self.origin.wrapping_add_unsigned(self.stride.multiply(word >> self.shift & mask));
+        words[self.word].iter().map(code).collect()
     }
 
-    fn widen(&mut self, (least, greatest): (i64, i64), groups: usize) {
+    /// `codes` are those that it must hold, if they are worth searching for a stride.
+    fn widen(&mut self, (least, greatest): (i64, i64), codes: Option<impl Iterator<Item = i64>>, groups: usize) {
         if self.counts_from_zero {
             self.bits = bits_for(greatest as u64);
             return;
         }
-        let span = greatest.abs_diff(least);
+        let codes = codes.filter(|_| bits_for(greatest.abs_diff(least)) > FEW_BITS);
+        self.stride = codes.map_or_else(Stride::default, |codes| Stride::common_to(codes, least));
+        let span = self.stride.divide(greatest.abs_diff(least));
         // A field stays as wide as the groups that were flushed made it, for the next will be much like them.
         let least_bits = if groups > FEW_GROUPS { self.bits + 2 } else { self.bits };
         self.bits = bits_for(span).max(least_bits).min(u64::BITS);
-        self.origin = least.wrapping_sub(((self.mask() - span) / 2) as i64);
+        // The steps of a stride stay apart only as long as they do not wrap around.
+        if self.bits + self.stride.twos > u64::BITS {
+            self.stride = Stride::default();
+            self.bits = u64::BITS;
+        }
+        self.origin = least.wrapping_sub_unsigned(self.stride.multiply((self.mask() - span) / 2));
     }
 }
 
@@ -235,8 +306,11 @@ impl Groups {
                 Codes::Wide(codes) => range_of(codes),
                 Codes::Positions(codes) => (0, range_of(codes).1 + 1),
             };
-            let old = range_of(&before[index].unpack(&self.words));
-            self.fields[index].widen((old.0.min(new.0), old.1.max(new.1)), groups);
+            let held = before[index].unpack(&self.words);
+            let old = range_of(&held);
+            let all =
+                if let Codes::Wide(codes) = &codes[index] { Some(codes.iter().chain(&held).copied()) } else { None };
+            self.fields[index].widen((old.0.min(new.0), old.1.max(new.1)), all, groups);
         }
         let mut used_bits = vec![0];
         for field in &mut self.fields {
@@ -376,4 +450,25 @@ fn spread(word: u64) -> usize {
 #[inline(always)]
 fn hash(words: &[Vec<u64>], index: usize) -> usize {
     words.iter().fold(0, |hash, words| spread(hash as u64 ^ words[index]))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_field_counts_in_the_stride_of_its_codes_and_refuses_those_between() {
+        const DAY: i64 = 86_400_000_000;
+        let cases: [(&[i64], u32); 4] =
+            [(&[-DAY, 30 * DAY, 58 * DAY], 6), (&[7, 3007, 1007], 2), (&[i64::MIN, 0], 1), (&[i64::MIN, i64::MAX], 1)];
+        for (codes, bits) in cases {
+            let mut field = Field::default();
+            field.widen(range_of(codes), Some(codes.iter().copied()), 0);
+            assert_eq!(field.bits, bits);
+            let mut words = vec![vec![0; codes.len()]];
+            assert!(field.pack(codes, &mut words[0]));
+            assert_eq!(field.unpack(&words), codes);
+            assert!(!field.pack(&[codes[0] + 1], &mut [0]));
+        }
+    }
 }

@@ -11,6 +11,7 @@
 mod accumulator;
 mod by_buckets;
 mod coder;
+mod conditional;
 mod distinct;
 pub(crate) mod fold;
 mod groups;
@@ -161,7 +162,14 @@ impl Call {
         if !aggregate.is_decomposable() && (aggregate.distinct || percentile.is_some()) {
             let value = if percentile.is_some() { &aggregate.order_by[0].expr } else { &aggregate.args[0] };
             let argument = Some(projection.add(&filtered(value, filter))?);
-            return Ok(Self { signature, argument, filter: None, distinct: aggregate.distinct, percentile });
+            return Ok(Self {
+                signature,
+                argument,
+                filter: None,
+                distinct: aggregate.distinct,
+                percentile,
+                otherwise: None,
+            });
         }
         Ok(Self {
             signature,
@@ -169,6 +177,7 @@ impl Call {
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
             distinct: false,
             percentile: None,
+            otherwise: None,
         })
     }
 }
@@ -187,7 +196,12 @@ impl Aggregation {
     fn new(node: &Node, setup: &Setup) -> Result<Self> {
         let (keys, aggregates) = parts(node)?;
         let mut projection = Projection::of_columns(keys, node.inputs[0].column_ids(), &setup.context)?;
-        let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
+        let calls = aggregates.iter().map(|(_, aggregate)| match conditional::as_filtered(aggregate) {
+            Some((filtered, otherwise)) if setup.context.rules.try_fire(Rule::ConditionalAggregates) => {
+                Ok(Call { otherwise, ..Call::new(&filtered, &mut projection)? })
+            }
+            _ => Call::new(aggregate, &mut projection),
+        });
         let spec = AggregateSpec {
             keys: keys.iter().map(|key| key.ty.layout()).collect(),
             calls: calls.collect::<Result<_>>()?,

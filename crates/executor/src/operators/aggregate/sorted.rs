@@ -84,6 +84,7 @@ impl Stream {
                 filter: None,
                 distinct,
                 percentile: None,
+                otherwise: None,
             }),
         });
         Ok(())

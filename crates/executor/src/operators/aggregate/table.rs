@@ -10,10 +10,11 @@ use arrow::array::{Array, ArrayRef, AsArray};
 use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::{Batch, Layout, Result, Rule, Rules};
+use model::{Batch, Layout, Result, Rule, Rules, Value};
 
 use super::accumulator::{Accumulators, GroupIds, Membership};
 use super::coder::is_reversible;
+use super::conditional::{self, Given};
 use super::fold::Signature;
 use super::groups::{Groups, are_alike};
 use super::key_rows::KeyRows;
@@ -40,11 +41,24 @@ pub struct Call {
     pub distinct: bool,
     /// Set if it is no fold, but a percentile of the argument. The same holds of such a call.
     pub percentile: Option<Percentile>,
+    /// What the rows that the filter refuses [count as](conditional), if not as NULL. Only a [`Table`] heeds it.
+    pub otherwise: Option<i128>,
 }
 
 impl Call {
     pub fn needs_whole_groups(&self) -> bool {
         self.distinct || self.percentile.is_some()
+    }
+
+    /// The values to fold, and the rows whose values count.
+    fn inputs(&self, batch: &Batch) -> (Option<ArrayRef>, Option<BooleanBuffer>) {
+        let values = self.argument.map(|argument| batch.column(argument).clone());
+        match (values, self.filter.map(|filter| true_rows(batch.column(filter))), self.otherwise) {
+            (Some(values), Some(taken), Some(constant)) => {
+                (Some(conditional::or_else(&values, &taken, constant)), None)
+            }
+            (values, filter, _) => (values, filter),
+        }
     }
 }
 
@@ -64,6 +78,7 @@ impl AggregateSpec {
             filter: None,
             distinct: false,
             percentile: None,
+            otherwise: None,
         };
         AggregateSpec { keys: self.keys.clone(), calls: self.calls.iter().zip(self.keys.len()..).map(call).collect() }
     }
@@ -77,6 +92,8 @@ pub struct Table {
     /// The aggregates, and after them a call that picks a value from each group for each of `original_keys`.
     calls: Vec<Call>,
     accumulators: Accumulators,
+    /// For each call.
+    given: Vec<Given>,
     /// The keys that cannot be rebuilt from their codes.
     original_keys: Vec<usize>,
     /// The group of each row of the last batch.
@@ -98,6 +115,7 @@ impl Table {
             filter: None,
             distinct: false,
             percentile: None,
+            otherwise: None,
         };
         let calls: Vec<_> = spec.calls.iter().copied().chain(original_keys.iter().map(original)).collect();
         assert!(!calls.iter().any(Call::needs_whole_groups), "a table folds every value");
@@ -105,6 +123,7 @@ impl Table {
             keys: spec.keys.len(),
             groups: Groups::new(&spec.keys, setup),
             accumulators: Accumulators::new(&calls.iter().map(|call| call.signature).collect::<Vec<_>>())?,
+            given: vec![Given::default(); calls.len()],
             calls,
             original_keys,
             key_rows: None,
@@ -170,9 +189,16 @@ impl Table {
         };
         let group_ids = GroupIds { ids, rows: batch.rows(), groups };
         for (index, call) in self.calls.iter().enumerate() {
-            let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
-            let values = call.argument.map(|argument| batch.column(argument));
-            self.accumulators.update(index, group_ids, values, filter.as_ref());
+            let constant = call.otherwise.filter(|_| groups <= conditional::MAX_GROUPS);
+            let (values, filter) =
+                if constant.is_some() { Call { otherwise: None, ..*call } } else { *call }.inputs(batch);
+            self.accumulators.update(index, group_ids, values.as_ref(), filter.as_ref());
+            if let (Some(constant), Some(values), Some(taken)) = (constant, values, filter)
+                && let Some(firsts) = self.given[index].first_others(&taken, group_ids)
+            {
+                let constants = Value::Int(constant).repeat(Layout::of(&values), batch.rows());
+                self.accumulators.update(index, group_ids, Some(&constants), Some(&firsts));
+            }
         }
         Ok(())
     }
@@ -202,6 +228,7 @@ impl Table {
     pub fn drain(&mut self) -> Result<VecDeque<Batch>> {
         let groups = self.groups();
         let mut results = self.accumulators.finish(groups)?;
+        self.given.fill(Given::default());
         let originals = results.split_off(results.len() - self.original_keys.len());
         let (chunks, has_distinct_strings) = match &mut self.key_rows {
             Some(key_rows) => (key_rows.finish(), true),
@@ -233,13 +260,9 @@ impl Table {
 
     /// What an empty table would give for this batch if no two rows had the same keys.
     pub fn bypass(&self, batch: &Batch) -> Result<Batch> {
-        let result = |(index, call): (usize, &Call)| {
-            let values = call.argument.map(|argument| batch.column(argument));
-            let filter = call.filter.map(|filter| true_rows(batch.column(filter)));
-            match values {
-                Some(values) if filter.is_none() && call.signature.keeps_single_value() => Ok(values.clone()),
-                _ => self.accumulators.of_each_row(index, batch.rows(), values, filter.as_ref()),
-            }
+        let result = |(index, call): (usize, &Call)| match call.inputs(batch) {
+            (Some(values), None) if call.signature.keeps_single_value() => Ok(values),
+            (values, filter) => self.accumulators.of_each_row(index, batch.rows(), values.as_ref(), filter.as_ref()),
         };
         let keys = batch.columns()[..self.keys].iter().cloned().map(Ok);
         let aggregates = &self.calls[..self.calls.len() - self.original_keys.len()];
