@@ -118,6 +118,7 @@ impl Scope<'_> {
                 let source = format!("SELECT {} FROM {}", dice.pick(&other.columns[1..3]).sql, other.sql);
                 format!("{id}, {} FROM {from} WHERE {} IN ({source}) {and}", key(), key())
             }
+            15 if dice.chance(70) => scope.report(&outer, &other),
             15 => format!("{id}, sum({})::bigint FROM {from} GROUP BY 1", key()),
             16 | 17 => {
                 let moment = scope.column(|kind| matches!(kind, Date | Timestamp)).unwrap_or_else(|| scope.leaf(Date));
@@ -265,6 +266,63 @@ impl Scope<'_> {
         let columns = ["c1", "c2"].map(|name| Column::computed(name.to_owned(), Integer)).to_vec();
         let sql = format!("SELECT * FROM (SELECT {body}) pattern (c1, c2)");
         Relation { sql, columns, rows: (3.0 * outer.rows).max(other.rows) }
+    }
+
+    /// The shapes that reporting tools write, over `facts`, which are in scope. It gives two integers, without its SELECT.
+    fn report(&self, facts: &Relation, dimension: &Relation) -> String {
+        let dice = self.dice;
+        let from = &facts.sql;
+        let id = &facts.columns[0].sql;
+        let key = || dice.pick(&facts.columns[..3]).sql;
+        let function = || dice.pick(&["sum", "sum", "min", "max"]);
+        let filter = self.filter(None);
+        match dice.below(5) {
+            0 => {
+                let amounts = format!(
+                    "SELECT {} AS k, {} AS amount FROM {from}{filter} UNION ALL SELECT {id}, {} FROM {from}",
+                    key(),
+                    self.amount_or_zero(),
+                    self.amount_or_zero()
+                );
+                format!("k % 7, length(sum(amount + coalesce(k * 0.5, 0))::text) FROM ({amounts}) amounts GROUP BY 1")
+            }
+            1 => {
+                let otherwise = dice.pick(&["0", "0", "NULL", "3"]);
+                let measure = format!("CASE WHEN {} THEN {} ELSE {otherwise} END", self.condition(), key());
+                format!("{}, {}({measure})::bigint FROM {from}{filter} GROUP BY 1", key(), function())
+            }
+            2 => {
+                let partition = format!("PARTITION BY {}", key());
+                let running = format!("count(*) OVER ({partition} ORDER BY {})", key());
+                format!(
+                    "{id}, ({running} + {}({}) OVER ({partition}))::bigint FROM {from}{filter} {FENCE}",
+                    function(),
+                    key()
+                )
+            }
+            3 => {
+                let percentile = || format!("percentile_disc(0.{}) WITHIN GROUP (ORDER BY {})", dice.below(10), key());
+                let third = dice.pick(&["count(*)".to_owned(), format!("count(DISTINCT {})", key())]);
+                format!(
+                    "{}, {}::bigint + {} + {third} FROM {from}{filter} GROUP BY 1",
+                    key(),
+                    percentile(),
+                    percentile()
+                )
+            }
+            _ => {
+                let [other_id, text] = [0, 3].map(|position| &dimension.columns[position].sql);
+                let join = dice.pick(&["JOIN", "LEFT JOIN", "RIGHT JOIN"]);
+                let foreign_key = key();
+                format!(
+                    "{other_id}, count(DISTINCT {}) + count(*) FROM {from} {join} {} ON {other_id} = {foreign_key} \
+                     GROUP BY 1, {}",
+                    key(),
+                    dimension.sql,
+                    dice.pick(&[text.clone(), format!("{text}, {foreign_key}")])
+                )
+            }
+        }
     }
 
     fn small_table(&self, most_rows: f64) -> Relation {

@@ -38,7 +38,7 @@ fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
     let onward = &strings.value_data()[start..];
     let value = &onward[..end - start];
     match (value.len(), onward.first_chunk::<16>()) {
-        (16, Some(&word @ [.., 16..0xff])) => u128::from_le_bytes(word),
+        (16, Some(&word @ [.., 16..=0xfe])) => u128::from_le_bytes(word),
         (16.., _) => u128::from(hash_bytes(value)) | LONG,
         (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
         (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
