@@ -634,7 +634,9 @@ SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 -- fires: perfect_hash_grouping
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping
-SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
+SELECT count(*), sum(n) FROM (SELECT v + d, count(*) AS n FROM fact GROUP BY 1) groups;
+-- fires: perfect_hash_grouping
+SELECT date_trunc('month', at), count(*) FROM fact GROUP BY 1;
 -- fires: single_group_batches
 SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
 -- does not fire: single_group_batches

@@ -39,9 +39,7 @@ impl Planner<'_> {
         let Grouping { keys, aggregates, input: profile, home, .. } = *grouping;
         let largest_share = keys.iter().map(|key| profile.of(&(*key).into()).largest_share()).product();
         let common = keys.iter().find_map(|key| self.common_values(&(*key).into(), profile));
-        let Some((key, values)) =
-            common.filter(|_| self.is_worth_cutting(planned, largest_share, grouping.input_width))
-        else {
+        let Some((key, values)) = common.filter(|_| self.is_worth_cutting(planned, largest_share)) else {
             return Ok(None);
         };
         let is_plain = |it: &Aggregate| !it.exprs().any(|expr| expr.is_volatile() || expr.needs_coordinator());
@@ -76,7 +74,7 @@ impl Planner<'_> {
         let mut exprs = aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs());
         if !(1..=MAX_EXPRESSIONS).contains(&values.iter().unique().count())
             || !self.rules().is_enabled(Rule::WeightedPercentiles)
-            || !self.is_worth_cutting(input, largest_share, grouping.input_width)
+            || !self.is_worth_cutting(input, largest_share)
             || exprs.any(|expr| expr.is_volatile() || expr.needs_coordinator())
         {
             return None;

@@ -20,8 +20,6 @@ use crate::path::{Choices, Path};
 
 /// A smaller partition is sorted before the segments could agree where to cut it.
 const MIN_PARTITION_ROWS: f64 = 250e3;
-/// Fewer rows are worth cutting too if one segment would have to spill them.
-const MIN_PARTITION_BYTES: f64 = 32e6;
 /// So many rows are sorted in cache.
 const MIN_PIECE_ROWS: u32 = 32 << 10;
 /// Every segment gets twice this many rows of every piece, so with more there could be only a few pieces.
@@ -29,11 +27,8 @@ const MAX_EDGE_ROWS: u32 = 4096;
 
 impl Planner<'_> {
     /// Whether a partition with this share of a path's rows would hold up the cluster. Tests ask for it at random.
-    pub(super) fn is_worth_cutting(&self, path: &Path, largest_share: f64, width: f64) -> bool {
-        let rows = largest_share * path.rows;
-        let is_large = rows >= MIN_PARTITION_ROWS
-            || rows >= 2.0 * f64::from(MIN_PIECE_ROWS) && rows * width >= MIN_PARTITION_BYTES;
-        let is_huge = largest_share * self.cluster.segments > 1.0 && is_large;
+    pub(super) fn is_worth_cutting(&self, path: &Path, largest_share: f64) -> bool {
+        let is_huge = largest_share * self.cluster.segments > 1.0 && largest_share * path.rows >= MIN_PARTITION_ROWS;
         let is_forced = self.environment.options.exaggeration % 3 == 1;
         path.locus.sites == Sites::Spread && (is_huge || is_forced)
     }
@@ -66,9 +61,7 @@ impl Planner<'_> {
         let profile = &planned.profile;
         let largest_share = window.partition_by.iter().map(|key| profile.of(key).largest_share()).product();
         let common = window.partition_by.iter().find_map(|key| self.common_values(key, profile));
-        let Some((key, values)) =
-            common.filter(|_| self.is_worth_cutting(&planned.paths[0], largest_share, profile.width()))
-        else {
+        let Some((key, values)) = common.filter(|_| self.is_worth_cutting(&planned.paths[0], largest_share)) else {
             return Ok(None);
         };
         let mut common_rows = profile.clone();
@@ -121,7 +114,7 @@ impl Planner<'_> {
         largest_share: f64,
         width: f64,
     ) -> Option<Path> {
-        let edge_rows = self.edge_rows(window).filter(|_| self.is_worth_cutting(input, largest_share, width))?;
+        let edge_rows = self.edge_rows(window).filter(|_| self.is_worth_cutting(input, largest_share))?;
         let (input, window) = &self.with_strings_computed(input.clone(), window.clone());
         let may_part_peers = !window.looks_at_peers();
         let piece = self.columns.add("piece", Type::Int4);

@@ -5,7 +5,6 @@
 //! when it is finished; so whether it overflows does not depend on the order in which rows happen to arrive.
 
 use std::cmp::Ordering;
-use std::hint::select_unpredictable;
 use std::marker::PhantomData;
 use std::sync::Arc;
 
@@ -13,6 +12,7 @@ use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
+use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
 
@@ -315,16 +315,35 @@ struct PickedString {
 
 const PREFIX_BYTES: usize = 15;
 
-/// The prefix of the first `length` bytes. It is quicker if there are sixteen to read.
+struct Strings {
+    values: BinaryArray,
+    /// For a dictionary, each row's position among the values.
+    keys: Option<ScalarBuffer<u32>>,
+    /// Each row's, if the strings are to be compared.
+    prefixes: Vec<u128>,
+}
+
 #[inline(always)]
-fn prefix_of(onward: &[u8], length: usize) -> u128 {
-    let bytes =
-        onward.first_chunk().copied().unwrap_or_else(|| std::array::from_fn(|at| *onward.get(at).unwrap_or(&0)));
+fn prefix_at(strings: &BinaryArray, position: usize) -> u128 {
+    let onward = &strings.value_data()[strings.value_offsets()[position] as usize..];
+    let length = strings.value_length(position) as usize;
+    let padded = || std::array::from_fn(|at| *onward.get(at).unwrap_or(&0));
     let kept = !(u128::MAX >> (8 * length.min(PREFIX_BYTES)));
-    u128::from_be_bytes(bytes) & kept | (length.min(PREFIX_BYTES + 1) + 1) as u128
+    u128::from_be_bytes(onward.first_chunk().copied().unwrap_or_else(padded)) & kept
+        | (length.min(PREFIX_BYTES + 1) + 1) as u128
 }
 
 impl PickString {
+    #[inline(never)]
+    fn offer(&self, state: &mut PickedString, strings: &Strings, row: usize) {
+        let position = strings.keys.as_ref().map_or(row, |keys| keys[row] as usize);
+        let value = strings.values.value(position);
+        let prefix = prefix_at(&strings.values, position);
+        if self.prefers(prefix, value, state) {
+            *state = PickedString { prefix, long: (value.len() > PREFIX_BYTES).then(|| value.into()) };
+        }
+    }
+
     /// `whole` is needed only if the string is longer than its prefix.
     #[inline(always)]
     fn prefers(&self, prefix: u128, whole: &[u8], state: &PickedString) -> bool {
@@ -338,15 +357,23 @@ impl PickString {
 
 impl Fold for PickString {
     type State = PickedString;
-    /// The strings; and, for a dictionary, each row's position among them.
-    type Values = (BinaryArray, Option<ScalarBuffer<u32>>);
+    type Values = Strings;
 
-    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
+    fn values(&self, array: Option<&ArrayRef>) -> Strings {
         let array = array.expect("only a count has no argument");
-        match TextDictionary::of(array) {
-            Some(dictionary) => (as_bytes(dictionary.values()), Some(dictionary.keys().values().clone())),
-            None => (as_bytes(array), None),
-        }
+        let dictionary = TextDictionary::of(array);
+        let values = as_bytes(dictionary.map_or(array, TextDictionary::values));
+        let keys = dictionary.map(|dictionary| dictionary.keys().values().clone());
+        let prefix = |position: usize| prefix_at(&values, position);
+        let prefixes = match &keys {
+            _ if self.replaced_by.is_none() => Vec::new(),
+            None => (0..values.len()).map(prefix).collect(),
+            Some(keys) if values.len() < keys.len() => {
+                look_up(&(0..values.len()).map(prefix).collect::<Vec<_>>(), keys, |prefix| prefix)
+            }
+            Some(keys) => keys.iter().map(|&key| prefix(key as usize)).collect(),
+        };
+        Strings { values, keys, prefixes }
     }
 
     fn empty(&self) -> PickedString {
@@ -354,17 +381,15 @@ impl Fold for PickString {
     }
 
     #[inline(always)]
-    fn add(&self, state: &mut PickedString, (strings, keys): &Self::Values, row: usize) {
-        if self.replaced_by.is_none() && state.prefix != 0 {
-            return;
-        }
-        let position = keys.as_ref().map_or(row, |keys| keys[row] as usize);
-        let value = strings.value(position);
-        let prefix = prefix_of(&strings.value_data()[strings.value_offsets()[position] as usize..], value.len());
-        let is_preferred = self.prefers(prefix, value, state);
-        state.prefix = select_unpredictable(is_preferred, prefix, state.prefix);
-        if (value.len() > PREFIX_BYTES || state.long.is_some()) && is_preferred {
-            state.long = (value.len() > PREFIX_BYTES).then(|| value.into());
+    fn add(&self, state: &mut PickedString, strings: &Strings, row: usize) {
+        match strings.prefixes.get(row) {
+            Some(&prefix) if usize::from(prefix as u8) <= PREFIX_BYTES + 1 && state.long.is_none() => {
+                // Less one, the prefix of no string is the greatest.
+                let least = state.prefix.wrapping_sub(1).min(prefix - 1) + 1;
+                state.prefix = if self.replaced_by == Some(Ordering::Less) { least } else { state.prefix.max(prefix) };
+            }
+            None if state.prefix != 0 => {}
+            _ => self.offer(state, strings, row),
         }
     }
 
