@@ -12,7 +12,7 @@ use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer};
 use arrow::compute;
 use arrow::datatypes::*;
 
-use crate::batch::{flat_bytes, flatten};
+use crate::batch::flatten;
 use crate::dictionary::TextDictionary;
 use crate::masks::{fill_nulls, take_bits, with_nulls_filled};
 use crate::numeric::column::{entries, of_entries};
@@ -242,45 +242,6 @@ unsafe fn copy_spans<const STRIDE: usize>(source: &[u8], spans: &[Span], total: 
     (ends, bytes)
 }
 
-/// The rows of several arrays of flat text, numbered as if those lay end to end. Long strings are taken from where they
-/// are, since joining the arrays first would copy every byte twice.
-pub struct LongStrings<'a> {
-    strings: Vec<&'a str>,
-    nulls: Option<NullBuffer>,
-}
-
-impl<'a> LongStrings<'a> {
-    /// `None` unless every array is there and is flat text, and the strings are too long to be copied in strides.
-    pub fn of(arrays: impl Iterator<Item = Option<&'a ArrayRef>>) -> Option<Self> {
-        let arrays: Vec<&StringArray> = arrays.map(|array| array?.as_string_opt()).collect::<Option<_>>()?;
-        let rows = arrays.iter().map(|array| array.len()).sum();
-        if arrays.iter().map(|array| flat_bytes(array)).sum::<usize>() < rows * MAX_STRIDE {
-            return None;
-        }
-        let mut strings = Vec::with_capacity(rows);
-        arrays.iter().for_each(|array| strings.extend((0..array.len()).map(|row| array.value(row))));
-        Some(Self { strings, nulls: join_nulls(arrays.iter().map(|array| (array.nulls(), 0..array.len())), rows) })
-    }
-
-    pub fn take(&self, positions: &[u32]) -> Result<ArrayRef> {
-        const AHEAD: usize = 4;
-        let strings = look_up(&self.strings, positions, str::as_bytes);
-        let total = strings.iter().map(|string| string.len()).sum();
-        check_length(total)?;
-        let mut ends = Vec::with_capacity(strings.len() + 1);
-        let mut bytes = Vec::with_capacity(total);
-        ends.push(0);
-        for (row, string) in strings.iter().enumerate() {
-            strings.get(row + AHEAD).into_iter().for_each(|ahead| prefetch_start(ahead));
-            bytes.extend_from_slice(string);
-            ends.push(bytes.len() as i32);
-        }
-        let nulls = self.nulls.as_ref().map(|nulls| NullBuffer::new(take_bits(nulls.inner(), positions)));
-        // SAFETY: each pair of `ends` marks off one whole `str`.
-        Ok(unsafe { whole_strings::<Utf8Type>(ends, bytes, nulls) })
-    }
-}
-
 /// Joins one or more runs. Text stays a dictionary if they share one, or all have small ones.
 pub fn join_runs(runs: &[Run]) -> Result<ArrayRef> {
     let first = runs[0].0;
@@ -395,7 +356,7 @@ pub fn join_nulls<'a>(
     Some(NullBuffer::new(valid.finish())).filter(|nulls| nulls.null_count() > 0)
 }
 
-fn check_length(bytes: usize) -> Result<()> {
+pub(crate) fn check_length(bytes: usize) -> Result<()> {
     match i32::try_from(bytes) {
         Ok(_) => Ok(()),
         Err(_) => Err(SqlError::new(SqlState::OUT_OF_MEMORY, "a batch is too large")),
@@ -404,7 +365,7 @@ fn check_length(bytes: usize) -> Result<()> {
 
 /// # Safety
 /// The offsets ascend from 0 to the length of `bytes`, and each string between two of them is a valid `T`.
-unsafe fn whole_strings<T: ByteArrayType<Offset = i32>>(
+pub(crate) unsafe fn whole_strings<T: ByteArrayType<Offset = i32>>(
     offsets: Vec<i32>,
     bytes: Vec<u8>,
     nulls: Option<NullBuffer>,

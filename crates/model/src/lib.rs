@@ -22,6 +22,7 @@ pub mod numeric;
 pub mod oids;
 mod released_rules;
 mod rules;
+pub mod scattering;
 pub mod scram;
 mod snapshot;
 pub mod statistics;

@@ -77,7 +77,7 @@ impl Buckets {
         Distributor {
             buckets: self.clone(),
             whole: (self.level == 0).then(Vec::new),
-            scatter: Scatter::new(PARTITIONS),
+            scatter: Scatter::default(),
             messages: Vec::new(),
             batch_bytes: 0,
             reservation: self.memory.reservation(),
@@ -132,7 +132,7 @@ impl Distributor {
                     whole.push(piece.clone());
                     self.batch_bytes += charge(&piece.into());
                 }
-                None => self.scatter.push(&piece, &self.buckets.destinations(&piece)?)?,
+                None => self.scatter.push(&piece, self.buckets.destinations(&piece)?)?,
             }
             self.distribute_if_full()?;
         }
@@ -171,9 +171,9 @@ impl Distributor {
 
     fn distribute(&mut self) -> Result<()> {
         for batch in self.whole.take().unwrap_or_default() {
-            self.scatter.push(&batch, &self.buckets.destinations(&batch)?)?;
+            self.scatter.push(&batch, self.buckets.destinations(&batch)?)?;
         }
-        let sorted = self.scatter.drain_sorted()?;
+        let sorted = self.scatter.drain_sorted(PARTITIONS)?;
         self.buckets.store.add(self.messages.drain(..).chain(sorted))?;
         self.batch_bytes = 0;
         self.reservation.require(0)

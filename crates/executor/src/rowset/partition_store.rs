@@ -366,11 +366,11 @@ mod tests {
         for (memory_bytes, spills) in [(0, true), (24 << 20, true), (1 << 30, false)] {
             let memory = Account::standalone(memory_bytes);
             let store = PartitionStore::new(4, &memory);
-            let mut scatter = Scatter::new(4);
+            let mut scatter = Scatter::default();
             for first in (0..ROWS).step_by(3000) {
                 let numbers = first..first + 3000;
-                scatter.push(&rows(numbers.clone()), &numbers.map(partition_of).collect::<Vec<_>>()).unwrap();
-                store.add(scatter.drain_sorted().unwrap()).unwrap();
+                scatter.push(&rows(numbers.clone()), numbers.map(partition_of).collect()).unwrap();
+                store.add(scatter.drain_sorted(4).unwrap()).unwrap();
             }
             assert_eq!(memory.spilled_bytes() > 0, spills);
             for partition in [2, 0, 3, 1] {

@@ -7,6 +7,7 @@
 //! That is also how a [`NarrowBatch`] holds them, so one is packed by copying, and unpacked without a copy.
 
 mod narrow;
+mod pages;
 
 use std::sync::Arc;
 
@@ -20,6 +21,7 @@ use model::{Layout, Result, SqlError, bits, numeric, strings};
 
 use self::narrow::{Distances, Form, Meaning, Narrow, Span, are_partition_ends};
 pub use self::narrow::{NarrowBatch, NarrowColumn, NarrowRun};
+pub use self::pages::into_pages;
 use crate::make_room;
 
 /// A layout is written as its position here.
@@ -509,11 +511,10 @@ mod tests {
             for (bits, shift, base, base_shift) in parts {
                 let bits: Vec<_> = bits.iter().map(|bits| (bits >> shift).wrapping_add(base >> base_shift)).collect();
                 let (batch, _) = packed(&bits, 0);
-                let order = UInt32Array::from_iter_values((0..batch.rows() as u32).rev());
                 let narrow = |column: &ArrayRef| NarrowColumn::of(column).unwrap_or_else(|| column.clone().into());
-                let columns = batch.columns().iter().map(|column| narrow(column).take(&order).unwrap());
+                let columns = batch.columns().iter().map(narrow);
                 let run = batch.rows() / 3..batch.rows();
-                expected.push(batch.take(&order).unwrap().slice(run.start, run.len()));
+                expected.push(batch.slice(run.start, run.len()));
                 narrowed.push((NarrowBatch::new(columns.collect(), batch.rows()), run));
             }
             let runs: Vec<_> = narrowed.iter().map(|(batch, run)| (batch, run.clone())).collect();
@@ -526,6 +527,39 @@ mod tests {
             prop_assert_eq!(&unpack(&bytes.as_slice().into()).unwrap().partition_ends, &joined.partition_ends);
             for batch in [joined.widen().unwrap(), NarrowBatch::widen_runs(&runs).unwrap(), unpacked(&bytes).unwrap()] {
                 prop_assert_eq!(batch.columns(), expected.columns());
+            }
+        }
+
+        #[test]
+        fn each_target_gets_its_rows_in_order_whatever_their_layouts_and_ranges(
+            parts in prop::collection::vec(
+                (prop::collection::vec((any::<i128>(), 0..6u16), 1..90), 0..128u32, any::<i128>(), 0..128u32, any::<bool>()),
+                1..5,
+            ),
+        ) {
+            let mut wide = Vec::new();
+            let mut narrowed = Vec::new();
+            let mut targets = Vec::new();
+            for (rows, shift, base, base_shift, narrows) in parts {
+                let bits = rows.iter().map(|(bits, _)| (bits >> shift).wrapping_add(base >> base_shift));
+                let (batch, _) = packed(&[0; 3].into_iter().chain(bits).collect::<Vec<_>>(), 3);
+                let narrow = |column: &ArrayRef| {
+                    NarrowColumn::of(column).filter(|_| narrows).unwrap_or_else(|| column.clone().into())
+                };
+                narrowed.push(NarrowBatch::new(batch.columns().iter().map(narrow).collect(), batch.rows()));
+                targets.push(rows.iter().map(|(_, target)| *target).collect::<Vec<_>>());
+                wide.push(batch);
+            }
+            let all_targets = targets.concat();
+            let pages = into_pages(narrowed, &model::scattering::Scattering::new(targets, 2, 3)).unwrap();
+            for target in 0..6 {
+                let positions = (0..).zip(&all_targets).filter(|(_, it)| usize::from(**it) == target).map(|(row, _)| row);
+                let expected = Batch::concat(&wide).unwrap().take(&positions.collect::<Vec<u32>>().into()).unwrap();
+                let page = pages[target / 3].widen().unwrap();
+                page.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
+                let rows = pages[target / 3].rows_of(target % 3);
+                let found = page.slice(rows.start, rows.len());
+                prop_assert_eq!(found.columns(), expected.columns());
             }
         }
 

@@ -13,7 +13,7 @@ use arrow::array::*;
 use arrow::buffer::{Buffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
-use model::copying::{self, look_up, prefetch_start, take_nulls};
+use model::copying::{self, prefetch_start};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result};
 
@@ -102,6 +102,7 @@ macro_rules! with_unsigned {
         $body
     }};
 }
+pub(super) use with_unsigned;
 
 impl Distances {
     fn of<T: Integer>(values: &[T], (least, greatest): (T, T), meaning: &Meaning) -> Option<Self> {
@@ -128,20 +129,6 @@ impl Distances {
         self
     }
 
-    fn take(&self, positions: &[u32]) -> Self {
-        fn take<const WIDTH: usize>(bytes: &[u8], positions: &[u32]) -> Buffer {
-            look_up(bytes.as_chunks::<WIDTH>().0, positions, |distance| distance).into_flattened().into()
-        }
-        let bytes = match self.span.width {
-            0 => Buffer::default(),
-            1 => take::<1>(&self.bytes, positions),
-            2 => take::<2>(&self.bytes, positions),
-            4 => take::<4>(&self.bytes, positions),
-            _ => take::<8>(&self.bytes, positions),
-        };
-        Self { span: self.span, bytes }
-    }
-
     fn widen_runs<T: Integer>(runs: &[(&Narrow, Range<usize>)], rows: usize) -> ScalarBuffer<T> {
         runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
         let mut values = Vec::with_capacity(rows);
@@ -153,13 +140,9 @@ impl Distances {
         values.into()
     }
 
-    fn join(runs: &[(&Narrow, Range<usize>)], rows: usize) -> Option<Self> {
-        let spans = runs.iter().map(|(column, _)| column.distances.span);
-        let least = spans.clone().map(|span| span.base).min()?;
-        let greatest = spans.map(|span| span.base.saturating_add(span.limit.into())).max()?;
-        let span = Span::of(least, greatest, &runs[0].0.meaning)?;
+    fn join(runs: &[(&Narrow, Range<usize>)], rows: usize, span: Span) -> Self {
         if span.width == 0 {
-            return Some(Self { span, bytes: Buffer::default() });
+            return Self { span, bytes: Buffer::default() };
         }
         runs.iter().take(RUNS_AHEAD).for_each(prefetch_run);
         with_unsigned!(span.width, U => {
@@ -169,7 +152,7 @@ impl Distances {
                 let shift = (distances.span.base - span.base) as U;
                 distances.append(run.clone(), &mut joined, |distance| shift.wrapping_add(distance as U));
             }
-            Some(Self { span, bytes: joined.into() })
+            Self { span, bytes: joined.into() }
         })
     }
 
@@ -242,19 +225,6 @@ impl NarrowColumn {
         Some(Self(Form::Narrow(Narrow { distances, ..narrow.clone() })))
     }
 
-    /// The values at these positions, none of which is NULL.
-    pub fn take(&self, positions: &UInt32Array) -> Result<Self> {
-        debug_assert_eq!(positions.null_count(), 0);
-        Ok(Self(match &self.0 {
-            Form::Array(array) => Form::Array(copying::take(array, positions)?),
-            Form::Narrow(Narrow { meaning, nulls, distances }) => Form::Narrow(Narrow {
-                meaning: meaning.clone(),
-                nulls: take_nulls(nulls.as_ref(), positions),
-                distances: distances.take(positions.values()),
-            }),
-        }))
-    }
-
     /// The same as [`Self::join`] and then [`Self::widen`], but it copies integers only once.
     fn widen_runs(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<ArrayRef> {
         let narrow = narrow_runs(runs);
@@ -307,9 +277,8 @@ impl NarrowColumn {
         })
     }
 
-    /// The column as it is held, unless that is narrow.
-    pub fn as_array(&self) -> Option<&ArrayRef> {
-        if let Form::Array(array) = &self.0 { Some(array) } else { None }
+    pub(super) fn as_narrow(&self) -> Option<&Narrow> {
+        if let Form::Narrow(narrow) = &self.0 { Some(narrow) } else { None }
     }
 
     /// The offsets of flat text, bytes or numerics.
@@ -334,8 +303,7 @@ impl NarrowColumn {
 fn narrow_runs<'a>(runs: &[(&'a NarrowColumn, Range<usize>)]) -> Option<Vec<(&'a Narrow, Range<usize>)>> {
     let mut narrow = Vec::with_capacity(runs.len());
     for (column, run) in runs {
-        let Form::Narrow(column) = &column.0 else { return None };
-        narrow.push((column, run.clone()));
+        narrow.push((column.as_narrow()?, run.clone()));
     }
     Some(narrow)
 }
@@ -360,20 +328,29 @@ impl Narrow {
     }
 
     fn join(runs: &[(&Self, Range<usize>)], rows: usize) -> Option<Self> {
-        let mut meaning = &runs[0].0.meaning;
-        for neighbours in runs.windows(2) {
-            let (Meaning::Keys(longest), Meaning::Keys(previous), Meaning::Keys(values)) =
-                (meaning, &neighbours[0].0.meaning, &neighbours[1].0.meaning)
+        let (meaning, span) = Self::common_form(runs.iter().map(|(column, _)| *column))?;
+        let distances = Distances::join(runs, rows, span);
+        Some(Narrow { meaning: meaning.clone(), nulls: Self::join_nulls(runs, rows), distances })
+    }
+
+    /// Returns a form that can hold the values of all of these columns, if there is one.
+    pub fn common_form<'a>(columns: impl Iterator<Item = &'a Self> + Clone) -> Option<(&'a Meaning, Span)> {
+        let meanings = columns.clone().map(|column| &column.meaning);
+        let mut meaning = meanings.clone().next()?;
+        for (previous, next) in meanings.clone().zip(meanings.skip(1)) {
+            let (Meaning::Keys(longest), Meaning::Keys(previous), Meaning::Keys(values)) = (meaning, previous, next)
             else {
                 break;
             };
             if Arc::ptr_eq(values.array(), previous.array()) || begins_with(longest, values) {
                 continue;
             }
-            meaning = begins_with(values, longest).then_some(&neighbours[1].0.meaning)?;
+            meaning = begins_with(values, longest).then_some(next)?;
         }
-        let distances = Distances::join(runs, rows)?;
-        Some(Narrow { meaning: meaning.clone(), nulls: Self::join_nulls(runs, rows), distances })
+        let spans = columns.map(|column| column.distances.span);
+        let least = spans.clone().map(|span| span.base).min()?;
+        let greatest = spans.map(|span| span.base.saturating_add(span.limit.into())).max()?;
+        Some((meaning, Span::of(least, greatest, meaning)?))
     }
 }
 
@@ -417,6 +394,19 @@ impl NarrowBatch {
     pub fn partitioned(self, ends: Vec<u32>) -> Self {
         assert!(are_partition_ends(&ends, self.rows), "every row must be in exactly one partition");
         Self { partition_ends: ends, ..self }
+    }
+
+    /// Forgets how the rows are sorted.
+    #[must_use]
+    pub fn unpartitioned(self) -> Self {
+        Self { partition_ends: Vec::new(), ..self }
+    }
+
+    /// Copies some rows, which stay in their partitions.
+    pub fn copy_of(&self, run: Range<usize>) -> Result<Self> {
+        let within_run = |&end: &u32| ((end as usize).clamp(run.start, run.end) - run.start) as u32;
+        let partition_ends = self.partition_ends.iter().map(within_run).collect();
+        Ok(Self { partition_ends, ..Self::join(&[(self, run)])? })
     }
 
     /// The number of partitions by which the rows are sorted, or 0 if they are not.
@@ -522,7 +512,7 @@ impl NarrowBatch {
     }
 
     /// The offsets of each column of flat text or bytes.
-    pub fn string_offsets(&self) -> impl Iterator<Item = &[i32]> {
+    fn string_offsets(&self) -> impl Iterator<Item = &[i32]> {
         self.columns.iter().filter_map(NarrowColumn::offsets)
     }
 
@@ -530,12 +520,19 @@ impl NarrowBatch {
     pub fn flat_bytes(&self) -> usize {
         let bytes = |column: &NarrowColumn| match &column.0 {
             Form::Array(array) => flat_bytes(array),
-            Form::Narrow(Narrow { meaning: Meaning::Keys(values), .. }) => {
-                flat_bytes(values.array()) * self.rows / values.array().len()
-            }
+            Form::Narrow(Narrow { meaning: Meaning::Keys(_), .. }) => 0,
             Form::Narrow(_) => column.fixed_width() * self.rows,
         };
-        self.columns.iter().map(bytes).sum()
+        self.columns.iter().map(bytes).sum::<usize>() + self.spelled_out_bytes()
+    }
+
+    /// The part of [`Self::flat_bytes`] that is held as keys.
+    pub fn spelled_out_bytes(&self) -> usize {
+        let bytes = |column: &NarrowColumn| match &column.as_narrow()?.meaning {
+            Meaning::Keys(values) => Some(flat_bytes(values.array()) * self.rows / values.array().len()),
+            Meaning::Integers(_) => None,
+        };
+        self.columns.iter().filter_map(bytes).sum()
     }
 
     /// The memory of a batch that owns its buffers, with their headers. It leaves out [`Self::dictionary_bytes`].

@@ -66,8 +66,7 @@ impl Splitter {
     pub fn new(partitions: Arc<Partitions>, memory: &Account) -> Result<Self> {
         let mut held = memory.require(BUFFER_BYTES)?;
         may_hold(&mut held, (partitions.count() * PIECE_BYTES).max(BUFFER_BYTES), BUFFER_BYTES)?;
-        let buffer = Scatter::new(partitions.count());
-        Ok(Self { partitions, buffer, messages: Vec::new(), message_bytes: 0, held })
+        Ok(Self { partitions, buffer: Scatter::default(), messages: Vec::new(), message_bytes: 0, held })
     }
 
     /// The partitions below `together` are sure to stay in memory, and need not be told apart.
@@ -82,7 +81,7 @@ impl Splitter {
             hashes.into_iter().map(|hash| one_of(count, hash)).collect()
         };
         targets.iter_mut().for_each(|target| *target = if usize::from(*target) < together { 0 } else { *target });
-        self.buffer.push(batch, &targets)
+        self.buffer.push(batch, targets)
     }
 
     /// Takes what [`Side::arrange_message`] returned. It is all stored, so no partition may be resident.
@@ -109,7 +108,7 @@ impl Splitter {
     pub fn flush(&mut self, resident: usize) -> Result<Vec<Batch>> {
         assert!(resident == 0 || self.messages.is_empty(), "a resident partition's rows must not be stored");
         let mut others = Vec::new();
-        let mut sorted = self.buffer.drain_sorted()?;
+        let mut sorted = self.buffer.drain_sorted(self.partitions.count())?;
         if let Some(all) = sorted.take_if(|_| resident > 0) {
             let first_stored = all.rows_of(resident - 1).end;
             let mut runs = VecDeque::from([(&all, 0..first_stored)]);

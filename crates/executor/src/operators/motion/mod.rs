@@ -4,9 +4,10 @@
 //! the sender of its second. In each leg, senders with few rows leave them to a [`collector`].
 //!
 //! Invariant: a leg's senders on one site buffer about `Tuning::motion_buffer_bytes` between them, however many
-//! receivers there are. In a large cluster, or if they are many, they borrow a few times that, while it is spare.
+//! receivers there are. They borrow a few times that, while it is spare.
 
 mod all_gather;
+mod buffer;
 mod collector;
 mod in_step;
 mod read_ahead;

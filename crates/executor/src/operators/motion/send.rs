@@ -9,13 +9,13 @@ use futures::future::try_join_all;
 use futures::stream::{self, BoxStream, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use interconnect::{Leg, MotionSender, without_large_dictionaries};
-use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Result, Rule, Site};
 use plan::MotionPeers;
 use plan::physical::{Gang, Motion, Node, Routing};
 use tokio::time::{Instant, sleep_until};
 
+use super::buffer::{BufferLimits, FullBuffer, RowBuffer, grow};
 use super::collector::{Collectors, Handover};
 use super::receive::{is_merged, listen, listen_narrow, widen};
 use super::route::{Destination, Router, is_by_row, take_stops};
@@ -23,7 +23,7 @@ use crate::operators::rowwise;
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::columns::positions;
 use crate::rowset::placement::PARTITIONS;
-use crate::rowset::scatter::{MessageShape, Scatter};
+use crate::rowset::scatter::{AddressedRows, MessageShape, Narrower, Scatter};
 use crate::stream::{Messages, Rows};
 use crate::worker::meter::Meter;
 use crate::worker::scheduler::Spawner;
@@ -71,16 +71,13 @@ struct Outlet {
     most_under_way: usize,
     /// One worker's part of the buffer.
     buffer_bytes: usize,
-    /// What that part may grow to, with spare memory.
-    stretched_bytes: usize,
+    /// The rows that wait to be sent, if each is routed by itself.
+    buffer: RowBuffer,
+    narrower: Narrower,
     /// Whether whole batches are joined into messages as large as can be, at some cost in memory.
     joins_batches: bool,
-    /// A load's buffer grows with borrowed memory while it has fewer rows and fewer bytes than these.
-    load_limits: Option<(usize, usize)>,
     /// Whether a relay keeps all the batches that it is sent.
     keeps_batches: bool,
-    /// Whether to buffer rows narrowed, so that a message holds more of them.
-    narrows: bool,
     /// Whether the input may be left unread once every receiver has hung up.
     may_stop: bool,
     /// The workers that have yet to send their last rows.
@@ -96,14 +93,6 @@ enum Payload {
     Forwarded(Messages),
     /// Whole batches.
     Batches(Rows),
-}
-
-/// One worker's rows that wait to be sent.
-struct RowBuffer {
-    rows: Scatter,
-    held: Reservation,
-    /// The spare memory by which it has been stretched.
-    borrowed: Reservation,
 }
 
 /// Sends the rows of `workers` to `receivers`, the gang above the motion `node`.
@@ -182,17 +171,30 @@ async fn send_leg(
         local.unhurried_motions.contains(&node.id) && local.context.rules.is_enabled(Rule::DeferredMotionWakeups);
     let is_gather = matches!(motion.routing, Routing::Gather { .. });
     let is_bulk_gather = is_gather && is_unhurried && uses_large_buffers && !is_merged(motion);
+    let is_by_row = is_by_row(&motion.routing);
+    let whole_buffer = local.tuning.motion_buffer_bytes;
+    let is_elastic = local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
+    let limits = BufferLimits {
+        assured_bytes: buffer_bytes,
+        most_bytes: match (is_elastic, uses_large_buffers || is_loading) {
+            (true, true) => STRETCH * whole_buffer,
+            (true, false) => whole_buffer + whole_buffer / 2,
+            (false, _) => buffer_bytes,
+        },
+        enough_rows: if is_loading { message_rows * stops.len() } else { usize::MAX },
+    };
+    let mut narrower = Narrower::default();
+    narrower.keeps_widths = !(is_by_row && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
     let outlet = Arc::new(Outlet {
         sender,
-        load_limits: is_elastic_load
-            .then_some((message_rows * stops.len(), STRETCH * local.tuning.motion_buffer_bytes)),
+        buffer: RowBuffer::new(limits, &local.meter(node).memory),
+        narrower,
         keeps_batches: has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin),
-        handover: collectors.and_then(|collectors| collectors.handover(local, motion, workers.len())),
+        handover: collectors.and_then(|collectors| collectors.handover(local, motion, if is_by_row { 1 } else { workers.len() })),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
-        narrows: is_by_row(&motion.routing) && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers),
         shape: MessageShape {
-            most_rows: MESSAGE_ROWS,
+            most_rows: 2 * MESSAGE_ROWS,
             partitions: if is_last_leg && local.partitioned_motions.contains(&node.id) { PARTITIONS } else { 1 },
             least_partitioned_rows: if local.tuning.force_spill { 2 } else { MIN_PARTITIONED_ROWS },
         },
@@ -204,14 +206,6 @@ async fn send_leg(
             1
         },
         buffer_bytes,
-        stretched_bytes: match uses_large_buffers {
-            true => STRETCH * buffer_bytes,
-            // Many workers would otherwise each send small messages.
-            false if !is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers) => {
-                (STRETCH * buffer_bytes).min(local.tuning.motion_buffer_bytes / 2)
-            }
-            false => buffer_bytes,
-        },
         joins_batches: uses_large_buffers && (matches!(motion.routing, Routing::Broadcast) || is_bulk_gather),
         may_stop: !node.writes_when_read(),
         at_work: AtomicUsize::new(workers.len()),
@@ -228,13 +222,10 @@ async fn send_leg(
         local.tasks.spawn(async move {
             match payload {
                 Payload::Rows(router, rows) => {
-                    let mut buffer = outlet.row_buffer();
-                    outlet.route(&router, rows, &mut buffer).await?;
-                    outlet.forward(collected, buffer).await?;
+                    outlet.route(&router, rows).await?;
+                    outlet.forward(collected).await?;
                 }
-                Payload::Forwarded(messages) => {
-                    outlet.forward(messages.chain(collected).boxed(), outlet.row_buffer()).await?
-                }
+                Payload::Forwarded(messages) => outlet.forward(messages.chain(collected).boxed()).await?,
                 Payload::Batches(rows) => outlet.send_by_batch(rows.chain(widen(collected)).boxed()).await?,
             }
             outlet.at_work.fetch_sub(1, SeqCst);
@@ -242,9 +233,13 @@ async fn send_leg(
         })
     };
     let tasks: Vec<_> = workers.into_iter().map(start).collect();
+    let send_all = async {
+        try_join_all(tasks).await?;
+        if is_by_row { outlet.send_last_rows().await } else { Ok(()) }
+    };
     tokio::select! {
         biased;
-        sent = try_join_all(tasks) => drop(sent?),
+        sent = send_all => sent?,
         unwanted = outlet.until_unwanted(&local.tasks, is_unhurried && (stops.len() > 1 || local.grid.has_relays())), if outlet.may_stop => unwanted?,
     }
     match &outlet.handover {
@@ -290,72 +285,53 @@ impl Outlet {
         self.at_work.load(SeqCst) == 1
     }
 
-    fn row_buffer(&self) -> RowBuffer {
-        RowBuffer {
-            rows: Scatter::new((usize::from(self.receivers) + 1) * self.shape.partitions).narrowing(self.narrows),
-            held: self.meter.memory.reservation(),
-            borrowed: self.meter.memory.reservation(),
-        }
-    }
-
     /// Adds all of `rows` to the buffer, and sends it whenever it is full.
-    async fn route(&self, router: &Router, rows: Rows, buffer: &mut RowBuffer) -> Result<()> {
+    async fn route(&self, router: &Router, rows: Rows) -> Result<()> {
         let mut rows = coalesce(rows);
         while let Some(batch) = self.next(&mut rows).await? {
-            self.meter.time(|| router.route(&batch).and_then(|(batch, stops)| buffer.rows.push(&batch, &stops)))?;
-            self.flush_if_full(buffer).await?;
+            let route = move || router.route(&batch).and_then(|(batch, stops)| self.narrower.narrow(&batch, stops));
+            self.add(self.meter.time(route)?).await?;
         }
         Ok(())
     }
 
-    /// Adds other sites' rows to the buffer in the same way, and then sends or hands over what is left in it.
-    async fn forward(&self, mut messages: Messages, mut buffer: RowBuffer) -> Result<()> {
+    /// Adds other sites' rows to the buffer in the same way.
+    async fn forward(&self, mut messages: Messages) -> Result<()> {
         while let Some(mut rows) = self.next(&mut messages).await? {
-            self.meter.time(|| {
-                take_stops(&mut rows, self.receivers, self.shape.partitions as u16)
-                    .and_then(|stops| buffer.rows.push_narrow(&rows, &stops))
-            })?;
-            drop(rows);
-            self.flush_if_full(&mut buffer).await?;
-        }
-        let is_last = self.is_alone();
-        match &self.handover {
-            Some(handover) if buffer.rows.is_within(handover.most_bytes) && handover.claim(is_last) => {
-                let Some(rows) = self.meter.time(|| buffer.rows.into_rows_with_targets())? else { return Ok(()) };
-                handover.send(rows, is_last).await
-            }
-            _ => self.flush(&mut buffer.rows, is_last).await,
-        }
-    }
-
-    async fn flush_if_full(&self, RowBuffer { rows, held, borrowed }: &mut RowBuffer) -> Result<()> {
-        grow(held, rows.bytes().saturating_sub(borrowed.size()))?;
-        let is_full = match self.load_limits {
-            Some((most_rows, most_bytes)) if rows.bytes() >= self.buffer_bytes => {
-                let may_grow = rows.rows() < most_rows && rows.bytes() < most_bytes && !borrowed.should_yield();
-                !(may_grow && borrowed.try_resize(rows.bytes()))
-            }
-            _ => rows.bytes() >= self.buffer_bytes + borrowed.size() && !self.stretch(borrowed),
-        };
-        if is_full {
-            self.flush(rows, false).await?;
-            *borrowed = self.meter.memory.reservation();
+            let route = move || {
+                let stops = take_stops(&mut rows, self.receivers, self.shape.partitions as u16)?;
+                self.narrower.pass(&rows, stops)
+            };
+            self.add(self.meter.time(route)?).await?;
         }
         Ok(())
     }
 
-    /// Tries to enlarge the buffer by another `buffer_bytes` of spare memory, and returns whether it succeeded.
-    fn stretch(&self, borrowed: &mut Reservation) -> bool {
-        let wanted = borrowed.size() + self.buffer_bytes;
-        wanted < self.stretched_bytes && !borrowed.should_yield() && borrowed.try_resize(wanted)
+    async fn add(&self, rows: AddressedRows) -> Result<()> {
+        let Some(mut full) = self.buffer.add(rows)? else { return Ok(()) };
+        self.flush(&mut full.rows, false).await
+    }
+
+    /// Sends or hands over what is left in the buffer. Every worker must have finished.
+    async fn send_last_rows(&self) -> Result<()> {
+        let FullBuffer { rows, .. } = &mut self.buffer.take();
+        match &self.handover {
+            Some(handover) if rows.is_within(handover.most_bytes) && handover.claim(true) => {
+                let Some(rows) = self.meter.time(|| rows.drain_with_targets())? else { return Ok(()) };
+                handover.send(rows, true).await
+            }
+            _ => self.flush(rows, true).await,
+        }
     }
 
     async fn flush(&self, buffer: &mut Scatter, is_final: bool) -> Result<()> {
         let home = usize::from(self.home);
         let everyone = usize::from(self.receivers);
+        let mut pages = self.meter.time(|| buffer.drain_messages(everyone + 1, self.shape))?;
         // What is for everyone goes first, while no stream has ended.
         let order = [everyone].into_iter().chain(home..everyone).chain(0..home);
-        let mut messages = self.meter.time(|| buffer.drain_messages(order, self.shape))?.into_iter().peekable();
+        let messages_of = |stop: usize| std::mem::take(&mut pages[stop]).into_iter().map(move |batch| (stop, batch));
+        let mut messages = order.flat_map(messages_of).collect::<Vec<_>>().into_iter().peekable();
         // Sends that wait for credit do so together, so a flush takes one round trip and not one for each receiver.
         let mut waiting = Vec::new();
         while let Some((stop, batch)) = messages.next() {
@@ -445,7 +421,3 @@ impl Outlet {
     }
 }
 
-/// A buffer refills as soon as it is sent, so its memory is kept rather than asked for again.
-fn grow(held: &mut Reservation, bytes: usize) -> Result<()> {
-    if bytes > held.size() { held.require(bytes) } else { Ok(()) }
-}

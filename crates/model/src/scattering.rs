@@ -1,0 +1,276 @@
+//! Writes each value of some batches straight to its place among the rows of its target.
+//!
+//! Sorting positions and then [gathering](crate::copying) needs the batches joined first, and reads them in no order.
+//! Here they are read once, in order, and each target has a cursor into the output. So the only lines that must stay in
+//! the cache are one for each target, however many rows there are.
+//!
+//! Consecutive targets form a *page*, which has buffers of its own: all the partitions of one receiver, say.
+//!
+//! Invariant: the rows of each target are counted before any cursor is made, and every column is written by the same
+//! targets. So a cursor ends exactly where the next one began, and every place is written once.
+
+use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, make_array};
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
+use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Utf8Type};
+
+use crate::Result;
+use crate::copying::{check_length, whole_strings};
+use crate::numeric::column::{entries, of_entries};
+
+/// A string up to this long is copied without a call.
+const STRIDE: usize = 32;
+
+/// Where the rows of some batches go. A target's rows stay in the order in which they came.
+pub struct Scattering {
+    /// For each batch, the target of each row.
+    targets: Vec<Vec<u16>>,
+    /// The number of rows for each target.
+    counts: Vec<usize>,
+    targets_per_page: usize,
+}
+
+impl Scattering {
+    pub fn new(targets: Vec<Vec<u16>>, pages: usize, targets_per_page: usize) -> Self {
+        let mut counts = vec![0; pages * targets_per_page];
+        for batch in &targets {
+            batch.iter().for_each(|&target| counts[usize::from(target)] += 1);
+        }
+        Self { targets, counts, targets_per_page }
+    }
+
+    /// For each page, the number of rows that each of its targets has.
+    pub fn pages(&self) -> impl Iterator<Item = &[usize]> {
+        self.counts.chunks(self.targets_per_page)
+    }
+
+    /// Begins a column of values of one width.
+    pub fn column<T: Copy>(&self) -> ScatteredColumn<'_, T> {
+        let mut pages: Vec<Vec<T>> = self.pages().map(|counts| Vec::with_capacity(counts.iter().sum())).collect();
+        let mut cursors = Vec::with_capacity(self.counts.len());
+        for (page, counts) in pages.iter_mut().zip(self.pages()) {
+            let mut cursor = page.as_mut_ptr();
+            for &count in counts {
+                cursors.push(cursor);
+                cursor = cursor.wrapping_add(count);
+            }
+        }
+        ScatteredColumn { scattering: self, batches: 0, pages, cursors }
+    }
+
+    /// Scatters one column's flat arrays, one for each batch, and returns one for each page.
+    pub fn arrays(&self, arrays: &[ArrayRef]) -> Result<Vec<ArrayRef>> {
+        let nulls = self.nulls(&arrays.iter().map(|array| array.nulls()).collect::<Vec<_>>());
+        let data_type = arrays[0].data_type();
+        let values = match (data_type, data_type.primitive_width()) {
+            (DataType::Utf8, _) => {
+                return self.strings::<Utf8Type>(&arrays.iter().map(AsArray::as_string).collect::<Vec<_>>(), nulls);
+            }
+            (DataType::Binary, _) => {
+                return self.strings::<BinaryType>(&arrays.iter().map(AsArray::as_binary).collect::<Vec<_>>(), nulls);
+            }
+            (DataType::Struct(_), _) => {
+                let numerics: Vec<_> = arrays.iter().map(|array| entries(array)).collect();
+                let pages = self.strings::<BinaryType>(&numerics.iter().collect::<Vec<_>>(), nulls)?;
+                return Ok(pages.iter().map(|page| of_entries(page.as_binary().clone())).collect());
+            }
+            (DataType::Boolean, _) => {
+                let pages = self.bits(arrays.iter().map(|array| Some(array.as_boolean().values()))).zip(nulls);
+                return Ok(pages.map(|(bits, nulls)| std::sync::Arc::new(BooleanArray::new(bits, nulls)) as _).collect());
+            }
+            (_, Some(2)) => self.verbatim(arrays, u16::from_ne_bytes),
+            (_, Some(4)) => self.verbatim(arrays, u32::from_ne_bytes),
+            (_, Some(8)) => self.verbatim(arrays, u64::from_ne_bytes),
+            (_, Some(16)) => self.verbatim(arrays, i128::from_ne_bytes),
+            _ => unreachable!("no flat column is of {data_type}"),
+        };
+        let page = |((values, nulls), counts): ((Buffer, Option<NullBuffer>), &[usize])| {
+            let data = arrow::array::ArrayData::builder(data_type.clone()).len(counts.iter().sum());
+            Ok(make_array(data.add_buffer(values).nulls(nulls).build()?))
+        };
+        values.into_iter().zip(nulls).zip(self.pages()).map(page).collect()
+    }
+
+    /// Which rows of each page are NULL, given which of each batch are.
+    pub fn nulls(&self, nulls: &[Option<&NullBuffer>]) -> Vec<Option<NullBuffer>> {
+        if nulls.iter().flatten().all(|nulls| nulls.null_count() == 0) {
+            return self.pages().map(|_| None).collect();
+        }
+        let pages = self.bits(nulls.iter().map(|nulls| nulls.map(NullBuffer::inner)));
+        pages.map(|valid| Some(NullBuffer::new(valid)).filter(|nulls| nulls.null_count() > 0)).collect()
+    }
+
+    /// A batch without bits has them all set.
+    fn bits<'a>(
+        &self,
+        batches: impl Iterator<Item = Option<&'a BooleanBuffer>>,
+    ) -> impl Iterator<Item = BooleanBuffer> {
+        /// Moves the lowest bit of each of eight bytes into the top byte.
+        const GATHER: u64 = 0x0102_0408_1020_4080;
+        let mut column = self.column::<u8>();
+        let mut bytes = Vec::new();
+        for bits in batches {
+            let Some(bits) = bits else {
+                column.repeat(1);
+                continue;
+            };
+            bytes.clear();
+            for word in bits.bit_chunks().iter_padded() {
+                bytes.extend(std::array::from_fn::<u8, 64, _>(|bit| (word >> bit & 1) as u8));
+            }
+            column.push(&bytes[..bits.len()], |byte| byte);
+        }
+        column.finish().into_iter().map(|bytes| {
+            let (eights, rest) = bytes.as_chunks::<8>();
+            let last = rest.iter().rev().fold(0, |byte, bit| byte << 1 | bit);
+            let packed = eights.iter().map(|&eight| (u64::from_le_bytes(eight).wrapping_mul(GATHER) >> 56) as u8);
+            BooleanBuffer::new(packed.chain([last]).collect::<Vec<_>>().into(), 0, bytes.len())
+        })
+    }
+
+    fn verbatim<T: ArrowNativeType, const WIDTH: usize>(
+        &self,
+        arrays: &[ArrayRef],
+        read: impl Fn([u8; WIDTH]) -> T,
+    ) -> Vec<Buffer> {
+        let mut column = self.column::<T>();
+        for array in arrays {
+            let data = array.to_data();
+            column.push(&data.buffers()[0].as_chunks().0[data.offset()..][..data.len()], &read);
+        }
+        column.finish().into_iter().map(Buffer::from_vec).collect()
+    }
+
+    fn strings<T: ByteArrayType<Offset = i32>>(
+        &self,
+        arrays: &[&GenericByteArray<T>],
+        nulls: Vec<Option<NullBuffer>>,
+    ) -> Result<Vec<ArrayRef>> {
+        assert!(arrays.iter().map(|array| array.len()).eq(self.targets.iter().map(Vec::len)), "each row has a target");
+        let mut lengths = vec![0; self.counts.len()];
+        for (array, targets) in arrays.iter().zip(&self.targets) {
+            for (&target, ends) in targets.iter().zip(array.value_offsets().windows(2)) {
+                lengths[usize::from(target)] += (ends[1] - ends[0]) as usize;
+            }
+        }
+        let mut pages = Vec::new();
+        let mut cursors = Vec::with_capacity(self.counts.len());
+        for (counts, lengths) in self.pages().zip(lengths.chunks(self.targets_per_page)) {
+            let rows: usize = counts.iter().sum();
+            let total = lengths.iter().sum();
+            check_length(total)?;
+            let mut offsets = Vec::<i32>::with_capacity(rows + 1);
+            let mut bytes = Vec::<u8>::with_capacity(total);
+            offsets.push(0);
+            let mut end = offsets.as_mut_ptr().wrapping_add(1);
+            let mut filled = 0;
+            for (&count, &length) in counts.iter().zip(lengths) {
+                cursors.push(StringCursor { end, page: bytes.as_mut_ptr(), filled, limit: filled + length as u32 });
+                end = end.wrapping_add(count);
+                filled += length as u32;
+            }
+            pages.push((offsets, rows, bytes, total));
+        }
+        for (array, targets) in arrays.iter().zip(&self.targets) {
+            let source = array.value_data();
+            for (&target, ends) in targets.iter().zip(array.value_offsets().windows(2)) {
+                // SAFETY: `new` has checked the target, and this string was counted for it above. An array's offsets
+                // ascend within its bytes.
+                unsafe {
+                    let rest = source.get_unchecked(ends[0] as usize..);
+                    cursors.get_unchecked_mut(usize::from(target)).write(rest, (ends[1] - ends[0]) as u32);
+                }
+            }
+        }
+        // SAFETY: every place has been written, and each offset ends a whole string that began at the one before.
+        let page = |((mut offsets, rows, mut bytes, total), nulls): ((Vec<i32>, usize, Vec<u8>, usize), _)| unsafe {
+            offsets.set_len(rows + 1);
+            bytes.set_len(total);
+            whole_strings::<T>(offsets, bytes, nulls)
+        };
+        Ok(pages.into_iter().zip(nulls).map(page).collect())
+    }
+}
+
+/// Where one target's next string goes.
+struct StringCursor {
+    end: *mut i32,
+    page: *mut u8,
+    /// Positions among the page's bytes: that of the next string, and that of the next target's first.
+    filled: u32,
+    limit: u32,
+}
+
+impl StringCursor {
+    /// Appends the first `length` bytes of `source`. A short string is copied as if it were a whole [`STRIDE`], where the
+    /// target's later strings will overwrite the excess.
+    ///
+    /// # Safety
+    /// `source` has so many bytes, and the target has room for them and for another offset.
+    #[inline(always)]
+    unsafe fn write(&mut self, source: &[u8], length: u32) {
+        /// Kept apart, or the compiler merges the two copies below into one call of `memcpy`.
+        #[inline(never)]
+        unsafe fn copy_exactly(from: *const u8, to: *mut u8, length: usize) {
+            // SAFETY: the caller has checked both ends.
+            unsafe { to.copy_from_nonoverlapping(from, length) };
+        }
+        let has_slack = source.len() >= STRIDE && self.limit - self.filled >= STRIDE as u32;
+        // SAFETY: the caller's promise, and the check above for a whole stride.
+        unsafe {
+            let to = self.page.add(self.filled as usize);
+            if length <= STRIDE as u32 && has_slack {
+                to.copy_from_nonoverlapping(source.as_ptr(), STRIDE);
+            } else {
+                copy_exactly(source.as_ptr(), to, length as usize);
+            }
+            self.filled += length;
+            self.end.write(self.filled as i32);
+            self.end = self.end.add(1);
+        }
+    }
+}
+
+/// A column that is being scattered. It must be given each batch in turn.
+pub struct ScatteredColumn<'a, T> {
+    scattering: &'a Scattering,
+    /// How many batches it has been given.
+    batches: usize,
+    pages: Vec<Vec<T>>,
+    /// For each target, the place of its next value.
+    cursors: Vec<*mut T>,
+}
+
+impl<T: Copy> ScatteredColumn<'_, T> {
+    /// Writes what `convert` makes of each of the next batch's values.
+    #[inline]
+    pub fn push<S: Copy>(&mut self, values: &[S], convert: impl Fn(S) -> T) {
+        let targets = &self.scattering.targets[self.batches];
+        assert_eq!(values.len(), targets.len(), "every row must have exactly one target");
+        self.batches += 1;
+        let cursors = &mut self.cursors[..];
+        for (&value, &target) in values.iter().zip(targets) {
+            // SAFETY: `Scattering::new` has checked the target, and counted this row for it.
+            unsafe {
+                let cursor = cursors.get_unchecked_mut(usize::from(target));
+                let place = *cursor;
+                *cursor = place.add(1);
+                place.write(convert(value));
+            }
+        }
+    }
+
+    /// Writes the same value for each row of the next batch.
+    pub fn repeat(&mut self, value: T) {
+        self.push(&self.scattering.targets[self.batches], |_| value);
+    }
+
+    /// Returns each page's values.
+    pub fn finish(mut self) -> Vec<Vec<T>> {
+        assert_eq!(self.batches, self.scattering.targets.len(), "every batch must be written");
+        for (page, counts) in self.pages.iter_mut().zip(self.scattering.pages()) {
+            // SAFETY: each target's cursor has passed over all of its places.
+            unsafe { page.set_len(counts.iter().sum()) };
+        }
+        self.pages
+    }
+}
