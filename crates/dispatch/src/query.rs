@@ -303,6 +303,7 @@ impl Dispatch {
             context,
             options: planner::Options {
                 checkpointing: options.checkpointing.filter(|_| self.may_keep_work()),
+                host_size: options.host_size.or(Some(self.dispatcher.config.segments_per_host)),
                 ..options
             },
         };

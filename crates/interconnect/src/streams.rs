@@ -1,6 +1,5 @@
 //! What an executor holds of a motion: its sending and its receiving end. The rules are in [`crate::inbox`].
 
-use std::collections::HashSet;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU16, Ordering::Relaxed};
 
@@ -35,14 +34,15 @@ pub type Channel = (MotionId, Leg);
 
 /// This process's ends of a query's motions. Dropping it, and all that it made, frees whatever they had buffered.
 #[derive(Clone)]
-pub struct Streams(Arc<Ends>);
+pub struct Streams {
+    ends: Arc<Ends>,
+    allowance: usize,
+}
 
 struct Ends {
     network: Arc<Network>,
     mailbox: Arc<Mailbox>,
     budget: usize,
-    allowance: usize,
-    compression: Compression,
     memory: Account,
     motion_offset: AtomicU16,
 }
@@ -71,36 +71,43 @@ impl Network {
             mailbox.fail(lost_contact(Site::Coordinator));
             mailbox
         });
-        let machines: HashSet<_> =
-            routes.iter().map(|(_, address)| address.rsplit_once(':').map(|(machine, _)| machine)).collect();
-        let compression = if machines.len() > 1 { Compression::Tight } else { Compression::None };
         mailbox.state.lock().routes = routes.into_iter().collect();
-        Streams(Arc::new(Ends {
-            network: self.clone(),
-            mailbox,
-            budget,
-            allowance,
-            compression,
-            memory,
-            motion_offset: 0.into(),
-        }))
+        let ends = Ends { network: self.clone(), mailbox, budget, memory, motion_offset: 0.into() };
+        Streams { ends: Arc::new(ends), allowance }
     }
 }
 
 impl Streams {
+    /// The same streams, with allowances that add up to as much for `senders` as these do for `usual_senders`. Both ends of a
+    /// channel must agree on them.
+    #[must_use]
+    pub fn among(&self, senders: usize, usual_senders: usize) -> Self {
+        Self { ends: self.ends.clone(), allowance: self.allowance * usual_senders / senders }
+    }
+
+    /// Bytes are worth compressing only if they leave this machine.
+    fn compression_for(&self, receivers: &[Site]) -> Compression {
+        let state = self.ends.mailbox.state.lock();
+        let machine = |site: &Site| Some(state.routes.get(site)?.rsplit_once(':')?.0);
+        let here = machine(&self.ends.mailbox.here);
+        if receivers.iter().all(|receiver| machine(receiver) == here) { Compression::None } else { Compression::Tight }
+    }
+
     /// Adds `offset` to the motion of each channel that is opened from now on. A channel can be used only once, so this is
     /// how the sites run a motion again.
     pub fn set_motion_offset(&self, offset: u16) {
-        self.0.motion_offset.store(offset, Relaxed);
+        self.ends.motion_offset.store(offset, Relaxed);
     }
 
     fn offset(&self, (motion, leg): Channel) -> Channel {
-        (MotionId(motion.0 + self.0.motion_offset.load(Relaxed)), leg)
+        (MotionId(motion.0 + self.ends.motion_offset.load(Relaxed)), leg)
     }
 
     pub fn sender(&self, channel: Channel, receivers: &[Site]) -> MotionSender {
         MotionSender {
-            ends: self.0.clone(),
+            ends: self.ends.clone(),
+            allowance: self.allowance,
+            compression: self.compression_for(receivers),
             channel: self.offset(channel),
             receivers: receivers.to_vec(),
             asking: Mutex::new(()),
@@ -109,7 +116,8 @@ impl Streams {
 
     pub fn receiver(&self, channel: Channel, senders: &[Site]) -> MotionReceiver {
         MotionReceiver {
-            ends: self.0.clone(),
+            ends: self.ends.clone(),
+            allowance: self.allowance,
             channel: self.offset(channel),
             senders: senders.to_vec(),
             is_unhurried: false,
@@ -122,6 +130,8 @@ impl Streams {
 /// Batches from one task to one receiver arrive in order.
 pub struct MotionSender {
     ends: Arc<Ends>,
+    allowance: usize,
+    compression: Compression,
     channel: Channel,
     receivers: Vec<Site>,
     asking: Mutex<()>,
@@ -215,7 +225,7 @@ impl MotionSender {
         check_size(held_bytes)?;
         let mut packed = Vec::new();
         if receivers != [here] {
-            packing::pack(&batch, self.ends.compression, &mut packed)?;
+            packing::pack(&batch, self.compression, &mut packed)?;
         }
         let packed = Bytes::from(packed);
         let rows = batch.rows() as u64;
@@ -231,7 +241,7 @@ impl MotionSender {
     async fn send_one(&self, to: Site, rows: u64, bytes: usize, contents: Contents, is_last: bool) -> Result<()> {
         let path = self.path(to).await?;
         let within_allowance = self.with_outflow(to, |outflow| {
-            let fits = outflow.allowance_used + bytes <= self.ends.allowance;
+            let fits = outflow.allowance_used + bytes <= self.allowance;
             outflow.allowance_used += if fits { bytes } else { 0 };
             fits
         })?;
@@ -322,6 +332,7 @@ fn check_size(bytes: usize) -> Result<()> {
 /// The receiving end of a motion, shared by a site's workers. Dropping one of its futures loses no rows.
 pub struct MotionReceiver {
     ends: Arc<Ends>,
+    allowance: usize,
     channel: Channel,
     senders: Vec<Site>,
     is_unhurried: bool,
@@ -383,13 +394,13 @@ impl MotionReceiver {
     }
 
     fn open(&self) -> Result<()> {
-        let Ends { mailbox, budget, allowance, memory, .. } = &*self.ends;
+        let Ends { mailbox, budget, memory, .. } = &*self.ends;
         let mut is_open = self.is_open.lock();
         if !*is_open {
             mailbox.state.lock().buffers.insert(self.channel, (*budget, memory.reservation()));
             mailbox.with_inbox(self.channel, |inbox, _| {
                 inbox.is_unhurried = self.is_unhurried;
-                inbox.open(&self.senders, *budget, *allowance)
+                inbox.open(&self.senders, *budget, self.allowance)
             })?;
             *is_open = true;
         }

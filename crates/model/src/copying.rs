@@ -74,7 +74,11 @@ fn check_bounds(positions: &[u32], entries: usize) {
 /// Starts to bring an entry into the cache. The position may be out of bounds.
 #[inline(always)]
 pub fn prefetch<T>(entries: &[T], position: usize) {
-    let entry = entries.as_ptr().wrapping_add(position);
+    prefetch_address(entries.as_ptr().wrapping_add(position));
+}
+
+#[inline(always)]
+pub(crate) fn prefetch_address<T>(entry: *const T) {
     #[cfg(target_arch = "x86_64")]
     // SAFETY: a prefetch reads nothing, and every x86-64 processor has the instruction.
     unsafe {

@@ -118,6 +118,8 @@ pub enum Rule {
     ExhaustiveJoinSearch,
     /// Lets `a` join `c` directly when `a = b` and `b = c`.
     EquivalenceClasses,
+    /// Joins on an outer join's nullable copy of a key where the rows lie by the key itself.
+    NullableKeyColocation,
     /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
     OrExpansion,
     /// Divides out an average before a join repeats it.
@@ -130,10 +132,14 @@ pub enum Rule {
     BroadcastJoin,
     /// Builds the table of a join to a dimension on one segment of a large cluster, and broadcasts that instead of the rows.
     TableBroadcast,
+    /// Redistributes both sides of a join whose table cannot be built on one segment after all, if its rows are many.
+    TableBroadcastFallback,
     /// Sends a replicated input to the segments round robin, so that they share a join with a large result.
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.
     SkewJoin,
+    /// Leaves the rows of a key where they are once a join's build side proves to have many, and broadcasts their matches.
+    ObservedHotKeys,
     /// Redistributes both sides of a join from the point at which its broadcast proves too large.
     CappedBroadcast,
     /// Starts a statement again when the sizes or hot keys that it finds while running make another plan far cheaper.
@@ -281,6 +287,8 @@ pub enum Rule {
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
     MotionCollectors,
+    /// Sends a broadcast, a large redistribution, a filter, a table or a plan to one segment of each host, which passes it on.
+    HostRouting,
     /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.
     LargeMotionAllowances,
 

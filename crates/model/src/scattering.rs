@@ -14,11 +14,12 @@ use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Utf8Type};
 
 use crate::Result;
-use crate::copying::{check_length, whole_strings};
+use crate::copying::{check_length, prefetch_address, whole_strings};
 use crate::numeric::column::{entries, of_entries};
 
 /// A string up to this long is copied without a call.
 const STRIDE: usize = 32;
+const LINE_BYTES: usize = 64;
 
 /// Where the rows of some batches go. A target's rows stay in the order in which they came.
 pub struct Scattering {
@@ -75,7 +76,9 @@ impl Scattering {
             }
             (DataType::Boolean, _) => {
                 let pages = self.bits(arrays.iter().map(|array| Some(array.as_boolean().values()))).zip(nulls);
-                return Ok(pages.map(|(bits, nulls)| std::sync::Arc::new(BooleanArray::new(bits, nulls)) as _).collect());
+                return Ok(pages
+                    .map(|(bits, nulls)| std::sync::Arc::new(BooleanArray::new(bits, nulls)) as _)
+                    .collect());
             }
             (_, Some(2)) => self.verbatim(arrays, u16::from_ne_bytes),
             (_, Some(4)) => self.verbatim(arrays, u32::from_ne_bytes),
@@ -191,6 +194,12 @@ impl Scattering {
     }
 }
 
+/// The processor cannot follow so many cursors by itself, and writes that miss the cache wait for each other.
+#[inline(always)]
+fn prefetch_next_line<T>(place: *mut T) {
+    prefetch_address(place.wrapping_byte_add(LINE_BYTES));
+}
+
 /// Where one target's next string goes.
 struct StringCursor {
     end: *mut i32,
@@ -218,6 +227,8 @@ impl StringCursor {
         // SAFETY: the caller's promise, and the check above for a whole stride.
         unsafe {
             let to = self.page.add(self.filled as usize);
+            prefetch_next_line(to.wrapping_add(STRIDE));
+            prefetch_next_line(self.end);
             if length <= STRIDE as u32 && has_slack {
                 to.copy_from_nonoverlapping(source.as_ptr(), STRIDE);
             } else {
@@ -254,6 +265,7 @@ impl<T: Copy> ScatteredColumn<'_, T> {
                 let cursor = cursors.get_unchecked_mut(usize::from(target));
                 let place = *cursor;
                 *cursor = place.add(1);
+                prefetch_next_line(place);
                 place.write(convert(value));
             }
         }

@@ -12,7 +12,7 @@ use crate::logical::{Check, CopyIn, CteId, LoadedPartitions, ScanColumn, Series,
 use crate::physical::{
     Coarsen, Enlargement, Fetch, FilterBasis, Gang, HotKeys, Join, JoinKey, JoinKind, Motion, Node, NodeId,
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
-    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableRef,
+    Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableFallback, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
 use crate::{Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Window};
@@ -71,7 +71,13 @@ model::formats! {
     struct RejectPolicy { 0 => limit: RejectLimit, 1 => log: Option<RejectLog> }
     enum RejectLimit { 0 => Rows(0 => value: u64), 1 => Percent(0 => value: u64) }
     struct RejectLog { 0 => storage: StorageId, 1 => columns: Vec<ColumnNumber> }
-    struct Grid { 0 => segments: u16, 1 => width: u16, 2 => head: SegmentId }
+    struct Grid {
+        0 => segments: u16,
+        1 => width: u16,
+        2 => head: SegmentId,
+        #[since(V4)] 3 => host_size: u16,
+        #[since(V4)] 4 => is_by_host: bool,
+    }
     newtype CteId(u32)
 
     struct SystemScan {
@@ -259,7 +265,10 @@ model::formats! {
         #[since(V2)] 130 => table_broadcast: Option<TableBroadcast>,
     }
 
-    struct TableBroadcast { 0 => motion: MotionId, 1 => expected_bytes: u64 }
+    struct TableBroadcast {
+        0 => motion: MotionId, 1 => expected_bytes: u64, #[since(V4)] 2 => fallback: Option<TableFallback>
+    }
+    struct TableFallback { 0 => cap: u64, 1 => build: MotionId, 2 => probe: MotionId, 3 => back: Option<MotionId> }
 
     struct JoinKey { 0 => probe: Expr, 1 => build: Expr, 2 => nulls_equal: bool }
 
@@ -296,6 +305,8 @@ model::formats! {
         0 => None,
         1 => Stay(0 => hashes: Vec<u64>),
         2 => Broadcast(0 => hashes: Vec<u64>),
+        #[since(V4)] 3 => StayIfSeen { 0 => exchange: MotionId },
+        #[since(V4)] 4 => BroadcastIfSeen { 0 => exchange: MotionId },
     }
 
     struct NodeObservation {

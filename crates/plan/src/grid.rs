@@ -13,6 +13,15 @@
 //!
 //! A small cluster is one column wide. Then every segment is its own relay, and a motion has one leg.
 //!
+//! A host has consecutive segments, unless a copy has moved or a mirror answers, which costs only time. What goes to
+//! everyone by the tree of [`Grid::parent`] goes to one segment of each host, which passes it on. And a motion may use
+//! the grid [`Grid::by_host`], whose columns are the hosts. Its first leg crosses the network, and its second does not:
+//!
+//! ```text
+//!   0   2   4   6   8   10        With two segments a host, from 4 to 11 is 4 → 10 → 11.
+//!   1   3   5   7   9   11
+//! ```
+//!
 //! Invariant: there is exactly one way from a sender to a receiver, and every site derives the same one. Each leg is
 //! a stream with its own count of rows, so a receiver that has seen the end of its relays has seen every sender's.
 
@@ -28,6 +37,10 @@ pub struct Grid {
     pub(crate) segments: u16,
     pub(crate) width: u16,
     pub(crate) head: SegmentId,
+    /// How many segments a host has. It is 0 unless there are several hosts, and each has several.
+    pub(crate) host_size: u16,
+    /// Whether segments are numbered down the columns, and not along the rows.
+    pub(crate) is_by_host: bool,
 }
 
 /// One site's part in a motion.
@@ -45,7 +58,25 @@ pub struct MotionPeers {
 impl Grid {
     /// Without a `width`, it has the one that suits its size.
     pub fn new(segments: u16, width: Option<u16>, head: SegmentId) -> Grid {
-        Grid { segments, width: width.unwrap_or_else(|| best_width(segments)).clamp(1, segments), head }
+        Self::of_hosts(segments, 1, width, head)
+    }
+
+    /// The same for hosts of `host_size` segments.
+    pub fn of_hosts(segments: u16, host_size: u16, width: Option<u16>, head: SegmentId) -> Grid {
+        let has_hosts = (2..segments).contains(&host_size) && segments.is_multiple_of(host_size);
+        let width = width.unwrap_or_else(|| best_width(segments, if has_hosts { host_size } else { 1 }));
+        let host_size = if has_hosts { host_size } else { 0 };
+        Grid { segments, width: width.clamp(1, segments), head, host_size, is_by_host: false }
+    }
+
+    /// The same segments with a column for each host, if there are several to a host. It serves only motions to all
+    /// segments, and has neither hubs nor a tree.
+    pub fn by_host(self) -> Option<Grid> {
+        Some(Grid { width: self.segments.checked_div(self.host_size)?, is_by_host: true, ..self })
+    }
+
+    pub fn is_by_host(self) -> bool {
+        self.is_by_host
     }
 
     pub fn segments(self) -> u16 {
@@ -154,15 +185,23 @@ impl Grid {
         self.relay(segment, self.column(self.head))
     }
 
-    /// The next step on the way to the head: a segment's hub, or else the head itself.
+    /// The next step on the way to the head: the segment that speaks for its host, that one's hub, or else the head itself.
     pub fn parent(self, segment: SegmentId) -> Option<SegmentId> {
-        [self.hub_of(segment), self.head].into_iter().find(|step| *step != segment)
+        [self.delegate_of(segment), self.hub_of(segment), self.head].into_iter().find(|step| *step != segment)
+    }
+
+    /// The segment that speaks for this one's host. Each speaks for itself if hosts straddle the rows of a relayed grid.
+    fn delegate_of(self, segment: SegmentId) -> SegmentId {
+        if self.host_size == 0 || self.has_relays() && !self.width.is_multiple_of(self.host_size) {
+            return segment;
+        }
+        SegmentId(segment.0 - segment.0 % self.host_size + self.head.0 % self.host_size)
     }
 
     /// The segment that collects for this one's row. The segments of a short last row have different relays, and so each
     /// is its own collector.
     pub fn collector_in_row(self, segment: SegmentId, turn: u16) -> SegmentId {
-        if segment.0 / self.width == self.segments / self.width {
+        if self.row(segment) == self.segments / self.width {
             return segment;
         }
         self.relay(segment, self.head.0.wrapping_add(turn) % self.width)
@@ -172,7 +211,7 @@ impl Grid {
     pub fn collector_in_column(self, segment: SegmentId, turn: u16) -> SegmentId {
         let column = self.column(segment);
         let row = self.head.0.wrapping_add(turn).wrapping_add(column) % (self.segments / self.width);
-        SegmentId(row * self.width + column)
+        self.at(row, column)
     }
 
     pub fn children(self, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
@@ -194,32 +233,46 @@ impl Grid {
         if let Site::Segment(segment) = site { segment } else { self.head }
     }
 
-    fn column(self, segment: SegmentId) -> u16 {
-        segment.0 % self.width
+    #[inline]
+    pub fn column(self, segment: SegmentId) -> u16 {
+        if self.is_by_host { segment.0 / self.host_size } else { segment.0 % self.width }
+    }
+
+    #[inline]
+    pub fn row(self, segment: SegmentId) -> u16 {
+        if self.is_by_host { segment.0 % self.host_size } else { segment.0 / self.width }
+    }
+
+    fn at(self, row: u16, column: u16) -> SegmentId {
+        SegmentId(if self.is_by_host { column * self.host_size + row } else { row * self.width + column })
     }
 
     fn column_of(self, segment: SegmentId) -> impl Iterator<Item = SegmentId> {
-        (self.column(segment)..self.segments).step_by(self.width.into()).map(SegmentId)
+        let column = self.column(segment);
+        (0..(self.segments - column).div_ceil(self.width)).map(move |row| self.at(row, column))
     }
 
     /// Returns the segment in `column` that forwards the rows of `sender`, normally the one in the sender's own row. If
     /// a short last row has no segment in that column, its senders are spread over the full rows.
     fn relay(self, sender: SegmentId, column: u16) -> SegmentId {
-        let row_start = sender.0 - self.column(sender);
-        if column < self.segments - row_start {
-            return SegmentId(row_start + column);
+        let row = self.row(sender);
+        if column < self.segments - row * self.width {
+            return self.at(row, column);
         }
-        SegmentId(self.column(sender) % (self.segments / self.width) * self.width + column)
+        self.at(self.column(sender) % (self.segments / self.width), column)
     }
 }
 
-/// About square, with the last row as full as it can be.
-fn best_width(segments: u16) -> u16 {
+/// About square, with whole hosts in each row if they are not too large, and the last row as full as it can be.
+fn best_width(segments: u16, host_size: u16) -> u16 {
     if segments <= MAX_DIRECT {
         return 1;
     }
     let side = segments.isqrt();
-    (side..=side + side / 3).min_by_key(|width| (width - segments % width) % width).unwrap_or(side)
+    let unit = if host_size <= side { host_size } else { 1 };
+    let least = side.next_multiple_of(unit);
+    let widths = (least..=least.max(side + side / 3)).step_by(unit.into());
+    widths.min_by_key(|width| (width - segments % width) % width).unwrap_or(side)
 }
 
 #[cfg(test)]
@@ -231,6 +284,12 @@ mod tests {
         shapes.flat_map(|(segments, width)| {
             (0..segments).map(move |head| Grid::new(segments, Some(width), SegmentId(head)))
         })
+    }
+
+    fn grids_of_hosts() -> impl Iterator<Item = Grid> {
+        let shapes = [(4, 2), (6, 2), (6, 3), (12, 4), (20, 4), (36, 4), (44, 4), (192, 4)];
+        let heads = shapes.into_iter().flat_map(|shape| [0, 1, shape.0 - 1].map(|head| (shape, SegmentId(head))));
+        heads.map(|((segments, host_size), head)| Grid::of_hosts(segments, host_size, None, head))
     }
 
     /// Follows a sender's streams, and checks that both ends of each know of it.
@@ -271,6 +330,36 @@ mod tests {
     }
 
     #[test]
+    fn by_host_a_sender_reaches_every_segment_once_through_one_stream_to_each_host() {
+        for grid in grids_of_hosts().filter(|grid| grid.segments < 50).map(|grid| grid.by_host().unwrap()) {
+            let host = |site: &Site| grid.place(*site).0 / grid.host_size;
+            for senders in [Gang::All, Gang::Coordinator, Gang::One(SegmentId(1))] {
+                for sender in grid.sites(senders) {
+                    assert_eq!(reached(grid, senders, Gang::All, sender), grid.sites(Gang::All), "{grid:?}");
+                    let peers = grid.peers(senders, Gang::All, sender);
+                    assert!(peers.sends_to.iter().map(host).eq(0..grid.width));
+                    assert!(peers.relays_to.iter().all(|receiver| host(receiver) == host(&sender)));
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn the_tree_enters_each_host_once_and_joins_only_neighbours() {
+        for grid in grids_of_hosts() {
+            let host = |segment: SegmentId| segment.0 / grid.host_size;
+            let edges: Vec<_> = grid.all().filter_map(|child| Some((child, grid.parent(child)?))).collect();
+            assert!(edges.iter().all(|(child, parent)| grid.are_neighbours(*child, *parent)), "{grid:?}");
+            let crossings = edges.iter().filter(|(child, parent)| host(*child) != host(*parent)).count();
+            assert_eq!(crossings + 1, usize::from(grid.segments / grid.host_size), "{grid:?}");
+            for segment in grid.all() {
+                let way = std::iter::successors(Some(segment), |step| grid.parent(*step));
+                assert_eq!(way.take(4).last(), Some(grid.head), "{grid:?}");
+            }
+        }
+    }
+
+    #[test]
     fn a_gather_to_the_hubs_brings_each_segment_to_its_own() {
         for grid in grids() {
             for segment in grid.all() {
@@ -283,7 +372,8 @@ mod tests {
 
     #[test]
     fn a_collector_sends_to_the_same_sites_as_its_members_and_they_are_among_those() {
-        for grid in grids().filter(|grid| grid.has_relays()) {
+        let by_host = grids_of_hosts().filter(|grid| grid.segments < 50).filter_map(Grid::by_host);
+        for grid in grids().filter(|grid| grid.has_relays()).chain(by_host) {
             let peers = |segment| grid.peers(Gang::All, Gang::All, Site::Segment(segment));
             for member in grid.all() {
                 let collector = grid.collector_in_row(member, 5);

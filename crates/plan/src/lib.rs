@@ -10,6 +10,7 @@ mod disjunction;
 mod finite_recursion;
 mod format;
 mod grid;
+mod host_routing;
 mod location;
 pub mod logical;
 mod order;

@@ -357,6 +357,18 @@ pub struct TableBroadcast {
     /// The motion by which the table is sent.
     pub motion: MotionId,
     pub expected_bytes: u64,
+    /// Without one, rows that do not suit such a table are broadcast as they are, however many.
+    pub fallback: Option<TableFallback>,
+}
+
+/// What a join does if its table cannot be made on one segment, and has more rows than `cap`: it redistributes both sides.
+#[derive(Clone, Copy, Debug)]
+pub struct TableFallback {
+    pub cap: u64,
+    pub build: MotionId,
+    pub probe: MotionId,
+    /// If something above relies on where the probe rows lay, this motion takes the result back there.
+    pub back: Option<MotionId>,
 }
 
 /// One equality of a hash join. Its two expressions have the same layout.
@@ -453,6 +465,15 @@ pub enum HotKeys {
     Stay(Vec<u64>),
     /// The other side: these rows go to every segment.
     Broadcast(Vec<u64>),
+    /// The build side of an inner join: a sender that has seen many rows of a key keeps the later ones. When all are sent,
+    /// the segments tell each other those keys by the motion `exchange`.
+    StayIfSeen {
+        exchange: MotionId,
+    },
+    /// The probe side of the same join: rows with those keys go to every segment.
+    BroadcastIfSeen {
+        exchange: MotionId,
+    },
 }
 
 impl Operator {
@@ -563,11 +584,14 @@ impl Plan {
     pub fn contacts(&self) -> impl Fn(SegmentId, Site) -> bool + use<> {
         let grid = self.grid;
         let gangs = self.gangs();
+        let by_host = grid.by_host().filter(|_| !self.motions_by_host().is_empty());
         move |segment, other| match other {
             Site::Coordinator => true,
             // A stage on one segment may exchange rows with any hub, or with another such stage.
             Site::Segment(other) => {
-                grid.are_neighbours(segment, other) || [segment, other].iter().any(|it| gangs.contains(&Gang::One(*it)))
+                grid.are_neighbours(segment, other)
+                    || by_host.is_some_and(|grid| grid.are_neighbours(segment, other))
+                    || [segment, other].iter().any(|it| gangs.contains(&Gang::One(*it)))
             }
         }
     }

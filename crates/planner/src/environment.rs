@@ -35,7 +35,8 @@ impl Environment<'_> {
     }
 
     pub(crate) fn grid(&self) -> Grid {
-        Grid::new(self.segments, self.options.grid_width, self.any_segment)
+        let host_size = self.options.host_size.filter(|_| self.rules().is_enabled(model::Rule::HostRouting));
+        Grid::of_hosts(self.segments, host_size.unwrap_or(1), self.options.grid_width, self.any_segment)
     }
 }
 
@@ -51,6 +52,8 @@ pub struct Options {
     pub exaggeration: u32,
     /// See [`Grid`]. At 1 nothing is relayed.
     pub grid_width: Option<u16>,
+    /// How many consecutive segments usually share a host.
+    pub host_size: Option<u16>,
     /// Looks for a statement's empty parts before it starts, and not only once it is slow: see [`crate::Prober`].
     pub force_probes: bool,
     /// Runs a query once for its [`Feedback`] before it is run for its rows.

@@ -256,7 +256,7 @@ impl Writer<'_> {
             Routing::Gather { merge } => vec![("Merge Key", self.order(merge))],
             Routing::Redistribute { keys, hot } => {
                 let hot = match hot {
-                    HotKeys::None => String::new(),
+                    HotKeys::None | HotKeys::StayIfSeen { .. } | HotKeys::BroadcastIfSeen { .. } => String::new(),
                     HotKeys::Stay(hashes) => format!("{} left in place", hashes.len()),
                     HotKeys::Broadcast(hashes) => format!("{} broadcast", hashes.len()),
                 };

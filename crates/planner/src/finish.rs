@@ -11,7 +11,7 @@ use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, Trace, capped_broadcast, checkpoints, dataflow, empty_build, runtime_filter};
+use crate::{Environment, Trace, checkpoints, dataflow, empty_build, free_joins, runtime_filter};
 
 pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<(Plan, Trace)> {
     let mut finisher = Finisher {
@@ -24,7 +24,7 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
         trace: Trace { cost: path.cost, ..Trace::default() },
     };
     let mut root = finisher.node(path, outputs, Gang::Coordinator)?;
-    capped_broadcast::apply(&mut root, &mut finisher.trace, &mut finisher.motions, &mut finisher.nodes)?;
+    free_joins::apply(&mut root, &mut finisher.trace, &mut finisher.motions, &mut finisher.nodes, environment)?;
     runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;

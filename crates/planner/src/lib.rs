@@ -38,6 +38,7 @@ mod explain_json;
 mod feedback;
 mod finish;
 mod format;
+mod free_joins;
 mod join;
 mod locus;
 mod observed;

@@ -158,12 +158,15 @@ impl Locus {
             let has_a = equals.contains(&a);
             let has_b = equals.contains(&b);
             if has_a != has_b {
-                if equals.len() == equals.capacity() {
-                    equals.remove(0);
-                }
-                equals.push(if has_a { b } else { a });
-                equals.sort_unstable();
+                add_term(equals, if has_a { b } else { a });
             }
+        }
+    }
+
+    /// Notes that `copy` is either NULL or equal to `source`. The result holds only for the rows in which it is not NULL.
+    pub fn add_nullable_copy(&mut self, source: Term, copy: Term) {
+        for equals in self.keys.iter_mut().filter(|equals| equals.contains(&source) && !equals.contains(&copy)) {
+            add_term(equals, copy);
         }
     }
 
@@ -199,6 +202,15 @@ impl Locus {
         let keys: ArrayVec<[Equals; MAX_KEYS]> = keys.collect();
         if keys.iter().any(|equals| equals.is_empty()) { self.sites.into() } else { Self { keys, ..*self } }
     }
+}
+
+/// A set that is full forgets its first term.
+fn add_term(equals: &mut Equals, term: Term) {
+    if equals.len() == equals.capacity() {
+        equals.remove(0);
+    }
+    equals.push(term);
+    equals.sort_unstable();
 }
 
 /// How rows get from one locus to another.

@@ -214,7 +214,10 @@ impl Walk<'_> {
     /// Looks at one input of a join, in case it is a redistribution that was planned without hot keys.
     fn find_hot_keys(&mut self, node: &Node) {
         let Operator::Motion(motion) = &node.operator else { return };
-        let Routing::Redistribute { keys, hot: HotKeys::None } = &motion.routing else { return };
+        let Routing::Redistribute { keys, hot } = &motion.routing else { return };
+        if matches!(hot, HotKeys::Stay(_) | HotKeys::Broadcast(_)) {
+            return;
+        }
         let Some(seen) = self.nodes.get(&node.id) else { return };
         // The rows are counted where they are sent, since a hot key may take most of them to a site that is not observed.
         let sent = self.rows_so_far(&node.inputs[0], motion.senders).unwrap_or(0.0);

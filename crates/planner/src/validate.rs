@@ -166,7 +166,9 @@ fn is_copied(node: &Node) -> bool {
     let Operator::Motion(Motion { routing, .. }) = &node.operator else { return false };
     matches!(
         routing,
-        Routing::Broadcast | Routing::CappedBroadcast { .. } | Routing::Redistribute { hot: HotKeys::Broadcast(_), .. }
+        Routing::Broadcast
+            | Routing::CappedBroadcast { .. }
+            | Routing::Redistribute { hot: HotKeys::Broadcast(_) | HotKeys::BroadcastIfSeen { .. }, .. }
     )
 }
 

@@ -35,7 +35,7 @@ pub async fn run_job(
     let (RunJob { job, stamp, onward }, network) = (call, server.peers.network());
     let abandoned = server.orphans.abandoned(job.query.coordinator(), stamp.term);
     let own = run_share(&server, &executor, broker, job.clone(), stamp);
-    let work = futures::future::try_join(job.calls_for(onward)?.send(network).try_concat(), own);
+    let work = futures::future::try_join(job.calls_onward(onward)?.send(network).try_concat(), own);
     let (mut reports, own) = tokio::select! {
         biased;
         outcome = work => outcome?,

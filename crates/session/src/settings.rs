@@ -126,6 +126,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_replanning", "off", Kind::Bool),
     setting("ledgerline.force_resumption", "off", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
+    setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
@@ -369,6 +370,7 @@ impl Settings {
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
+            host_size: self.text("ledgerline.grid_host_size").parse().ok().filter(|size| *size > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
             checkpointing: Some(planner::Checkpointing {

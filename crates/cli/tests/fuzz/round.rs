@@ -647,6 +647,7 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
         format!("ledgerline.disabled_rules = '{disabled}'"),
         format!("ledgerline.motion_buffer_bytes = {}", dice.pick(&[1 << 20, 1 << 20, 1 << 20, 4096, 1])),
         format!("ledgerline.grid_width = {}", dice.pick(&[0, 0, 2, 3])),
+        format!("ledgerline.grid_host_size = {}", dice.pick(&[0, 1, 2])),
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
         format!("ledgerline.reencode = {}", if dice.chance(60) { 1 + dice.below(1_000_000) } else { 0 }),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),

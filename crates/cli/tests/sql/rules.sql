@@ -259,6 +259,42 @@ SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
 SET ledgerline.exaggeration = 5;
 -- does not fire: table_broadcast
 SELECT max(k + low) FROM fact LEFT JOIN dim ON tag = name;
+-- These keys are too far apart for a bitmap.
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast_fallback
+SELECT count(*), count(low), max(k + low) FROM fact LEFT JOIN dim ON d * 1000000007::bigint = dim.id * 2000000014::bigint;
+-- The groups rely on the rows being back where they lay.
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast_fallback
+SELECT count(*), sum(n) FROM (SELECT long.g, long.id, count(b.id) AS n FROM long LEFT JOIN fact b ON b.v / 3 = long.id * 1000000007::bigint / 3 GROUP BY 1, 2) groups;
+SET ledgerline.exaggeration = 5;
+SET ledgerline.grid_width = 2;
+-- fires: table_broadcast_fallback
+SELECT count(*), sum(x.k), count(y.k) FROM (SELECT fact.*, body FROM fact LEFT JOIN notes ON notes.id = fact.k) x LEFT JOIN fact y ON y.id = x.id AND y.tag < x.body;
+SET ledgerline.exaggeration = 5;
+-- does not fire: table_broadcast_fallback
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+-- fires: nullable_key_colocation
+SELECT count(*), sum(f.k), sum(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.id = f.id;
+-- fires: nullable_key_colocation
+SELECT count(*), count(f.k), count(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.topic = f.id;
+-- Here the rows without a match must meet the NULLs of the third table.
+-- does not fire: nullable_key_colocation
+SELECT count(*), count(o.id) FROM long l LEFT JOIN fact f ON f.id = l.id LEFT JOIN (SELECT nullif(id, 7) AS id FROM notes) o ON o.id IS NOT DISTINCT FROM f.id;
+-- does not fire: nullable_key_colocation
+SELECT count(*), sum(n.topic) FROM long l LEFT JOIN fact f ON coalesce(f.id, 5) = l.id LEFT JOIN notes n ON n.id = coalesce(f.id, 5);
+SET ledgerline.broadcast = off;
+-- fires: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 = 0 THEN 6 ELSE n.id + 1 END;
+SET ledgerline.broadcast = off;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 < 5 THEN n.id % 50 ELSE n.id + 1 END;
+-- A row without a match would be output by every segment.
+SET ledgerline.broadcast = off;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l LEFT JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 = 0 THEN 6 ELSE n.id + 1 END AND n.id < l.g;
 -- fires: round_robin_join
 SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
 -- does not fire: round_robin_join
@@ -570,6 +606,18 @@ SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
 SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DISTINCT tag) AS tags FROM fact GROUP BY k) groups;
 -- does not fire: hash_distinct_aggregation
 SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: host_routing
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: host_routing
+SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
+-- In so small a cluster a second leg is not worth its cost.
+SET ledgerline.grid_host_size = 2;
+-- does not fire: host_routing
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 SET ledgerline.grid_width = 2;
 -- fires: motion_collectors
 SELECT sum(DISTINCT k) FROM fact;

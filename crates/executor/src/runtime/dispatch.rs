@@ -1,6 +1,7 @@
 //! How a job reaches the segments, and their reports come back.
 //!
-//! In a large cluster the coordinator calls only the query's hubs ([`plan::Grid`]), and each calls the rest of its row.
+//! In a large cluster the coordinator calls only the query's hubs ([`plan::Grid`]), and each calls the rest of its row:
+//! one segment of each host, which calls the others there.
 //! Failure and cancellation follow the calls: a hub fails as soon as any of its row does, and giving up on a call gives
 //! up on those that it made.
 //!
@@ -40,15 +41,37 @@ pub struct JobCalls(Vec<(Address, RunJob)>);
 impl Job {
     /// A call to each of these segments.
     pub fn calls_for(&self, recipients: Vec<Recipient>) -> Result<JobCalls> {
-        if recipients.is_empty() {
+        self.calls_through(recipients.into_iter().map(|recipient| (recipient, Vec::new())).collect())
+    }
+
+    /// The calls by which a segment passes the job on to these: one to each of them whose parent is not among them.
+    pub fn calls_onward(&self, recipients: Vec<Recipient>) -> Result<JobCalls> {
+        let segments: Vec<_> = recipients.iter().map(|(segment, _)| *segment).collect();
+        let first_stop = |segment| self.plan.grid.parent(segment).filter(|it| segments.contains(it)).unwrap_or(segment);
+        let (called, others): (Vec<_>, Vec<_>) = recipients.into_iter().partition(|(it, _)| first_stop(*it) == *it);
+        let mut calls: Vec<_> = called.into_iter().map(|recipient| (recipient, Vec::new())).collect();
+        for recipient in others {
+            match calls.iter_mut().find(|((called, _), _)| *called == first_stop(recipient.0)) {
+                Some((_, onward)) => onward.push(recipient),
+                None => calls.push((recipient, Vec::new())),
+            }
+        }
+        self.calls_through(calls)
+    }
+
+    /// A call to each recipient, with those that it is to call in turn. It is sent only the routes that they need.
+    fn calls_through(&self, calls: Vec<(Recipient, Vec<Recipient>)>) -> Result<JobCalls> {
+        if calls.is_empty() {
             return Ok(JobCalls(Vec::new()));
         }
         let are_in_contact = self.plan.contacts();
-        let job_call = |(segment, stamp): Recipient| {
-            let routes = self.routes.iter().filter(|(site, _)| are_in_contact(segment, *site)).cloned().collect();
-            Ok((self.address_of(segment)?, RunJob { job: Job { routes, ..self.clone() }, stamp, onward: Vec::new() }))
+        let job_call = |((segment, stamp), onward): (Recipient, Vec<Recipient>)| {
+            let served = || onward.iter().map(|(other, _)| *other).chain([segment]);
+            let is_needed = |site: Site| served().any(|segment| are_in_contact(segment, site));
+            let routes = self.routes.iter().filter(|(site, _)| is_needed(*site)).cloned().collect();
+            Ok((self.address_of(segment)?, RunJob { job: Job { routes, ..self.clone() }, stamp, onward }))
         };
-        recipients.into_iter().map(job_call).collect::<Result<_>>().map(JobCalls)
+        calls.into_iter().map(job_call).collect::<Result<_>>().map(JobCalls)
     }
 
     /// A call to each hub, for `all` the segments of the cluster.

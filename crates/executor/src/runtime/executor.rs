@@ -135,6 +135,8 @@ impl Executor {
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
             partitioned_motions,
+            motions_by_host: plan.motions_by_host(),
+            seen_keys: Mutex::default(),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
             memory,

@@ -4,6 +4,9 @@
 //! its fullest phase. An operator that is expected to hold less than it would need in order to spill is counted at
 //! the smaller figure; if the estimate was wrong it takes the rest from the broker's slack.
 
+use std::collections::BTreeSet;
+
+use model::MotionId;
 use plan::physical::{Gang, Motion, Node, Operator, Plan, Routing};
 use plan::{BreakerKind, Flow, Grid};
 
@@ -49,7 +52,11 @@ const INDEX_BYTES: usize = 16;
 pub fn memory_need(plan: &Plan, plan_bytes: usize, tuning: &Tuning) -> MemoryNeed {
     let allowances =
         tuning.motion_buffer_bytes / 2 * if has_large_allowances(plan) { LARGE_ALLOWANCE_FACTOR } else { 1 };
-    let sizer = Sizer { grid: plan.grid, leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances };
+    let sizer = Sizer {
+        grid: plan.grid,
+        motions_by_host: plan.motions_by_host(),
+        leg_bytes: tuning.motion_buffer_bytes * 3 / 2 + allowances,
+    };
     let mut waiting = MemoryNeed::default();
     let mut peak = MemoryNeed::default();
     for phase in phases::of_plan(&plan.root) {
@@ -108,6 +115,7 @@ impl MemoryNeed {
 
 struct Sizer {
     grid: Grid,
+    motions_by_host: BTreeSet<MotionId>,
     /// What one leg of a motion holds: a sender's buffer, and a receiver's pool and allowances.
     leg_bytes: usize,
 }
@@ -168,11 +176,13 @@ impl Sizer {
                 own = at_most(fetch::MAX_BYTES).with(MemoryNeed::exactly(buffers), usize::saturating_add);
             }
             Operator::Motion(motion) => {
-                let legs = if self.grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
+                let grid =
+                    self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid);
+                let legs = if grid.is_relayed(motion.senders, gang) { 2 } else { 1 };
                 own = at_most(legs * self.leg_bytes);
                 if legs == 2 && motion.senders == Gang::All && gang == Gang::All {
                     // Any segment may be a collector, and hold the rows of its whole row of the grid.
-                    let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(self.grid.width().into());
+                    let collected = self.bytes(&node.inputs[0], gang, 0).saturating_mul(grid.width().into());
                     own = own.with(MemoryNeed::exactly(collected.min(self.leg_bytes)), usize::max);
                 }
                 below = motion.senders;

@@ -5,6 +5,7 @@
 //! 3. [`run`]: how the site goes through that list.
 //! 4. [`pipeline`]: how a subtree becomes one stream of batches for each worker.
 
+mod build_once;
 mod clustered;
 mod collective;
 pub mod dispatch;

@@ -32,6 +32,9 @@ impl Run {
         if self.is_skipped(node) {
             return Ok(vec![stream::nothing()]);
         }
+        if let Some(substitute) = self.substitute_for(node) {
+            return self.open(&substitute, gang, width);
+        }
         if self.is_bypassed(node) {
             let workers = self.open(&node.inputs[0], gang, width)?;
             return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));

@@ -18,7 +18,7 @@ use model::{Batch, MotionId, Result, Rule, Site, SqlError, SqlState};
 use parking_lot::Mutex;
 use plan::BreakerKind;
 use plan::logical::CteId;
-use plan::physical::{Gang, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId, TableBroadcast};
+use plan::physical::{Gang, HotKeys, Join, Motion, Node, NodeId, Operator, Plan, Routing, RuntimeFilterId};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
@@ -27,7 +27,7 @@ use crate::operators::{aggregate, join, limit, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
-use crate::stream::{self, Messages, Rows};
+use crate::stream::{Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
 
@@ -74,6 +74,8 @@ pub struct Run {
     skipped: Mutex<HashSet<NodeId>>,
     /// The standby motions that have turned out not to be needed. Their rows stay where they are.
     bypassed: Mutex<HashSet<MotionId>>,
+    /// What runs in the place of each join that has [given up its packed table](crate::runtime::build_once).
+    pub substitutes: Mutex<HashMap<NodeId, Arc<Node>>>,
     most_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
@@ -100,6 +102,7 @@ impl Run {
             round: Mutex::default(),
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
+            substitutes: Mutex::default(),
             most_workers,
             results,
         }
@@ -161,6 +164,7 @@ impl Run {
                 self.filters.lock().retain(|_, filter| !filter.is_spent);
                 if let Sink::Build(node) = phase.sink {
                     self.settle_capped_broadcast(node).await?;
+                    self.settle_hot_keys(phase.input).await?;
                     self.skip_probe_side_if_empty(node).await?;
                 }
             }
@@ -204,6 +208,17 @@ impl Run {
         Ok(())
     }
 
+    /// Every site calls this once the rows of a join's `build` side have been sent.
+    async fn settle_hot_keys(&self, build: &Node) -> Result<()> {
+        match build.operator {
+            Operator::Motion(Motion {
+                routing: Routing::Redistribute { hot: HotKeys::StayIfSeen { exchange }, .. },
+                ..
+            }) if self.local.here != Site::Coordinator => motion::unite_hot_keys(&self.local, build, exchange).await,
+            _ => Ok(()),
+        }
+    }
+
     /// Every site calls this after the join's build phase, whether or not it runs the join.
     async fn skip_probe_side_if_empty(&self, node: &Node) -> Result<()> {
         let Operator::Join(Join { emptiness_exchange: Some(motion), .. }) = node.operator else { return Ok(()) };
@@ -221,6 +236,9 @@ impl Run {
         Box::pin(async move {
             if self.is_skipped(node) {
                 return Ok(());
+            }
+            if let Some(substitute) = self.substitute_for(node) {
+                return self.feed(&substitute, gang, width).await;
             }
             if let Operator::Motion(motion) = &node.operator
                 && !self.is_bypassed(node)
@@ -248,7 +266,13 @@ impl Run {
     }
 
     /// Sends and relays the input of `node` to `receivers`, as `motion` says.
-    async fn feed_motion(self: &Arc<Self>, node: &Node, motion: &Motion, receivers: Gang, width: usize) -> Result<()> {
+    pub async fn feed_motion(
+        self: &Arc<Self>,
+        node: &Node,
+        motion: &Motion,
+        receivers: Gang,
+        width: usize,
+    ) -> Result<()> {
         let feeders = self.feed(&node.inputs[0], motion.senders, width);
         let feeders = try_join(feeders, motion::relay(&self.local, node, motion, receivers));
         if !self.local.grid.contains(motion.senders, self.local.here) {
@@ -258,33 +282,12 @@ impl Run {
         try_join(feeders, motion::send(&self.local, node, motion, receivers, workers)).await.map(drop)
     }
 
-    /// Runs the build phase of the join `node`, whose rows are gathered at the head instead of being broadcast.
-    async fn build_once(self: &Arc<Self>, node: &Node, plan: TableBroadcast, width: usize) -> Result<()> {
-        let local = &self.local;
-        let build = &node.inputs[1];
-        let Operator::Motion(broadcast) = &build.operator else { unreachable!("the table's rows are broadcast") };
-        let gather = Motion { routing: Routing::Gather { merge: Vec::new() }, ..*broadcast };
-        let head = Gang::One(local.grid.head());
-        let feeders = self.feed_motion(build, &gather, head, width);
-        if local.here == Site::Coordinator {
-            return feeders.await;
-        }
-        let mut gathered = None;
-        if local.grid.contains(head, local.here) {
-            let rows = motion::receive(local, build, &gather, head, 1)?.remove(0);
-            gathered = Some(local.meter(build).watch(stream::sharing_state(rows)));
-        }
-        let builder = self.builder(node, Gang::All, width)?;
-        let ((), built) = try_join(feeders, join::build_once(local, node, plan, builder, gathered)).await?;
-        self.complete_build(node, built).await
-    }
-
-    fn builder(&self, node: &Node, gang: Gang, width: usize) -> Result<join::Builder> {
+    pub fn builder(&self, node: &Node, gang: Gang, width: usize) -> Result<join::Builder> {
         let sites = self.local.grid.size(gang).into();
         join::Builder::new(node, &self.local.setup(node, width), sites, &self.placement_keys(node), &self.local.tuning)
     }
 
-    async fn complete_build(
+    pub async fn complete_build(
         &self,
         node: &Node,
         (built, filters): (join::Built, Vec<join::FilterCollector>),

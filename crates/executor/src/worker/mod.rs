@@ -1,5 +1,6 @@
 //! What surrounds an operator while it runs: a thread to run on, a meter, and the resources of its site.
 
+pub mod hot_keys;
 pub mod key_sample;
 pub mod meter;
 pub mod scheduler;

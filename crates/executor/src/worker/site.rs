@@ -1,20 +1,21 @@
 //! What the operators of one job share on one site.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use expr::Sleep;
-use interconnect::Streams;
+use interconnect::{Leg, Streams};
 use memory::Account;
-use model::{Result, SegmentId, Site, SqlError};
+use model::{MotionId, Result, SegmentId, Site, SqlError};
 use parking_lot::Mutex;
 use plan::Grid;
-use plan::physical::{Node, NodeId, NodeMetrics};
+use plan::physical::{Motion, Node, NodeId, NodeMetrics};
 
 use crate::job::Tuning;
 use crate::operator::Setup;
 use crate::tables::Tables;
+use crate::worker::hot_keys::SeenKeys;
 use crate::worker::meter::Meter;
 use crate::worker::scheduler::Spawner;
 
@@ -32,6 +33,10 @@ pub struct SiteContext {
     pub unhurried_motions: HashSet<NodeId>,
     /// The motions whose senders sort rows by partition as well as by receiver.
     pub partitioned_motions: HashSet<NodeId>,
+    /// See [`plan::physical::Plan::motions_by_host`].
+    pub motions_by_host: BTreeSet<MotionId>,
+    /// The hot keys that joins have seen, by the motion that exchanges them.
+    pub seen_keys: Mutex<BTreeMap<MotionId, Arc<SeenKeys>>>,
     pub streams: Streams,
     pub tasks: Spawner,
     pub memory: Account,
@@ -54,6 +59,26 @@ impl SiteContext {
     pub fn meter(&self, node: &Node) -> Arc<Meter> {
         let new_meter = || Arc::new(Meter::new(&self.memory, self.sleep.clone()));
         self.meters.lock().entry(node.id).or_insert_with(new_meter).clone()
+    }
+
+    /// The grid through which a motion's rows go.
+    pub fn grid_of(&self, motion: &Motion) -> Grid {
+        self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid)
+    }
+
+    /// The streams for one leg of a motion.
+    pub fn streams_of(&self, motion: &Motion, leg: Leg) -> Streams {
+        let grid = self.grid_of(motion);
+        if !grid.is_by_host() {
+            return self.streams.clone();
+        }
+        let senders = if matches!(leg, Leg::First | Leg::FirstHandover) { grid.width() } else { grid.height() };
+        self.streams.among(senders.into(), self.grid.most_senders())
+    }
+
+    pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {
+        let new = || Arc::new(SeenKeys::new(self.grid.segments(), self.tuning.force_spill));
+        self.seen_keys.lock().entry(exchange).or_insert_with(new).clone()
     }
 
     /// Returns the nodes' counters, in the order of their ids.

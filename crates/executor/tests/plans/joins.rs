@@ -189,7 +189,7 @@ async fn every_kind_agrees_with_nested_loops_in_memory_and_spilled() {
 /// Has the table of a join on all segments built once.
 fn build_once(join: &mut Node) {
     let Operator::Join(Join { table_broadcast, .. }) = &mut join.operator else { unreachable!() };
-    *table_broadcast = Some(TableBroadcast { motion: MotionId(fresh_id() as u16), expected_bytes: 0 });
+    *table_broadcast = Some(TableBroadcast { motion: MotionId(fresh_id() as u16), expected_bytes: 0, fallback: None });
     let build = join.inputs.remove(1);
     join.inputs.push(motion(build, Gang::All, Routing::Broadcast));
 }

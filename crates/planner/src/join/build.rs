@@ -142,12 +142,16 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let table_broadcast = packed.map(|size| TableBroadcast {
                 motion: MotionId::default(),
                 expected_bytes: size.bytes(sides[1].rows) as u64,
+                fallback: None,
             });
             let operator = Operator::Join(Join { table_broadcast, ..join(&split, build, filters.collect()) });
             let size = split.size(input_rows);
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
             let joined = Path { join_choice, ..joined };
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
+            let loci = inputs.map(|input| &search.candidate(input).locus);
+            let relies_on_copy = placement.relies_on_nullable_copy(search.graph, &split, loci);
+            let joined = if relies_on_copy { joined.made_by(Rule::NullableKeyColocation) } else { joined };
             let joined = if swaps { joined.made_by(Rule::CheapSideBuild) } else { joined };
             let path = match conjunction(&split.filters) {
                 Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),

@@ -11,19 +11,24 @@ use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Rule, Rules};
 use plan::logical::JoinKind;
+use plan::physical::{HotKeys, Operator};
 
 use super::flatten::{Flat, Leaf, Projections};
+use super::split::Split;
 use super::{Set, is_within, members};
+use crate::cost::{self, Volume};
 use crate::estimate::{ColumnProfile, Profile};
 use crate::feedback::{HotValues, ResultId};
-use crate::locus::{Sites, Term};
+use crate::locus::{Locus, Sites, Term};
 use crate::path::{Choices, Path};
 use crate::place::Planner;
-use crate::scalar::{ColumnSet, columns_of, equal_means_same};
+use crate::scalar::{ColumnSet, columns_of, equal_means_same, widened_column};
 
 /// A class of n members has n² equalities. Those that would make it larger stay on their own.
 const MAX_CLASS: usize = 8;
 const MIN_TRUSTED_SELECTIVITY: f64 = 1e-4;
+/// A semi join's keys are worth a motion of their own if each is on so many segments.
+const MIN_COPIES_WORTH_MEETING: f64 = 3.0;
 
 pub struct Graph {
     pub relations: Vec<Relation>,
@@ -33,6 +38,16 @@ pub struct Graph {
     /// All the relations' columns. Its number of rows means nothing.
     pub profile: Profile,
     homes: HashMap<ColumnId, Set>,
+    /// In the order of their relations.
+    nullable_copies: Vec<NullableCopy>,
+}
+
+/// A column that a left join equates with a value of its left side. In its result the two are equal, or the column is NULL.
+struct NullableCopy {
+    source: Term,
+    copy: Term,
+    /// The relations of that equality.
+    relations: Set,
 }
 
 pub struct Relation {
@@ -100,7 +115,15 @@ impl Graph {
         let profile = Profile { rows: 1.0, columns: BTreeMap::new() };
         let relations = Vec::new();
         let homes = HashMap::new();
-        let mut graph = Self { relations, conditions: Vec::new(), columns: Vec::new(), projections, profile, homes };
+        let mut graph = Self {
+            relations,
+            conditions: Vec::new(),
+            columns: Vec::new(),
+            projections,
+            profile,
+            homes,
+            nullable_copies: Vec::new(),
+        };
         let outputs = leaves.iter().map(leaf_outputs).collect_vec();
         for (index, columns) in outputs.iter().enumerate() {
             graph.homes.extend(columns.iter().map(|column| (column.id, 1 << index)));
@@ -123,6 +146,10 @@ impl Graph {
         }
         graph.add_conditions(planner, conditions);
         graph.add_columns(outputs, wanted);
+        if planner.rules().is_enabled(Rule::NullableKeyColocation) {
+            graph.nullable_copies = graph.conditions.iter().filter_map(|it| graph.nullable_copy(it)).collect();
+            graph.nullable_copies.sort_by_key(|it| it.relations);
+        }
         Ok(graph)
     }
 
@@ -154,7 +181,39 @@ impl Graph {
         let operands = pending.filter_map(|condition| condition.equality.as_ref()).flat_map(|it| &it.operands);
         let wanted = self.columns.iter().filter(|column| column.is_wanted && column.relation & set != 0);
         let keys = operands.filter(|operand| is_within(operand.relations, set)).map(|operand| operand.term);
-        keys.chain(wanted.map(|column| column.column.id.into())).collect()
+        let mut terms = keys.collect_vec();
+        for NullableCopy { source, copy, .. } in self.nullable_copies_within(set).rev() {
+            terms.extend(terms.contains(copy).then_some(*source));
+        }
+        terms.extend(wanted.map(|column| Term::from(column.column.id)));
+        terms
+    }
+
+    /// Where those rows of one side lie that can match. A row with a NULL key cannot, so it may lie anywhere.
+    pub fn locus_for_matching(&self, split: &Split, side: usize, locus: &Locus) -> Locus {
+        let mut locus = *locus;
+        if split.keys().iter().all(|key| !key.nulls_equal) {
+            self.nullable_copies_within(split.sets[side]).for_each(|it| locus.add_nullable_copy(it.source, it.copy));
+        }
+        locus
+    }
+
+    fn nullable_copies_within(&self, set: Set) -> impl DoubleEndedIterator<Item = &NullableCopy> {
+        self.nullable_copies.iter().filter(move |it| is_within(it.relations, set))
+    }
+
+    fn nullable_copy(&self, condition: &Condition) -> Option<NullableCopy> {
+        let own = 1 << condition.owner?;
+        let [a, b] = &condition.equality.as_ref()?.operands;
+        let (source, copy) = if b.relations == own { (a, b) } else { (b, a) };
+        // An expression of the right side's columns need not be NULL when they are.
+        let is_copy = copy.relations == own && source.relations & own == 0 && widened_column(&copy.expr).is_some();
+        let is_left_join = matches!(self.attachment(own)?.kind, JoinKind::Left | JoinKind::Single);
+        (is_copy && is_left_join).then_some(NullableCopy {
+            source: source.term,
+            copy: copy.term,
+            relations: condition.relations,
+        })
     }
 
     /// The attachment, if the set is one attached relation.
@@ -184,7 +243,7 @@ impl Graph {
             let used = columns_of(own);
             let keys = outputs.into_iter().filter(|column| used.contains(&column.id)).collect();
             let deduplicated = without_most_duplicates(planner, &paths[0], &profile, keys);
-            paths.extend(deduplicated.map(|path| path.made_by(Rule::SemiJoinDeduplication)));
+            paths.extend(deduplicated.into_iter().map(|path| path.made_by(Rule::SemiJoinDeduplication)));
         }
         if let Some(Attachment { kind: JoinKind::Mark { mark, .. }, .. }) = attachment {
             profile.add_unknown([mark]);
@@ -347,15 +406,32 @@ fn leaf_outputs(leaf: &Leaf) -> Vec<Column> {
     outputs
 }
 
-/// A relation that is only searched for a match needs each key once, which may be far less to move and to hold.
-fn without_most_duplicates(planner: &Planner, path: &Path, profile: &Profile, keys: Vec<Column>) -> Option<Path> {
+/// A relation that is only searched for a match needs each key once, which may be far less to move and to hold. Returns a
+/// path on which each segment drops its own repeats, and one on which equal keys then meet, if those drop many.
+fn without_most_duplicates(planner: &mut Planner, path: &Path, profile: &Profile, keys: Vec<Column>) -> Vec<Path> {
     let is_allowed = planner.rules().is_enabled(Rule::SemiJoinDeduplication)
         && path.locus.sites == Sites::Spread
         && !keys.is_empty()
         && keys.iter().all(|key| equal_means_same(key.ty));
-    let groups = planner.local_groups(path, &keys, &profile.group(&keys));
+    if !is_allowed {
+        return Vec::new();
+    }
+    let share = planner.cluster.share(Sites::Spread);
+    let distinct = profile.group(&keys);
+    let groups = planner.local_groups(path, &keys, &distinct);
+    let width = groups.output.width;
     // A relayed row is moved twice, so a smaller saving is worth trying for.
     let most_kept = if planner.cluster.grid.has_relays() { 0.9 } else { 0.75 };
-    let reduces = groups.output.rows < most_kept * path.rows * planner.cluster.share(Sites::Spread);
-    (is_allowed && reduces).then(|| planner.partial_groups(path.clone(), keys, Vec::new(), groups.output.width, groups))
+    if groups.output.rows >= most_kept * path.rows * share {
+        return Vec::new();
+    }
+    let local = planner.partial_groups(path.clone(), keys.clone(), Vec::new(), width, groups);
+    let terms = keys.iter().map(|key| key.id.into()).collect_vec();
+    if MIN_COPIES_WORTH_MEETING * distinct.rows > local.rows || local.locus.keeps_together(&terms) {
+        return vec![local];
+    }
+    let cost =
+        cost::aggregate(Volume { rows: local.rows * share, width }, Volume { rows: distinct.rows * share, width });
+    let moved = planner.redistribute(local.clone(), keys.iter().map(|&key| key.into()).collect(), HotKeys::None, width);
+    vec![local, moved.then(Operator::Aggregate { keys, aggregates: Vec::new(), partial: false }, distinct.rows, cost)]
 }

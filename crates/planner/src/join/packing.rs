@@ -3,7 +3,7 @@
 //! Such a table has a bit for each value in its key's range, and a byte or two for most columns. See
 //! [`plan::physical::TableBroadcast`].
 //!
-//! Invariant: only [`is_sound`] bears on answers. If the rows turn out not to suit, the executor broadcasts them as they are.
+//! Invariant: only [`is_sound`] bears on answers. If the rows turn out not to suit, the executor broadcasts or redistributes them.
 
 use model::vocabulary::MAX_WORDS;
 use model::{Layout, Type};

@@ -10,7 +10,7 @@ use plan::logical::JoinKind;
 use plan::physical::FilterBasis;
 use tinyvec::ArrayVec;
 
-use super::graph::{Condition, Graph};
+use super::graph::{Condition, Graph, Operand};
 use super::is_within;
 use super::packing::{self, PackedSize};
 use super::split::{Key, LEFT, RIGHT, Split};
@@ -33,6 +33,10 @@ const MAX_COMPOSITE_KEYS: f64 = 1e6;
 const MAX_BOUNDS: f64 = 1000.0;
 /// The fraction of other keys that a run-time filter lets through.
 const FALSE_POSITIVES: f64 = 0.02;
+/// A filter is a bitmap if that takes no more bits than this for each key.
+const MAX_BITMAP_BITS_PER_ROW: f64 = 32.0;
+/// What sending a key's bits of a filter to one segment costs, as a fraction of moving a row.
+const FILTER_COPY_PER_MOVE: f64 = 0.02;
 /// In a smaller cluster, building a table on every segment at once is as good as waiting for one to build it.
 const MIN_SEGMENTS_FOR_TABLE_BROADCAST: f64 = 16.0;
 /// What it costs to put a packed table's row into a run-time filter.
@@ -71,6 +75,20 @@ impl Placement {
     /// The side whose table is broadcast, if any. It must be the build side.
     pub fn packed_side(&self) -> Option<usize> {
         self.moves.iter().position(|how| *how == Move::BroadcastTable)
+    }
+
+    /// Whether a side stays where it is only because of [`Graph::locus_for_matching`].
+    pub fn relies_on_nullable_copy(&self, graph: &Graph, split: &Split, inputs: [&Locus; 2]) -> bool {
+        let is_on_keys = |side: usize, locus: &Locus| {
+            locus.keys_among(split.keys().iter().map(|key| key.operands[side].term)).is_some()
+        };
+        [LEFT, RIGHT].into_iter().any(|side| {
+            self.moves[side] == Move::Stay
+                && matches!(self.moves[1 - side], Move::Stay | Move::Redistribute)
+                && inputs[1 - side].sites == Sites::Spread
+                && !is_on_keys(side, inputs[side])
+                && is_on_keys(side, &graph.locus_for_matching(split, side, inputs[side]))
+        })
     }
 
     /// Where the result lies, before the join's own equalities are noted.
@@ -342,7 +360,8 @@ impl Placer {
         let is_forced = self.forces_filters();
         let useful_below = if site == FilterSite::Scan { USEFUL_FILTER } else { USEFUL_BEFORE_MOTION };
         let alone = keys.clone().map(|(position, key)| (position, key.coverage(build, rows)));
-        let useful = alone.filter(|(_, kept)| *kept < useful_below || is_forced);
+        let pays = |position: usize, kept: f64| self.is_worth_making(&split.keys()[position], build, rows, kept);
+        let useful = alone.filter(|(position, kept)| *kept < useful_below && pays(*position, *kept) || is_forced);
         let mut filters: Vec<_> = useful.map(|(position, kept)| (vec![position], kept)).collect();
         // A filter on all the keys together can be selective where no single key is: a few accounts may cover every
         // branch and every account number, but not every pair of the two.
@@ -363,6 +382,15 @@ impl Placer {
             }
         }
         filters
+    }
+
+    /// A bitmap of keys is cheap. But a row costs about as much to put in a large Bloom filter as to move, and every
+    /// segment gets the whole filter. So such a filter must drop more rows than it is made of.
+    fn is_worth_making(&self, key: &Key, build: usize, rows: f64, kept: f64) -> bool {
+        let Operand { expr, profile, .. } = key.operands[build];
+        let is_bitmap = profile.span(expr.ty()).is_some_and(|span| span <= MAX_BITMAP_BITS_PER_ROW * rows);
+        let dropped = (1.0 - kept) * key.operands[1 - build].rows;
+        is_bitmap || rows < LARGE_MOTION_ROWS || dropped > rows * (1.0 + self.cluster.segments * FILTER_COPY_PER_MOVE)
     }
 
     pub fn filtering(&self, split: &Split, build: usize, rows: f64) -> Filtering {

@@ -315,7 +315,8 @@ impl Memo<'_> {
         });
         // The columns of partial groups are not those by which the size was judged.
         work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
-        self.placer.placements(split, loci, &work, placements);
+        let for_matching = [LEFT, RIGHT].map(|side| graph.locus_for_matching(split, side, loci[side]));
+        self.placer.placements(split, for_matching.each_ref(), &work, placements);
         for placement in placements.iter() {
             let is_allowed = |build: &&usize| {
                 placement.packed_side().is_none_or(|side| side == **build)

@@ -109,7 +109,7 @@ impl Planner<'_> {
     pub fn redistribute(&mut self, path: Path, keys: Vec<Expr>, hot: HotKeys, width: f64) -> Path {
         let locus = match hot {
             HotKeys::None => Locus::hashed(Sites::Spread, keys.iter().map(|key| self.terms.of(key))),
-            HotKeys::Stay(_) | HotKeys::Broadcast(_) => Sites::Spread.into(),
+            _ => Sites::Spread.into(),
         };
         self.motion(path, Routing::Redistribute { keys, hot }, Move::Redistribute, locus, width)
     }

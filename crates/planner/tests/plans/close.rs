@@ -61,8 +61,9 @@ fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_br
             freight.plan(&sql).unwrap().plan.root.visit(&mut |node| {
                 let (Operator::Join(_), [probe, build]) = (&node.operator, &node.inputs[..]) else { return };
                 if let Some(table) = node.table_broadcast() {
-                    // If the rows turn out not to suit, they are broadcast as they are.
-                    assert!(build.estimated_rows <= 10.0 * probe.estimated_rows, "{name}: {}", freight.explain(&sql));
+                    // If the rows turn out not to suit, no more than its cap are broadcast as they are.
+                    let most_broadcast = 192.0 * table.fallback.unwrap().cap as f64;
+                    assert!(most_broadcast <= probe.estimated_rows, "{name}: {}", freight.explain(&sql));
                     // A row that is moved takes more than these bytes on its two legs.
                     let moved_bytes = 16.0 * probe.estimated_rows / 192.0;
                     return assert!(

@@ -8,6 +8,7 @@
 
 use std::sync::Arc;
 
+use expr::Column;
 use memory::packing::NarrowBatch;
 use memory::{Account, Reservation};
 use model::{Batch, Result, Rule};
@@ -99,6 +100,12 @@ impl Builder {
 
     pub(super) fn spec(&self) -> &JoinSpec {
         &self.spec
+    }
+
+    /// Returns the columns in which the build rows are held, and those of them that are the keys.
+    pub fn arranged_columns(&self) -> (Vec<Column>, Vec<Column>) {
+        let side = &self.spec.build;
+        (side.columns.clone(), side.keys.iter().map(|&key| side.columns[key]).collect())
     }
 
     pub fn writer(&self) -> Box<dyn Writer> {

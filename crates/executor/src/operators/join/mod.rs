@@ -41,7 +41,7 @@ pub use self::agreement::is_true_everywhere;
 use self::barrier::Ticket;
 pub use self::build::{Builder, MANY_PROBES};
 pub use self::filters::{FilterCollector, ReadyFilter};
-pub use self::packed::{Header, PackedColumnCoding, PackedColumnFormat, build_once};
+pub use self::packed::{BuiltOnce, Header, PackedColumnCoding, PackedColumnFormat, build_once};
 use self::partitions::Splitter;
 pub use self::prefilter::{PrefilterWriter, apply_filter};
 use self::probe::Prober;

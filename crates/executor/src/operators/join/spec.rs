@@ -58,6 +58,8 @@ pub struct Side {
     /// Positions in an arranged batch.
     pub keys: Vec<usize>,
     pub layouts: Vec<Layout>,
+    /// Names for the columns of an arranged batch. A key that is not among the payload has one that no plan uses.
+    pub columns: Vec<Column>,
     /// The keys by whose distribution hash a motion has sorted either side, if it has: their positions in an arranged
     /// batch, and their types.
     pub placement: Vec<(usize, Type)>,
@@ -160,6 +162,7 @@ impl Side {
             other_keys: Vec::new(),
             keys: Vec::new(),
             layouts: payload.iter().map(|column| column.ty.layout()).collect(),
+            columns: payload.to_vec(),
             placement: Vec::new(),
             input_positions: None,
         };
@@ -170,6 +173,7 @@ impl Side {
             if held.is_none() {
                 side.other_keys.push(Evaluator::new(key, &available, context)?);
                 side.layouts.push(key.ty().layout());
+                side.columns.push(Column { id: ColumnId(u32::MAX - side.other_keys.len() as u32), ty: key.ty() });
                 input_positions.push(key.as_column().and_then(|key| available.iter().position(|id| *id == key.id)));
             }
         }

@@ -5,12 +5,18 @@
 //!
 //! Invariant: every segment gets the same rows, in the same order, and one sender's rows keep their order.
 
+use std::sync::Arc;
+
+use arrow::array::{AsArray, Int64Array};
+use arrow::datatypes::Int64Type;
 use interconnect::{Channel, Leg};
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
-use model::{Batch, MotionId, Result, Site};
+use model::{Batch, MotionId, Result, Rule, Site};
+use plan::physical::Node;
 
 use crate::rowset::block;
+use crate::worker::hot_keys::HotHashes;
 use crate::worker::site::SiteContext;
 
 /// `combine` is given the reports of a subtree, if it has any, and is told whether that is the whole tree. `held` comes
@@ -36,6 +42,25 @@ pub async fn all_gather(
     send_rows(local, down, &children, outcome.as_ref()).await?;
     held.require(outcome.as_ref().map_or(0, Batch::flat_bytes))?;
     Ok(outcome.filter(|outcome| outcome.rows() > 0))
+}
+
+/// Tells every segment the [hot keys](crate::worker::hot_keys) that any has seen, once it has sent its rows of `build`.
+pub async fn unite_hot_keys(local: &SiteContext, build: &Node, exchange: MotionId) -> Result<()> {
+    let as_rows = |hot: HotHashes| {
+        let hashes = Int64Array::from_iter_values(hot.iter().map(|hash| hash as i64));
+        Batch::new(vec![Arc::new(hashes)], hot.iter().len())
+    };
+    let as_hashes = |rows: Batch| -> HotHashes {
+        rows.column(0).as_primitive::<Int64Type>().values().iter().map(|&hash| hash as u64).collect()
+    };
+    let seen = local.seen_keys(exchange);
+    let mut held = local.meter(build).memory.reservation();
+    let without_repeats = |rows, _| Ok(as_rows(as_hashes(rows)));
+    if let Some(all) = all_gather(local, exchange, vec![as_rows(seen.hot())], &mut held, without_repeats).await? {
+        local.context.rules.record(Rule::ObservedHotKeys);
+        seen.learn(as_hashes(all));
+    }
+    Ok(())
 }
 
 pub async fn send_rows(local: &SiteContext, channel: Channel, to: &[Site], rows: Option<&Batch>) -> Result<()> {

@@ -41,7 +41,7 @@ pub struct Collectors {
 impl Collectors {
     /// Returns `None` if every sender sends its own rows. All sites get the same answer.
     pub fn of(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg) -> Option<Self> {
-        let grid = local.grid;
+        let grid = local.grid_of(motion);
         let is_all_to_all =
             motion.senders == Gang::All && !matches!(motion.routing, Routing::Gather { .. } | Routing::RoundRobin);
         // Rows that are handed over wait for the slowest member, and are mixed with the others' rows.
@@ -76,7 +76,7 @@ impl Collectors {
     pub fn handover(self, local: &SiteContext, motion: &Motion, workers: usize) -> Option<Handover> {
         let collector = self.collector_of(local.here);
         (collector != local.here).then(|| Handover {
-            sender: local.streams.sender((motion.id, self.handover_leg()), &[collector]),
+            sender: local.streams_of(motion, self.leg).sender((motion.id, self.handover_leg()), &[collector]),
             most_bytes: local.tuning.motion_buffer_bytes / BUFFER_PER_HANDOVER / workers,
             way: Mutex::new(Way::Undecided),
         })
@@ -96,7 +96,8 @@ impl Collectors {
         if members.is_empty() {
             return None;
         }
-        let receiver = local.streams.receiver((motion.id, self.handover_leg()), &members).unhurried();
+        let receiver =
+            local.streams_of(motion, self.leg).receiver((motion.id, self.handover_leg()), &members).unhurried();
         let next = async |(receiver, onward): (MotionReceiver, Arc<MotionSender>)| match receiver.next_narrow().await? {
             Some(rows) => Ok(Some((rows, (receiver, onward)))),
             None => onward.announce(receiver.bypassed_by()?).await.map(|()| None),

@@ -15,6 +15,6 @@ mod receive;
 mod route;
 mod send;
 
-pub use all_gather::{all_gather, receive_rows, send_rows};
+pub use all_gather::{all_gather, receive_rows, send_rows, unite_hot_keys};
 pub use receive::{receive, receive_messages};
 pub use send::{relay, send};

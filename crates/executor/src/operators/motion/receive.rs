@@ -49,8 +49,9 @@ pub fn receive_messages(
 
 /// The leg by which a motion's rows reach this site, and its senders.
 fn last_leg(local: &SiteContext, motion: &Motion, receivers: Gang) -> (Leg, Vec<Site>) {
-    let leg = if local.grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
-    (leg, local.grid.peers(motion.senders, receivers, local.here).hears_from)
+    let grid = local.grid_of(motion);
+    let leg = if grid.is_relayed(motion.senders, receivers) { Leg::Second } else { Leg::First };
+    (leg, grid.peers(motion.senders, receivers, local.here).hears_from)
 }
 
 /// The rows of one leg, with all the columns that they were sent with.
@@ -114,7 +115,7 @@ pub fn listen_narrow(local: &SiteContext, node: &Node, motion: &Motion, senders:
 
 fn open(local: &SiteContext, node: &Node, motion: &Motion, leg: Leg, senders: &[Site]) -> MotionReceiver {
     let collectors = Collectors::of(local, node, motion, leg).map(|collectors| collectors.among(senders));
-    let receiver = local.streams.receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
+    let receiver = local.streams_of(motion, leg).receiver((motion.id, leg), collectors.as_deref().unwrap_or(senders));
     let is_read_by_sender = is_merged(motion) || local.loading.contains(&node.id);
     let is_unhurried = senders.len() > 1
         && !is_read_by_sender

@@ -8,24 +8,27 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use arrow::array::{Array, AsArray, Int16Array};
 use arrow::datatypes::{Int16Type, Int32Type};
-use expr::{ColumnId, Context};
+use expr::ColumnId;
 use memory::packing::NarrowBatch;
 use model::distribution::segments_of;
-use model::{Batch, Result, SqlError};
+use model::{Batch, Result, SegmentId, SqlError};
 use plan::Grid;
 use plan::physical::{HotKeys, Routing};
 
 use crate::rowset::columns::position;
 use crate::rowset::oversize;
 use crate::rowset::placement::{PARTITIONS, Placement, partition_of};
+use crate::worker::hot_keys::{HotHashes, SeenKeys};
 use crate::worker::meter::Meter;
+use crate::worker::site::SiteContext;
 
 pub enum Router {
     /// Sends each row straight to its segment. `sent` holds the positions of the columns to send.
     Direct { destination: Destination, sent: Vec<usize> },
     /// Sends each row to the relay in its target segment's grid column. The target's grid row is appended to the batch
     /// as an extra column, with its partition if there are any, so that the relay need not hash the keys again.
-    ToRelay { destination: Destination, sent: Vec<usize>, grid: Grid },
+    /// `ways` has the stop and the grid row of each segment, and then those that stand for all segments.
+    ToRelay { destination: Destination, sent: Vec<usize>, ways: Vec<(u16, i16)> },
 }
 
 /// Computes each row's target segment. A target equal to the number of segments means all segments.
@@ -41,7 +44,7 @@ pub struct Destination {
 enum Rule {
     Hash {
         keys: Placement,
-        hot_hashes: Vec<u64>,
+        hot: Hot,
         hot_target: u16,
     },
     Explicit {
@@ -53,27 +56,37 @@ enum Rule {
     },
 }
 
+enum Hot {
+    Known(HotHashes),
+    /// They are being found among these very rows.
+    Seen(Arc<SeenKeys>),
+}
+
 /// The grid row number that tells a relay to forward a row to all of its receivers. The row's partition is subtracted from it.
 const EVERY_ROW: i16 = -1;
 
 impl Router {
+    pub fn new(destination: Destination, sent: Vec<usize>, grid: Grid) -> Self {
+        if !grid.has_relays() {
+            return Router::Direct { destination, sent };
+        }
+        let way = |segment| (grid.column(segment), (grid.row(segment) * destination.partitions()) as i16);
+        let ways = (0..grid.segments()).map(SegmentId).map(way).chain([(grid.width(), EVERY_ROW)]).collect();
+        Router::ToRelay { destination, sent, ways }
+    }
+
     /// The rows as they travel, and the stop of each.
     pub fn route(&self, batch: &Batch) -> Result<(Batch, Vec<u16>)> {
         match self {
             Router::Direct { destination, sent } => Ok((batch.project(sent), destination.of(batch)?)),
-            Router::ToRelay { destination, sent, grid } => {
+            Router::ToRelay { destination, sent, ways } => {
                 let mut stops = destination.of(batch)?;
-                let width = grid.width();
                 let partitions = destination.partitions();
                 let rows = stops.iter_mut().map(|stop| {
-                    let segment = *stop >> partitions.ilog2();
-                    let partition = *stop & (partitions - 1);
-                    if segment == grid.segments() {
-                        *stop = width;
-                        return EVERY_ROW - partition as i16;
-                    }
-                    *stop = segment % width;
-                    (segment / width * partitions + partition) as i16
+                    let (column, row) = ways[usize::from(*stop >> partitions.ilog2())];
+                    let partition = (*stop & (partitions - 1)) as i16;
+                    *stop = column;
+                    if row == EVERY_ROW { row - partition } else { row + partition }
                 });
                 let mut columns = batch.project(sent).columns().to_vec();
                 columns.push(Arc::new(Int16Array::from_iter_values(rows)));
@@ -102,24 +115,32 @@ impl Destination {
     pub fn new(
         routing: &Routing,
         input: &[ColumnId],
-        context: &Context,
+        local: &SiteContext,
         home: u16,
-        segments: u16,
         meter: Arc<Meter>,
     ) -> Result<Option<Self>> {
+        let context = &local.context;
+        let segments = local.grid.segments();
         let rule = match routing {
             Routing::Redistribute { keys, hot } => {
-                let (hot_hashes, hot_target) = match hot {
-                    HotKeys::None => (Vec::new(), home),
-                    HotKeys::Stay(hashes) => (hashes.clone(), home),
-                    HotKeys::Broadcast(hashes) => (hashes.clone(), segments),
+                let known = |hashes: &[u64]| Hot::Known(hashes.iter().copied().collect());
+                let (hot, hot_target) = match hot {
+                    HotKeys::None => (known(&[]), home),
+                    HotKeys::Stay(hashes) => (known(hashes), home),
+                    HotKeys::Broadcast(hashes) => (known(hashes), segments),
+                    HotKeys::StayIfSeen { exchange } => (Hot::Seen(local.seen_keys(*exchange)), home),
+                    HotKeys::BroadcastIfSeen { exchange } => (Hot::Known(local.seen_keys(*exchange).hot()), segments),
                 };
-                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes, hot_target }
+                Rule::Hash { keys: Placement::new(keys, input, context)?, hot, hot_target }
             }
             Routing::Explicit(column) => Rule::Explicit { column: position(column.id, input)? },
             Routing::Narrow { keys, .. } if keys.is_empty() => Rule::RoundRobin { batches: usize::from(home).into() },
             Routing::Narrow { keys, .. } | Routing::CappedBroadcast { keys, .. } | Routing::Standby { keys } => {
-                Rule::Hash { keys: Placement::new(keys, input, context)?, hot_hashes: Vec::new(), hot_target: home }
+                Rule::Hash {
+                    keys: Placement::new(keys, input, context)?,
+                    hot: Hot::Known(HotHashes::default()),
+                    hot_target: home,
+                }
             }
             Routing::Gather { .. } | Routing::Broadcast | Routing::RoundRobin => return Ok(None),
         };
@@ -170,15 +191,15 @@ impl Destination {
 
     fn at_once(&self, batch: &Batch) -> Result<Vec<u16>> {
         match &self.rule {
-            Rule::Hash { keys, hot_hashes, hot_target } => {
+            Rule::Hash { keys, hot, hot_target } => {
                 let hashes = keys.hashes(batch)?;
                 self.meter.keys.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
-                for hot in hot_hashes {
-                    for (target, hash) in targets.iter_mut().zip(&hashes) {
-                        *target = if hash == hot { *hot_target } else { *target };
-                    }
-                }
+                let hot = match hot {
+                    Hot::Known(hot) => hot,
+                    Hot::Seen(seen) => &seen.observe(&hashes),
+                };
+                hot.redirect(&hashes, &mut targets, *hot_target);
                 if self.is_partitioned {
                     for (target, &hash) in targets.iter_mut().zip(&hashes) {
                         *target = *target * PARTITIONS as u16 + partition_of(hash);

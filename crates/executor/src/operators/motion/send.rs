@@ -103,20 +103,19 @@ pub async fn send(
     receivers: Gang,
     workers: Vec<Rows>,
 ) -> Result<()> {
-    let grid = local.grid;
+    let grid = local.grid_of(motion);
+    if grid.is_by_host() {
+        local.context.rules.record(Rule::HostRouting);
+    }
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
     let home = number(local.here);
-    let destination =
-        Destination::new(&motion.routing, &available, &local.context, home, grid.segments(), local.meter(node))?;
+    let destination = Destination::new(&motion.routing, &available, local, home, local.meter(node))?;
     let workers = match destination {
         Some(destination) => {
             let is_partitioned = local.partitioned_motions.contains(&node.id);
             let destination = if is_partitioned { destination.partitioned() } else { destination };
-            let router = Arc::new(match grid.has_relays() {
-                true => Router::ToRelay { destination, sent, grid },
-                false => Router::Direct { destination, sent },
-            });
+            let router = Arc::new(Router::new(destination, sent, grid));
             workers.into_iter().map(|rows| Payload::Rows(router.clone(), rows)).collect()
         }
         None => rowwise::select(workers, &sent).into_iter().map(Payload::Batches).collect(),
@@ -127,7 +126,7 @@ pub async fn send(
 
 /// Passes on the rows of the senders for which this site is a relay, if there are any.
 pub async fn relay(local: &SiteContext, node: &Node, motion: &Motion, receivers: Gang) -> Result<()> {
-    let MotionPeers { relays_from, relays_to, .. } = local.grid.peers(motion.senders, receivers, local.here);
+    let MotionPeers { relays_from, relays_to, .. } = local.grid_of(motion).peers(motion.senders, receivers, local.here);
     if relays_from.is_empty() {
         return Ok(());
     }
@@ -153,14 +152,15 @@ async fn send_leg(
     // A buffer's rows are mixed with those of other senders, so a load keeps its order better with a small one.
     // Each leg mixes them anew.
     let is_loading = local.loading.contains(&node.id);
-    let legs = if local.grid.has_relays() { 2 } else { 1 };
-    let is_last_leg = leg == Leg::Second || !local.grid.has_relays();
+    let grid = local.grid_of(motion);
+    let legs = if grid.has_relays() { 2 } else { 1 };
+    let is_last_leg = leg == Leg::Second || !grid.has_relays();
     let parts = if is_loading { 4 * legs } else { workers.len() };
     let buffer_bytes = local.tuning.motion_buffer_bytes / parts;
     let uses_large_buffers = (local.grid.segments() > FEW_SEGMENTS || local.grid.has_relays())
         && !is_loading
         && local.context.rules.try_fire(Rule::ElasticMotionBuffers);
-    let sender = Arc::new(local.streams.sender((motion.id, leg), stops));
+    let sender = Arc::new(local.streams_of(motion, leg).sender((motion.id, leg), stops));
     let collectors = Collectors::of(local, node, motion, leg);
     let mut collected = collectors.and_then(|collectors| collectors.collect(local, motion, stops, sender.clone()));
     let is_elastic_load = is_loading && local.context.rules.is_enabled(Rule::ElasticMotionBuffers);
@@ -190,7 +190,8 @@ async fn send_leg(
         buffer: RowBuffer::new(limits, &local.meter(node).memory),
         narrower,
         keeps_batches: has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin),
-        handover: collectors.and_then(|collectors| collectors.handover(local, motion, if is_by_row { 1 } else { workers.len() })),
+        handover: collectors
+            .and_then(|collectors| collectors.handover(local, motion, if is_by_row { 1 } else { workers.len() })),
         receivers: stops.len() as u16,
         home: stops.iter().position(|stop| *stop == local.here).unwrap_or(0) as u16,
         shape: MessageShape {
@@ -240,7 +241,7 @@ async fn send_leg(
     tokio::select! {
         biased;
         sent = send_all => sent?,
-        unwanted = outlet.until_unwanted(&local.tasks, is_unhurried && (stops.len() > 1 || local.grid.has_relays())), if outlet.may_stop => unwanted?,
+        unwanted = outlet.until_unwanted(&local.tasks, is_unhurried && (stops.len() > 1 || grid.has_relays())), if outlet.may_stop => unwanted?,
     }
     match &outlet.handover {
         Some(handover) => handover.finish(&outlet.sender).await,
@@ -420,4 +421,3 @@ impl Outlet {
         }
     }
 }
-

@@ -3,16 +3,19 @@
 //! The grid's head packs the rows, and the pieces go down the tree of [`plan::Grid::parent`], each passed on as it comes.
 //! Neither end depends on the planner having been right. If the head cannot pack the rows, it sends no piece, and then the
 //! rows themselves the same way. A segment with no room for the table turns the pieces back into rows. In both cases the
-//! rows go to an ordinary [`Builder`], which spills if it must.
+//! rows go to an ordinary [`Builder`], which spills if it must. But if the rows are more than the plan lets it broadcast,
+//! the head sends a piece with no columns, and the join is [redistributed](crate::runtime::build_once).
 //!
 //! Invariant: every segment reads its parent's streams to their ends and passes all of them on, whatever it makes of them.
+
+use std::sync::Arc;
 
 use futures::TryStreamExt;
 use interconnect::{Channel, Leg, MotionSender};
 use memory::Reservation;
 use model::batch::BATCH_BYTES;
 use model::{Batch, Result, Rule, Site, codec};
-use plan::physical::{Node, TableBroadcast};
+use plan::physical::{Node, TableBroadcast, TableFallback};
 
 use super::pack::Survey;
 use super::{Header, Packed, bytes_of, garbled, one_value};
@@ -21,6 +24,7 @@ use crate::operators::join::build::{BuildWriter, Builder};
 use crate::operators::join::spec::JoinSpec;
 use crate::operators::join::{Built, FilterCollector};
 use crate::rowset::coalesce::coalesce;
+use crate::rowset::spool::Spool;
 use crate::stream::{self, Rows};
 use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
@@ -39,8 +43,23 @@ struct Recipient<'a> {
     rows: usize,
 }
 
-/// A whole table, with its memory.
-type Whole = (Header, Packed, Reservation);
+pub enum BuiltOnce {
+    Whole((Built, Vec<FilterCollector>)),
+    /// Only the head has `rows`, which are arranged.
+    TooManyRows {
+        fallback: TableFallback,
+        rows: Option<Arc<Spool>>,
+    },
+}
+
+/// What a segment has when the head's streams have ended.
+enum Received {
+    /// A whole table, with its memory.
+    Table(Header, Packed, Reservation),
+    /// They have gone to the writer.
+    Rows,
+    TooManyRows(Option<Arc<Spool>>),
+}
 
 /// Makes the table of the join `node` on one segment. Only the head has `gathered` rows, which are all of the build side.
 pub async fn build_once(
@@ -49,21 +68,24 @@ pub async fn build_once(
     plan: TableBroadcast,
     builder: Builder,
     gathered: Option<Rows>,
-) -> Result<(Built, Vec<FilterCollector>)> {
+) -> Result<BuiltOnce> {
     let meter = &*local.meter(node);
     let spec = builder.spec();
     let mut recipient = Recipient { local, plan, spec, meter, writer: builder.new_writer(), rows: 0 };
-    let whole = match gathered {
+    let received = match gathered {
         Some(rows) => recipient.pack_and_send(rows).await?,
         None => {
-            let whole = recipient.receive().await?;
+            let received = recipient.receive().await?;
             local.meter(&node.inputs[1]).count_rows(recipient.rows);
-            whole
+            received
         }
     };
+    if let Received::TooManyRows(rows) = received {
+        return Ok(BuiltOnce::TooManyRows { fallback: plan.fallback.ok_or_else(garbled)?, rows });
+    }
     let mut writer = recipient.writer;
     let mut table = None;
-    if let Some((header, packed, held)) = whole {
+    if let Received::Table(header, packed, held) = received {
         let unpacked = meter.time(|| packed.unpack(&header, spec))?;
         if writer.has_filters() {
             for batch in unpacked.batches(&header, spec) {
@@ -76,8 +98,8 @@ pub async fn build_once(
     meter.time(|| {
         Box::new(writer).finish()?;
         match table {
-            Some(table) => Ok(builder.finish_with(table)),
-            None => builder.finish(),
+            Some(table) => Ok(BuiltOnce::Whole(builder.finish_with(table))),
+            None => builder.finish().map(BuiltOnce::Whole),
         }
     })
 }
@@ -96,7 +118,7 @@ impl Recipient<'_> {
         Ok(Children((!children.is_empty()).then(|| self.local.streams.sender(channel, &children))))
     }
 
-    async fn pack_and_send(&mut self, rows: Rows) -> Result<Option<Whole>> {
+    async fn pack_and_send(&mut self, rows: Rows) -> Result<Received> {
         let Self { spec, meter, .. } = *self;
         let mut held = meter.memory.reservation();
         let mut survey = Survey::of(coalesce(rows), spec, meter).await?;
@@ -117,15 +139,19 @@ impl Recipient<'_> {
                 encoded.clear();
                 children.send(&Batch::new(parts, 1), number + 1 == cuts.len()).await?;
             }
-            return Ok(Some((header, packed, held)));
+            return Ok(Received::Table(header, packed, held));
         }
         drop(held);
+        if self.plan.fallback.is_some_and(|fallback| survey.rows.rows() as u64 > fallback.cap) {
+            children.send(&Batch::new(Vec::new(), 1), true).await?;
+            return Ok(Received::TooManyRows(Some(survey.rows)));
+        }
         children.finish().await?;
         let mut batches = survey.rows.batches();
-        self.pass_on_rows(coalesce(stream::pull(move || batches.next().transpose()))).await.map(|()| None)
+        self.pass_on_rows(coalesce(stream::pull(move || batches.next().transpose()))).await.map(|()| Received::Rows)
     }
 
-    async fn receive(&mut self) -> Result<Option<Whole>> {
+    async fn receive(&mut self) -> Result<Received> {
         let Self { local, spec, meter, .. } = *self;
         let parent = [Site::Segment(local.grid.parent(local.segment()?.0).ok_or_else(garbled)?)];
         let receiver = local.streams.receiver(self.pieces(), &parent);
@@ -140,10 +166,13 @@ impl Recipient<'_> {
                 }
                 Ok(())
             });
-            return self.pass_on_rows(rows).await.map(|()| None);
+            return self.pass_on_rows(rows).await.map(|()| Received::Rows);
         };
-        let header: Header = codec::from_bytes(bytes_of(first.columns().first().ok_or_else(garbled)?)?)
-            .map_err(|error| error.into_sql_error("cannot decode a table"))?;
+        let Some(header) = first.columns().first() else {
+            return children.send(first, true).await.map(|()| Received::TooManyRows(None));
+        };
+        let header: Header =
+            codec::from_bytes(bytes_of(header)?).map_err(|error| error.into_sql_error("cannot decode a table"))?;
         self.rows = header.rows;
         let mut held = meter.memory.reservation();
         let has_room = held.try_resize(header.table_bytes(spec));
@@ -172,7 +201,7 @@ impl Recipient<'_> {
         if words != header.words() {
             return Err(garbled());
         }
-        Ok(whole.map(|whole| (header, whole, held)))
+        Ok(whole.map_or(Received::Rows, |whole| Received::Table(header, whole, held)))
     }
 
     /// Builds on arranged rows, and sends them to the children.

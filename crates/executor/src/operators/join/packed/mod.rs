@@ -33,7 +33,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::DictionaryValues;
 use model::{Batch, Layout, Result, SqlError};
 
-pub use self::broadcast::build_once;
+pub use self::broadcast::{BuiltOnce, build_once};
 use super::columns::{BuildColumn, Codes, Meaning};
 use super::index::Index;
 use super::keys::{Coding, Extent};

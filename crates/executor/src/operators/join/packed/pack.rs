@@ -19,6 +19,7 @@ use crate::operators::join::keys::{Extent, for_each_integer, widened};
 use crate::operators::join::spec::JoinSpec;
 use crate::operators::rowwise::keep;
 use crate::rowset::block::{longest_string, offsets};
+use crate::rowset::columns::ids;
 use crate::rowset::interner::Interner;
 use crate::rowset::key::as_bytes;
 use crate::rowset::may_hold;
@@ -78,7 +79,7 @@ impl Survey {
         };
         let mut columns: Vec<_> = spec.build.layouts[..spec.build.payload_columns()].iter().map(column).collect();
         let mut keys = Extent::EMPTY;
-        let mut spool = SpoolWriter::new(Vec::new(), &meter.memory).holding_at_most(MAX_WAITING_BYTES);
+        let mut spool = SpoolWriter::new(ids(&spec.build.columns), &meter.memory).holding_at_most(MAX_WAITING_BYTES);
         let mut words_held = meter.memory.reservation();
         while let Some(batch) = rows.try_next().await? {
             let mut pending = vec![batch];

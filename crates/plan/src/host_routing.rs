@@ -1,0 +1,59 @@
+//! Chooses the motions that go [by host](Grid::by_host), and so cross the network once for each host that needs their rows.
+//!
+//! That gives a segment a peer on every host, which is more than a square grid does. So it suits a broadcast, whose rows
+//! would otherwise reach a host once for each of its segments, and a redistribution whose bytes cost more than its messages.
+//!
+//! Invariant: the choice depends on nothing but the plan, so every site makes the same one.
+
+use std::collections::BTreeSet;
+
+use model::MotionId;
+
+use crate::Grid;
+use crate::physical::{Gang, Motion, Node, Operator, Plan, Routing};
+
+/// With fewer segments than this, a second leg costs a broadcast more than it saves.
+const MIN_SEGMENTS: u16 = 16;
+/// With more hosts than these, a segment would need too many connections, and a full buffer would be cut too small.
+const MAX_HOSTS_FOR_BROADCAST: u16 = 128;
+const MAX_HOSTS_FOR_REDISTRIBUTION: u16 = 64;
+/// A redistribution is large if each segment sends each host so many rows.
+const LARGE_ROWS_PER_HOST: f64 = 8192.0;
+
+impl Plan {
+    pub fn motions_by_host(&self) -> BTreeSet<MotionId> {
+        let mut motions = BTreeSet::new();
+        // A load reads its senders in step, and sizes its buffers for the square grid.
+        let mut loads = false;
+        self.root.visit(&mut |node| loads |= matches!(node.operator, Operator::Insert { .. }));
+        if !loads && (self.grid.has_relays() || self.grid.segments() >= MIN_SEGMENTS) {
+            collect(&self.root, Gang::Coordinator, self.grid, &mut motions);
+        }
+        motions
+    }
+}
+
+fn collect(node: &Node, gang: Gang, grid: Grid, motions: &mut BTreeSet<MotionId>) {
+    let Some(hosts) = grid.by_host().map(Grid::width) else { return };
+    for (position, input) in node.inputs.iter().enumerate() {
+        collect(input, node.operator.input_gang(position, gang), grid, motions);
+    }
+    if let Operator::Motion(Motion { id, senders, routing }) = &node.operator
+        && gang == Gang::All
+        && *senders != Gang::Hubs
+    {
+        let rows_per_host = node.inputs[0].estimated_rows / f64::from(grid.segments()) / f64::from(hosts);
+        let gains = match routing {
+            Routing::Broadcast | Routing::CappedBroadcast { .. } => hosts <= MAX_HOSTS_FOR_BROADCAST,
+            Routing::Redistribute { .. } | Routing::Standby { .. } => {
+                grid.has_relays() && hosts <= MAX_HOSTS_FOR_REDISTRIBUTION && rows_per_host >= LARGE_ROWS_PER_HOST
+            }
+            _ => false,
+        };
+        motions.extend(gains.then_some(*id));
+    }
+    // The rows of a packed table are gathered instead.
+    if let (Some(_), [_, Node { operator: Operator::Motion(build), .. }]) = (node.table_broadcast(), &node.inputs[..]) {
+        motions.remove(&build.id);
+    }
+}
