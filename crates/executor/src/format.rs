@@ -9,7 +9,7 @@ use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
-use crate::operators::join::{Header, PackedColumnCoding, PackedColumnFormat};
+use crate::operators::join::{Header, PackedColumnCoding, PackedColumnFormat, PerfectHash};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::{GetTimeSpent, ObserveJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
@@ -66,7 +66,20 @@ model::formats! {
     struct MemoryNeed { 0 => minimum: usize, 1 => wanted: usize }
     struct LoadCounters { 0 => file_bytes: u64, 1 => rows: u64, 2 => rejected: u64 }
 
-    struct Header { 0 => least_key: i64, 1 => span: u64, 2 => rows: usize, 3 => repeats: usize, 4 => packed_columns: Vec<PackedColumnFormat> }
+    struct Header {
+        0 => least_key: i64,
+        1 => span: u64,
+        2 => rows: usize,
+        3 => repeats: usize,
+        4 => packed_columns: Vec<PackedColumnFormat>,
+        #[since(V4)] 5 => hash: Option<PerfectHash>,
+    }
+    struct PerfectHash { 0 => key_types: Vec<model::Type>, 1 => pilots: bytes::Bytes }
     struct PackedColumnFormat { 0 => coding: PackedColumnCoding, 1 => has_nulls: bool, 2 => shares: Option<usize> }
-    enum PackedColumnCoding { 0 => Verbatim, 1 => Distances { 0 => least: i64, 1 => most: u16 }, 2 => Words(0 => words: Vec<String>) }
+    enum PackedColumnCoding {
+        0 => Verbatim,
+        1 => Distances { 0 => least: i64, 1 => most: u16 },
+        2 => Words(0 => words: Vec<String>),
+        #[since(V4)] 3 => Padded { 0 => longest: u8 },
+    }
 }

@@ -132,6 +132,8 @@ pub enum Rule {
     BroadcastJoin,
     /// Builds the table of a join to a dimension on one segment of a large cluster, and broadcasts that instead of the rows.
     TableBroadcast,
+    /// Builds such a table for keys that are sparse, composite or strings too, by a perfect hash.
+    HashedTableBroadcast,
     /// Redistributes both sides of a join whose table cannot be built on one segment after all, if its rows are many.
     TableBroadcastFallback,
     /// Sends a replicated input to the segments round robin, so that they share a join with a large result.

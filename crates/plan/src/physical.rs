@@ -350,7 +350,7 @@ pub struct Join {
     pub table_broadcast: Option<TableBroadcast>,
 }
 
-/// For a join on one integer key whose build side is a broadcast: the rows are gathered at the grid's head instead, which
+/// For a join on integers or strings whose build side is a broadcast: the rows are gathered at the grid's head instead, which
 /// builds the join's table once, and broadcasts that. NULLs must not match, and no unmatched build row may be needed.
 #[derive(Clone, Copy, Debug)]
 pub struct TableBroadcast {

@@ -170,10 +170,12 @@ pub fn packing(rows: Volume, segments: f64) -> f64 {
 }
 
 /// Receiving a packed table of `build` that has so many bytes, and looking rows up in it.
-pub fn packed_join(bytes: f64, build: Volume, probe: Volume) -> f64 {
+pub fn packed_join(bytes: f64, build: Volume, probe: Volume, is_on_many_machines: bool) -> f64 {
+    // Only there are the motions that it competes with charged for the network.
+    let per_byte = if is_on_many_machines { CROSSING_PER_BYTE } else { 0.5 };
     // It cannot spill, so a segment without room for it builds an ordinary one.
     let without_room = spilled(2.0 * bytes) / 2.0 * hash_join(build, probe);
-    MOTION_START + CROSSING_PER_BYTE * bytes + hold(bytes) + probe.rows * (2.0 + cache_miss(bytes)) + without_room
+    MOTION_START + per_byte * bytes + hold(bytes) + probe.rows * (2.0 + cache_miss(bytes)) + without_room
 }
 
 /// What a join adds if its build side has several rows for each key: they are listed, and a probe finds the list first.

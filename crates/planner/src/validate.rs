@@ -92,12 +92,11 @@ impl Validator {
                     _ => &[0],
                 };
                 require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
-                let may_be_packed =
-                    gang == Gang::All && !preserved.contains(&1) && matches!(&join.keys[..], [key] if !key.nulls_equal);
-                require(
-                    join.table_broadcast.is_none() || may_be_packed,
-                    "a table that is broadcast has one strict key",
-                )?;
+                let may_be_packed = gang == Gang::All
+                    && !preserved.contains(&1)
+                    && !join.keys.is_empty()
+                    && join.keys.iter().all(|key| !key.nulls_equal);
+                require(join.table_broadcast.is_none() || may_be_packed, "a table that is broadcast has strict keys")?;
                 let is_repeated =
                     |side: &usize| is_copied(&node.inputs[*side]) && is_surely_spread(&node.inputs[1 - side]);
                 require(!preserved.iter().any(is_repeated), "a preserved row is on one site")

@@ -258,15 +258,27 @@ SET ledgerline.exaggeration = 5;
 SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
 SET ledgerline.exaggeration = 5;
 -- does not fire: table_broadcast
-SELECT max(k + low) FROM fact LEFT JOIN dim ON tag = name;
--- These keys are too far apart for a bitmap.
+SELECT max(k + low) FROM fact LEFT JOIN dim ON tag IS NOT DISTINCT FROM name;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(low), max(k + low) FROM fact LEFT JOIN dim ON sparse * 1000000007::bigint = dim.id * 2000000014::bigint;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(b.tag), max(b.tag), sum(l.g * b.k) FROM long l LEFT JOIN fact b ON md5(l.id::text) = md5(b.sparse::text) AND l.id % 100 = b.id % 100;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(b.id), sum(b.id) FROM long l LEFT JOIN fact b ON md5(l.id::text)::uuid = md5(b.k::text)::uuid;
+SET ledgerline.exaggeration = 5;
+-- does not fire: hashed_table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+-- These texts are too long to be packed.
 SET ledgerline.exaggeration = 5;
 -- fires: table_broadcast_fallback
-SELECT count(*), count(low), max(k + low) FROM fact LEFT JOIN dim ON d * 1000000007::bigint = dim.id * 2000000014::bigint;
+SELECT count(*), count(body), max(body || tag) FROM fact LEFT JOIN notes ON notes.id = 5 * fact.sparse;
 -- The groups rely on the rows being back where they lay.
 SET ledgerline.exaggeration = 5;
 -- fires: table_broadcast_fallback
-SELECT count(*), sum(n) FROM (SELECT long.g, long.id, count(b.id) AS n FROM long LEFT JOIN fact b ON b.v / 3 = long.id * 1000000007::bigint / 3 GROUP BY 1, 2) groups;
+SELECT count(*), sum(n) FROM (SELECT long.id, count(nullif(body, long.id::text)) AS n FROM long LEFT JOIN notes ON topic = long.id * 2 GROUP BY 1) groups;
 SET ledgerline.exaggeration = 5;
 SET ledgerline.grid_width = 2;
 -- fires: table_broadcast_fallback

@@ -1,17 +1,19 @@
 //! Says whether a join's table could be built once and broadcast, and how large it would then be.
 //!
-//! Such a table has a bit for each value in its key's range, and a byte or two for most columns. See
+//! Such a table has a bit for each value in its key's range, and a byte or two for most columns. Keys that are not
+//! dense integers are held whole, with a byte more. See
 //! [`plan::physical::TableBroadcast`].
 //!
 //! Invariant: only [`is_sound`] bears on answers. If the rows turn out not to suit, the executor broadcasts or redistributes them.
 
+use itertools::Itertools;
 use model::vocabulary::MAX_WORDS;
 use model::{Layout, Type};
 use plan::logical::JoinKind;
 
 use super::graph::{Graph, Operand};
 use super::is_within;
-use super::split::{RIGHT, Split};
+use super::split::{Key, RIGHT, Split};
 use crate::estimate::ColumnProfile;
 
 /// Even if no filter removes a row, the table must be no larger. That also bounds what a wrong estimate can cost.
@@ -20,6 +22,8 @@ const MAX_BYTES: f64 = 48e6;
 const NEARLY_UNIQUE: f64 = 0.9;
 const MAX_VALUES_PER_ROW: f64 = 64.0;
 const MAX_WORD_BYTES: f64 = 32.0;
+/// A key of strings is padded to its longest, which must be short. Only the mean is known.
+const MAX_KEY_BYTES: f64 = 44.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct PackedSize {
@@ -33,22 +37,35 @@ impl PackedSize {
     }
 }
 
-/// Whether the join has one integer key, and needs no build row that matches nothing.
-pub fn is_sound(split: &Split, build: usize) -> bool {
-    let is_integer = |layout| matches!(layout, Layout::I16 | Layout::I32 | Layout::I64);
-    matches!(split.keys(), [key] if !key.nulls_equal && is_integer(key.operands[build].expr.ty().layout()))
+/// Whether the join needs no build row that matches nothing, and has one integer key. If it `may_hash`, any integers and
+/// strings will do.
+pub fn is_sound(split: &Split, build: usize, may_hash: bool) -> bool {
+    let suits = |key: &Key| match key.operands[build].expr.ty().layout() {
+        _ if key.nulls_equal => false,
+        Layout::I16 | Layout::I32 | Layout::I64 => true,
+        Layout::I128 | Layout::Text | Layout::Bytes => may_hash,
+        _ => false,
+    };
+    (split.keys().len() == 1 || split.keys().len() > 1 && may_hash)
+        && split.keys().iter().all(suits)
         && (*split.kind == JoinKind::Inner || build == RIGHT && *split.kind != JoinKind::Full)
 }
 
 /// Returns `None` unless that side, which has so many rows, is expected to suit. The join must be sound for it.
-pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
-    let Operand { expr, profile: key, .. } = split.keys()[0].operands[build];
-    let span = key.span(expr.ty())?;
-    if key.distinct < NEARLY_UNIQUE * rows || span > MAX_VALUES_PER_ROW * rows {
+pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64, may_hash: bool) -> Option<PackedSize> {
+    let keys = || split.keys().iter().map(|key| key.operands[build]);
+    if keys().map(|key| key.profile.distinct).product::<f64>() < NEARLY_UNIQUE * rows {
         return None;
     }
+    let span = keys().exactly_one().ok().and_then(|key| key.profile.span(key.expr.ty()));
+    let mut size = match span.filter(|span| *span <= MAX_VALUES_PER_ROW * rows) {
+        Some(span) => PackedSize { key_bytes: span / 8.0, row_bytes: 0.0 },
+        None if may_hash => {
+            PackedSize { key_bytes: 0.0, row_bytes: 1.0 + keys().map(hashed_key_bytes).sum::<Option<f64>>()? }
+        }
+        None => return None,
+    };
     let joined = split.sets[0] | split.sets[1];
-    let mut row_bytes = 0.0;
     // Text columns share a byte for as long as it can number their combinations.
     let mut combinations = f64::INFINITY;
     for column in graph.columns.iter().filter(|column| column.relation & split.sets[build] != 0) {
@@ -56,16 +73,20 @@ pub fn size(graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<Pac
         let is_tested = || split.residual.iter().chain(&split.filters).any(|it| it.expr.columns().contains(&id));
         if column.is_wanted || !is_within(column.users, joined) || is_tested() {
             let profile = graph.profile.columns.get(&id)?;
-            row_bytes += value_bytes(column.column.ty, profile)?;
+            size.row_bytes += value_bytes(column.column.ty, profile)?;
             if column.column.ty.layout() == Layout::Text {
                 let is_shared = combinations * profile.domain <= 256.0;
                 combinations = profile.domain * if is_shared { combinations } else { 1.0 };
-                row_bytes -= f64::from(is_shared);
+                size.row_bytes -= f64::from(is_shared);
             }
         }
     }
-    let size = PackedSize { key_bytes: span / 8.0, row_bytes };
-    (size.bytes(key.origin.stored_rows.max(rows)) <= MAX_BYTES).then_some(size)
+    let stored_rows = keys().map(|key| key.profile.origin.stored_rows).fold(rows, f64::max);
+    (size.bytes(stored_rows) <= MAX_BYTES).then_some(size)
+}
+
+fn hashed_key_bytes(Operand { expr, profile, .. }: &Operand) -> Option<f64> {
+    value_bytes(expr.ty(), profile).or((profile.width <= MAX_KEY_BYTES).then_some(profile.width + 1.0))
 }
 
 fn value_bytes(ty: Type, profile: &ColumnProfile) -> Option<f64> {

@@ -194,10 +194,14 @@ impl Placer {
     pub fn packed_size(&self, graph: &Graph, split: &Split, build: usize, rows: f64) -> Option<PackedSize> {
         let is_large = self.cluster.segments >= MIN_SEGMENTS_FOR_TABLE_BROADCAST || self.cluster.grid.has_relays();
         let is_forced = self.forces_table_broadcasts();
-        if !((is_large || is_forced) && self.is_enabled(Rule::TableBroadcast) && packing::is_sound(split, build)) {
+        let may_hash = self.is_enabled(Rule::HashedTableBroadcast);
+        if !((is_large || is_forced)
+            && self.is_enabled(Rule::TableBroadcast)
+            && packing::is_sound(split, build, may_hash))
+        {
             return None;
         }
-        packing::size(graph, split, build, rows).or(is_forced.then(PackedSize::default))
+        packing::size(graph, split, build, rows, may_hash).or(is_forced.then(PackedSize::default))
     }
 
     /// The rule that offered a placement, if the join could have done without it.
@@ -449,7 +453,7 @@ impl Placer {
         let mut table = local[build];
         if let Some(size) = placement.packed_side().and(work.packed[build]) {
             let bytes = size.bytes(table.rows);
-            total += cost::packed_join(bytes, table, local[probe]);
+            total += cost::packed_join(bytes, table, local[probe], self.cluster.grid.has_relays());
             total += if kept < 1.0 { FILTER_KEY_COST * table.rows } else { 0.0 };
             table.width = bytes / table.rows;
         } else {

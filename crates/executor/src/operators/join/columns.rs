@@ -120,7 +120,7 @@ impl BuildColumn {
         Self::Narrow { codes, nulls: column.nulls().cloned(), meaning }
     }
 
-    fn whole(column: ArrayRef) -> Self {
+    pub fn whole(column: ArrayRef) -> Self {
         match column.as_string_opt() {
             Some(strings) => Self::Text { values: DictionaryValues::new(strings), array: column },
             None => Self::Plain(column),

@@ -15,6 +15,7 @@ use model::Layout;
 use model::copying::positions_of;
 use model::dictionary::TextDictionary;
 
+use super::perfect_hash::PerfectHash;
 use crate::rowset::key::{hash_comparable_keys, same_bytes};
 use crate::rowset::{CACHED_ROWS, prefetch, short_text};
 
@@ -79,8 +80,15 @@ impl Extent {
 
 #[derive(Clone)]
 pub enum Coding {
-    Packed { digits: Vec<Digit>, span: u64 },
-    Hashed { seed: u64 },
+    Packed {
+        digits: Vec<Digit>,
+        span: u64,
+    },
+    Hashed {
+        seed: u64,
+    },
+    /// For a packed table whose keys are not dense integers. A match must be confirmed.
+    Perfect(PerfectHash),
 }
 
 #[derive(Clone)]
@@ -113,6 +121,7 @@ impl Coding {
         match self {
             Coding::Packed { span, .. } => *span,
             Coding::Hashed { .. } => NO_CODE,
+            Coding::Perfect(hash) => hash.span(),
         }
     }
 
@@ -133,9 +142,11 @@ impl Coding {
             Coding::Hashed { seed } => {
                 *codes = hash_comparable_keys(keys, *seed, rows);
                 codes.iter_mut().for_each(|code| *code >>= 1);
-                for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
-                    null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);
-                }
+                exclude_nulls(keys, nulls_equal, codes);
+            }
+            Coding::Perfect(hash) => {
+                *codes = hash.codes(keys, rows);
+                exclude_nulls(keys, nulls_equal, codes);
             }
         }
     }
@@ -162,6 +173,12 @@ impl Digit {
                 }
             }),
         }
+    }
+}
+
+fn exclude_nulls(keys: &[ArrayRef], nulls_equal: &[bool], codes: &mut [u64]) {
+    for (key, _) in keys.iter().zip(nulls_equal).filter(|(_, nulls_equal)| !**nulls_equal) {
+        null_rows(key.nulls()).for_each(|row| codes[row] = NO_CODE);
     }
 }
 

@@ -346,6 +346,11 @@ impl Table {
         Self { coding, index, members, bounds: None, arms: None, columns, keys, rows, widest_row, matched, _held: held }
     }
 
+    /// Has each match confirmed by these keys, which have a value for each row.
+    pub fn confirming(self, keys: Vec<ArrayRef>) -> Self {
+        Self { keys, ..self }
+    }
+
     pub fn is_empty(&self) -> bool {
         self.rows == 0
     }

@@ -55,7 +55,7 @@ pub enum BuiltOnce {
 /// What a segment has when the head's streams have ended.
 enum Received {
     /// A whole table, with its memory.
-    Table(Header, Packed, Reservation),
+    Table(Box<Header>, Packed, Reservation),
     /// They have gone to the writer.
     Rows,
     TooManyRows(Option<Arc<Spool>>),
@@ -93,7 +93,7 @@ pub async fn build_once(
                 meter.time(|| writer.add_to_filters(&batch?))?;
             }
         }
-        table = Some(meter.time(|| unpacked.into_table(&header, held))?);
+        table = Some(meter.time(|| unpacked.into_table(&header, spec, held))?);
     }
     meter.time(|| {
         Box::new(writer).finish()?;
@@ -130,6 +130,9 @@ impl Recipient<'_> {
         {
             drop(survey);
             self.local.context.rules.record(Rule::TableBroadcast);
+            if header.hash.is_some() {
+                self.local.context.rules.record(Rule::HashedTableBroadcast);
+            }
             let mut encoded =
                 codec::to_bytes(&header).map_err(|error| error.into_sql_error("cannot encode a table"))?;
             for (number, cut) in cuts.iter().enumerate() {
@@ -139,7 +142,7 @@ impl Recipient<'_> {
                 encoded.clear();
                 children.send(&Batch::new(parts, 1), number + 1 == cuts.len()).await?;
             }
-            return Ok(Received::Table(header, packed, held));
+            return Ok(Received::Table(Box::new(header), packed, held));
         }
         drop(held);
         if self.plan.fallback.is_some_and(|fallback| survey.rows.rows() as u64 > fallback.cap) {
@@ -201,7 +204,7 @@ impl Recipient<'_> {
         if words != header.words() {
             return Err(garbled());
         }
-        Ok(whole.map_or(Received::Rows, |whole| Received::Table(header, whole, held)))
+        Ok(whole.map_or(Received::Rows, |whole| Received::Table(Box::new(header), whole, held)))
     }
 
     /// Builds on arranged rows, and sends them to the children.

@@ -2,7 +2,7 @@
 //!
 //! If rows are broadcast, every segment builds the same table of them, so a dimension that grows with the cluster costs each
 //! segment more and more. A *packed* table is built once, and costs a receiver little more than copying its bytes. It suits
-//! one integer key whose values are fairly dense, as a dimension's are:
+//! best one integer key whose values are fairly dense, as a dimension's are:
 //!
 //! ```text
 //!   rows (7, 'gold') (4, 'gold') (9, 'tin') (7, 'tin')   →   keys     from 4: 1 0 0 1 0 1
@@ -15,6 +15,8 @@
 //! combinations, so a look-up misses the cache once for them all. [`pack`] makes the table, and [`broadcast`] sends it
 //! in pieces.
 //!
+//! Any other keys are first made dense by a [`PerfectHash`]. They are then packed like the other columns, to confirm matches.
+//!
 //! Invariant: there is one row for each bit and one for each repeat, and every packed column has a value for each row. A piece is
 //! itself a packed table, of a range of the keys, so a receiver without room for the whole can read it as rows again.
 
@@ -26,17 +28,18 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use arrow::array::{ArrayData, ArrayRef, AsArray, BinaryArray, Int64Array, StringArray, UInt32Array, make_array};
-use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
-use arrow::datatypes::ToByteSlice;
+use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer, OffsetBuffer};
+use arrow::datatypes::{BinaryType, ToByteSlice, Utf8Type};
 use memory::Reservation;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::dictionary::DictionaryValues;
-use model::{Batch, Layout, Result, SqlError};
+use model::{Batch, Layout, Result, SqlError, strings};
 
 pub use self::broadcast::{BuiltOnce, build_once};
 use super::columns::{BuildColumn, Codes, Meaning};
 use super::index::Index;
 use super::keys::{Coding, Extent};
+use super::perfect_hash::PerfectHash;
 use super::spec::JoinSpec;
 use super::table::{Members, Table};
 
@@ -51,8 +54,10 @@ pub struct Header {
     pub span: u64,
     pub rows: usize,
     pub repeats: usize,
-    /// One for each column of the build side's payload.
+    /// One for each column of the build side's payload and, if there is a `hash`, for each of its other keys.
     pub packed_columns: Vec<PackedColumnFormat>,
+    /// What gives each key its code, unless that is its distance from the least.
+    pub hash: Option<PerfectHash>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,6 +76,8 @@ pub enum PackedColumnCoding {
     Distances { least: i64, most: u16 },
     /// Text as positions among these, which repeat if the packed column is shared.
     Words(Vec<String>),
+    /// Short strings, each as a byte of length and then so many bytes.
+    Padded { longest: u8 },
 }
 
 #[derive(Default)]
@@ -107,7 +114,7 @@ impl PackedColumnFormat {
     /// `None` if the values are not codes.
     fn greatest_code(&self) -> Option<usize> {
         match &self.coding {
-            PackedColumnCoding::Verbatim => None,
+            PackedColumnCoding::Verbatim | PackedColumnCoding::Padded { .. } => None,
             PackedColumnCoding::Distances { most, .. } => Some((*most).into()),
             PackedColumnCoding::Words(words) => Some(words.len().saturating_sub(1)),
         }
@@ -116,6 +123,7 @@ impl PackedColumnFormat {
     fn width(&self, layout: Layout) -> usize {
         match self.greatest_code() {
             _ if self.shares.is_some() => 0,
+            None if let PackedColumnCoding::Padded { longest } = self.coding => 1 + usize::from(longest),
             None => layout.usual_width().unwrap_or(1),
             Some(..=0xff) => 1,
             Some(_) => 2,
@@ -159,6 +167,7 @@ impl PackedColumnFormat {
                 let data = ArrayData::builder(layout.data_type()).len(rows).add_buffer(values).nulls(nulls).build()?;
                 return Ok(BuildColumn::Plain(make_array(data)));
             }
+            PackedColumnCoding::Padded { .. } => return unpad(&values, width, layout, nulls).map(BuildColumn::whole),
             PackedColumnCoding::Distances { least, .. } => Meaning::Above(*least, layout),
             PackedColumnCoding::Words(words) => {
                 Meaning::Text(DictionaryValues::new(&StringArray::from_iter_values(words)))
@@ -186,6 +195,9 @@ impl Header {
     }
 
     fn coding(&self) -> Coding {
+        if let Some(hash) = &self.hash {
+            return Coding::Perfect(hash.clone());
+        }
         let extent = match self.span {
             0 => Extent::EMPTY,
             span => Extent { min: self.least_key, max: self.least_key.wrapping_add_unsigned(span - 1) },
@@ -212,7 +224,17 @@ impl Header {
         let members = if self.repeats == 0 { 0 } else { 2 * size_of::<u32>() };
         // The bitmap, and an index of twice its size.
         let keys = (3 * self.words() + self.repeats) * size_of::<u64>();
-        keys + self.rows * (self.row_bytes(spec) + copied_packed_column + members)
+        // A string has an offset, and a key that is held as a code is also held as it is.
+        let is_padded = |format: &&PackedColumnFormat| matches!(format.coding, PackedColumnCoding::Padded { .. });
+        let is_coded = |key: &&usize| self.packed_columns.get(**key).is_some_and(|it| it.greatest_code().is_some());
+        let offsets = size_of::<i32>() * self.packed_columns.iter().filter(is_padded).count();
+        let plain_keys = self.hash.iter().map(|_| size_of::<i64>() * spec.build.keys.iter().filter(is_coded).count());
+        let row = self.row_bytes(spec) + copied_packed_column + members + offsets + plain_keys.sum::<usize>();
+        keys + self.pilot_bytes() + self.rows * row
+    }
+
+    fn pilot_bytes(&self) -> usize {
+        self.hash.as_ref().map_or(0, |hash| hash.pilots.len())
     }
 }
 
@@ -253,6 +275,22 @@ impl Packed {
         let bits = Vec::with_capacity(header.words());
         let keys = Keys { first_word: 0, bits, repeats: Vec::with_capacity(header.repeats) };
         Self { keys, packed_columns: header.widths(spec).map(packed_column).collect() }
+    }
+
+    /// Whether two rows have one code and different keys, as they do if their hashes collide. Equal keys are packed alike.
+    /// A key that shares its packed column may seem to differ when it does not.
+    fn mixes_keys(&self, header: &Header, spec: &JoinSpec) -> bool {
+        let differs = |key: usize| {
+            let column = header.packed_columns[key].shares.unwrap_or(key);
+            let width = header.packed_columns[column].width(spec.build.layouts[column]);
+            let mut rest = &self.packed_columns[column].values[..];
+            self.keys.groups().any(|(_, rows)| {
+                let (group, later) = rest.split_at(rows * width);
+                rest = later;
+                group[width..] != group[..group.len() - width]
+            })
+        };
+        header.hash.is_some() && header.repeats > 0 && spec.build.keys.iter().any(|&key| differs(key))
     }
 
     /// Cuts the table between words of its bitmap, into one or more pieces of about so many bytes.
@@ -312,7 +350,9 @@ impl Packed {
     }
 
     fn unpack(self, header: &Header, spec: &JoinSpec) -> Result<Unpacked> {
-        if self.packed_columns.len() != spec.build.payload_columns()
+        let expected = if header.hash.is_some() { spec.build.layouts.len() } else { spec.build.payload_columns() };
+        if self.packed_columns.len() != expected
+            || header.hash.as_ref().is_some_and(|hash| hash.pilots.is_empty())
             || header.packed_columns.len() != self.packed_columns.len()
         {
             return Err(garbled());
@@ -358,8 +398,8 @@ impl Unpacked {
     }
 
     /// It must be the whole table, and `held` must cover [`Header::table_bytes`].
-    fn into_table(self, header: &Header, mut held: Reservation) -> Result<Table> {
-        let Self { keys, columns } = self;
+    fn into_table(self, header: &Header, spec: &JoinSpec, mut held: Reservation) -> Result<Table> {
+        let Self { keys, mut columns } = self;
         if (keys.rows(), keys.bits.len()) != (header.rows, header.words()) {
             return Err(garbled());
         }
@@ -376,11 +416,40 @@ impl Unpacked {
         let bytes_of = |(column, format): (&BuildColumn, &PackedColumnFormat)| {
             column.held_bytes() - if format.shares.is_some() { header.rows } else { 0 }
         };
-        held.require(
-            index.bytes() + members.bytes() + columns.iter().zip(&header.packed_columns).map(bytes_of).sum::<usize>(),
-        )?;
-        Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held))
+        let mut bytes = columns.iter().zip(&header.packed_columns).map(bytes_of).sum::<usize>();
+        let mut key_columns = Vec::new();
+        for column in header.hash.iter().flat_map(|_| &spec.build.keys).map(|&key| &columns[key]) {
+            key_columns.push(match column.plain() {
+                Some(plain) => plain.clone(),
+                None => {
+                    bytes += size_of::<i64>() * header.rows;
+                    column.gather(&UInt32Array::from_iter_values(0..header.rows as u32))?
+                }
+            });
+        }
+        columns.truncate(spec.build.payload_columns());
+        held.require(index.bytes() + members.bytes() + header.pilot_bytes() + bytes)?;
+        Ok(Table::of_exact_codes(header.coding(), index, members, columns, header.rows, held).confirming(key_columns))
     }
+}
+
+/// Reads a column of [`PackedColumnCoding::Padded`] strings, each of which takes `width` bytes.
+fn unpad(padded: &[u8], width: usize, layout: Layout, nulls: Option<NullBuffer>) -> Result<ArrayRef> {
+    let rows = padded.len() / width;
+    let mut offsets = Vec::with_capacity(rows + 1);
+    let mut bytes = Vec::with_capacity(padded.len() - rows);
+    offsets.push(0);
+    for entry in padded.chunks_exact(width) {
+        bytes.extend_from_slice(entry[1..].get(..entry[0].into()).ok_or_else(garbled)?);
+        offsets.push(i32::try_from(bytes.len()).map_err(|_| garbled())?);
+    }
+    let offsets = OffsetBuffer::new(offsets.into());
+    let strings = match layout {
+        Layout::Text => strings::from_parts::<Utf8Type>(offsets, bytes.into(), nulls).map(|it| Arc::new(it) as _),
+        Layout::Bytes => strings::from_parts::<BinaryType>(offsets, bytes.into(), nulls).map(|it| Arc::new(it) as _),
+        _ => None,
+    };
+    strings.ok_or_else(garbled)
 }
 
 /// Cuts small values into so many runs, and puts each run into other bits of the same bytes.

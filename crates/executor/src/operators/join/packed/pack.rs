@@ -1,5 +1,5 @@
 //! Makes a packed table of a build side's rows, in three passes: for the columns' ranges and words, for the keys, and
-//! to put each value in its place. The rows wait in a spool meanwhile, so only the table itself must fit in memory.
+//! to put each value in its place. Keys that must be hashed take a fourth. The rows wait in a spool meanwhile, so only the table itself must fit in memory.
 
 use std::sync::Arc;
 
@@ -7,18 +7,21 @@ use arrow::array::{Array, ArrayRef, AsArray, downcast_primitive_array};
 use arrow::datatypes::ToByteSlice;
 use futures::TryStreamExt;
 use memory::Reservation;
+use model::batch::flatten;
 use model::copying::look_up;
 use model::dictionary::TextDictionary;
-use model::{Batch, Layout, Numeric, Result, SqlError, numeric};
+use model::strings::FlatStrings;
+use model::{Batch, Layout, Numeric, Result, Rule, SqlError, numeric};
 
 use super::{Header, Keys, Packed, PackedColumn, PackedColumnCoding, PackedColumnFormat};
 use crate::operator::Writer;
 use crate::operators::join::MINIMUM_BYTES;
 use crate::operators::join::index::Index;
-use crate::operators::join::keys::{Extent, for_each_integer, widened};
+use crate::operators::join::keys::{Extent, is_integer, widened};
+use crate::operators::join::perfect_hash::PerfectHash;
 use crate::operators::join::spec::JoinSpec;
 use crate::operators::rowwise::keep;
-use crate::rowset::block::{longest_string, offsets};
+use crate::rowset::block::{longest_string, offsets, widest_value};
 use crate::rowset::columns::ids;
 use crate::rowset::interner::Interner;
 use crate::rowset::key::as_bytes;
@@ -30,6 +33,8 @@ use crate::worker::meter::Meter;
 /// Text is packed only while it has no more words than this, and none is longer than that.
 const MAX_WORDS: usize = 4096;
 const MAX_WORD: usize = 128;
+/// Other strings are padded to the length of their longest, if that is no more than this.
+const MAX_PADDED: usize = 72;
 /// A bitmap with more bits than this for each row would be larger than the rows, unless it is small anyway.
 const MAX_CODES_PER_ROW: u64 = 128;
 const FEW_CODES: u64 = 1 << 20;
@@ -43,7 +48,9 @@ const MAX_CODES: u64 = 1 << 31;
 pub struct Survey {
     /// Arranged batches, without the rows whose key is NULL.
     pub rows: Arc<Spool>,
-    keys: Extent,
+    /// Present if the key is one integer.
+    keys: Option<Extent>,
+    /// One for each column of an arranged batch.
     columns: Vec<ColumnSurvey>,
 }
 
@@ -54,22 +61,26 @@ struct ColumnSurvey {
     weight: u16,
     /// How many words its rows have.
     words: usize,
+    /// The length of its longest string, while it is of strings that may be padded.
+    longest: Option<usize>,
 }
 
 enum Values {
     Integers(Extent),
     Words(Interner),
     Fixed,
-    /// They have no form of one width.
+    /// They have no form of one width, unless they are padded.
     Unpackable,
 }
 
 impl Survey {
     pub async fn of(mut rows: Rows, spec: &JoinSpec, meter: &Meter) -> Result<Self> {
+        let may_pad = spec.rules.is_enabled(Rule::HashedTableBroadcast);
         let column = |layout: &Layout| ColumnSurvey {
             has_nulls: false,
             weight: 1,
             words: 0,
+            longest: (may_pad && matches!(layout, Layout::Text | Layout::Bytes)).then_some(0),
             values: match layout {
                 Layout::I32 | Layout::I64 => Values::Integers(Extent::EMPTY),
                 Layout::Text => Values::Words(Interner::default()),
@@ -77,18 +88,21 @@ impl Survey {
                 _ => Values::Fixed,
             },
         };
-        let mut columns: Vec<_> = spec.build.layouts[..spec.build.payload_columns()].iter().map(column).collect();
-        let mut keys = Extent::EMPTY;
+        let mut columns: Vec<_> = spec.build.layouts.iter().map(column).collect();
+        let is_one_integer = spec.build.keys.len() == 1 && spec.build.key_layouts().all(is_integer);
+        let mut keys = is_one_integer.then_some(Extent::EMPTY);
         let mut spool = SpoolWriter::new(ids(&spec.build.columns), &meter.memory).holding_at_most(MAX_WAITING_BYTES);
         let mut words_held = meter.memory.reservation();
         while let Some(batch) = rows.try_next().await? {
             let mut pending = vec![batch];
             meter.time(|| {
                 while let Some(mut arranged) = spec.build.arrange_next(&mut pending)? {
-                    if let Some(nulls) = arranged.column(spec.build.keys[0]).nulls().cloned() {
-                        arranged = keep(arranged, nulls.into_inner())?;
+                    for &key in &spec.build.keys {
+                        if let Some(nulls) = arranged.column(key).nulls().cloned() {
+                            arranged = keep(arranged, nulls.into_inner())?;
+                        }
                     }
-                    keys.include(arranged.column(spec.build.keys[0]));
+                    keys.iter_mut().for_each(|keys| keys.include(arranged.column(spec.build.keys[0])));
                     columns.iter_mut().zip(arranged.columns()).for_each(|(column, values)| column.add(values));
                     if arranged.rows() > 0 {
                         spool.push(arranged)?;
@@ -111,17 +125,29 @@ impl Survey {
         held: &mut Reservation,
     ) -> Result<Option<(Header, Packed)>> {
         let rows = self.rows.rows();
-        let span = if rows == 0 { 0 } else { self.keys.max.abs_diff(self.keys.min).saturating_add(1) };
-        let is_dense = span <= (MAX_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MAX_CODES);
-        let Some(packed_columns) = self.formats().filter(|_| is_dense && rows as u64 <= MAX_CODES) else {
-            return Ok(None);
-        };
-        let mut header = Header { least_key: self.keys.min, span, rows, repeats: 0, packed_columns };
+        let span_of = |keys: Extent| if rows == 0 { 0 } else { keys.max.abs_diff(keys.min).saturating_add(1) };
+        let most_codes = (MAX_CODES_PER_ROW * rows as u64).clamp(FEW_CODES, MAX_CODES);
+        let dense = self.keys.filter(|keys| span_of(*keys) <= most_codes);
+        if dense.is_some() {
+            self.columns.truncate(spec.build.payload_columns());
+        }
+        let Some(packed_columns) = self.formats().filter(|_| rows as u64 <= MAX_CODES) else { return Ok(None) };
+        let mut header = Header { least_key: 0, span: 0, rows, repeats: 0, packed_columns, hash: None };
+        if let Some(keys) = dense {
+            header.least_key = keys.min;
+            header.span = span_of(keys);
+        } else {
+            let bytes = header.table_bytes(spec).max(rows * PerfectHash::BYTES_PER_KEY);
+            if !(spec.rules.is_enabled(Rule::HashedTableBroadcast) && try_hard_to_hold(held, bytes)) {
+                return Ok(None);
+            }
+            let Some(hash) = self.perfect_hash(spec, meter).await? else { return Ok(None) };
+            header.span = hash.span();
+            header.hash = Some(hash);
+        }
         let mut has_room = |header: &Header, repeats: usize| {
             // While the rows are placed, each repeat has a counter too.
-            let bytes = header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>());
-            // Giving up would cost every segment dearly, so it also asks for memory that would not be lent.
-            held.try_resize(bytes) || bytes <= MAX_REQUIRED_BYTES && held.require(bytes).is_ok()
+            try_hard_to_hold(held, header.table_bytes(spec) + repeats * (size_of::<u64>() + size_of::<u32>()))
         };
         if !has_room(&header, 0) {
             return Ok(None);
@@ -130,8 +156,8 @@ impl Survey {
         let mut keys = Keys { bits: vec![0; header.words()], ..Keys::default() };
         for batch in self.rows.batches() {
             meter.turn().await?;
-            meter.time(|| batch.map(|batch| keys.insert(batch.column(spec.build.keys[0]), header.least_key)))?;
-            if spec.needs_only_keys() {
+            meter.time(|| batch.map(|batch| keys.insert(&codes_of(&batch, &header, spec))))?;
+            if spec.needs_only_keys() && header.hash.is_none() {
                 keys.repeats.clear();
             }
             header.repeats = keys.repeats.len();
@@ -159,13 +185,25 @@ impl Survey {
                             scatter::<1>(&validity, &places, &mut packed_columns[number].validity);
                         }
                         let packed_column = &mut packed_columns[format.shares.unwrap_or(number)].values;
-                        self.columns[number].place(values, format, &places, packed_column);
+                        self.columns[number].place(values, format, &places, packed_column)?;
                     }
                     Ok::<_, SqlError>(())
                 })?;
             }
         }
-        Ok(Some((header, Packed { keys, packed_columns })))
+        let packed = Packed { keys, packed_columns };
+        Ok((!meter.time(|| packed.mixes_keys(&header, spec))).then_some((header, packed)))
+    }
+
+    async fn perfect_hash(&self, spec: &JoinSpec, meter: &Meter) -> Result<Option<PerfectHash>> {
+        let key_types: Vec<_> = spec.build.keys.iter().map(|&key| spec.build.columns[key].ty).collect();
+        let mut hashes = meter.time(|| Vec::with_capacity(self.rows.rows()));
+        for batch in self.rows.batches() {
+            meter.turn().await?;
+            let batch = batch?;
+            meter.time(|| hashes.extend(PerfectHash::hashes(&key_types, &spec.build.keys_of(&batch), batch.rows())));
+        }
+        Ok(meter.time(|| PerfectHash::new(key_types, hashes)))
     }
 
     /// Chooses each column's format. Text columns share a packed column for as long as their combinations fit in a byte.
@@ -173,7 +211,9 @@ impl Survey {
         let mut formats: Vec<_> = self.columns.iter().map(ColumnSurvey::format).collect::<Option<_>>()?;
         // Each group's columns, and the number of their combinations.
         let mut groups: Vec<(Vec<usize>, usize)> = Vec::new();
-        for (number, column) in self.columns.iter_mut().enumerate().filter(|(_, column)| column.words > 0) {
+        for (number, column) in
+            self.columns.iter_mut().enumerate().filter(|(_, it)| it.words > 0 && matches!(it.values, Values::Words(_)))
+        {
             match groups.iter_mut().find(|(_, combinations)| combinations * column.words <= 1 << u8::BITS) {
                 Some((members, combinations)) => {
                     formats[number].shares = Some(members[0]);
@@ -197,16 +237,26 @@ impl Survey {
     }
 }
 
+/// Giving up would cost every segment dearly, so it also asks for memory that would not be lent.
+fn try_hard_to_hold(held: &mut Reservation, bytes: usize) -> bool {
+    held.try_resize(bytes) || bytes <= MAX_REQUIRED_BYTES && held.require(bytes).is_ok()
+}
+
+fn codes_of(arranged: &Batch, header: &Header, spec: &JoinSpec) -> Vec<u64> {
+    let mut codes = Vec::new();
+    header.coding().encode(&spec.build.keys_of(arranged), &spec.nulls_equal, arranged.rows(), &mut codes);
+    codes
+}
+
 impl Keys {
-    fn insert(&mut self, keys: &dyn Array, least: i64) {
-        for_each_integer(keys, |key| {
-            let code = key.abs_diff(least);
+    fn insert(&mut self, codes: &[u64]) {
+        for &code in codes {
             let word = &mut self.bits[(code / 64) as usize];
             if *word >> (code % 64) & 1 == 1 {
                 self.repeats.push(code);
             }
             *word |= 1 << (code % 64);
-        });
+        }
     }
 }
 
@@ -226,8 +276,7 @@ impl<'a> Places<'a> {
     }
 
     fn of(&mut self, arranged: &Batch, spec: &JoinSpec) -> Vec<u32> {
-        let mut codes = Vec::new();
-        self.header.coding().encode(&spec.build.keys_of(arranged), &[false], arranged.rows(), &mut codes);
+        let codes = codes_of(arranged, self.header, spec);
         let mut places = Vec::with_capacity(codes.len());
         self.index.find(&codes, &mut places);
         if !self.repeats.is_empty() {
@@ -247,6 +296,7 @@ impl<'a> Places<'a> {
 impl ColumnSurvey {
     fn add(&mut self, values: &ArrayRef) {
         self.has_nulls |= values.null_count() > 0;
+        self.longest = self.longest.map(|longest| longest.max(widest_value(values))).filter(|&it| it <= MAX_PADDED);
         match &mut self.values {
             Values::Integers(extent) => extent.include(values),
             Values::Words(words) => {
@@ -285,15 +335,29 @@ impl ColumnSurvey {
                 PackedColumnCoding::Words((1..words.codes() as u32).map(word).collect::<Option<_>>()?)
             }
             Values::Fixed => PackedColumnCoding::Verbatim,
-            Values::Unpackable => return None,
+            Values::Unpackable => PackedColumnCoding::Padded { longest: self.longest? as u8 },
         };
         Some(PackedColumnFormat { coding, has_nulls: self.has_nulls, shares: None })
     }
 
     /// Writes each of `values` into the packed column at its place.
-    fn place(&mut self, values: &ArrayRef, format: &PackedColumnFormat, places: &[u32], packed_column: &mut [u8]) {
+    fn place(
+        &mut self,
+        values: &ArrayRef,
+        format: &PackedColumnFormat,
+        places: &[u32],
+        packed_column: &mut [u8],
+    ) -> Result<()> {
         let width = format.width(Layout::of(values));
         let codes: Vec<u16> = match (&format.coding, &mut self.values) {
+            (PackedColumnCoding::Padded { .. }, _) => {
+                for (string, &place) in FlatStrings::of(&flatten(values)?).iter().zip(places) {
+                    let entry = &mut packed_column[place as usize * width..][..width];
+                    entry[0] = string.len() as u8;
+                    entry[1..][..string.len()].copy_from_slice(string);
+                }
+                return Ok(());
+            }
             // The value beneath a NULL may be out of range.
             (&PackedColumnCoding::Distances { least, most }, _) => {
                 widened(values).into_iter().map(|value| (value.wrapping_sub(least) as u16).min(most)).collect()
@@ -310,7 +374,8 @@ impl ColumnSurvey {
             }
             _ if Layout::of(values) == Layout::Numeric => {
                 let packed = numeric::column::pack(values).expect("the survey found no long value");
-                return scatter::<{ Numeric::PACKED_BYTES }>(packed.to_byte_slice(), places, packed_column);
+                scatter::<{ Numeric::PACKED_BYTES }>(packed.to_byte_slice(), places, packed_column);
+                return Ok(());
             }
             _ if let Some(flags) = values.as_boolean_opt() => flags.values().iter().map(u16::from).collect(),
             _ => {
@@ -319,13 +384,16 @@ impl ColumnSurvey {
                     other => unreachable!("{other} is not packed"),
                 );
                 let scatter = [scatter::<2>, scatter::<4>, scatter::<8>, scatter::<16>];
-                return scatter[width.ilog2() as usize - 1](bytes, places, packed_column);
+                scatter[width.ilog2() as usize - 1](bytes, places, packed_column);
+                return Ok(());
             }
         };
         if width == 2 {
-            return scatter::<2>(codes.to_byte_slice(), places, packed_column);
+            scatter::<2>(codes.to_byte_slice(), places, packed_column);
+        } else {
+            codes.iter().zip(places).for_each(|(&code, &place)| packed_column[place as usize] += code as u8);
         }
-        codes.iter().zip(places).for_each(|(&code, &place)| packed_column[place as usize] += code as u8);
+        Ok(())
     }
 }
 
