@@ -422,16 +422,15 @@ fn without_most_duplicates(planner: &mut Planner, path: &Path, profile: &Profile
     let width = groups.output.width;
     // A relayed row is moved twice, so a smaller saving is worth trying for.
     let most_kept = if planner.cluster.grid.has_relays() { 0.9 } else { 0.75 };
-    if groups.output.rows >= most_kept * path.rows * share {
-        return Vec::new();
-    }
     let local = planner.partial_groups(path.clone(), keys.clone(), Vec::new(), width, groups);
+    let mut paths = Vec::from_iter((local.rows < most_kept * path.rows).then(|| local.clone()));
     let terms = keys.iter().map(|key| key.id.into()).collect_vec();
     if MIN_COPIES_WORTH_MEETING * distinct.rows > local.rows || local.locus.keeps_together(&terms) {
-        return vec![local];
+        return paths;
     }
     let cost =
         cost::aggregate(Volume { rows: local.rows * share, width }, Volume { rows: distinct.rows * share, width });
-    let moved = planner.redistribute(local.clone(), keys.iter().map(|&key| key.into()).collect(), HotKeys::None, width);
-    vec![local, moved.then(Operator::Aggregate { keys, aggregates: Vec::new(), partial: false }, distinct.rows, cost)]
+    let moved = planner.redistribute(local, keys.iter().map(|&key| key.into()).collect(), HotKeys::None, width);
+    paths.push(moved.then(Operator::Aggregate { keys, aggregates: Vec::new(), partial: false }, distinct.rows, cost));
+    paths
 }

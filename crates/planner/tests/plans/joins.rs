@@ -88,14 +88,16 @@ fn the_searched_side_of_a_semi_join_loses_its_duplicates_before_it_moves() {
         "SELECT name FROM shipper p WHERE EXISTS (SELECT FROM shipment_event e WHERE e.shipper_id = p.shipper_id)";
     insta::assert_snapshot!(freight().explain(sql), @"
     Gather Motion 8:1  (stage 1 on all segments)
-      ->  Hash Right Semi Join
-            Hash Cond: e.shipper_id = p.shipper_id
-            ->  Redistribute Motion 8:8  (stage 2 on all segments)
-                  Hash Key: e.shipper_id
-                  ->  Partial Aggregate
-                        Group Key: e.shipper_id
-                        ->  Scan on shipment_event e
+      ->  Hash Semi Join
+            Hash Cond: p.shipper_id = e.shipper_id
             ->  Scan on shipper p
+            ->  Aggregate
+                  Group Key: e.shipper_id
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: e.shipper_id
+                        ->  Partial Aggregate
+                              Group Key: e.shipper_id
+                              ->  Scan on shipment_event e
     ");
 }
 

@@ -116,11 +116,30 @@ fn rows_with_a_hot_key_stay_and_their_matches_are_broadcast() {
     ");
 }
 
+const OUTER_CHAIN: &str =
+    "SELECT s.shipment_id, k.plan FROM shipment s LEFT JOIN note n ON n.shipment_id = s.shipment_id
+    LEFT JOIN contract k ON k.contract_id = n.shipment_id";
+
+#[test]
+fn a_join_on_an_outer_joins_copy_of_a_key_moves_nothing() {
+    insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(OUTER_CHAIN), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Left Join
+            Hash Cond: n.shipment_id = k.contract_id
+            ->  Hash Left Join
+                  Hash Cond: s.shipment_id = n.shipment_id
+                  ->  Scan on shipment s
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: n.shipment_id
+                        ->  Scan on note n
+            ->  Scan on contract k
+    ");
+}
+
 #[test]
 fn nulls_that_an_outer_join_made_are_a_hot_key_for_the_next_join() {
-    let sql = "SELECT s.shipment_id, k.plan FROM shipment s LEFT JOIN note n ON n.shipment_id = s.shipment_id LEFT
-               JOIN contract k ON k.contract_id = n.shipment_id";
-    insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(sql), @"
+    let freight = freight().without([Rule::BroadcastJoin, Rule::EagerAggregation, Rule::NullableKeyColocation]);
+    insta::assert_snapshot!(freight.explain(OUTER_CHAIN), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Hash Left Join
             Hash Cond: n.shipment_id = k.contract_id
