@@ -291,8 +291,9 @@ SELECT count(*), sum(f.k), sum(n.topic) FROM long l LEFT JOIN fact f ON f.id = l
 -- fires: nullable_key_colocation
 SELECT count(*), count(f.k), count(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.topic = f.id;
 -- Here the rows without a match must meet the NULLs of the third table.
+SET ledgerline.broadcast = off;
 -- does not fire: nullable_key_colocation
-SELECT count(*), count(o.id) FROM long l LEFT JOIN fact f ON f.id = l.id LEFT JOIN (SELECT nullif(id, 7) AS id FROM notes) o ON o.id IS NOT DISTINCT FROM f.id;
+SELECT count(*), count(o.b) FROM dim l LEFT JOIN dim f ON f.id = l.id AND f.grp > 1 LEFT JOIN tiny o ON o.a IS NOT DISTINCT FROM f.id;
 -- does not fire: nullable_key_colocation
 SELECT count(*), sum(n.topic) FROM long l LEFT JOIN fact f ON coalesce(f.id, 5) = l.id LEFT JOIN notes n ON n.id = coalesce(f.id, 5);
 SET ledgerline.broadcast = off;
