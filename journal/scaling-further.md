@@ -103,5 +103,4 @@ These are alternating runs on 48 hosts of 4 segments, on one machine of 32 threa
 
 It cost 9 to 12% in each pair of runs, to guard against a rare case, so it was removed.
 
-**Not yet built.** The fallback should be a redistribution of both sides, as that of a capped broadcast is. The bound then holds with no plan lost. It needs a motion on the probe side that costs nothing
-while it is unused, so it belongs with the next design of the shuffle.
+**Built later.** The fallback is now [a redistribution of both sides](one-shuffle.md#when-a-table-cannot-be-packed), so the bound holds with no plan lost.

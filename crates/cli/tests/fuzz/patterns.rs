@@ -257,6 +257,10 @@ impl Scope<'_> {
                     key()
                 )
             }
+            _ if dice.chance(50) => {
+                let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
+                format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
+            }
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);
                 format!("{id}, {} FROM {from} {join} {} ON {lookup}{filter}", other.columns[1].sql, other.sql)
