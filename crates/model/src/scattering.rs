@@ -9,6 +9,9 @@
 //! Invariant: the rows of each target are counted before any cursor is made, and every column is written by the same
 //! targets. So a cursor ends exactly where the next one began, and every place is written once.
 
+use std::ops::Range;
+use std::ptr::null_mut;
+
 use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, GenericByteArray, make_array};
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::{ArrowNativeType, BinaryType, ByteArrayType, DataType, Utf8Type};
@@ -28,6 +31,8 @@ pub struct Scattering {
     /// The number of rows for each target.
     counts: Vec<usize>,
     targets_per_page: usize,
+    /// The numbers of the pages that have rows. The others cost nothing.
+    used: Vec<usize>,
 }
 
 impl Scattering {
@@ -36,22 +41,34 @@ impl Scattering {
         for batch in &targets {
             batch.iter().for_each(|&target| counts[usize::from(target)] += 1);
         }
-        Self { targets, counts, targets_per_page }
+        let has_rows =
+            |page: &usize| counts[page * targets_per_page..][..targets_per_page].iter().any(|&rows| rows > 0);
+        let used = (0..pages).filter(has_rows).collect();
+        Self { targets, counts, targets_per_page, used }
+    }
+
+    /// The numbers of the pages that have rows. Whatever is given for each page is given for these alone.
+    pub fn used_pages(&self) -> &[usize] {
+        &self.used
     }
 
     /// For each page, the number of rows that each of its targets has.
     pub fn pages(&self) -> impl Iterator<Item = &[usize]> {
-        self.counts.chunks(self.targets_per_page)
+        self.targets_of_pages().map(|targets| &self.counts[targets])
+    }
+
+    fn targets_of_pages(&self) -> impl Iterator<Item = Range<usize>> {
+        self.used.iter().map(|page| page * self.targets_per_page..(page + 1) * self.targets_per_page)
     }
 
     /// Begins a column of values of one width.
     pub fn column<T: Copy>(&self) -> ScatteredColumn<'_, T> {
         let mut pages: Vec<Vec<T>> = self.pages().map(|counts| Vec::with_capacity(counts.iter().sum())).collect();
-        let mut cursors = Vec::with_capacity(self.counts.len());
-        for (page, counts) in pages.iter_mut().zip(self.pages()) {
+        let mut cursors = vec![null_mut(); self.counts.len()];
+        for (page, targets) in pages.iter_mut().zip(self.targets_of_pages()) {
             let mut cursor = page.as_mut_ptr();
-            for &count in counts {
-                cursors.push(cursor);
+            for (start, &count) in cursors[targets.clone()].iter_mut().zip(&self.counts[targets]) {
+                *start = cursor;
                 cursor = cursor.wrapping_add(count);
             }
         }
@@ -156,20 +173,21 @@ impl Scattering {
             }
         }
         let mut pages = Vec::new();
-        let mut cursors = Vec::with_capacity(self.counts.len());
-        for (counts, lengths) in self.pages().zip(lengths.chunks(self.targets_per_page)) {
-            let rows: usize = counts.iter().sum();
-            let total = lengths.iter().sum();
+        let mut cursors = vec![StringCursor { end: null_mut(), page: null_mut(), filled: 0, limit: 0 }; lengths.len()];
+        for targets in self.targets_of_pages() {
+            let rows: usize = self.counts[targets.clone()].iter().sum();
+            let total = lengths[targets.clone()].iter().sum();
             check_length(total)?;
             let mut offsets = Vec::<i32>::with_capacity(rows + 1);
             let mut bytes = Vec::<u8>::with_capacity(total);
             offsets.push(0);
             let mut end = offsets.as_mut_ptr().wrapping_add(1);
             let mut filled = 0;
-            for (&count, &length) in counts.iter().zip(lengths) {
-                cursors.push(StringCursor { end, page: bytes.as_mut_ptr(), filled, limit: filled + length as u32 });
-                end = end.wrapping_add(count);
-                filled += length as u32;
+            for target in targets {
+                let limit = filled + lengths[target] as u32;
+                cursors[target] = StringCursor { end, page: bytes.as_mut_ptr(), filled, limit };
+                end = end.wrapping_add(self.counts[target]);
+                filled = limit;
             }
             pages.push((offsets, rows, bytes, total));
         }
@@ -201,6 +219,7 @@ fn prefetch_next_line<T>(place: *mut T) {
 }
 
 /// Where one target's next string goes.
+#[derive(Clone)]
 struct StringCursor {
     end: *mut i32,
     page: *mut u8,

@@ -36,6 +36,8 @@ impl Validator {
         for (position, input) in node.inputs.iter().enumerate() {
             let is_build_side = position == 1 && matches!(node.operator, Operator::Join(_));
             require(is_build_side || cap_of(input).is_none(), node, "a capped broadcast is a build side")?;
+            let finds_hot_keys = matches!(hot_keys_of(input), Some(HotKeys::StayIfSeen { .. }));
+            require(is_build_side || !finds_hot_keys, node, "hot keys are found by a build side")?;
             self.check(input, node.operator.input_gang(position, gang))?;
         }
         Ok(())
@@ -92,6 +94,11 @@ impl Validator {
                     _ => &[0],
                 };
                 require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
+                if let Some(HotKeys::StayIfSeen { exchange }) = hot_keys_of(&node.inputs[1]) {
+                    let probe = hot_keys_of(without_ctes(&node.inputs[0]));
+                    let follows = matches!(probe, Some(HotKeys::BroadcastIfSeen { exchange: it }) if it == exchange);
+                    require(follows && join.kind == JoinKind::Inner, "probe rows follow the build rows that stay")?;
+                }
                 let may_be_packed = gang == Gang::All
                     && !preserved.contains(&1)
                     && !join.keys.is_empty()
@@ -180,9 +187,19 @@ fn cap_of(build: &Node) -> Option<MotionId> {
 }
 
 fn standby_of(probe: &Node) -> Option<MotionId> {
-    match probe.operator {
+    match without_ctes(probe).operator {
         Operator::Motion(Motion { id, routing: Routing::Standby { .. }, .. }) => Some(id),
-        Operator::With { .. } => standby_of(&probe.inputs[1]),
+        _ => None,
+    }
+}
+
+fn without_ctes(node: &Node) -> &Node {
+    if let Operator::With { .. } = node.operator { without_ctes(&node.inputs[1]) } else { node }
+}
+
+fn hot_keys_of(node: &Node) -> Option<&HotKeys> {
+    match &node.operator {
+        Operator::Motion(Motion { routing: Routing::Redistribute { hot, .. }, .. }) => Some(hot),
         _ => None,
     }
 }

@@ -20,6 +20,8 @@ use super::spool::compact_column;
 
 /// A message would take no more than this once widened, even if the whole buffer is for one receiver.
 const MAX_MESSAGE_BYTES: usize = 2 * BATCH_BYTES;
+/// A row counts as at least this much, since a column of a whole buffer may need more bytes than that of any one batch.
+const MIN_ROW_BYTES: usize = 8;
 /// A run of long strings is worth storing though it has few rows, so this many bytes of them count as a row.
 const STRING_BYTES_PER_ROW: usize = 32;
 /// Text that is held as keys counts as this part of what it would take if it were flat.
@@ -103,7 +105,7 @@ impl AddressedRows {
         // Keys are spelled out after all if they meet flat text, so this bounds how much they can grow.
         let growth = rows.spelled_out_bytes() / SPELLED_OUT_PER_HELD_BYTE;
         let bytes = rows.held_bytes() + rows.dictionary_bytes() + growth + size_of_val(targets.as_slice());
-        Self { rows, targets, bytes }
+        Self { bytes: bytes.max(MIN_ROW_BYTES * targets.len()), rows, targets }
     }
 }
 
@@ -154,9 +156,13 @@ impl Scatter {
     /// Empties the buffer, and returns the messages of each of so many `receivers`. Each has `partitions` consecutive
     /// targets. A message of `least_partitioned_rows` or more says where they end.
     pub fn drain_messages(&mut self, receivers: usize, shape: MessageShape) -> Result<Vec<Vec<NarrowBatch>>> {
-        let Some((batches, targets)) = self.take() else { return Ok(vec![Vec::new(); receivers]) };
-        let pages = into_pages(batches, &Scattering::new(targets, receivers, shape.partitions))?;
-        pages.into_iter().map(|page| shape.cut(page)).collect()
+        let mut messages = vec![Vec::new(); receivers];
+        let Some((batches, targets)) = self.take() else { return Ok(messages) };
+        let scattering = Scattering::new(targets, receivers, shape.partitions);
+        for (&receiver, page) in scattering.used_pages().iter().zip(into_pages(batches, &scattering)?) {
+            messages[receiver] = shape.cut(page)?;
+        }
+        Ok(messages)
     }
 
     fn take(&mut self) -> Option<(Vec<NarrowBatch>, Vec<Vec<u16>>)> {

@@ -551,13 +551,16 @@ mod tests {
                 wide.push(batch);
             }
             let all_targets = targets.concat();
-            let pages = into_pages(narrowed, &model::scattering::Scattering::new(targets, 2, 3)).unwrap();
-            for target in 0..6 {
+            let scattering = model::scattering::Scattering::new(targets, 2, 3);
+            let pages = into_pages(narrowed, &scattering).unwrap();
+            prop_assert_eq!(pages.iter().map(NarrowBatch::rows).sum::<usize>(), all_targets.len());
+            let used = scattering.used_pages().iter().zip(&pages);
+            for (target, narrow) in used.flat_map(|(number, page)| [0, 1, 2].map(|it| (3 * number + it, page))) {
                 let positions = (0..).zip(&all_targets).filter(|(_, it)| usize::from(**it) == target).map(|(row, _)| row);
                 let expected = Batch::concat(&wide).unwrap().take(&positions.collect::<Vec<u32>>().into()).unwrap();
-                let page = pages[target / 3].widen().unwrap();
+                let page = narrow.widen().unwrap();
                 page.columns().iter().for_each(|column| column.to_data().validate_full().unwrap());
-                let rows = pages[target / 3].rows_of(target % 3);
+                let rows = narrow.rows_of(target % 3);
                 let found = page.slice(rows.start, rows.len());
                 prop_assert_eq!(found.columns(), expected.columns());
             }

@@ -10,7 +10,7 @@ use model::scattering::Scattering;
 
 use super::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
 
-/// Returns a batch for each page, in which each of the page's targets is a partition. There must be one or more
+/// Returns a batch for each page that has rows, in which each of the page's targets is a partition. There must be one or more
 /// `batches`. Each of their columns is freed before the next is copied.
 pub fn into_pages(batches: Vec<NarrowBatch>, scattering: &Scattering) -> Result<Vec<NarrowBatch>> {
     let width = batches[0].columns.len();
