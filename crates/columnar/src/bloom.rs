@@ -103,6 +103,14 @@ impl BloomStripe {
             && self.pages.iter().all(|page| page.length as usize * self.pages.len() == total_bytes)
     }
 
+    /// The pages that [`Self::rule_out`] will read for some members, if these ascending blocks are the candidates.
+    pub fn pages_for<'a>(&'a self, members: &'a [i64], blocks: &[u32]) -> impl Iterator<Item = Extent> + 'a {
+        let first = blocks.get(blocks.partition_point(|&block| block < self.first_block));
+        let has_candidate = first.is_some_and(|&first| ((first - self.first_block) as usize) < self.words.len());
+        let page = |&member: &i64| self.pages[Hash::of(member).place(self.pages.len())];
+        members.iter().filter(move |_| has_candidate).map(page)
+    }
+
     /// Clears the flags of the stripe's blocks that hold none of some members. There is a flag for each block of the file.
     pub fn rule_out(&self, file: &dyn FileBytes, members: &[i64], is_candidate: &mut [bool]) -> Result<()> {
         let is_candidate = &mut is_candidate[self.first_block as usize..][..self.words.len()];

@@ -22,8 +22,6 @@ pub trait FileBytes: Send + Sync {
     fn on_disk(&self, _bytes: Range<u64>) -> Option<FileRange> {
         None
     }
-    /// Says that these bytes will soon be read. It does not wait for them.
-    fn prefetch(&self, _offset: u64, _length: u64) {}
     /// Called when these bytes could not be read or failed their checksum: fetches another copy's, blocking.
     /// A copy whose bytes fail `expected` is passed over. The reader checks the result too.
     fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes>;

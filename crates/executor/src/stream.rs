@@ -1,11 +1,12 @@
 //! One worker's rows, as an async stream of batches.
 //!
-//! A pipeline is a chain of these, pulled from its end. Only a motion or a client ever makes one wait.
+//! A pipeline is a chain of these, pulled from its end. Only a motion, a client or the disk ever makes one wait.
 //! A batch without rows means "still working": it gives [`crate::worker::meter`] its chance to yield the thread.
 
 use std::sync::Arc;
 use std::task::Poll;
 
+use columnar::ScanCursor;
 use futures::stream::{self, BoxStream};
 use futures::{FutureExt, StreamExt, TryStreamExt};
 use memory::packing::NarrowBatch;
@@ -55,6 +56,10 @@ where
 /// A source that never waits.
 pub fn pull(mut next: impl FnMut() -> Result<Option<Batch>> + Send + 'static) -> Rows {
     stream::poll_fn(move |_| Poll::Ready(next().transpose())).boxed()
+}
+
+pub fn scan(mut cursor: ScanCursor) -> Rows {
+    stream::poll_fn(move |context| cursor.poll_next(context).map(Result::transpose)).boxed()
 }
 
 pub fn nothing() -> Rows {

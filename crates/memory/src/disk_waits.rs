@@ -6,7 +6,11 @@
 use std::cell::Cell;
 use std::time::{Duration, Instant};
 
+use parking_lot::{Mutex, MutexGuard};
+
 use crate::preemption;
+
+const LONG_HELD: Duration = Duration::from_millis(10);
 
 thread_local! {
     static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -20,6 +24,11 @@ pub fn time_waited_for_disk() -> Duration {
 /// Makes a call that is known to wait for the disk, and for nothing else.
 pub fn wait_for_disk<T>(call: impl FnOnce() -> T) -> T {
     timed(Duration::ZERO, || preemption::blocking(call))
+}
+
+/// Takes a lock whose holder is usually quick, but may be reading the disk.
+pub fn lock_behind_reader<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.try_lock().or_else(|| mutex.try_lock_for(LONG_HELD)).unwrap_or_else(|| wait_for_disk(|| mutex.lock()))
 }
 
 /// Counts a call as a wait if it takes at least so long.

@@ -59,7 +59,7 @@ mod weighing;
 
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
-pub use disk_waits::{time_waited_for_disk, wait_for_disk};
+pub use disk_waits::{lock_behind_reader, time_waited_for_disk, wait_for_disk};
 pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_in_doubt, keep_watching, watched};
 pub use folder_watch::{FolderWatch, watched_on_folder};
 pub use global::Global;

@@ -8,6 +8,7 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
@@ -20,6 +21,9 @@ use crate::{DiskWork, Global, watched};
 const SAFE_HINT_BYTES: u64 = 128 << 10;
 /// It has this number on every architecture, since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
+
+/// On a stacked file system, as in a container, the pages belong to the file beneath, which only a mapping reaches.
+static IS_CACHESTAT_BLIND: AtomicBool = AtomicBool::new(false);
 
 pub(crate) static PAGE_BYTES: Global<u64> =
     Global::new(|| nix::unistd::sysconf(nix::unistd::SysconfVar::PAGE_SIZE).ok().flatten().unwrap_or(4096) as u64);
@@ -69,6 +73,10 @@ impl FileRange {
             }
             self.file.read_at(&mut [0], self.bytes.end - 1)
         });
+        let last = self.with_bytes(self.bytes.end - 1..self.bytes.end);
+        if last.count_cached_pages() == Some(0) && last.count_resident_pages() == Some(1) {
+            IS_CACHESTAT_BLIND.fetch_or(last.count_cached_pages() == Some(0), Relaxed);
+        }
     }
 
     pub(crate) fn overlaps(&self, other: &FileRange) -> bool {
@@ -100,6 +108,9 @@ impl FileRange {
     }
 
     fn count_cached_pages(&self) -> Option<u64> {
+        if IS_CACHESTAT_BLIND.load(Relaxed) {
+            return None;
+        }
         let range = [self.bytes.start, self.length()];
         let mut counts = [0u64; 5];
         // SAFETY: the arrays have the layouts of `struct cachestat_range` and `struct cachestat`.
@@ -107,7 +118,7 @@ impl FileRange {
         (status == 0).then_some(counts[0])
     }
 
-    /// For older kernels. It takes three calls.
+    /// For older kernels and stacked file systems. It takes three calls.
     fn count_resident_pages(&self) -> Option<u64> {
         let mut flags = vec![0u8; self.pages() as usize];
         let length = flags.len() * *PAGE_BYTES as usize;

@@ -384,15 +384,6 @@ impl FileBytes for Reader {
         Some(FileRange::new(file, bytes))
     }
 
-    fn prefetch(&self, offset: u64, length: u64) {
-        if self.record.inline.is_none()
-            && let Ok(file) = memory::charge_to_process(|| self.files.descriptor(self.record.id))
-        {
-            let advice = PosixFadviseAdvice::POSIX_FADV_WILLNEED;
-            let _ = watched(DiskWork::Read, || Ok(posix_fadvise(&*file, offset as i64, length as i64, advice)?));
-        }
-    }
-
     fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes> {
         let id = self.record.id;
         let fetched = memory::charge_to_process(|| {
@@ -436,11 +427,6 @@ impl FileBytes for PatchReader {
     fn on_disk(&self, bytes: Range<u64>) -> Option<FileRange> {
         let (part, start) = self.part_at(bytes.start);
         part.on_disk(start..start + (bytes.end - bytes.start))
-    }
-
-    fn prefetch(&self, offset: u64, length: u64) {
-        let (part, offset) = self.part_at(offset);
-        part.prefetch(offset, length);
     }
 
     fn read_other_copy(&self, offset: u64, length: usize, expected: Option<BlockChecksum>) -> Result<Bytes> {

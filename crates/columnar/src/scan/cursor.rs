@@ -7,25 +7,24 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::task::{Context, Poll, ready};
 
-use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
-use arrow::buffer::{BooleanBuffer, ScalarBuffer};
-use memory::Reservation;
-use model::batch::{BATCH_BYTES, BATCH_ROWS};
-use model::copying::take;
-use model::dictionary::{DictionaryValues, TextDictionary};
-use model::{Batch, Layout, Result, Rule, SqlError, Value};
+use arrow::buffer::ScalarBuffer;
+use memory::{PendingReads, Reservation};
+use model::batch::BATCH_BYTES;
+use model::{Batch, Layout, Result, Rule, SqlError};
 
-use super::dictionaries::{Demand, LoadedDictionary};
+use super::fetch::{FetchAhead, blocks_of, file_of, row_id};
 use super::filter::FilterState;
 use super::output::Output;
+use super::place::{ColumnState, Place, Progress};
 use super::ranges::KeyRange;
-use super::reader::{Ahead, BlockReader};
-use super::selection::Selection;
-use super::{MORSEL_BLOCKS, Morsel, Origin, Scan};
-use crate::encoding::{Dictionary, LARGE_BLOCK_BYTES, TokenDecoder};
+use super::read_ahead::Taken;
+use super::reader::Ahead;
+use super::stripe::Stripe;
+use super::{MORSEL_BLOCKS, Morsel, Scan};
+use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
 use crate::footer::PartialFooter;
-use crate::zone::Verdict;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
 const READ_BYTES: usize = 192 << 10;
@@ -40,8 +39,15 @@ pub struct ScanCursor {
     /// If set, the cursor reads only this range of keys, and takes no morsels from the scan's shared queue.
     range: Option<KeyRange>,
     morsel: Option<Morsel>,
-    /// How many of the morsel's blocks are done.
+    /// The stripe of each of the morsel's blocks.
+    stripes: Vec<Arc<Stripe>>,
+    /// How many of the morsel's blocks have been begun.
     done: usize,
+    /// What must come from the disk before it can go on.
+    awaited: Option<Arc<PendingReads>>,
+    /// The last block, if it has had to wait.
+    unfinished: Option<Progress>,
+    fetch_ahead: FetchAhead,
     /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
     slices: Vec<ScalarBuffer<u32>>,
     columns: Vec<ColumnState>,
@@ -51,30 +57,16 @@ pub struct ScanCursor {
     reservation: Reservation,
 }
 
-#[derive(Default)]
-struct ColumnState {
-    reader: BlockReader,
-    /// Every row of the current block, if a filter needed that.
-    whole: Option<ArrayRef>,
-    /// The column's value repeated, where a file does not hold it.
-    constant: Option<ArrayRef>,
-    dictionary: Option<Arc<LoadedDictionary>>,
-}
-
-/// The block that a cursor is at.
-struct Place<'a> {
-    scan: &'a Scan,
-    morsel: &'a Morsel,
-    block: u32,
-    ahead: Ahead<'a>,
-}
-
 impl ScanCursor {
     pub(super) fn new(scan: Arc<Scan>, range: Option<KeyRange>) -> Self {
         Self {
             range,
             morsel: None,
+            stripes: Vec::new(),
             done: 0,
+            awaited: None,
+            unfinished: None,
+            fetch_ahead: FetchAhead::default(),
             slices: Vec::new(),
             columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
             filters: scan.filters.iter().enumerate().map(|(i, filter)| FilterState::new(i, filter)).collect(),
@@ -85,13 +77,34 @@ impl ScanCursor {
     }
 
     /// Does a bounded amount of work. A batch without rows means "still working", and `None` is the end.
+    pub fn poll_next(&mut self, context: &Context<'_>) -> Poll<Result<Option<Batch>>> {
+        ready!(self.poll_awaited(context));
+        Poll::Ready(self.advance())
+    }
+
+    /// Like [`Self::poll_next`], for a caller that cannot yield.
     #[allow(clippy::should_implement_trait)]
     pub fn next(&mut self) -> Result<Option<Batch>> {
+        self.wait()?;
+        self.advance()
+    }
+
+    fn poll_awaited(&mut self, context: &Context<'_>) -> Poll<()> {
+        ready!(self.awaited.as_ref().map_or(Poll::Ready(()), |reads| reads.poll(context)));
+        self.awaited = None;
+        Poll::Ready(())
+    }
+
+    fn wait(&mut self) -> Result<()> {
+        self.awaited.take().map_or(Ok(()), |reads| reads.wait())
+    }
+
+    fn advance(&mut self) -> Result<Option<Batch>> {
         for _ in 0..STEPS_PER_CALL {
-            if self.output.is_ready() {
+            if self.output.is_ready() || self.awaited.is_some() {
                 break;
             }
-            if !self.slices.is_empty() || self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
+            if self.is_within_a_block() || self.morsel.as_ref().is_some_and(|morsel| self.done < morsel.blocks.len()) {
                 let piece = self.scan_block()?;
                 // A top-N has no bound until rows reach its sort, so until then they do not wait for others.
                 let is_urgent = piece.is_some() && self.scan.top_n.get().is_some_and(|top_n| !top_n.has_bound());
@@ -104,20 +117,34 @@ impl ScanCursor {
                 return self.output.take();
             }
         }
-        if self.output.is_ready() {
-            return self.output.take();
+        // Rows do not wait for the disk, since they may be all that a LIMIT needs.
+        if (self.output.is_ready() || self.awaited.is_some())
+            && let Some(batch) = self.output.take()?
+        {
+            return Ok(Some(batch));
         }
         let layouts: Vec<Layout> =
             self.scan.output.iter().map(|&column| self.scan.columns[column].0.layout()).collect();
         Ok(Some(Batch::empty(&layouts)))
     }
 
+    fn is_within_a_block(&self) -> bool {
+        !self.slices.is_empty() || self.unfinished.is_some()
+    }
+
+    /// Returns false at the end of the scan.
     fn begin_morsel(&mut self) -> Result<bool> {
         self.done = 0;
-        self.morsel = match &mut self.range {
-            Some(range) => range.take_morsel(&self.scan)?,
-            None => self.scan.take_morsel()?,
-        };
+        self.morsel = None;
+        self.stripes.clear();
+        match self.scan.take_with_stripes(self.range.as_mut())? {
+            Taken::Morsel(morsel, stripes) => (self.morsel, self.stripes) = (Some(morsel), stripes),
+            Taken::Waiting(reads) => {
+                self.awaited = Some(reads);
+                return Ok(true);
+            }
+            Taken::End => {}
+        }
         let Some(morsel) = &self.morsel else {
             self.columns.clear();
             if self.range.is_none() {
@@ -141,12 +168,35 @@ impl ScanCursor {
 
     /// Reads rows by their ids instead of scanning. The ids must ascend. It reads those that are in the same block as
     /// the first, up to a batch's worth, and looks at the rest only to read ahead.
+    pub fn poll_fetch(&mut self, ids: &[i64], context: &Context<'_>) -> Poll<Result<Batch>> {
+        loop {
+            ready!(self.poll_awaited(context));
+            if let Some(rows) = self.try_fetch(ids)? {
+                return Poll::Ready(Ok(rows));
+            }
+        }
+    }
+
+    /// Like [`Self::poll_fetch`], for a caller that cannot yield.
     pub fn fetch(&mut self, ids: &[i64]) -> Result<Batch> {
+        loop {
+            self.wait()?;
+            if let Some(rows) = self.try_fetch(ids)? {
+                return Ok(rows);
+            }
+        }
+    }
+
+    fn try_fetch(&mut self, ids: &[i64]) -> Result<Option<Batch>> {
         debug_assert!(ids.is_sorted_by(|a, b| a < b), "row ids ascend");
-        let file = (ids[0] >> 32) as usize;
-        let last = ids[ids.partition_point(|id| id >> 32 == ids[0] >> 32) - 1];
+        let file = file_of(ids[0]);
+        let last = ids[ids.partition_point(|&id| file_of(id) == file) - 1];
         if self.scan.files.get(file).is_none_or(|file| last as u32 >= file.summary.rows) {
             return Err(SqlError::internal("a row to be fetched is not in the table"));
+        }
+        self.awaited = self.fetch_ahead.request(&self.scan, ids)?;
+        if self.awaited.is_some() {
+            return Ok(None);
         }
         let mut morsel = match self.morsel.take().filter(|morsel| morsel.file == file) {
             Some(morsel) => morsel,
@@ -157,27 +207,25 @@ impl ScanCursor {
                 Morsel { file, footer, stored, deleted: None, blocks: Vec::new() }
             }
         };
-        let starts = &morsel.footer.block_starts;
-        let count_before = |block: usize| ids.partition_point(|&id| id < row_id(file, starts[block]));
         morsel.blocks.clear();
-        let mut next = 0;
-        while morsel.blocks.len() < MORSEL_BLOCKS && ids.get(next).is_some_and(|&id| id <= last) {
-            let block = starts.partition_point(|&start| start <= ids[next] as u32) - 1;
-            morsel.blocks.push(block as u32);
-            next = count_before(block + 1);
-        }
+        morsel.blocks.extend(blocks_of(&morsel.footer, ids).take(MORSEL_BLOCKS));
         let needed = self.bytes_needed(&morsel);
         if needed > self.reservation.size() {
             self.reservation.require(needed)?;
         }
         let block = morsel.blocks[0];
         let ahead = Ahead { blocks: &morsel.blocks[1..], bytes: self.read_bytes() };
-        let place = Place { scan: &self.scan, morsel: &morsel, block, ahead };
-        let count = count_before(block as usize + 1).min(place.slice_rows(&self.scan.output));
+        let place = Place { scan: &self.scan, morsel: &morsel, stripe: None, block, ahead };
+        let end = row_id(file, place.first_row() + place.rows());
+        let count = ids.partition_point(|&id| id < end).min(place.slice_rows(&self.scan.output));
         let positions = ids[..count].iter().map(|&id| id as u32 - place.first_row());
+        let waited_before = memory::time_waited_for_disk();
         let rows = place.decode(&mut self.columns, &self.scan.output, Some(&positions.collect()));
+        if memory::time_waited_for_disk() > waited_before {
+            self.fetch_ahead.note_miss();
+        }
         self.morsel = Some(morsel);
-        rows
+        rows.map(Some)
     }
 
     fn read_bytes(&self) -> usize {
@@ -216,16 +264,22 @@ impl ScanCursor {
     fn scan_block(&mut self) -> Result<Option<Batch>> {
         let scan = &*self.scan;
         let morsel = self.morsel.as_ref().expect("a morsel has begun");
-        self.done += usize::from(self.slices.is_empty());
+        let is_new = !self.is_within_a_block();
+        self.done += usize::from(is_new);
         let block = morsel.blocks[self.done - 1];
         let ahead = Ahead { blocks: &morsel.blocks[self.done..], bytes: self.read_bytes() };
-        let place = Place { scan, morsel, block, ahead };
+        let place = Place { scan, morsel, stripe: Some(&self.stripes[self.done - 1]), block, ahead };
+        if is_new && self.range.is_none() {
+            scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+        }
         let mut piece = None;
-        if self.slices.is_empty() {
-            if self.range.is_none() {
-                scan.rows_unread.fetch_sub(place.rows().into(), Relaxed);
+        if let Some(mut progress) = if is_new { place.begin() } else { self.unfinished.take() } {
+            self.awaited = place.select(&mut progress, self.range.as_ref(), &mut self.filters, &mut self.columns)?;
+            if self.awaited.is_some() {
+                self.unfinished = Some(progress);
+                return Ok(None);
             }
-            let mut selection = place.select(self.range.as_ref(), &mut self.filters, &mut self.columns)?;
+            let mut selection = progress.selection;
             selection.narrow();
             if selection.count() > place.slice_rows(&scan.output) {
                 self.slices = place.slices(&scan.output, selection.list()).rev().collect();
@@ -243,195 +297,5 @@ impl ScanCursor {
             }
         }
         Ok(piece)
-    }
-}
-
-impl Morsel {
-    /// The total length of the strings that some of the scan's columns have in a block, as far as the footer says.
-    fn string_bytes(&self, columns: impl Iterator<Item = usize>, block: usize) -> usize {
-        let of_column = |column: usize| self.footer.column(self.stored[column]?).string_bytes.get(block).copied();
-        columns.filter_map(of_column).map(|bytes| bytes as usize).sum()
-    }
-}
-
-impl Place<'_> {
-    fn first_row(&self) -> u32 {
-        self.morsel.footer.block_starts[self.block as usize]
-    }
-
-    fn rows(&self) -> u32 {
-        self.morsel.footer.block_rows(self.block as usize)
-    }
-
-    fn zone(&self, column: usize) -> crate::zone::Zone {
-        self.scan.zone(&self.morsel.stored, column, self.rows(), |position| self.file_zone(position))
-    }
-
-    fn file_zone(&self, position: usize) -> crate::zone::Zone {
-        self.morsel.footer.column(position).blocks[self.block as usize].zone
-    }
-
-    /// The live rows that are in the range and pass the filters.
-    fn select(
-        &self,
-        range: Option<&KeyRange>,
-        filters: &mut [FilterState],
-        columns: &mut [ColumnState],
-    ) -> Result<Selection> {
-        let scan = self.scan;
-        let none = || Selection::at(Vec::new().into(), self.rows());
-        let top_n = scan.top_n.get();
-        if top_n.is_some_and(|top_n| top_n.rules_out(self.zone(top_n.column))) && scan.rules.try_fire(Rule::TopNPruning)
-        {
-            return Ok(none());
-        }
-        let mut selection = Selection::live(self.first_row(), self.rows(), self.morsel.deleted.as_deref());
-        let live_rows = selection.count() as u64;
-        if scan.add_to_totals(&self.morsel.stored, self.rows(), live_rows, |column| self.file_zone(column)) {
-            return Ok(none());
-        }
-        if let Some(range) = range.filter(|range| !range.has_all_of(self.zone(range.column))) {
-            self.keep(&mut selection, columns, &[range.column], |keys| Ok(range.select(keys.column(0))))?;
-        }
-        for state in filters {
-            let filter = &scan.filters[state.filter];
-            if selection.count() == 0 {
-                break;
-            }
-            let passes_all = || filter.zone_test.judge(&|column| self.zone(column)) == Verdict::EveryRow;
-            if state.rests() || passes_all() && scan.rules.try_fire(Rule::ZoneMapPruning) {
-                continue;
-            }
-            if !filter.prefers_whole_block(selection.share()) {
-                selection.narrow();
-            }
-            let before = selection.count();
-            debug_assert!(
-                filter.movable || selection.positions().map_or(self.rows() as usize, |rows| rows.len()) == before,
-                "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
-            );
-            self.keep(&mut selection, columns, &filter.columns, |input| state.select(filter, input, &scan.rules))?;
-            state.record(filter, before, selection.count());
-        }
-        if let Some(top_n) = top_n.filter(|_| selection.count() > 0) {
-            selection.narrow();
-            let before = selection.count();
-            self.keep(&mut selection, columns, &[top_n.column], |keys| Ok(top_n.select(keys.column(0))))?;
-            if selection.count() < before {
-                scan.rules.record(Rule::TopNPruning);
-            }
-        }
-        Ok(selection)
-    }
-
-    /// Keeps the selected rows that pass a test of some columns.
-    fn keep(
-        &self,
-        selection: &mut Selection,
-        states: &mut [ColumnState],
-        columns: &[usize],
-        mut test: impl FnMut(&Batch) -> Result<BooleanBuffer>,
-    ) -> Result<()> {
-        let passed = if self.slice_rows(columns) >= self.rows() as usize {
-            test(&self.decode(states, columns, selection.positions())?)?
-        } else {
-            let mut passed = BooleanBufferBuilder::new(selection.count());
-            for slice in self.slices(columns, selection.list()) {
-                passed.append_buffer(&test(&self.decode(states, columns, Some(&slice))?)?);
-            }
-            passed.finish()
-        };
-        selection.keep(passed);
-        Ok(())
-    }
-
-    /// How many rows of some columns fill a batch, if their strings are all about as long.
-    fn slice_rows(&self, columns: &[usize]) -> usize {
-        let bytes = self.morsel.string_bytes(columns.iter().copied(), self.block as usize);
-        (self.rows() as usize).div_ceil(bytes.div_ceil(BATCH_BYTES).max(1))
-    }
-
-    fn slices(
-        &self,
-        columns: &[usize],
-        positions: ScalarBuffer<u32>,
-    ) -> impl DoubleEndedIterator<Item = ScalarBuffer<u32>> + use<> {
-        let rows = self.slice_rows(columns);
-        (0..positions.len()).step_by(rows).map(move |start| positions.slice(start, rows.min(positions.len() - start)))
-    }
-
-    /// Some of the scan's columns, at some positions or else whole.
-    fn decode(
-        &self,
-        states: &mut [ColumnState],
-        columns: &[usize],
-        positions: Option<&ScalarBuffer<u32>>,
-    ) -> Result<Batch> {
-        let array = |&column: &usize| {
-            let state = &mut states[column];
-            Ok(match (&state.whole, positions) {
-                (Some(whole), None) => whole.clone(),
-                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None))?,
-                (None, Some(positions)) => self.decode_column(state, column, Some(positions))?,
-                (None, None) => {
-                    let whole = self.decode_column(state, column, None)?;
-                    state.whole.insert(whole).clone()
-                }
-            })
-        };
-        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
-        Ok(Batch::new(arrays, positions.map_or(self.rows() as usize, |positions| positions.len())))
-    }
-
-    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
-        let Morsel { file, footer, stored, .. } = self.morsel;
-        Ok(match self.scan.origin(stored, column) {
-            Origin::File(position) => {
-                let stored = (position, self.scan.columns[column].0.layout());
-                let mut block = state.reader.read(&self.scan.files[*file], footer, stored, self.block, self.ahead)?;
-                if let Some(Dictionary::Paged(dictionary, bytes)) = block.dictionary.filter(|_| block.zone.has_values())
-                {
-                    let rows = positions.map_or(block.rows, <[u32]>::len);
-                    let demand = Demand { column, file: *file, bytes, dictionary, layout: block.layout, rows };
-                    self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;
-                    if let Some(loaded) = &state.dictionary {
-                        block.dictionary = Some(Dictionary::Loaded(&loaded.entries));
-                    }
-                }
-                block.decode(positions)?
-            }
-            Origin::Constant(value) => {
-                let rows = positions.map_or(self.rows() as usize, <[u32]>::len);
-                let known = state.constant.take().filter(|known| known.len() >= rows);
-                let constant = known.unwrap_or_else(|| repeat(value, self.scan.columns[column].0.layout(), rows));
-                state.constant.insert(constant).slice(0, rows)
-            }
-            Origin::PartitionId(partitions) => {
-                let (_, id) = partitions[partitions.partition_point(|(end, _)| *end <= *file)];
-                Arc::new(Int64Array::from_value(id.0.into(), positions.map_or(self.rows() as usize, <[u32]>::len)))
-            }
-            Origin::RowId => {
-                let id = |row: u32| row_id(*file, self.first_row() + row);
-                Arc::new(match positions {
-                    Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
-                    None => Int64Array::from_iter_values((0..self.rows()).map(id)),
-                })
-            }
-        })
-    }
-}
-
-fn row_id(file: usize, row: u32) -> i64 {
-    (file as i64) << 32 | i64::from(row)
-}
-
-/// At least `rows` of a value.
-fn repeat(value: &Value, layout: Layout, rows: usize) -> ArrayRef {
-    match value {
-        Value::Text(text) => {
-            TextDictionary::repeat(&DictionaryValues::new(&StringArray::from(vec![text.as_str()])), BATCH_ROWS)
-                .into_array()
-        }
-        _ => value.repeat(layout, rows),
     }
 }

@@ -10,7 +10,8 @@ use memory::{Account, Reservation};
 use model::{Layout, Result};
 use parking_lot::Mutex;
 
-use crate::FileBytes;
+use super::requests::Parts;
+use crate::VisibleFile;
 use crate::encoding::{Entries, PagedDictionary};
 
 /// What a scan's dictionaries may take even when the broker has nothing to lend.
@@ -49,7 +50,7 @@ impl Drop for LoadedDictionary {
 pub(super) struct Demand<'a> {
     pub column: usize,
     pub file: usize,
-    pub bytes: &'a dyn FileBytes,
+    pub visible: &'a VisibleFile,
     pub dictionary: &'a PagedDictionary,
     pub layout: Layout,
     pub rows: usize,
@@ -68,7 +69,7 @@ impl Dictionaries {
         }
         *held = None;
         // Whoever waits for this lock while a dictionary is loaded most likely needs the same one.
-        let mut slot = self.columns[demand.column].lock();
+        let mut slot = memory::lock_behind_reader(&self.columns[demand.column]);
         if slot.id != id {
             *slot = Slot { id, ..Slot::default() };
         }
@@ -88,7 +89,10 @@ impl Dictionaries {
         } else if !reservation.try_resize(bytes) {
             return Ok(None);
         }
-        let entries = demand.dictionary.load(demand.bytes, demand.layout)?;
+        let mut pages = Parts::of(demand.visible);
+        demand.dictionary.pages.iter().for_each(|&page| pages.add(page));
+        memory.read_ahead(&pages.into_requests()).wait()?;
+        let entries = demand.dictionary.load(&*demand.visible.bytes, demand.layout)?;
         self.held_bytes.fetch_add(reservation.size(), Relaxed);
         Ok(Some(Arc::new(LoadedDictionary { id, entries, reservation, scan_bytes: self.held_bytes.clone() })))
     }

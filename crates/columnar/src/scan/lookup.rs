@@ -4,6 +4,7 @@ use expr::{ColumnId, CompareOp, Expr};
 use model::{Result, Value};
 
 use super::prune::bare_column;
+use super::requests::Parts;
 use crate::VisibleFile;
 use crate::bloom::member;
 use crate::footer::{ColumnIndex, PartialFooter};
@@ -51,6 +52,19 @@ impl Lookup {
 
     pub fn all(parts: Vec<Lookup>) -> Option<Lookup> {
         (!parts.is_empty()).then_some(Lookup::All(parts))
+    }
+
+    /// Adds the pages that [`Self::rule_out`] may read, if these ascending blocks are the candidates.
+    pub fn add_pages(&self, footer: &PartialFooter, stored: &[Option<usize>], blocks: &[u32], pages: &mut Parts) {
+        match self {
+            Lookup::Members { column, members } => {
+                let stripes = stored[*column].iter().flat_map(|&position| &footer.column(position).bloom_stripes);
+                stripes.flat_map(|stripe| stripe.pages_for(members, blocks)).for_each(|page| pages.add(page));
+            }
+            Lookup::All(parts) | Lookup::Any(parts) => {
+                parts.iter().for_each(|part| part.add_pages(footer, stored, blocks, pages));
+            }
+        }
     }
 
     /// Clears the flags of the blocks in which no row can pass. `stored` places the scan's columns among the file's.

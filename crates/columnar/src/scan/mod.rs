@@ -3,22 +3,27 @@
 //! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
 //! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes
 //! the columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each cursor reads
-//! one of the [`ranges`] of a column.
+//! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 //! A long one may be cut into [`round`]s.
 
 mod cursor;
 mod dictionaries;
+mod fetch;
 mod filter;
 mod lookup;
 mod output;
+mod place;
 mod prune;
 mod ranges;
+mod read_ahead;
 mod reader;
+mod requests;
 mod round;
 mod sample;
 mod selection;
+mod stripe;
 mod top_n;
 mod totals;
 
@@ -39,6 +44,7 @@ use dictionaries::Dictionaries;
 use filter::Filter;
 use lookup::Lookup;
 pub use ranges::KeyRanges;
+use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
 pub use round::{RoundEnd, ScanRound};
 pub use top_n::TopN;
@@ -76,6 +82,7 @@ pub struct Scan {
     filters: Vec<Filter>,
     lookup: Option<Lookup>,
     dictionaries: Dictionaries,
+    read_ahead: ReadAhead,
     rules: Rules,
     memory: Account,
     queue: Mutex<Queue>,
@@ -162,6 +169,7 @@ impl Scan {
             filters,
             lookup: lookup.filter(|_| request.context.rules.is_enabled(Rule::BloomFilterPruning)),
             dictionaries: Dictionaries::new(columns.len()),
+            read_ahead: ReadAhead::new(columns.len()),
             rules: request.context.rules.clone(),
             memory: request.memory.clone(),
             queue: Mutex::default(),
@@ -180,6 +188,7 @@ impl Scan {
     ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
         let dictionaries = Dictionaries::new(columns.len());
+        let read_ahead = ReadAhead::new(columns.len());
         let memory = memory.clone();
         let (filters, lookup, rules, queue, rows_unread, last_deletes, top_n, totals) = Default::default();
         Scan {
@@ -189,6 +198,7 @@ impl Scan {
             filters,
             lookup,
             dictionaries,
+            read_ahead,
             rules,
             memory,
             queue,

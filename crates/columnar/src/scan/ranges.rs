@@ -33,6 +33,8 @@ const BYTES_PER_BLOCK: usize = 64;
 /// The memory that ranges may take even when the broker has none to lend, which is when they help most.
 const MIN_BYTES: usize = 512 << 10;
 
+const FOOTERS_AT_ONCE: usize = 32;
+
 /// Shared by the workers of a pipeline, who take one range at a time.
 pub struct KeyRanges {
     scan: Arc<Scan>,
@@ -91,8 +93,12 @@ impl KeyRanges {
 /// The blocks that the scan's filters do not rule out, with their zones in one column.
 fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
     let mut blocks = Vec::new();
-    for queued in &scan.queue.lock().files {
-        let file = &scan.files[queued.position];
+    let positions: Vec<usize> = scan.queue.lock().files.iter().map(|queued| queued.position).collect();
+    for (done, &position) in positions.iter().enumerate() {
+        if done.is_multiple_of(FOOTERS_AT_ONCE) {
+            scan.load_footers(positions[done..].iter().copied().take(FOOTERS_AT_ONCE))?;
+        }
+        let file = &scan.files[position];
         let stored = scan.stored_positions(file)?;
         let footer = PartialFooter::load(file, &stored)?;
         let possible = scan.probe(file, &footer, &stored, scan.possible_blocks(&footer, &stored))?;
@@ -100,7 +106,7 @@ fn blocks(scan: &Scan, column: usize) -> Result<Vec<Block>> {
             let rows = footer.block_rows(block as usize);
             let zone = |position: usize| footer.column(position).blocks[block as usize].zone;
             Block {
-                address: BlockAddress { file: queued.position as u32, block },
+                address: BlockAddress { file: position as u32, block },
                 rows: u64::from(rows).max(MIN_BLOCK_ROWS),
                 zone: scan.zone(&stored, column, rows, zone),
             }

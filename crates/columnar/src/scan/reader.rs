@@ -1,21 +1,13 @@
 //! Fetches one column's blocks, several in one read while they are being asked for in order.
 //!
-//! The kernel's read-ahead would fetch the other columns too, which lie in between, so it is turned off. Instead, a
-//! reader that had to wait for the disk asks for its own column's next blocks. They go to the page cache, not to us.
-
-use std::time::{Duration, Instant};
+//! They come from the page cache, to which [`super::read_ahead`] has brought them.
 
 use model::{Layout, Result};
 
 use crate::VisibleFile;
 use crate::encoding::{Dictionary, EncodedBlock, SLACK, Tables, TokenDecoder, ill_formed};
 use crate::file::Extent;
-use crate::footer::{BlockEntry, PartialFooter};
-
-/// Copying from the page cache takes well under this for each of so many bytes. No disk is as quick.
-const CACHED_READ: (Duration, u32) = (Duration::from_micros(50), 128 << 10);
-const PREFETCHED_FOR_EACH_BLOCK_READ: usize = 8;
-const MAX_BLOCKS_PREFETCHED: usize = 128;
+use crate::footer::PartialFooter;
 
 /// It serves one column of one file, until it is told to [forget](Self::forget).
 #[derive(Default)]
@@ -82,12 +74,7 @@ impl BlockReader {
                     }
                     end = next.end();
                 }
-                let began = Instant::now();
                 self.fetch(file, extent.offset, end);
-                let has_waited = began.elapsed() > CACHED_READ.0 * (end - extent.offset).div_ceil(CACHED_READ.1);
-                if has_waited && ahead.blocks.last() == Some(&(block + ahead.blocks.len() as u32)) {
-                    self.prefetch(file, &index.blocks[block as usize + 1..]);
-                }
             }
             let bytes = &mut self.buffer[(extent.offset - self.start) as usize..][..extent.length as usize];
             extent.check_or_replace(&*file.bytes, bytes)?;
@@ -109,17 +96,6 @@ impl BlockReader {
             },
             tables: Tables { symbols: index.symbols.as_ref(), tokens: self.tokens.as_ref().map(|(_, tokens)| tokens) },
         })
-    }
-
-    fn prefetch(&self, file: &VisibleFile, next: &[BlockEntry]) {
-        let count = (self.streak * PREFETCHED_FOR_EACH_BLOCK_READ).min(MAX_BLOCKS_PREFETCHED).min(next.len());
-        for run in next[..count].chunk_by(|a, b| a.extent.end() == b.extent.offset) {
-            let start = run[0].extent.offset.max(self.end);
-            let end = run[run.len() - 1].extent.end();
-            if start < end {
-                file.bytes.prefetch(start.into(), (end - start).into());
-            }
-        }
     }
 
     fn fetch(&mut self, file: &VisibleFile, start: u32, end: u32) {

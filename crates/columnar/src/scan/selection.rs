@@ -35,10 +35,6 @@ impl Selection {
     }
 
     /// The rows at these positions, which ascend.
-    pub fn at(positions: ScalarBuffer<u32>, block_rows: u32) -> Selection {
-        Selection { block_rows: block_rows as usize, count: positions.len(), rows: Rows::Positions(positions) }
-    }
-
     pub fn count(&self) -> usize {
         self.count
     }

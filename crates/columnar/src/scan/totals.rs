@@ -60,15 +60,15 @@ impl Scan {
         wanted.iter().zip(found.lock().iter_mut()).map(value).collect()
     }
 
-    /// Counts a file or a block in the totals if its zones allow, and returns whether they did.
-    pub(super) fn add_to_totals(
+    /// Whether the zones of a file or a block give its part of the totals.
+    pub(super) fn zones_give_totals(
         &self,
         stored: &[Option<usize>],
         rows: u32,
         live_rows: u64,
         file_zone: impl Fn(usize) -> Zone,
     ) -> bool {
-        let Some(Totals { wanted, found }) = self.totals.get() else { return false };
+        let Some(Totals { wanted, .. }) = self.totals.get() else { return false };
         let zone = |output: usize| self.zone(stored, self.output[output], rows, &file_zone);
         let is_exact = |output, key| !zone(output).has_values() || exact_value(self.layout_of(output), key).is_some();
         let is_known = |total: &Total| match *total {
@@ -79,9 +79,20 @@ impl Scan {
             Total::Min(output) => is_exact(output, zone(output).min),
             Total::Max(output) => is_exact(output, zone(output).max),
         };
-        if !wanted.iter().all(is_known) || self.judge(stored, rows, &file_zone) != Verdict::EveryRow {
-            return false;
-        }
+        wanted.iter().all(is_known) && self.judge(stored, rows, &file_zone) == Verdict::EveryRow
+    }
+
+    /// Counts a file or a block in the totals if its zones allow, and returns whether they did.
+    pub(super) fn add_to_totals(
+        &self,
+        stored: &[Option<usize>],
+        rows: u32,
+        live_rows: u64,
+        file_zone: impl Fn(usize) -> Zone,
+    ) -> bool {
+        let totals = self.totals.get().filter(|_| self.zones_give_totals(stored, rows, live_rows, &file_zone));
+        let Some(Totals { wanted, found }) = totals else { return false };
+        let zone = |output: usize| self.zone(stored, self.output[output], rows, &file_zone);
         for (total, found) in wanted.iter().zip(found.lock().iter_mut()) {
             let values = |output| Some(zone(output)).filter(|zone| zone.has_values());
             *found = match *total {

@@ -72,7 +72,7 @@ impl Fetcher {
         let mut done = 0;
         let mut bytes = 0;
         while done < sorted.len() {
-            let piece = self.cursor.fetch(&sorted[done..])?;
+            let piece = std::future::poll_fn(|context| self.cursor.poll_fetch(&sorted[done..], context)).await?;
             done += piece.rows();
             if bytes + piece.flat_bytes() > MAX_BYTES && done > 1 {
                 self.chunk_rows = done / 2;

@@ -69,8 +69,8 @@ impl Run {
             let scan_meter = self.local.meter(&node.inputs[0]);
             let reencoding = Reencoding::of(&self.local, &node.inputs[0]);
             Ok(stream::generate(move |output| async move {
-                while let Some(mut cursor) = ranges.claim() {
-                    let rows = stream::pull(move || cursor.next());
+                while let Some(cursor) = ranges.claim() {
+                    let rows = stream::scan(cursor);
                     let mut rows = scan_meter.watch(reencoding.apply(rows, (worker, ranges.ranges_left())));
                     while let Some(batch) = rows.try_next().await? {
                         operator.push(batch)?;

@@ -127,8 +127,7 @@ impl Run {
             }
             let population = scan.keep_sample(blocks, offset)?;
             let sample = ScanSample { population, tried: scan.rows_left(), passed: 0 };
-            let mut cursor = scan.cursor();
-            Ok(Some(PendingSample { node: node.id, sample, passing: meter.watch(stream::pull(move || cursor.next())) }))
+            Ok(Some(PendingSample { node: node.id, sample, passing: meter.watch(stream::scan(scan.cursor())) }))
         };
         Ok(move || {
             let mut samples = Vec::new();

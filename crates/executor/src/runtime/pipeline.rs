@@ -225,7 +225,7 @@ impl Run {
             scan.keep_round(round)?;
         }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
-        Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
+        Ok((0..workers).map(|_| scan.cursor()).map(stream::scan).collect())
     }
 
     fn open_system_scan(&self, node: &Node, scan: &SystemScan, allowed: &Allowed) -> Result<Vec<Rows>> {

@@ -1,0 +1,379 @@
+//! A cursor's work on one block: it applies the filters, and decodes the rows that pass.
+//!
+//! Each [`Step`] first checks that its columns are cached. If not, the block is left as it is until they have come.
+//! To request no more than is needed, the cursor then tries the earlier filters on the stripe's other blocks.
+
+use std::sync::Arc;
+
+use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
+use arrow::buffer::{BooleanBuffer, ScalarBuffer};
+use memory::PendingReads;
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::copying::take;
+use model::dictionary::{DictionaryValues, TextDictionary};
+use model::{Batch, Layout, Result, Rule, Value};
+
+use super::dictionaries::{Demand, LoadedDictionary};
+use super::fetch::row_id;
+use super::filter::{Filter, FilterState};
+use super::ranges::KeyRange;
+use super::reader::{Ahead, BlockReader};
+use super::selection::Selection;
+use super::stripe::Stripe;
+use super::{Morsel, Origin, Scan};
+use crate::encoding::Dictionary;
+use crate::zone::Verdict;
+
+/// If rows survive in this many blocks on end, they are taken to do so in the rest of the stripe.
+const BLOCKS_THAT_SHOW_DENSITY: usize = 4;
+
+#[derive(Default)]
+pub(super) struct ColumnState {
+    pub reader: BlockReader,
+    /// Every row of the current block, if a filter needed that.
+    pub whole: Option<ArrayRef>,
+    /// The column's value repeated, where a file does not hold it.
+    constant: Option<ArrayRef>,
+    dictionary: Option<Arc<LoadedDictionary>>,
+}
+
+/// The block that a cursor is at.
+#[derive(Clone, Copy)]
+pub(super) struct Place<'a> {
+    pub scan: &'a Scan,
+    pub morsel: &'a Morsel,
+    /// A fetch has none.
+    pub stripe: Option<&'a Stripe>,
+    pub block: u32,
+    pub ahead: Ahead<'a>,
+}
+
+/// What is done to a block, in this order.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Step {
+    Range,
+    /// By its place in the cursor's order.
+    Filter(usize),
+    TopN,
+    Output,
+}
+
+/// How far a block has come.
+pub(super) struct Progress {
+    pub selection: Selection,
+    next: Step,
+}
+
+impl Morsel {
+    /// The total length of the strings that some of the scan's columns have in a block, as far as the footer says.
+    pub(super) fn string_bytes(&self, columns: impl Iterator<Item = usize>, block: usize) -> usize {
+        let of_column = |column: usize| self.footer.column(self.stored[column]?).string_bytes.get(block).copied();
+        columns.filter_map(of_column).map(|bytes| bytes as usize).sum()
+    }
+}
+
+impl<'a> Place<'a> {
+    pub fn first_row(&self) -> u32 {
+        self.morsel.footer.block_starts[self.block as usize]
+    }
+
+    pub fn rows(&self) -> u32 {
+        self.morsel.footer.block_rows(self.block as usize)
+    }
+
+    fn zone(&self, column: usize) -> crate::zone::Zone {
+        self.scan.zone(&self.morsel.stored, column, self.rows(), |position| self.file_zone(position))
+    }
+
+    fn file_zone(&self, position: usize) -> crate::zone::Zone {
+        self.morsel.footer.column(position).blocks[self.block as usize].zone
+    }
+
+    fn live(&self) -> Selection {
+        Selection::live(self.first_row(), self.rows(), self.morsel.deleted.as_deref())
+    }
+
+    fn is_past_top_n(&self) -> bool {
+        self.scan.top_n.get().is_some_and(|top_n| top_n.rules_out(self.zone(top_n.column)))
+    }
+
+    fn passes_all(&self, filter: &Filter) -> bool {
+        filter.zone_test.judge(&|column| self.zone(column)) == Verdict::EveryRow
+    }
+
+    /// Selects the live rows, unless the block's zones say all that is needed of it.
+    pub fn begin(&self) -> Option<Progress> {
+        if self.is_past_top_n() && self.scan.rules.try_fire(Rule::TopNPruning) {
+            return None;
+        }
+        let selection = self.live();
+        let zone = |column| self.file_zone(column);
+        let is_counted = self.scan.add_to_totals(&self.morsel.stored, self.rows(), selection.count() as u64, zone);
+        (!is_counted).then_some(Progress { selection, next: Step::Range })
+    }
+
+    /// Leaves the rows that are in the range and pass the filters. If it returns reads, call it again once they have come.
+    pub fn select(
+        &self,
+        Progress { selection, next }: &mut Progress,
+        range: Option<&'a KeyRange>,
+        filters: &mut [FilterState],
+        columns: &mut [ColumnState],
+    ) -> Result<Option<Arc<PendingReads>>> {
+        let scan = self.scan;
+        while selection.count() > 0 {
+            let step = *next;
+            let needed = self.columns_of(step, range, filters);
+            if !needed.is_none_or(|needed| self.has(needed)) {
+                return self.request(step, needed.unwrap_or_default(), selection.count(), filters, columns).map(Some);
+            }
+            *next = match step {
+                Step::Range => Step::Filter(0),
+                Step::Filter(position) if position < filters.len() => Step::Filter(position + 1),
+                Step::Filter(_) => Step::TopN,
+                Step::TopN => Step::Output,
+                Step::Output => break,
+            };
+            let Some(needed) = needed else { continue };
+            match (step, range, scan.top_n.get()) {
+                (Step::Range, Some(range), _) => {
+                    self.keep(selection, columns, needed, |keys| Ok(range.select(keys.column(0))))?;
+                }
+                (Step::Filter(position), ..) => {
+                    let state = &mut filters[position];
+                    let filter = &scan.filters[state.filter];
+                    let before = selection.count();
+                    self.apply(state, selection, columns)?;
+                    state.record(filter, before, selection.count());
+                }
+                (Step::TopN, _, Some(top_n)) => {
+                    selection.narrow();
+                    let before = selection.count();
+                    self.keep(selection, columns, needed, |keys| Ok(top_n.select(keys.column(0))))?;
+                    if selection.count() < before {
+                        scan.rules.record(Rule::TopNPruning);
+                    }
+                }
+                _ => {}
+            }
+        }
+        Ok(None)
+    }
+
+    /// The columns that a step reads, or `None` if it has nothing to do in this block.
+    fn columns_of(&self, step: Step, range: Option<&'a KeyRange>, filters: &mut [FilterState]) -> Option<&'a [usize]> {
+        let scan = self.scan;
+        match step {
+            Step::Range => {
+                let range = range.filter(|range| !range.has_all_of(self.zone(range.column)))?;
+                Some(std::slice::from_ref(&range.column))
+            }
+            Step::Filter(position) => {
+                let state = filters.get_mut(position)?;
+                let filter = &scan.filters[state.filter];
+                let is_skipped = state.rests() || self.passes_all(filter) && scan.rules.try_fire(Rule::ZoneMapPruning);
+                (!is_skipped).then_some(&filter.columns)
+            }
+            Step::TopN => scan.top_n.get().map(|top_n| std::slice::from_ref(&top_n.column)),
+            Step::Output => Some(&scan.output),
+        }
+    }
+
+    fn apply(&self, state: &mut FilterState, selection: &mut Selection, columns: &mut [ColumnState]) -> Result<()> {
+        let filter = &self.scan.filters[state.filter];
+        if !filter.prefers_whole_block(selection.share()) {
+            selection.narrow();
+        }
+        debug_assert!(
+            filter.movable
+                || selection.positions().map_or(self.rows() as usize, |rows| rows.len()) == selection.count(),
+            "a filter that can fail or is volatile sees only live rows that passed the earlier filters"
+        );
+        self.keep(selection, columns, &filter.columns, |input| state.select(filter, input, &self.scan.rules))
+    }
+
+    /// Whether these columns can be read without waiting.
+    fn has(&self, columns: &[usize]) -> bool {
+        self.stripe.is_none_or(|stripe| columns.iter().all(|&column| stripe.has(self.scan, column, self.block)))
+    }
+
+    /// Returns reads that will bring some of the columns that a step lacks. So many `rows` of this block have come to it.
+    fn request(
+        &self,
+        step: Step,
+        needed: &[usize],
+        mut rows: usize,
+        filters: &mut [FilterState],
+        columns: &mut [ColumnState],
+    ) -> Result<Arc<PendingReads>> {
+        let stripe = self.stripe.expect("only a stripe can lack a block");
+        let mut missing = Vec::new();
+        let mut pending = None;
+        for &column in needed {
+            match stripe.pending(column, self.block) {
+                Some(reads) => pending = Some(reads),
+                None if !self.has(&[column]) => missing.push(column),
+                None => {}
+            }
+        }
+        if let Some(reads) = pending.filter(|_| missing.is_empty()) {
+            return Ok(reads);
+        }
+        let first = missing.iter().map(|&column| stripe.first_unread(column)).min().unwrap_or(u32::MAX);
+        let mut blocks = vec![self.block];
+        let mut survivors_on_end = 0;
+        for &block in stripe.blocks.iter().filter(|&&block| block >= first && block != self.block) {
+            let other = Place { block, ahead: Ahead::default(), ..*self };
+            let Some(mut selection) = other.live_if_needed_by(step, filters) else { continue };
+            if survivors_on_end < BLOCKS_THAT_SHOW_DENSITY {
+                other.try_filters_before(step, &mut selection, filters, columns)?;
+                survivors_on_end = if selection.count() > 0 { survivors_on_end + 1 } else { 0 };
+            }
+            rows += selection.count();
+            blocks.extend((selection.count() > 0).then_some(block));
+        }
+        columns.iter_mut().for_each(|column| column.whole = None);
+        blocks.sort_unstable();
+        let reads = stripe.request_needed(self.scan, &missing, &blocks, rows);
+        self.scan.note_miss();
+        Ok(reads)
+    }
+
+    /// The live rows, unless zones show that a step will have nothing to do in this block.
+    fn live_if_needed_by(&self, step: Step, filters: &[FilterState]) -> Option<Selection> {
+        let is_passed = matches!(step, Step::Filter(at) if self.passes_all(&self.scan.filters[filters[at].filter]));
+        let live = (!is_passed && !self.is_past_top_n()).then(|| self.live())?;
+        let zone = |column| self.file_zone(column);
+        (!self.scan.zones_give_totals(&self.morsel.stored, self.rows(), live.count() as u64, zone)).then_some(live)
+    }
+
+    /// Applies those of the filters before a step that have no effects, cannot fail, and need no wait.
+    fn try_filters_before(
+        &self,
+        step: Step,
+        selection: &mut Selection,
+        filters: &mut [FilterState],
+        columns: &mut [ColumnState],
+    ) -> Result<()> {
+        columns.iter_mut().for_each(|column| column.whole = None);
+        for (position, state) in filters.iter_mut().enumerate() {
+            let filter = &self.scan.filters[state.filter];
+            let is_due = Step::Filter(position) < step && selection.count() > 0;
+            if is_due && filter.movable && !self.passes_all(filter) && self.has(&filter.columns) {
+                self.apply(state, selection, columns)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Keeps the selected rows that pass a test of some columns.
+    fn keep(
+        &self,
+        selection: &mut Selection,
+        states: &mut [ColumnState],
+        columns: &[usize],
+        mut test: impl FnMut(&Batch) -> Result<BooleanBuffer>,
+    ) -> Result<()> {
+        let passed = if self.slice_rows(columns) >= self.rows() as usize {
+            test(&self.decode(states, columns, selection.positions())?)?
+        } else {
+            let mut passed = BooleanBufferBuilder::new(selection.count());
+            for slice in self.slices(columns, selection.list()) {
+                passed.append_buffer(&test(&self.decode(states, columns, Some(&slice))?)?);
+            }
+            passed.finish()
+        };
+        selection.keep(passed);
+        Ok(())
+    }
+
+    /// How many rows of some columns fill a batch, if their strings are all about as long.
+    pub fn slice_rows(&self, columns: &[usize]) -> usize {
+        let bytes = self.morsel.string_bytes(columns.iter().copied(), self.block as usize);
+        (self.rows() as usize).div_ceil(bytes.div_ceil(BATCH_BYTES).max(1))
+    }
+
+    pub fn slices(
+        &self,
+        columns: &[usize],
+        positions: ScalarBuffer<u32>,
+    ) -> impl DoubleEndedIterator<Item = ScalarBuffer<u32>> + use<> {
+        let rows = self.slice_rows(columns);
+        (0..positions.len()).step_by(rows).map(move |start| positions.slice(start, rows.min(positions.len() - start)))
+    }
+
+    /// Some of the scan's columns, at some positions or else whole.
+    pub fn decode(
+        &self,
+        states: &mut [ColumnState],
+        columns: &[usize],
+        positions: Option<&ScalarBuffer<u32>>,
+    ) -> Result<Batch> {
+        let array = |&column: &usize| {
+            let state = &mut states[column];
+            Ok(match (&state.whole, positions) {
+                (Some(whole), None) => whole.clone(),
+                (Some(whole), Some(positions)) => take(whole, &UInt32Array::new(positions.clone(), None))?,
+                (None, Some(positions)) => self.decode_column(state, column, Some(positions))?,
+                (None, None) => {
+                    let whole = self.decode_column(state, column, None)?;
+                    state.whole.insert(whole).clone()
+                }
+            })
+        };
+        let arrays = columns.iter().map(array).collect::<Result<_>>()?;
+        Ok(Batch::new(arrays, positions.map_or(self.rows() as usize, |positions| positions.len())))
+    }
+
+    fn decode_column(&self, state: &mut ColumnState, column: usize, positions: Option<&[u32]>) -> Result<ArrayRef> {
+        let Morsel { file, footer, stored, .. } = self.morsel;
+        Ok(match self.scan.origin(stored, column) {
+            Origin::File(position) => {
+                let stored = (position, self.scan.columns[column].0.layout());
+                let visible = &self.scan.files[*file];
+                let waited_before = memory::time_waited_for_disk();
+                let mut block = state.reader.read(visible, footer, stored, self.block, self.ahead)?;
+                if let Some(stripe) = self.stripe {
+                    stripe.note_read(column, self.block, memory::time_waited_for_disk() > waited_before);
+                }
+                if let Some(Dictionary::Paged(dictionary, _)) = block.dictionary.filter(|_| block.zone.has_values()) {
+                    let rows = positions.map_or(block.rows, <[u32]>::len);
+                    let demand = Demand { column, file: *file, visible, dictionary, layout: block.layout, rows };
+                    self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;
+                    if let Some(loaded) = &state.dictionary {
+                        block.dictionary = Some(Dictionary::Loaded(&loaded.entries));
+                    }
+                }
+                block.decode(positions)?
+            }
+            Origin::Constant(value) => {
+                let rows = positions.map_or(self.rows() as usize, <[u32]>::len);
+                let known = state.constant.take().filter(|known| known.len() >= rows);
+                let constant = known.unwrap_or_else(|| repeat(value, self.scan.columns[column].0.layout(), rows));
+                state.constant.insert(constant).slice(0, rows)
+            }
+            Origin::PartitionId(partitions) => {
+                let (_, id) = partitions[partitions.partition_point(|(end, _)| *end <= *file)];
+                Arc::new(Int64Array::from_value(id.0.into(), positions.map_or(self.rows() as usize, <[u32]>::len)))
+            }
+            Origin::RowId => {
+                let id = |row: u32| row_id(*file, self.first_row() + row);
+                Arc::new(match positions {
+                    Some(positions) => Int64Array::from_iter_values(positions.iter().map(|&row| id(row))),
+                    None => Int64Array::from_iter_values((0..self.rows()).map(id)),
+                })
+            }
+        })
+    }
+}
+
+/// At least `rows` of a value.
+fn repeat(value: &Value, layout: Layout, rows: usize) -> ArrayRef {
+    match value {
+        Value::Text(text) => {
+            TextDictionary::repeat(&DictionaryValues::new(&StringArray::from(vec![text.as_str()])), BATCH_ROWS)
+                .into_array()
+        }
+        _ => value.repeat(layout, rows),
+    }
+}
