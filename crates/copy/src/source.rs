@@ -2,11 +2,13 @@
 
 use std::fs::File;
 use std::io::{self, BufRead, BufReader, Read};
+use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use memory::Account;
+use memory::{Account, REQUEST_BYTES};
 use model::{Result, SqlError};
+use parking_lot::Mutex;
 use plan::{FileVersion, LoadFile, bucket_and_key};
 
 use crate::bucket::{Access, Key, ObjectReader};
@@ -18,11 +20,15 @@ const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
 const MAX_ZSTD_WINDOW_LOG: u32 = 25;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+/// This many requests outnumber those that the process's scans have on a congested disk.
+const READ_AHEAD_BYTES: u64 = 6 * REQUEST_BYTES;
 const MAX_SIGNATURE: u64 = 10;
 
 pub(crate) struct OpenFile {
     content: Content,
     pub version: FileVersion,
+    /// Where the last read ended, and the end of what the kernel has been asked to read ahead.
+    ends: Mutex<(u64, u64)>,
 }
 
 enum Content {
@@ -48,19 +54,37 @@ impl OpenFile {
             }
             None => Content::Local(folder.open(load)?),
         };
-        let file = Self { content, version };
+        let file = Self { content, version, ends: Mutex::new((u64::MAX, 0)) };
         file.check_unchanged().map(|()| Arc::new(file))
     }
 
     pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
         // A file may be read for long without giving a row.
         memory::pause()?;
+        self.read_ahead(position..position + buffer.len() as u64);
         match &self.content {
             Content::Local(file) => file
                 .read_exact_at(buffer, position)
                 .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error)))),
             Content::Remote(object) => object.read_at(position, buffer),
             Content::Closed => unreachable!("a file is closed only as it is dropped"),
+        }
+    }
+
+    /// The kernel's own read-ahead is too little to get a share of a disk that scans keep full. The process's queue of
+    /// reads is not used, since a load folder that hangs must not hold up the tables' reads.
+    fn read_ahead(&self, read: Range<u64>) {
+        let Content::Local(file) = &self.content else { return };
+        let (last_end, hinted_end) = &mut *self.ends.lock();
+        if std::mem::replace(last_end, read.end) != read.start {
+            *hinted_end = read.start;
+            return;
+        }
+        *hinted_end = read.start.max(*hinted_end);
+        while *hinted_end < self.version.bytes.min(read.end + READ_AHEAD_BYTES) {
+            let end = (*hinted_end + 1).next_multiple_of(REQUEST_BYTES);
+            memory::hint_at_read(file, *hinted_end..end);
+            *hinted_end = end;
         }
     }
 

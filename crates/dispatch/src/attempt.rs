@@ -149,7 +149,7 @@ impl Attempt<'_> {
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
-        let query = self.record.start();
+        let query = self.record.start(participants.routes.iter().map(|route| &route.address));
         self.dispatcher.sequences.start_attempt(query);
         if let Some(watcher) = self.watcher.take() {
             let segments = participants.iter().map(|(segment, route)| (segment, route.address.clone())).collect();
@@ -401,7 +401,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Resolves once the query is seen to be long by its own work. One that full links or busy processors have slowed
+    /// Resolves once the query is seen to be long by its own work. One that full links, busy disks or processors have slowed
     /// would only add to their load by starting again.
     async fn proven_misjudged(&self, query: QueryId, plan: &Plan, routes: &[Route], began: Instant) {
         // A batch's time is counted when it ends, and in a user's function that may be never.
@@ -418,7 +418,10 @@ impl Attempt<'_> {
             let questions: Vec<_> = some.iter().map(ask).collect();
             let answers = join_all(questions).await.into_iter().flatten();
             let spent = answers.fold(self.dispatcher.executor.time_spent(call), Duration::max);
-            if admission::proves_misjudged(estimate, spent, began.elapsed()) {
+            let is_proven_at = |age| admission::proves_misjudged(estimate, spent, age);
+            if is_proven_at(Duration::ZERO)
+                || is_proven_at(began.elapsed()) && !self.dispatcher.is_disk_bound(self.record).await
+            {
                 return;
             }
             tokio::time::sleep(EARLIEST_RECALL).await;

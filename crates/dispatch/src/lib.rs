@@ -22,6 +22,7 @@
 mod attempt;
 mod copy_files;
 mod copy_values;
+mod disk_waits;
 mod dispatcher;
 mod format;
 mod on_demand;

@@ -7,7 +7,7 @@
 //! Invariant: a probe reads the query's own snapshot and writes nothing. One that fails or runs out of time shows nothing.
 //!
 //! On a busy cluster every query is slow, and probes would only make that worse. So the slow queries take turns, and
-//! the whole cluster runs one of their probes at a time.
+//! the whole cluster runs one of their probes at a time. A query is not probed while it waits for disks.
 
 use std::time::Duration;
 
@@ -53,6 +53,9 @@ impl Dispatch {
         for _ in 0..MAX_ROUNDS {
             while let Some(rest) = due.checked_sub(self.running_time()) {
                 tokio::time::sleep(rest.max(MIN_TIMEOUT / BUDGET_DIVISOR)).await;
+            }
+            while self.dispatcher.is_disk_bound(&self.record).await {
+                tokio::time::sleep(MIN_TIMEOUT.max(self.running_time() / BUDGET_DIVISOR)).await;
             }
             if delivery.has_begun() {
                 return None;

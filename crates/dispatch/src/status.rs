@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant, SystemTime};
 
 use executor::{JobProgress, JobReport, LoadCounters};
+use model::call::Address;
 use model::{QueryId, RoleId, Site, SqlState};
 use parking_lot::Mutex;
 use plan::physical::Operator;
@@ -59,7 +60,11 @@ pub struct QueryOrigin {
 }
 
 /// A query's status, shared between the task that runs it and those that monitor it.
-pub struct QueryRecord(Mutex<QueryStatus>);
+pub struct QueryRecord {
+    status: Mutex<QueryStatus>,
+    /// A few of the segments that run its latest attempt.
+    sampled_segments: Mutex<Vec<Address>>,
+}
 
 /// The status of one query at one moment.
 #[derive(Clone)]
@@ -179,7 +184,7 @@ impl QueryStatus {
 
 impl QueryRecord {
     pub fn new(id: QueryId, origin: QueryOrigin) -> Arc<QueryRecord> {
-        Arc::new(QueryRecord(Mutex::new(QueryStatus {
+        let status = QueryStatus {
             id,
             origin,
             arrived: SystemTime::now(),
@@ -193,15 +198,20 @@ impl QueryRecord {
             since: Since::default(),
             elapsed: Duration::ZERO,
             queued: Duration::ZERO,
-        })))
+        };
+        Arc::new(QueryRecord { status: Mutex::new(status), sampled_segments: Mutex::default() })
+    }
+
+    pub(crate) fn sampled_segments(&self) -> Vec<Address> {
+        self.sampled_segments.lock().clone()
     }
 
     pub fn status(&self) -> QueryStatus {
-        self.0.lock().clone()
+        self.status.lock().clone()
     }
 
     pub fn id(&self) -> QueryId {
-        self.0.lock().id
+        self.status.lock().id
     }
 
     /// The query has been planned, and is about to wait for admission.
@@ -214,7 +224,7 @@ impl QueryRecord {
                 file_bytes += files.iter().map(|file| file.version.bytes).sum::<u64>();
             }
         });
-        let mut status = self.0.lock();
+        let mut status = self.status.lock();
         assert_eq!(status.state, QueryState::Planning);
         status.outline = outline.into();
         status.stages = Some(Arc::new(stages));
@@ -224,8 +234,9 @@ impl QueryRecord {
     }
 
     /// The query has been admitted. Returns the id under which the sites are to run this attempt.
-    pub(crate) fn start(&self) -> QueryId {
-        let mut status = self.0.lock();
+    pub(crate) fn start<'a>(&self, segments: impl Iterator<Item = &'a Address>) -> QueryId {
+        *self.sampled_segments.lock() = segments.take(executor::OBSERVED_SEGMENTS).cloned().collect();
+        let mut status = self.status.lock();
         assert_eq!(status.state, QueryState::Queued);
         status.change_stages(Stages::start_all);
         status.enter(QueryState::Running);
@@ -234,7 +245,7 @@ impl QueryRecord {
 
     /// The attempt has failed or been given up, and the query is to be planned and run again.
     pub(crate) fn retry(&self, error: &dyn std::fmt::Display) {
-        let mut status = self.0.lock();
+        let mut status = self.status.lock();
         let failed = status.id;
         status.id.attempt += 1;
         status.counters = Counters::default();
@@ -249,7 +260,7 @@ impl QueryRecord {
         let nodes = report.metrics.clone();
         let spilled_bytes = nodes.iter().map(|node| node.spilled_bytes).sum();
         let progress = JobProgress { query, done: 1.0, memory_bytes: 0, spilled_bytes, load: report.load, nodes };
-        let mut status = self.0.lock();
+        let mut status = self.status.lock();
         if status.add_progress(site, &progress) {
             status.change_stages(|stages| stages.finish_site(site));
         }
@@ -262,7 +273,7 @@ impl QueryRecord {
             None | Some(Err(SqlState::QUERY_CANCELED)) => QueryState::Cancelled,
             Some(Err(_)) => QueryState::Failed,
         };
-        let mut status = self.0.lock();
+        let mut status = self.status.lock();
         status.error = outcome.and_then(Result::err);
         status.enter(state);
         status.change_stages(|stages| stages.end_all(state == QueryState::Finished));

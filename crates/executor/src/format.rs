@@ -11,7 +11,7 @@ use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::operators::join::{Header, PackedColumnCoding, PackedColumnFormat};
 use crate::runtime::dispatch::{Recipient, RunJob};
-use crate::runtime::observation::{GetTimeSpent, ObserveJob};
+use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
 use crate::runtime::sequences::UseSequence;
 use crate::{Job, MemoryNeed};
@@ -51,6 +51,7 @@ model::formats! {
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }
     #[since(V2)] call ObserveJob { 0 => query: QueryId, 1 => scans: Vec<NodeId> }
     #[since(V3)] call GetTimeSpent { 0 => query: QueryId }
+    #[since(V4)] call IsDiskBound { 0 => query: QueryId }
     #[since(V2)] call UseSequence { 0 => query: QueryId, 1 => sequence: ObjectId, 2 => operation: SequenceOperation }
     call ListJobs { 0 => with_nodes: bool }
 

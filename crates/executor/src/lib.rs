@@ -27,7 +27,7 @@ pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
 pub use runtime::executor::Executor;
 pub use runtime::memory_need::{MemoryNeed, memory_need, packed_table_bytes};
-pub use runtime::observation::{GetTimeSpent, OBSERVED_SEGMENTS, ObserveJob};
+pub use runtime::observation::{GetTimeSpent, IsDiskBound, OBSERVED_SEGMENTS, ObserveJob};
 pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use runtime::sequences::UseSequence;
 pub use tables::{NewFile, Tables};

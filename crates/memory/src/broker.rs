@@ -15,6 +15,7 @@ use std::time::{Duration, Instant};
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
+use crate::disk_waits::DiskUse;
 use crate::guard;
 use crate::ledger::{Holding, Ledger, Purpose};
 use crate::owners::{QueryAllocations, charge_to_process};
@@ -109,6 +110,7 @@ impl Broker {
     /// `cap_bytes` is the whole process's. Spill files go in `spill_dir`.
     pub fn new(cap_bytes: usize, spill_dir: PathBuf) -> Result<Arc<Broker>> {
         std::fs::create_dir_all(&spill_dir)?;
+        crate::disk_traffic::use_device_of(&spill_dir);
         guard::watch(cap_bytes);
         Ok(Self::with_pool(lendable_bytes(cap_bytes), guard::margin(cap_bytes) / 3, spill_dir))
     }
@@ -169,7 +171,7 @@ impl Broker {
             allocations: (!holding.is_client).then_some(allocations),
             reported: AtomicUsize::new(0),
             caches: Arc::default(),
-            disk_bytes: AtomicU64::new(0),
+            disk_use: Arc::default(),
         };
         Account { holder: Arc::new(holder), meter: Arc::default() }
     }
@@ -208,7 +210,7 @@ struct Holder {
     /// Counts the reservations of [`crate::caching`].
     caches: Arc<Meter>,
     /// What it has asked of [`crate::read_queue`].
-    disk_bytes: AtomicU64,
+    disk_use: Arc<DiskUse>,
 }
 
 impl Holder {
@@ -318,8 +320,8 @@ impl Account {
         self.meter.peak.load(Relaxed)
     }
 
-    pub(crate) fn disk_bytes(&self) -> &AtomicU64 {
-        &self.holder.disk_bytes
+    pub(crate) fn disk_use(&self) -> &Arc<DiskUse> {
+        &self.holder.disk_use
     }
 
     pub fn spilled_bytes(&self) -> u64 {

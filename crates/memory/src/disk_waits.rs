@@ -4,11 +4,13 @@
 //! are made deep inside an operator. For those, the thread gives its place in its pool to another.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
-use crate::preemption;
+use crate::{Account, preemption};
 
 const LONG_HELD: Duration = Duration::from_millis(10);
 
@@ -41,4 +43,46 @@ pub(crate) fn timed<T>(least: Duration, call: impl FnOnce() -> T) -> T {
         WAITED.set(before + elapsed);
     }
     outcome
+}
+
+/// What one query has asked of [`crate::read_queue`].
+#[derive(Default)]
+pub(crate) struct DiskUse {
+    pub bytes: AtomicU64,
+    waits: Mutex<Waits>,
+}
+
+#[derive(Default)]
+struct Waits {
+    /// How many batches are pending, and since when some has been.
+    pending: Option<(usize, Instant)>,
+    ended: Duration,
+}
+
+/// Lasts while one batch is pending.
+pub(crate) struct Waiting(Arc<DiskUse>);
+
+impl Waiting {
+    pub fn begin(disk_use: &Arc<DiskUse>) -> Waiting {
+        disk_use.waits.lock().pending.get_or_insert_with(|| (0, Instant::now())).0 += 1;
+        Waiting(disk_use.clone())
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        let waits = &mut *self.0.waits.lock();
+        match waits.pending.take() {
+            Some((1, since)) => waits.ended += since.elapsed(),
+            pending => waits.pending = pending.map(|(batches, since)| (batches - 1, since)),
+        }
+    }
+}
+
+impl Account {
+    /// For how long some of its reads have been queued or under way.
+    pub fn time_with_pending_reads(&self) -> Duration {
+        let waits = self.disk_use().waits.lock();
+        waits.ended + waits.pending.map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
 }

@@ -4,6 +4,8 @@
 //! A call ages only while its thread is found blocked in the kernel, and by looks and not by the clock. So neither a process
 //! that is starved nor one that was paused takes its disk for stuck.
 //!
+//! Slow calls add up to trouble only while the disk is not [busy](crate::disk_traffic). One call that is stuck always does.
+//!
 //! A process has one disk, so there is one watch. It only reports: trouble that every host shares is no reason to move anything.
 
 use std::io::{self, ErrorKind};
@@ -13,6 +15,7 @@ use std::time::{Duration, Instant};
 use nix::errno::Errno;
 use parking_lot::Mutex;
 
+use crate::disk_traffic::{Completed, Traffic};
 use crate::disk_waits;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -119,6 +122,11 @@ pub fn disk_stuck_for() -> Duration {
     FINDINGS.lock().oldest
 }
 
+/// Whether the disk has lately been completing many requests, for any process.
+pub fn is_disk_busy() -> bool {
+    FINDINGS.lock().is_busy
+}
+
 /// Whether there has lately been a slow call or a failure, so that trials should be frequent.
 pub fn is_disk_in_doubt() -> bool {
     let findings = FINDINGS.lock();
@@ -128,11 +136,15 @@ pub fn is_disk_in_doubt() -> bool {
 /// Never returns. It touches no disk, so the caller can run it beside its heartbeats.
 pub async fn keep_watching<F: Future>(sleep: impl Fn(Duration) -> F) -> std::convert::Infallible {
     let mut ages = Ages::default();
+    let mut traffic = Traffic::default();
     loop {
         sleep(LOOK_EVERY).await;
         let calls = UNDER_WAY.iter().map(|slot| Call(slot.load(Relaxed))).filter(|call| *call != Call::default());
         ages.look(calls, is_blocked);
-        FINDINGS.lock().note_ages(&ages);
+        let is_busy = traffic.look(Completed::now());
+        let mut findings = FINDINGS.lock();
+        findings.is_busy = is_busy;
+        findings.note_ages(&ages);
     }
 }
 
@@ -158,6 +170,7 @@ impl Ages {
 }
 
 struct Findings {
+    is_busy: bool,
     oldest: Duration,
     /// How long some read or write has been slow, in all, and how long ago that last was.
     slow_run: Option<(Duration, Duration)>,
@@ -169,13 +182,13 @@ struct Findings {
 
 impl Findings {
     const NONE: Findings =
-        Findings { oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
+        Findings { is_busy: false, oldest: Duration::ZERO, slow_run: None, aftermath: Duration::ZERO, failures: None };
 
     fn note_ages(&mut self, ages: &Ages) {
         self.oldest = ages.0.iter().map(|(_, age, _)| *age).max().unwrap_or_default();
         self.aftermath = if self.oldest >= LONG_STALL { AFTERMATH } else { self.aftermath.saturating_sub(LOOK_EVERY) };
         let mut blocked = ages.0.iter().filter(|(.., is_blocked)| *is_blocked);
-        self.slow_run = if blocked.any(|(call, age, _)| !call.is_flush() && *age >= SLOW_CALL) {
+        self.slow_run = if !self.is_busy && blocked.any(|(call, age, _)| !call.is_flush() && *age >= SLOW_CALL) {
             Some((self.slow_run.unwrap_or_default().0 + LOOK_EVERY, Duration::ZERO))
         } else {
             self.slow_run.map(|(sum, ago)| (sum, ago + LOOK_EVERY)).filter(|(_, ago)| *ago < SLOW_RUN_GAP)
@@ -204,8 +217,11 @@ mod tests {
 
     /// The trouble, in seconds, after a minute of calls that each last for so many looks.
     fn trouble_after(work: DiskWork, looks_a_call: u64, is_blocked: bool) -> u64 {
+        trouble_from(Findings::NONE, work, looks_a_call, is_blocked)
+    }
+
+    fn trouble_from(mut findings: Findings, work: DiskWork, looks_a_call: u64, is_blocked: bool) -> u64 {
         let mut ages = Ages::default();
-        let mut findings = Findings::NONE;
         for look in 0..=120 {
             ages.look([Call::new(7, look / looks_a_call, work)].into_iter(), |_| is_blocked);
             findings.note_ages(&ages);
@@ -236,6 +252,12 @@ mod tests {
         assert_eq!(trouble_after(DiskWork::Read, 6, true), 40);
         assert_eq!(trouble_after(DiskWork::Read, 2, true), 0);
         assert_eq!(trouble_after(DiskWork::Flush, 6, true), 0);
+    }
+
+    #[test]
+    fn on_a_busy_disk_slow_reads_do_not_add_up_but_a_stuck_one_counts_as_ever() {
+        let trouble = |looks| trouble_from(Findings { is_busy: true, ..Findings::NONE }, DiskWork::Read, looks, true);
+        assert_eq!([6, 1000].map(trouble), [0, 60]);
     }
 
     #[test]

@@ -20,7 +20,7 @@
 //! Work that may be unwound for want of memory may also be stopped by a cancel, or made to wait: see `preemption`.
 //!
 //! Spill files are the lowest layer that uses the disk, so what all its users share is here too: `page_cache`, `read_queue`,
-//! `disk_waits` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
+//! `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -34,6 +34,7 @@ compile_error!("the memory guard stops a query by unwinding it, so Ledgerline ca
 
 mod broker;
 mod caching;
+mod disk_traffic;
 mod disk_waits;
 mod disk_watch;
 mod folder_watch;
@@ -60,13 +61,13 @@ mod weighing;
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_waits::{lock_behind_reader, time_waited_for_disk, wait_for_disk};
-pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_in_doubt, keep_watching, watched};
+pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_busy, is_disk_in_doubt, keep_watching, watched};
 pub use folder_watch::{FolderWatch, watched_on_folder};
 pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
-pub use page_cache::{FileRange, read_exact_at};
+pub use page_cache::{FileRange, hint_at_read, read_exact_at};
 pub use paging::{PageFile, Pageable};
 pub use preemption::{
     Interest, ThreadPool, Wanted, is_watched, keep_waiting, pause, preemption_point, processor_time, watching,

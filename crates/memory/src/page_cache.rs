@@ -8,20 +8,22 @@ use std::ops::Range;
 use std::os::fd::AsRawFd;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 
-use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 
-use crate::disk_waits::wait_for_disk;
-use crate::{DiskWork, Global, watched};
+use crate::{DiskWork, Global, disk_traffic, is_ready_to_read, time_waited_for_disk, wait_for_disk, watched};
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
 const SAFE_HINT_BYTES: u64 = 128 << 10;
 /// It has this number on every architecture, since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
+const WARY_READS_AFTER_A_MISS: i32 = 4096;
+
+/// How many more reads will first ask whether their bytes are cached.
+static WARY_READS: AtomicI32 = AtomicI32::new(0);
 /// On a stacked file system, as in a container, the pages belong to the file beneath, which only a mapping reaches.
 static IS_CACHESTAT_BLIND: AtomicBool = AtomicBool::new(false);
 
@@ -55,7 +57,7 @@ impl FileRange {
 
     /// Drops the pages that lie wholly within it.
     pub fn evict(&self) {
-        self.advise(self.bytes.clone(), PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+        advise(&self.file, self.bytes.clone(), PosixFadviseAdvice::POSIX_FADV_DONTNEED);
     }
 
     /// Brings it into the cache, and waits for that. An error is left for whoever reads the bytes to find.
@@ -63,12 +65,13 @@ impl FileRange {
     /// A plain read would copy the bytes for nothing. It would also count as their first use, so that the scan's own
     /// read would make the kernel keep them as it does those that are often used.
     pub(crate) fn load(&self) {
+        note_miss();
         let _ = watched(DiskWork::Read, || {
-            self.advise(self.bytes.clone(), PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+            hint_at_read(&self.file, self.bytes.clone());
             if self.count_cached_pages().is_none_or(|cached| cached < self.pages()) {
                 for start in self.bytes.clone().step_by(SAFE_HINT_BYTES as usize).skip(1) {
                     let end = self.bytes.end.min(start + SAFE_HINT_BYTES);
-                    self.advise(start..end, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
+                    hint_at_read(&self.file, start..end);
                 }
             }
             self.file.read_at(&mut [0], self.bytes.end - 1)
@@ -85,13 +88,6 @@ impl FileRange {
 
     pub(crate) fn with_bytes(&self, bytes: Range<u64>) -> FileRange {
         FileRange { file: self.file.clone(), bytes }
-    }
-
-    fn advise(&self, bytes: Range<u64>, advice: PosixFadviseAdvice) {
-        // A length of zero would mean the rest of the file.
-        if !bytes.is_empty() {
-            let _ = posix_fadvise(&*self.file, bytes.start as i64, (bytes.end - bytes.start) as i64, advice);
-        }
     }
 
     fn pages(&self) -> u64 {
@@ -139,25 +135,42 @@ impl FileRange {
     }
 }
 
-/// Fills `buffer`. If that takes the disk, a worker first hands its place in the pool to another thread.
-pub fn read_exact_at(file: &File, buffer: &mut [u8], offset: u64) -> io::Result<()> {
-    let read = |buffer: &mut [u8], offset| watched(DiskWork::Read, || file.read_exact_at(buffer, offset));
-    let done = match watched(DiskWork::Read, || Ok(read_cached(file, buffer, offset)))? {
-        Ok(done) if done == buffer.len() => return Ok(()),
-        Ok(done) => done,
-        Err(Errno::EAGAIN) => 0,
-        // Some file systems cannot tell. Any other error will come again.
-        Err(_) => return read(buffer, offset),
-    };
-    wait_for_disk(|| read(&mut buffer[done..], offset + done as u64))
+/// Has the kernel begin to read some bytes, at most a request's worth, and does not wait for them.
+pub fn hint_at_read(file: &File, bytes: Range<u64>) {
+    advise(file, bytes, PosixFadviseAdvice::POSIX_FADV_WILLNEED);
 }
 
-/// Reads up to the first byte that is not cached.
-fn read_cached(file: &File, buffer: &mut [u8], offset: u64) -> nix::Result<usize> {
-    let target = libc::iovec { iov_base: buffer.as_mut_ptr().cast(), iov_len: buffer.len() };
-    // SAFETY: the one vector is the buffer.
-    let read = unsafe { libc::preadv2(file.as_raw_fd(), &target, 1, offset as i64, libc::RWF_NOWAIT) };
-    Errno::result(read).map(|read| read as usize)
+fn advise(file: &File, bytes: Range<u64>, advice: PosixFadviseAdvice) {
+    // A length of zero would mean the rest of the file.
+    if !bytes.is_empty() {
+        let _ = posix_fadvise(file, bytes.start as i64, (bytes.end - bytes.start) as i64, advice);
+    }
+}
+
+/// Fills `buffer`. If that takes the disk, a worker first hands its place in the pool to another thread.
+///
+/// A process whose data is all cached does not ask before it reads, so its first miss holds up one worker for one read.
+pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Result<()> {
+    let is_wary = has_missed_lately() && WARY_READS.fetch_sub(1, Relaxed) > 0;
+    let is_missing = is_wary && !is_ready_to_read(&FileRange::new(file.clone(), offset..offset + buffer.len() as u64));
+    let waited_before = time_waited_for_disk();
+    let mut read = || watched(DiskWork::Read, || file.read_exact_at(buffer, offset));
+    let outcome = if is_missing { wait_for_disk(read) } else { read() };
+    if is_missing && outcome.is_ok() {
+        disk_traffic::note_read();
+    }
+    if time_waited_for_disk() > waited_before && (is_missing || !is_wary) {
+        note_miss();
+    }
+    outcome
+}
+
+pub(crate) fn has_missed_lately() -> bool {
+    WARY_READS.load(Relaxed) > 0
+}
+
+fn note_miss() {
+    WARY_READS.store(WARY_READS_AFTER_A_MISS, Relaxed);
 }
 
 #[cfg(test)]
@@ -170,7 +183,7 @@ pub(crate) mod tests {
         file.write_all_at(&Vec::from_iter((0..length).map(|position| (position % 251) as u8)), 0).unwrap();
         file.sync_all().unwrap();
         let whole = FileRange::new(Arc::new(file), 0..length);
-        whole.advise(0..length, PosixFadviseAdvice::POSIX_FADV_RANDOM);
+        advise(&whole.file, 0..length, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         whole.evict();
         (whole.cached_bytes() == 0).then_some(whole)
     }

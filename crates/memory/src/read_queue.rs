@@ -24,9 +24,9 @@ use std::time::{Duration, Instant};
 use model::Result;
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-use crate::disk_waits::wait_for_disk;
+use crate::disk_waits::{Waiting, wait_for_disk};
 use crate::page_cache::PAGE_BYTES;
-use crate::{Account, FileRange, Global, charge_to_process, preemption};
+use crate::{Account, FileRange, Global, charge_to_process, disk_traffic, preemption};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
@@ -43,7 +43,10 @@ const THREAD_STACK_BYTES: usize = 256 << 10;
 const THREAD_IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 /// How often a thread that waits for a batch looks whether its work is still wanted.
 const CHECK_EVERY: Duration = Duration::from_millis(100);
+/// A pool replaces only so many threads. Beyond these, one that blocks goes first, lest it keep short queries from the pool.
+const MAX_PATIENT_THREADS: usize = 16;
 
+static BLOCKED_THREADS: AtomicUsize = AtomicUsize::new(0);
 static QUEUE: Global<Mutex<Queue>> = Global::new(Mutex::default);
 static HAS_WORK: Condvar = Condvar::new();
 /// The queue's `threads` that are not idle. While there is none, nothing is under way.
@@ -55,20 +58,27 @@ pub struct PendingReads {
     progress: Arc<Progress>,
 }
 
-/// How many of a batch's requests have not ended, and who waits for them.
 #[derive(Default)]
-struct Progress(Mutex<(usize, Vec<Waker>)>);
+struct Progress(Mutex<Outstanding>);
+
+#[derive(Default)]
+struct Outstanding {
+    requests: usize,
+    wakers: Vec<Waker>,
+    waiting: Option<Waiting>,
+}
 
 impl Progress {
     fn add(&self, requests: usize) {
-        self.0.lock().0 += requests;
+        self.0.lock().requests += requests;
     }
 
     fn end_one(&self) {
-        let (left, wakers) = &mut *self.0.lock();
-        *left -= 1;
-        if *left == 0 {
-            wakers.drain(..).for_each(Waker::wake);
+        let outstanding = &mut *self.0.lock();
+        outstanding.requests -= 1;
+        if outstanding.requests == 0 {
+            outstanding.waiting = None;
+            outstanding.wakers.drain(..).for_each(Waker::wake);
         }
     }
 }
@@ -79,9 +89,13 @@ impl Account {
         charge_to_process(|| {
             let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
             let bytes = requests.iter().map(FileRange::length).sum();
-            let rank = self.disk_bytes().fetch_add(bytes, Relaxed) + bytes;
+            let rank = self.disk_use().bytes.fetch_add(bytes, Relaxed) + bytes;
+            if requests.is_empty() {
+                return PendingReads { number: 0, progress: Arc::default() };
+            }
             let mut queue = QUEUE.lock();
             let pending = queue.submit(requests, rank);
+            pending.progress.0.lock().waiting = Some(Waiting::begin(self.disk_use()));
             rouse_a_thread(queue);
             pending
         })
@@ -90,7 +104,7 @@ impl Account {
     /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
     /// only crowd the page cache.
     pub fn should_read_further(&self) -> bool {
-        QUEUE.lock().has_room_at(self.disk_bytes().load(Relaxed))
+        QUEUE.lock().has_room_at(self.disk_use().bytes.load(Relaxed))
     }
 }
 
@@ -116,14 +130,14 @@ fn cut_into_requests(range: &FileRange) -> impl Iterator<Item = FileRange> {
 
 impl PendingReads {
     pub fn is_done(&self) -> bool {
-        self.progress.0.lock().0 == 0
+        self.progress.0.lock().requests == 0
     }
 
     /// Any number of tasks may wait for one batch.
     pub fn poll(&self, context: &Context<'_>) -> Poll<()> {
         charge_to_process(|| {
-            let (left, wakers) = &mut *self.progress.0.lock();
-            if *left == 0 {
+            let Outstanding { requests, wakers, .. } = &mut *self.progress.0.lock();
+            if *requests == 0 {
                 return Poll::Ready(());
             }
             if !wakers.iter().any(|waker| waker.will_wake(context.waker())) {
@@ -145,13 +159,24 @@ impl PendingReads {
             return Ok(());
         }
         let waker = charge_to_process(|| Waker::from(Arc::new(Unpark(thread::current()))));
-        wait_for_disk(|| {
+        if BLOCKED_THREADS.fetch_add(1, Relaxed) >= MAX_PATIENT_THREADS {
+            charge_to_process(|| {
+                let mut queue = QUEUE.lock();
+                queue
+                    .withdraw(self.number)
+                    .into_iter()
+                    .for_each(|it| queue.insert(self.number, Batch { rank: 0, ..it }));
+            });
+        }
+        let outcome = wait_for_disk(|| {
             while self.poll(&Context::from_waker(&waker)).is_pending() {
                 thread::park_timeout(CHECK_EVERY);
                 preemption::check_is_wanted()?;
             }
             Ok(())
-        })
+        });
+        BLOCKED_THREADS.fetch_sub(1, Relaxed);
+        outcome
     }
 }
 
@@ -160,7 +185,7 @@ impl Drop for PendingReads {
         if !self.is_done() {
             // Closing a file can be slow, so the batch outlives the lock.
             let _withdrawn = charge_to_process(|| QUEUE.lock().withdraw(self.number));
-            let _wakers = std::mem::take(&mut self.progress.0.lock().1);
+            let _wakers = std::mem::take(&mut self.progress.0.lock().wakers);
         }
     }
 }
@@ -201,11 +226,13 @@ impl Queue {
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        if !requests.is_empty() {
-            self.batches.insert(number, Batch { rank, requests, progress: progress.clone() });
-            self.by_rank.insert((rank, number));
-        }
+        self.insert(number, Batch { rank, requests, progress: progress.clone() });
         PendingReads { number, progress }
+    }
+
+    fn insert(&mut self, number: u64, batch: Batch) {
+        self.by_rank.insert((batch.rank, number));
+        self.batches.insert(number, batch);
     }
 
     fn withdraw(&mut self, number: u64) -> Option<Batch> {
@@ -343,6 +370,9 @@ fn serve() {
         let start = Instant::now();
         let was_cached = range.is_cached();
         range.load();
+        if !was_cached {
+            disk_traffic::note_read();
+        }
         let request = QUEUE.lock().end(serial, (!was_cached).then(|| start.elapsed()));
         BUSY_THREADS.fetch_sub(1, Relaxed);
         request.waiting.iter().for_each(|progress| progress.end_one());

@@ -167,13 +167,13 @@ impl SpillReader {
         let file = self.contents.file.as_ref().expect("a spill file with bytes has been made");
         let mut header = self.header.unwrap_or_default();
         if self.header.is_none() {
-            file.read_at(&mut header, self.offset)?;
+            file.read_on_from(&mut header, self.offset)?;
         }
         let length = body_length(&header);
         let start = self.offset + HEADER_BYTES as u64;
         crate::make_room(length)?;
         let mut block = vec![0; (length + HEADER_BYTES).min((self.contents.bytes - start) as usize)];
-        file.read_at(&mut block, start)?;
+        file.read_on_from(&mut block, start)?;
         let (body, next) = unseal(&header, &block)?;
         self.header = next.try_into().ok();
         self.offset = start + length as u64;
@@ -234,7 +234,7 @@ impl SpillBlocks {
         let length = (place.end - place.start) as usize;
         crate::make_room(length)?;
         let mut block = vec![0; length];
-        self.file.read_at(&mut block, place.start)?;
+        self.file.read_on_from(&mut block, place.start)?;
         let (header, rest) = block.split_at(HEADER_BYTES);
         let length = unseal(header, rest)?.0.len();
         packing::unpack(&Buffer::from_vec(block).slice_with_length(HEADER_BYTES, length))
@@ -267,12 +267,12 @@ impl SpillQueue {
         }
         let file = &self.blocks.file;
         let mut header = [0; HEADER_BYTES];
-        file.read_at(&mut header, self.unread.start)?;
+        file.read_on_from(&mut header, self.unread.start)?;
         self.unread.start += HEADER_BYTES as u64;
         let length = body_length(&header).min(self.unread.end.saturating_sub(self.unread.start) as usize);
         crate::make_room(length)?;
         let mut piece = vec![0; length];
-        file.read_at(&mut piece, self.unread.start)?;
+        file.read_on_from(&mut piece, self.unread.start)?;
         self.unread.start += length as u64;
         unseal(&header, &piece)?;
         Ok(Some(piece))

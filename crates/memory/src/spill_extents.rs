@@ -17,7 +17,7 @@ use nix::fcntl::{FallocateFlags, fallocate};
 use nix::sys::resource::{Resource, getrlimit};
 use parking_lot::Mutex;
 
-use crate::charge_to_process;
+use crate::{FileRange, charge_to_process, read_exact_at};
 
 /// The rest of a process's limit is for its sockets and data files.
 const LIMIT_PER_BUDGET: u64 = 4;
@@ -46,12 +46,12 @@ impl Descriptors {
     pub fn open(&self, dir: &Path) -> io::Result<Backing> {
         let _place = self.in_use.clone();
         if Arc::strong_count(&self.in_use) - 1 <= self.budget {
-            return Ok(Backing::Own { file: tempfile::tempfile_in(dir)?, _place });
+            return Ok(Backing::Own { file: tempfile::tempfile_in(dir)?.into(), _place });
         }
         let mut current = self.shared.lock();
         let shared = match current.upgrade() {
             Some(shared) => shared,
-            None => Arc::new(SharedFile { file: tempfile::tempfile_in(dir)?, space: Mutex::default() }),
+            None => Arc::new(SharedFile { file: tempfile::tempfile_in(dir)?.into(), space: Mutex::default() }),
         };
         *current = Arc::downgrade(&shared);
         Ok(Backing::Extents(Extents { shared, starts: Mutex::default() }))
@@ -60,7 +60,7 @@ impl Descriptors {
 
 /// Where a temporary file's bytes are.
 pub(crate) enum Backing {
-    Own { file: File, _place: Arc<()> },
+    Own { file: Arc<File>, _place: Arc<()> },
     Extents(Extents),
 }
 
@@ -76,11 +76,24 @@ impl Backing {
 
     pub fn read_exact_at(&self, bytes: &mut [u8], offset: u64) -> io::Result<()> {
         match self {
-            Backing::Own { file, .. } => file.read_exact_at(bytes, offset),
+            Backing::Own { file, .. } => read_exact_at(file, bytes, offset),
+            Backing::Extents(extents) => extents
+                .for_each_piece(offset, bytes.len(), |file, piece, at| read_exact_at(file, &mut bytes[piece], at)),
+        }
+    }
+
+    pub fn on_disk(&self, bytes: Range<u64>) -> io::Result<Vec<FileRange>> {
+        let mut ranges = Vec::new();
+        match self {
+            Backing::Own { file, .. } => ranges.push(FileRange::new(file.clone(), bytes)),
             Backing::Extents(extents) => {
-                extents.for_each_piece(offset, bytes.len(), |file, piece, at| file.read_exact_at(&mut bytes[piece], at))
+                extents.for_each_piece(bytes.start, (bytes.end - bytes.start) as usize, |file, piece, at| {
+                    ranges.push(FileRange::new(file.clone(), at..at + piece.len() as u64));
+                    Ok(())
+                })?;
             }
         }
+        Ok(ranges)
     }
 
     /// Gives its blocks back to the disk now. If that fails, they go when it is dropped.
@@ -97,7 +110,7 @@ impl Backing {
 
 /// It is closed with the last of its extents.
 struct SharedFile {
-    file: File,
+    file: Arc<File>,
     space: Mutex<Space>,
 }
 
@@ -142,7 +155,7 @@ impl Extents {
         &self,
         offset: u64,
         length: usize,
-        mut access: impl FnMut(&File, Range<usize>, u64) -> io::Result<()>,
+        mut access: impl FnMut(&Arc<File>, Range<usize>, u64) -> io::Result<()>,
     ) -> io::Result<()> {
         let mut done = 0;
         let mut within = offset;

@@ -15,10 +15,9 @@ use std::sync::{Arc, Weak};
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
 
-use crate::charge_to_process;
-use crate::disk_watch::{DiskWork, watched};
 use crate::spill_area::SpillArea;
 use crate::spill_extents::Backing;
+use crate::{FileRange, REQUEST_BYTES, charge_to_process, page_cache, step};
 
 /// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
 pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
@@ -131,9 +130,22 @@ impl TemporaryFile {
 
     /// What was never written reads as zeroes, if something beyond it was.
     pub fn read_at(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
-        let read = watched(DiskWork::Read, || self.backing.read_exact_at(bytes, offset));
+        let read = self.backing.read_exact_at(bytes, offset);
         self.check()?;
         self.owner.area.observe(read)
+    }
+
+    /// Like [`Self::read_at`], for bytes after which the next will soon be read. A miss fetches a whole request's worth.
+    pub fn read_on_from(&self, bytes: &mut [u8], offset: u64) -> Result<()> {
+        if let Some(account) = page_cache::has_missed_lately().then(step::account).flatten() {
+            let end = offset + bytes.len() as u64;
+            let on_disk = |end| self.owner.area.observe(self.backing.on_disk(offset..end));
+            if !on_disk(end)?.iter().all(FileRange::is_cached) {
+                let window_end = (offset - offset % DISK_BLOCK_BYTES + REQUEST_BYTES).min(self.counted.load(Relaxed));
+                account.read_ahead(&on_disk(end.max(window_end))?).wait()?;
+            }
+        }
+        self.read_at(bytes, offset)
     }
 
     fn check(&self) -> Result<()> {

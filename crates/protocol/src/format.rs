@@ -127,6 +127,7 @@ model::formats! {
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
+        #[skippable(V4)] 60 => is_disk_busy: bool,
     }
 
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }

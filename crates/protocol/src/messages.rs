@@ -122,6 +122,8 @@ pub struct Report {
     pub links: Vec<(HostId, LinkSpeed)>,
     /// Whether its host is sending and receiving more than a slow network could.
     pub is_network_busy: bool,
+    /// Whether its host's disk is completing many requests, so that any one of them may queue.
+    pub is_disk_busy: bool,
     /// Some of the tables that compaction would improve.
     pub untidy: Vec<StorageId>,
     /// The mean number of query tasks that were lately running or ready to run, in thousandths.

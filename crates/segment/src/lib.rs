@@ -43,7 +43,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use executor::{Executor, GetTimeSpent, ListJobs, ObserveJob, RunJob};
+use executor::{Executor, GetTimeSpent, IsDiskBound, ListJobs, ObserveJob, RunJob};
 use futures::TryFutureExt;
 use interconnect::{Credentials, Network};
 use memory::Broker;
@@ -102,6 +102,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
     let watched = executor.clone();
     network.handle(move |call: GetTimeSpent| std::future::ready(Ok(watched.time_spent(call))));
+    let watched = executor.clone();
+    network.handle(move |call: IsDiskBound| std::future::ready(Ok(watched.is_disk_bound(call))));
     let watched = executor.clone();
     network.handle(move |call: ObserveJob| {
         let executor = watched.clone();

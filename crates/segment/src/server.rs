@@ -172,6 +172,7 @@ impl Server {
             unreachable: self.probes.unreachable(),
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
+            is_disk_busy: memory::is_disk_busy(),
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
             load: self.load.lock().read(task_time),
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),

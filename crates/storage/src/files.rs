@@ -53,6 +53,7 @@ pub struct Files {
     doubts: AtomicU64,
     /// Each descriptor, and whether it has been used since [`Files::close_idle`] was last called.
     open: Mutex<HashMap<FileId, (Arc<File>, bool)>>,
+    forgotten_descriptors: AtomicU64,
     drafts: AtomicU64,
     trial_reads: AtomicU64,
     disk: Disk,
@@ -85,6 +86,7 @@ impl Files {
             present: Mutex::new(present),
             doubts: AtomicU64::new(0),
             open: Mutex::default(),
+            forgotten_descriptors: AtomicU64::new(0),
             drafts: AtomicU64::new(0),
             trial_reads: AtomicU64::new(0),
             disk,
@@ -222,18 +224,21 @@ impl Files {
     }
 
     fn open_and_cache(&self, id: FileId) -> io::Result<Arc<File>> {
-        // Opened under the lock, so that a descriptor of a file that has just been replaced is never left cached.
-        let mut open = self.open.lock();
+        let forgotten_before = self.forgotten_descriptors.load(Ordering::SeqCst);
         let file = Arc::new(watched(DiskWork::Read, || File::open(self.path(id)))?);
         // A scan knows which parts it will want next, and the kernel does not.
         let _ = posix_fadvise(&*file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
+        let mut open = self.open.lock();
+        // The file may have been replaced or removed meanwhile, and then this descriptor must not be left cached.
+        if self.forgotten_descriptors.load(Ordering::SeqCst) != forgotten_before {
+            return Ok(file);
+        }
         if open.len() >= MAX_OPEN_FILES
             && let Some(any) = open.keys().next().copied()
         {
             open.remove(&any);
         }
-        open.insert(id, (file.clone(), true));
-        Ok(file)
+        Ok(open.entry(id).or_insert_with(|| (file.clone(), true)).0.clone())
     }
 
     /// Closes the files that nobody has read since the last call.
@@ -243,6 +248,7 @@ impl Files {
     }
 
     fn forget_descriptor(&self, id: FileId) {
+        self.forgotten_descriptors.fetch_add(1, Ordering::SeqCst);
         // Closing the last descriptor of a removed file frees its blocks, which is too slow to do under the lock.
         let descriptor = self.open.lock().remove(&id);
         drop(descriptor);

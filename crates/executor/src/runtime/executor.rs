@@ -13,7 +13,7 @@ use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
-use crate::runtime::observation::{GetTimeSpent, ObserveJob};
+use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
@@ -59,6 +59,10 @@ impl Executor {
 
     pub fn time_spent(&self, GetTimeSpent { query }: GetTimeSpent) -> Duration {
         self.jobs.get(query).map_or(Duration::ZERO, |(run, _)| run.time_spent())
+    }
+
+    pub fn is_disk_bound(&self, IsDiskBound { query }: IsDiskBound) -> bool {
+        self.jobs.get(query).is_some_and(|(run, _)| run.is_disk_bound())
     }
 
     pub async fn observe(&self, ObserveJob { query, scans }: ObserveJob) -> Option<Vec<NodeObservation>> {
@@ -147,6 +151,9 @@ impl Executor {
             exported: Arc::default(),
             query,
         };
+        if phases::is_load(&plan.root) {
+            local.tasks.mark_as_load();
+        }
         let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));

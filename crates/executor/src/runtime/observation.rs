@@ -26,6 +26,8 @@ pub const OBSERVED_SEGMENTS: usize = 8;
 const MIN_ROWS_PER_SAMPLED_ROW: f64 = 16.0;
 /// A scan that has handed out all of its rows may still have some to output.
 const NEARLY_DONE: f64 = 0.99;
+/// A job is disk-bound if it has had reads pending for this part of its time. The rest may go on waiting for other sites' disks.
+const DISK_BOUND_DIVISOR: u32 = 4;
 
 /// Asks a segment what it has seen of one job.
 #[derive(Clone, Debug)]
@@ -55,6 +57,19 @@ impl Call for GetTimeSpent {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
 }
 
+/// Asks a segment whether one job has spent much of its time there waiting for the disk.
+#[derive(Clone, Copy, Debug)]
+pub struct IsDiskBound {
+    pub query: QueryId,
+}
+
+impl Call for IsDiskBound {
+    /// False if the job has not begun here, or has ended.
+    type Reply = bool;
+    const NAME: &'static str = "is_disk_bound";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
 /// The rows of a scan's sample that pass its filters, yet to be counted.
 pub struct PendingSample {
     node: NodeId,
@@ -65,6 +80,10 @@ pub struct PendingSample {
 impl Run {
     pub fn time_spent(&self) -> Duration {
         self.local.tasks.time_worked().max(self.local.tasks.longest_overrun()) + self.local.sleep.length()
+    }
+
+    pub fn is_disk_bound(&self) -> bool {
+        self.local.memory.time_with_pending_reads() >= self.began.elapsed() / DISK_BOUND_DIVISOR
     }
 
     /// Returns what each node that has been opened has done so far.

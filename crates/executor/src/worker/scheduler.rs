@@ -8,6 +8,9 @@
 //! A task that gives up its thread comes back to cold caches. So the slice grows with the handicap too, and heavy queries
 //! seldom take turns among themselves. It is cut short when a much lighter query is next.
 //!
+//! A load is heavy, but each of its batches passes through several tasks, and would pay the handicap in each. So loads go
+//! next until together they have had their [share](LOAD_SHARE) of the threads, and beyond that are like any heavy query.
+//!
 //! A slice ends only between batches. If one batch takes far longer, its thread leaves the pool at a preemption point, and
 //! ends once the batch is done. Another thread takes its place. So it does if it must wait for the disk in the middle of a batch.
 
@@ -15,7 +18,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
@@ -33,6 +36,9 @@ const HEAVIER_FACTOR: u32 = 3;
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
+const LOAD_SHARE: f64 = 0.4;
+/// Loads may run so far ahead of their share.
+const LOAD_BURST: Duration = Duration::from_millis(50);
 /// Well over the longest slice.
 const TIMEOUT: Duration = Duration::from_millis(20);
 /// With this many absent threads for each of its own, a pool's timeout falls to [`MIN_SLICE`].
@@ -84,6 +90,7 @@ pub struct Usage {
     nanos: AtomicU64,
     /// The furthest that a slice had gone when it waited for a turn. `nanos` has it only once it ends, which may be never.
     overrun_nanos: AtomicU64,
+    is_load: AtomicBool,
     /// The runtime that owns the sockets and timers that the tasks use.
     runtime: tokio::runtime::Handle,
 }
@@ -118,6 +125,23 @@ struct Queue {
     arrivals: u64,
     sleeping: usize,
     closed: bool,
+    /// The time at which the work that loads have done will be within their share.
+    loads_paid_at: Option<Instant>,
+}
+
+impl Queue {
+    fn due_time(&self, usage: &Usage, now: Instant) -> Instant {
+        if usage.is_load.load(Relaxed) && self.loads_paid_at.is_none_or(|at| at <= now + LOAD_BURST) {
+            return self.ready.first_key_value().map_or(now, |(&(due, _), _)| due.min(now));
+        }
+        now + usage.handicap()
+    }
+
+    /// `time` is that of the whole pool. What loads took while nobody else wanted it is soon forgiven.
+    fn charge_loads(&mut self, time: Duration, now: Instant) {
+        let paid_at = self.loads_paid_at.map_or(now, |at| at.max(now)) + time.div_f64(LOAD_SHARE);
+        self.loads_paid_at = Some(paid_at.min(now + MAX_HANDICAP));
+    }
 }
 
 impl Scheduler {
@@ -144,7 +168,12 @@ impl Scheduler {
     /// Must be called on a tokio runtime.
     pub fn admit(&self, memory: Account) -> Spawner {
         let runtime = tokio::runtime::Handle::current();
-        let usage = Usage { nanos: AtomicU64::new(0), overrun_nanos: AtomicU64::new(0), runtime };
+        let usage = Usage {
+            nanos: AtomicU64::new(0),
+            overrun_nanos: AtomicU64::new(0),
+            is_load: AtomicBool::new(false),
+            runtime,
+        };
         Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory, wanted: Wanted::default() }
     }
 }
@@ -209,6 +238,9 @@ impl Pool {
             let end = Instant::now();
             let worked = memory::processor_time();
             usage.nanos.fetch_add((worked - worked_before).as_nanos() as u64, Relaxed);
+            if usage.is_load.load(Relaxed) {
+                self.queue.lock().charge_loads((worked - worked_before) / self.threads as u32, end);
+            }
             worked_before = worked;
             self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
             if HAS_LEFT.get() {
@@ -248,8 +280,8 @@ impl Pool {
 
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
         let now = Instant::now();
-        let due = now + task.metadata().handicap();
         let mut queue = self.queue.lock();
+        let due = queue.due_time(task.metadata(), now);
         queue.arrivals += 1;
         let arrival = queue.arrivals;
         queue.ready.insert((due, arrival), (task, now));
@@ -276,6 +308,10 @@ impl Spawner {
     /// Its tasks then stop even in the middle of a batch, once nobody waits for them.
     pub fn while_wanted(self, wanted: Wanted) -> Self {
         Self { wanted, ..self }
+    }
+
+    pub fn mark_as_load(&self) {
+        self.usage.is_load.store(true, Relaxed);
     }
 
     /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
@@ -321,7 +357,8 @@ impl Spawner {
     pub fn width(&self) -> usize {
         let queue = self.pool.queue.lock();
         let contenders = self.pool.threads - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
-        self.pool.threads.div_ceil(contenders.max(1))
+        let share_of_loads = if self.usage.is_load.load(Relaxed) { LOAD_SHARE } else { 0.0 };
+        self.pool.threads.div_ceil(contenders.max(1)).max((share_of_loads * self.pool.threads as f64) as usize)
     }
 }
 
@@ -356,6 +393,38 @@ mod tests {
             Ok([beside_heavy, after()])
         });
         assert_eq!(verdicts.await.unwrap(), [[false, false, true], [false, true, true]]);
+    }
+
+    #[tokio::test]
+    async fn a_load_pays_no_handicap_until_it_has_had_its_share() {
+        let load = Scheduler::new(1).admit(Account::standalone(0));
+        load.mark_as_load();
+        load.usage.nanos.store(1_000_000_000, Relaxed);
+        let mut queue = Queue::default();
+        let start = Instant::now();
+        let mut delay_after = |worked, at| {
+            let now = start + Duration::from_millis(at);
+            queue.charge_loads(Duration::from_millis(worked), now);
+            queue.due_time(&load.usage, now) - now
+        };
+        let delays = [delay_after(10, 10), delay_after(30, 40), delay_after(1, 200)];
+        assert_eq!(delays, [Duration::ZERO, MAX_HANDICAP, Duration::ZERO]);
+    }
+
+    #[tokio::test]
+    async fn a_thread_that_waits_for_the_disk_lets_other_tasks_run_and_is_not_charged() {
+        let scheduler = Scheduler::new(1);
+        let [reader, other] = [(); 2].map(|()| scheduler.admit(Account::standalone(0)));
+        let (sender, disk) = std::sync::mpsc::channel();
+        let read = reader.spawn(async move { Ok(memory::wait_for_disk(|| disk.recv())) });
+        let pause = Duration::from_millis(500);
+        let answer = async move {
+            std::thread::sleep(pause);
+            Ok(sender.send(7).is_ok())
+        };
+        assert_eq!(other.spawn(answer).await, Ok(true));
+        assert_eq!(read.await, Ok(Ok(7)));
+        assert!(reader.time_worked().max(reader.longest_overrun()) < pause);
     }
 
     #[tokio::test]

@@ -103,8 +103,10 @@ fn stands_out_among(trouble: Duration, host: HostId, reports: &ReportsByHost) ->
 }
 
 fn most_disks_are_quick_without(host: HostId, reports: &ReportsByHost) -> bool {
+    let is_busy = reports[&host].iter().any(|report| report.is_disk_busy);
     let is_quick = |its: &[&Report]| {
-        its.iter().any(|report| has_quick_disk(report)) && its.iter().all(|report| report.slow_streak.is_zero())
+        its.iter().any(|report| has_quick_disk(report, is_busy))
+            && its.iter().all(|report| report.slow_streak.is_zero())
     };
     let others = reports.iter().filter(|(other, _)| **other != host);
     2 * others.filter(|(_, its)| is_quick(its)).count() >= reports.len()

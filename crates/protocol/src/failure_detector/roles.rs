@@ -274,7 +274,7 @@ impl<'a> Roles<'a> {
     /// Whether `copy` has a stuck or slow disk while `other` does not. Trouble that both copies share, as when one machine
     /// runs many hosts, is no reason to move a role.
     fn has_worse_disk(&self, copy: &Report, other: &Report) -> bool {
-        let is_too_slow = copy.slow_streak > self.stretch(SLOW_STREAK) && has_quick_disk(other);
+        let is_too_slow = copy.slow_streak > self.stretch(SLOW_STREAK) && has_quick_disk(other, copy.is_disk_busy);
         (copy.disk_stall > self.stretch(DISK_STALL) || is_too_slow) && has_working_disk(other)
     }
 

@@ -230,9 +230,10 @@ pub(super) fn is_caught_up(report: &Report, membership: &Membership) -> bool {
     report.applied >= membership.base && report.missing_files == 0 && !report.is_suspect
 }
 
-/// Whether it has flushed lately, and always quickly.
-pub(super) fn has_quick_disk(report: &Report) -> bool {
-    report.slowest_flush.is_some_and(|slowest| slowest < QUICK_FLUSH)
+/// Whether it has flushed lately, and always quickly, so as to show up a slow disk. An idle disk does not show up a busy
+/// one, since it would be as slow with that work.
+pub(super) fn has_quick_disk(report: &Report, is_the_slow_one_busy: bool) -> bool {
+    report.slowest_flush.is_some_and(|slowest| slowest < QUICK_FLUSH) && (report.is_disk_busy || !is_the_slow_one_busy)
 }
 
 pub(super) fn has_working_disk(report: &Report) -> bool {

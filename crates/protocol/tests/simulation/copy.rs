@@ -276,6 +276,7 @@ impl Process {
             mirror_stall: longest_wait.saturating_sub(context.mirroring_delay()),
             unreachable: out_of_reach.map(|(host, _)| *host).chain(context.complaints_of(here)).collect(),
             links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
+            is_disk_busy: false,
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,
