@@ -34,6 +34,7 @@ WHOSE = ["leader", "standby", "plain"]
 CUT_SECONDS = 20
 # Longer than a host is remembered as degraded, and than a copy's first penalty.
 DEGRADED_SECONDS = 15
+BUSY_DISK_WAIT = "30ms"
 WORKLOADS = ["with writers", "readers alone"]
 # A host that does no work has been found out by then.
 IDLE_HOST_SECONDS = 30
@@ -73,6 +74,7 @@ def deck(has_relays=False, has_racks=False):
         "drop_large_packets": [["leader-standby", "leader-plain", "standby-plain", "standby-standby", "plain-all", "leader-all"], WORKLOADS],
         "keep_crashing": [WHOSE, WORKLOADS],
         "every_disk_slow": [],
+        "every_disk_busy": [],
         "slow_mirror": [["1s", "2500ms", "20s"]],
         "damage_files": [["primary", "mirror"]],
         "crash_in_commit": [COMMIT_STEPS, ROLES[:3]],
@@ -527,6 +529,19 @@ class Fault:
             time.sleep(DEGRADED_SECONDS)
         if self.rig.await_health()["term"] != term:
             raise Stuck("the leader changed, though every disk was as slow as its own")
+
+    def every_disk_busy(self) -> None:
+        """Every read, write and flush queues behind others. No role may move, since no other host would do better."""
+
+        def roles() -> list[tuple[int, str]]:
+            return [(it["pid"], it["role"]) for it in self.rig.await_health()["processes"]]
+
+        before = roles()
+        with traced(self.rig.pids(*HOSTS), "pread64,pwrite64,fsync,fdatasync", f"delay_enter={BUSY_DISK_WAIT}"):
+            time.sleep(DEGRADED_SECONDS)
+            during = [(it["pid"], it["role"]) for it in self.rig.status()["processes"]]
+        if during != before or roles() != before:
+            raise Stuck("roles changed, though the disks were only busy")
 
     def slow_disks(self, *hosts, flush="3s"):
         return traced(self.rig.pids(*hosts), "fdatasync,fsync", f"delay_enter={flush}")

@@ -1,0 +1,174 @@
+//! Scans and fetches of real files that are not cached: what they give, and what they bring into the page cache.
+
+use std::fs::File;
+use std::ops::Range;
+use std::os::unix::fs::FileExt;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use bytes::Bytes;
+use expr::CompareOp;
+use ledgerline_columnar::{BlockChecksum, FileBytes, VisibleFile};
+use memory::FileRange;
+use model::{Result, SqlError, Type, Value};
+use plan::logical::ScanColumn;
+use rand::{Rng, SeedableRng};
+
+use crate::table::{Query, Row, column, compare, drain, rows_of, write};
+
+const TYPES: [Type; 3] = [Type::Int8; 3];
+const ROWS: usize = 600_000;
+/// The first column has this in a few rows, and no zone shows where.
+const RARE: i128 = 500;
+const RARE_ROWS: [usize; 3] = [70_000, 300_001, 599_999];
+
+struct OnDisk {
+    key: u64,
+    file: Arc<File>,
+    length: u64,
+    /// The reads that nothing had requested ahead.
+    misses: AtomicU64,
+}
+
+impl OnDisk {
+    fn whole(&self) -> FileRange {
+        FileRange::new(self.file.clone(), 0..self.length)
+    }
+}
+
+impl FileBytes for OnDisk {
+    fn cache_key(&self) -> u64 {
+        self.key
+    }
+
+    fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
+        let is_cached = FileRange::new(self.file.clone(), offset..offset + buffer.len() as u64).is_cached();
+        self.misses.fetch_add(u64::from(!is_cached), Relaxed);
+        Ok(memory::read_exact_at(&self.file, buffer, offset)?)
+    }
+
+    fn on_disk(&self, bytes: Range<u64>) -> Option<FileRange> {
+        Some(FileRange::new(self.file.clone(), bytes))
+    }
+
+    fn read_other_copy(&self, _: u64, _: usize, _: Option<BlockChecksum>) -> Result<Bytes> {
+        Err(SqlError::corrupted("there is only one copy"))
+    }
+}
+
+/// The same rows in each of its files.
+struct Table {
+    rows: Vec<Row>,
+    files: Vec<VisibleFile>,
+    on_disk: Vec<Arc<OnDisk>>,
+}
+
+impl Table {
+    /// `None` where files cannot be evicted, as in a file system in memory.
+    fn cold(files: usize) -> Option<Table> {
+        static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 60);
+        let mut random = rand::rngs::StdRng::seed_from_u64(1);
+        let mut row = |number| {
+            let first = if RARE_ROWS.contains(&number) { RARE } else { 2 * random.random_range(0..500) + 1 };
+            [first, random.random_range(0..1 << 30), random.random_range(0..1 << 30)].map(Value::Int).to_vec()
+        };
+        let rows: Vec<Row> = (0..ROWS).map(&mut row).collect();
+        let (written, copies) = write(&TYPES, &rows);
+        let store = |_| {
+            let file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
+            file.write_all_at(&copies.own, 0).unwrap();
+            file.sync_all().unwrap();
+            let length = copies.own.len() as u64;
+            Arc::new(OnDisk { key: NEXT_KEY.fetch_add(1, Relaxed), file: Arc::new(file), length, misses: 0.into() })
+        };
+        let on_disk: Vec<_> = (0..files).map(store).collect();
+        let files = on_disk.iter().map(|bytes| VisibleFile { bytes: bytes.clone(), ..written.clone() }).collect();
+        let table = Table { rows, files, on_disk };
+        table.evict();
+        (table.cached_share() == 0.0).then_some(table)
+    }
+
+    fn evict(&self) {
+        self.on_disk.iter().for_each(|file| file.whole().evict());
+    }
+
+    fn cached_share(&self) -> f64 {
+        let share = |file: &Arc<OnDisk>| file.whole().cached_bytes() as f64 / file.length as f64;
+        self.on_disk.iter().map(share).sum::<f64>() / self.on_disk.len() as f64
+    }
+
+    fn misses(&self) -> u64 {
+        self.on_disk.iter().map(|file| file.misses.load(Relaxed)).sum()
+    }
+
+    fn rows_where(&self, passes: impl Fn(&Row) -> bool) -> Vec<Row> {
+        self.files.iter().flat_map(|_| self.rows.iter().filter(|row| passes(row)).cloned()).collect()
+    }
+}
+
+fn with_first(op: CompareOp, value: i128) -> Query {
+    Query::of(&TYPES).filter(compare(column(0, Type::Int8), op, Value::Int(value)))
+}
+
+#[test]
+fn a_scan_requests_all_that_it_reads_ahead_and_no_other_column() {
+    let Some(table) = Table::cold(3) else { return };
+    let query = Query { output: vec![0, 1], ..with_first(CompareOp::Lt, 20) };
+    let mut expected = table.rows_where(|row| matches!(row[0], Value::Int(..20)));
+    expected.iter_mut().for_each(|row| row.truncate(2));
+    assert!(query.rows(&table.files).unwrap() == expected);
+    assert_eq!(table.misses(), 0);
+    assert!((0.4..0.7).contains(&table.cached_share()), "{}", table.cached_share());
+    assert!(query.memory.time_with_pending_reads() > Duration::ZERO);
+}
+
+#[test]
+fn other_columns_are_fetched_only_for_blocks_in_which_rows_survive() {
+    let Some(table) = Table::cold(2) else { return };
+    let rows = with_first(CompareOp::Eq, RARE).rows(&table.files).unwrap();
+    assert_eq!(rows, table.rows_where(|row| row[0] == Value::Int(RARE)));
+    assert_eq!((rows.len(), table.misses()), (2 * RARE_ROWS.len(), 0));
+    assert!(table.cached_share() < 0.25, "{}", table.cached_share());
+}
+
+#[test]
+fn cursors_give_each_row_once_though_the_cache_is_emptied_under_them() {
+    let Some(table) = Table::cold(2) else { return };
+    let mut query =
+        with_first(CompareOp::Lt, 20).filter(compare(column(1, Type::Int8), CompareOp::Lt, Value::Int(1 << 24)));
+    query.columns.push((Type::Int8, ScanColumn::RowId));
+    query.output.push(3);
+    let scan = query.scan(&table.files);
+    let mut rows = std::thread::scope(|scope| {
+        let workers = [(); 4].map(|()| scope.spawn(|| rows_of(&drain(scan.cursor()).unwrap())));
+        while !workers.iter().all(|worker| worker.is_finished()) {
+            table.evict();
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        workers.map(|worker| worker.join().unwrap()).concat()
+    });
+    rows.sort_by_key(|row| if let Value::Int(id) = row[3] { id } else { unreachable!("a row id is an integer") });
+    rows.iter_mut().for_each(|row| row.truncate(3));
+    assert_eq!(rows, table.rows_where(|row| matches!(row[..], [Value::Int(..20), Value::Int(..0x100_0000), _])));
+}
+
+#[test]
+fn a_fetch_requests_the_blocks_of_its_rows_and_a_dense_one_reads_on() {
+    let Some(table) = Table::cold(2) else { return };
+    let fetch = |chunks: &[&[i64]]| {
+        let mut cursor = Query::of(&TYPES).scan(&table.files).cursor();
+        for chunk in chunks {
+            let mut rows = Vec::new();
+            while rows.len() < chunk.len() {
+                rows.extend(rows_of(&[cursor.fetch(&chunk[rows.len()..]).unwrap()]));
+            }
+            assert!(rows.iter().zip(*chunk).all(|(row, id)| *row == table.rows[*id as u32 as usize]));
+        }
+    };
+    fetch(&[&[5, 200_000, 400_000, 1 << 32 | 599_999]]);
+    assert!(table.misses() == 0 && table.cached_share() < 0.05, "{}", table.cached_share());
+    table.evict();
+    fetch(&[&[5], &[5000], &[9000]]);
+    assert!(table.misses() == 0 && table.cached_share() > 0.15, "{}", table.cached_share());
+}
