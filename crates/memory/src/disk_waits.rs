@@ -4,9 +4,15 @@
 //! are made deep inside an operator. For those, the thread gives its place in its pool to another.
 
 use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::time::{Duration, Instant};
 
-use crate::preemption;
+use parking_lot::{Mutex, MutexGuard};
+
+use crate::{Account, preemption};
+
+const LONG_HELD: Duration = Duration::from_millis(10);
 
 thread_local! {
     static WAITED: Cell<Duration> = const { Cell::new(Duration::ZERO) };
@@ -22,6 +28,11 @@ pub fn wait_for_disk<T>(call: impl FnOnce() -> T) -> T {
     timed(Duration::ZERO, || preemption::blocking(call))
 }
 
+/// Takes a lock whose holder is usually quick, but may be reading the disk.
+pub fn lock_behind_reader<T>(mutex: &Mutex<T>) -> MutexGuard<'_, T> {
+    mutex.try_lock().or_else(|| mutex.try_lock_for(LONG_HELD)).unwrap_or_else(|| wait_for_disk(|| mutex.lock()))
+}
+
 /// Counts a call as a wait if it takes at least so long.
 pub(crate) fn timed<T>(least: Duration, call: impl FnOnce() -> T) -> T {
     let before = WAITED.get();
@@ -32,4 +43,46 @@ pub(crate) fn timed<T>(least: Duration, call: impl FnOnce() -> T) -> T {
         WAITED.set(before + elapsed);
     }
     outcome
+}
+
+/// What one query has asked of [`crate::read_queue`].
+#[derive(Default)]
+pub(crate) struct DiskUse {
+    pub bytes: AtomicU64,
+    waits: Mutex<Waits>,
+}
+
+#[derive(Default)]
+struct Waits {
+    /// How many batches are pending, and since when some has been.
+    pending: Option<(usize, Instant)>,
+    ended: Duration,
+}
+
+/// Lasts while one batch is pending.
+pub(crate) struct Waiting(Arc<DiskUse>);
+
+impl Waiting {
+    pub fn begin(disk_use: &Arc<DiskUse>) -> Waiting {
+        disk_use.waits.lock().pending.get_or_insert_with(|| (0, Instant::now())).0 += 1;
+        Waiting(disk_use.clone())
+    }
+}
+
+impl Drop for Waiting {
+    fn drop(&mut self) {
+        let waits = &mut *self.0.waits.lock();
+        match waits.pending.take() {
+            Some((1, since)) => waits.ended += since.elapsed(),
+            pending => waits.pending = pending.map(|(batches, since)| (batches - 1, since)),
+        }
+    }
+}
+
+impl Account {
+    /// For how long some of its reads have been queued or under way.
+    pub fn time_with_pending_reads(&self) -> Duration {
+        let waits = self.disk_use().waits.lock();
+        waits.ended + waits.pending.map_or(Duration::ZERO, |(_, since)| since.elapsed())
+    }
 }
