@@ -66,7 +66,10 @@ async fn each_rule_fires_when_it_should_and_changes_no_answer() {
             continue;
         };
         for (disabled, must_fire) in [(String::new(), fires), (rule.to_string(), false)] {
-            ours.query(&format!("{settings} SET ledgerline.disabled_rules = '{disabled}'")).await;
+            // A statement that is slow enough is planned again, and its second plan may not use the rule.
+            let also = (rule != Rule::Replanning).then(|| Rule::Replanning.to_string());
+            let all = also.into_iter().chain((!disabled.is_empty()).then(|| disabled.clone())).collect::<Vec<_>>();
+            ours.query(&format!("{settings} SET ledgerline.disabled_rules = '{}'", all.join(", "))).await;
             let mut problem = difference(&sql, &expected, &ours.query(&sql).await);
             if problem.is_none() {
                 let fired = ours.rules_fired_by(&sql).await.expect("the query has just run");
