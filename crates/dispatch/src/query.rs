@@ -471,7 +471,7 @@ pub(crate) fn is_of_cluster(error: &SqlError) -> bool {
 
 fn calls_routine(root: &Logical) -> bool {
     let mut found = false;
-    root.visit(&mut |node| found |= node.exprs().into_iter().any(has_routine));
+    root.visit(&mut |node| found |= node.exprs().into_iter().any(|expr| has_routine(expr) || expr.has_program()));
     found
 }
 

@@ -42,6 +42,7 @@ impl Expr {
             Expr::Call { name, args, .. } if args.len() == 1 => format!("{name}{}", operand(&args[0])),
             Expr::Call { name, args, .. } => joined(args, &format!(" {name} ")),
             Expr::SystemFunctionCall { function, args, .. } => format!("{}({})", function.name, list(args)),
+            Expr::Program { program, args } => format!("{}({})", program.name, list(args)),
             Expr::Compare(op, left, right) => format!("{} {} {}", operand(left), op.symbol(), operand(right)),
             Expr::And(parts) => joined(parts, " AND "),
             Expr::Or(parts) => joined(parts, " OR "),

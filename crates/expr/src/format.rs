@@ -1,10 +1,13 @@
 //! The formats of expressions, as plans carry them. None of these is stored.
 
-use model::{Rules, Type, Value};
+use std::sync::Arc;
+
+use model::{Rules, SqlState, Type, Value};
 
 use crate::Expr;
 use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
 use crate::context::Context;
+use crate::program::{Action, Condition, Handler, Program, Step};
 use crate::system::SystemFunction;
 use crate::tree::{Column, ColumnId, CompareOp};
 
@@ -66,5 +69,26 @@ model::formats! {
         11 => InList(0 => sought: Box<Expr>, 1 => items: Vec<Expr>),
         12 => Case { 0 => branches: Vec<(Expr, Expr)>, 1 => otherwise: Box<Expr> },
         13 => Coalesce(0 => args: Vec<Expr>),
+        #[since(V4)] 14 => Program { 0 => program: Arc<Program>, 1 => args: Vec<Expr> },
+    }
+
+    struct Program {
+        0 => name: String,
+        1 => variables: Vec<Type>,
+        2 => inputs: Vec<ColumnId>,
+        3 => steps: Vec<Step>,
+        4 => returns: Type,
+        5 => is_volatile: bool,
+    }
+
+    struct Step { 0 => action: Action, 1 => handlers: Vec<Handler>, 2 => context: String }
+    struct Handler { 0 => conditions: Vec<Condition>, 1 => target: u32, 2 => state: ColumnId, 3 => message: ColumnId }
+    enum Condition { 0 => Others, 1 => State(0 => state: SqlState) }
+
+    enum Action {
+        0 => Assign { 0 => variable: ColumnId, 1 => value: Expr },
+        1 => JumpUnless { 0 => condition: Expr, 1 => target: u32 },
+        2 => Return(0 => value: Expr),
+        3 => Raise { 0 => state: SqlState, 1 => message: Expr, 2 => detail: Expr, 3 => hint: Expr },
     }
 }

@@ -37,6 +37,7 @@ mod json;
 pub mod numeric;
 mod padding;
 mod periods;
+pub mod program;
 mod properties;
 mod record;
 mod reg;

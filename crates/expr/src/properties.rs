@@ -66,6 +66,7 @@ impl Expr {
             Expr::Call { name, args, .. } => resolved(name, args).is_none_or(|it| it.is_volatile || it.is_stable),
             Expr::Cast { input, to, .. } => !is_immutable_cast(input.ty(), *to),
             Expr::SystemFunctionCall { .. } | Expr::Parameter(..) => true,
+            Expr::Program { program, .. } => program.is_volatile || !program.exprs().all(Expr::is_immutable),
             _ => false,
         })
     }
@@ -75,6 +76,7 @@ impl Expr {
         match self {
             Expr::Call { name, .. } if overloads(name).iter().any(|f| f.is_volatile) => Some(name),
             Expr::SystemFunctionCall { function, .. } if function.is_volatile => Some(&function.name),
+            Expr::Program { program, .. } if program.is_volatile => Some(&program.name),
             _ => None,
         }
     }
@@ -98,7 +100,19 @@ impl Expr {
     /// Whether it must be evaluated even if nothing uses its value, because it or a subquery that it reads has an effect
     /// or moves a sequence.
     pub fn runs_even_if_unused(&self) -> bool {
-        self.has_effect() || self.moves_sequence() || self.has_stand_in()
+        self.has_effect()
+            || self.moves_sequence()
+            || self.has_stand_in()
+            || self.any_node(|node| matches!(node, Expr::Program { program, .. } if program.is_volatile))
+    }
+
+    pub fn has_program(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Program { .. }))
+    }
+
+    /// Whether it has a loop of a user's, and so must not be tried on values that no row may bring to it.
+    pub fn may_never_end(&self) -> bool {
+        self.any_node(|node| matches!(node, Expr::Program { program, .. } if program.has_loop()))
     }
 
     pub fn moves_sequence(&self) -> bool {
@@ -142,7 +156,7 @@ impl Expr {
             Expr::Call { name, args, ty } => {
                 resolved(name, args).is_none_or(|overload| !(overload.is_infallible)(args, *ty))
             }
-            Expr::SystemFunctionCall { .. } => true,
+            Expr::SystemFunctionCall { .. } | Expr::Program { .. } => true,
             _ => false,
         })
     }
@@ -155,6 +169,7 @@ impl Expr {
             Expr::Literal(value, _) => value.is_null(),
             Expr::Parameter(..)
             | Expr::SystemFunctionCall { .. }
+            | Expr::Program { .. }
             | Expr::IsNull(_)
             | Expr::Compare(CompareOp::NotDistinct, ..) => false,
             Expr::Cast { input, .. } | Expr::Not(input) => null(input),

@@ -37,7 +37,7 @@ fn is_null(expr: &Expr) -> bool {
 
 fn is_foldable(expr: &Expr) -> bool {
     let is_leaf = matches!(expr, Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..));
-    !is_leaf && expr.children().into_iter().all(is_literal) && !expr.is_volatile()
+    !is_leaf && expr.children().into_iter().all(is_literal) && !expr.is_volatile() && !expr.may_never_end()
 }
 
 /// Whether it holds a constant such as `1/0`. PostgreSQL computes that before it finds the value to be unneeded, so a

@@ -1,9 +1,11 @@
 //! The typed expression tree. One tree serves the binder, the planner and the executor.
 
 use std::collections::BTreeSet;
+use std::sync::Arc;
 
 use model::{Type, Value};
 
+use crate::program::Program;
 use crate::system::SystemFunction;
 
 /// Names a column throughout one statement, so that moving an expression around a plan never renumbers it.
@@ -68,6 +70,11 @@ pub enum Expr {
     },
     /// The arguments all have one type. Each is evaluated only for the rows that reach it.
     Coalesce(Vec<Expr>),
+    /// A call of a user's function that any site can run.
+    Program {
+        program: Arc<Program>,
+        args: Vec<Expr>,
+    },
 }
 
 /// Copying is how a short statement becomes a huge plan, so this is where one is stopped.
@@ -93,6 +100,7 @@ impl Clone for Expr {
                 Expr::Case { branches: branches.clone(), otherwise: otherwise.clone() }
             }
             Expr::Coalesce(args) => Expr::Coalesce(args.clone()),
+            Expr::Program { program, args } => Expr::Program { program: program.clone(), args: args.clone() },
         }
     }
 }
@@ -124,6 +132,9 @@ impl PartialEq for Expr {
                 matches!(other, Expr::Case { branches: a, otherwise: b } if (branches, otherwise) == (a, b))
             }
             Expr::Coalesce(args) => matches!(other, Expr::Coalesce(others) if args == others),
+            Expr::Program { program, args } => {
+                matches!(other, Expr::Program { program: a, args: b } if (args, program) == (b, a))
+            }
         }
     }
 }
@@ -169,6 +180,7 @@ impl Expr {
             | Expr::SystemFunctionCall { ty, .. } => *ty,
             Expr::Case { otherwise, .. } => otherwise.ty(),
             Expr::Coalesce(args) => args[0].ty(),
+            Expr::Program { program, .. } => program.returns,
             Expr::Compare(..) | Expr::And(_) | Expr::Or(_) | Expr::Not(_) | Expr::IsNull(_) | Expr::InList(..) => {
                 Type::Bool
             }
@@ -186,6 +198,7 @@ impl Expr {
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
             Expr::Call { args, .. }
             | Expr::SystemFunctionCall { args, .. }
+            | Expr::Program { args, .. }
             | Expr::And(args)
             | Expr::Or(args)
             | Expr::Coalesce(args) => args.iter().collect(),
@@ -204,6 +217,7 @@ impl Expr {
             Expr::Cast { input, .. } | Expr::Not(input) | Expr::IsNull(input) => vec![input],
             Expr::Call { args, .. }
             | Expr::SystemFunctionCall { args, .. }
+            | Expr::Program { args, .. }
             | Expr::And(args)
             | Expr::Or(args)
             | Expr::Coalesce(args) => args.iter_mut().collect(),

@@ -1,8 +1,6 @@
-//! The names of errors, and which errors a handler may catch.
+//! The names of errors.
 
-use model::{Result, Retry, SqlError, SqlState};
-
-use crate::program::Condition;
+use model::{Result, SqlError, SqlState};
 
 const NAMES: &str = "feature_not_supported 0A000 case_not_found 20000 cardinality_violation 21000 data_exception 22000 \
     string_data_right_truncation 22001 numeric_value_out_of_range 22003 null_value_not_allowed 22004 \
@@ -44,42 +42,5 @@ pub(crate) struct Exception {
 impl From<SqlError> for Exception {
     fn from(error: SqlError) -> Self {
         Self { error, is_raised: false }
-    }
-}
-
-/// Whether PostgreSQL might have had no error at all. A handler that turns errors into NULL would give wrong answers if it
-/// caught these, wherever Ledgerline lacks a feature, a host or memory.
-pub fn is_ledgerlines_own(error: &SqlError) -> bool {
-    let state = error.state.as_str();
-    let is_of_own_class = ["08", "0A", "53", "54", "57", "XX"].contains(&&state[..2]);
-    is_of_own_class || error.retry != Retry::Never || matches!(state, "40001" | "58030")
-}
-
-/// The same for the codes that PostgreSQL raises too: a numeric of over 38 digits, or a function or a catalog that is
-/// missing though it has one of the system's names.
-fn may_be_a_limit(error: &SqlError) -> bool {
-    let names_the_system = |lead: &str| {
-        let is_systems = |name: &str| name.starts_with("pg_") || name.starts_with("information_schema.");
-        error.message.strip_prefix(lead).is_some_and(|name| is_systems(name) && !name.starts_with("pg_temp"))
-    };
-    match error.state {
-        SqlState::NUMERIC_VALUE_OUT_OF_RANGE => error.hint.as_deref() == Some(expr::numeric::LIMIT_HINT),
-        SqlState::UNDEFINED_FUNCTION => names_the_system("function "),
-        SqlState::UNDEFINED_TABLE => names_the_system("relation \""),
-        _ => false,
-    }
-}
-
-impl Exception {
-    pub fn matches(&self, condition: &Condition) -> bool {
-        let state = self.error.state;
-        match condition {
-            _ if !self.is_raised && (is_ledgerlines_own(&self.error) || may_be_a_limit(&self.error)) => false,
-            Condition::Others => !matches!(state, SqlState::ASSERT_FAILURE | SqlState::QUERY_CANCELED),
-            Condition::State(wanted) => {
-                let class = wanted.as_str().strip_suffix("000");
-                state == *wanted || class.is_some_and(|class| state.as_str().starts_with(class))
-            }
-        }
     }
 }

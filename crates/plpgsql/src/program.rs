@@ -1,7 +1,9 @@
 //! A body whose syntax is good. Its names and types are looked up when it runs.
 
-use model::SqlState;
-use sql::{NameConflict, Parsed};
+use expr::Expr;
+pub(crate) use expr::program::Condition;
+use model::{Result, SqlError, SqlState};
+use sql::{Content, DeclaredType, Environment, NameConflict, Parsed, Variables};
 
 /// A dotted name.
 pub(crate) type Name = Vec<String>;
@@ -45,15 +47,52 @@ pub(crate) enum Declared {
     Cursor(Option<Parsed>),
 }
 
+impl Declared {
+    /// A variable of this kind before it is given a value, with the type of it or of each of its fields.
+    pub fn empty_variable(
+        &self,
+        variables: &Variables,
+        environment: &dyn Environment,
+    ) -> Result<(Content, Vec<DeclaredType>)> {
+        let scalar = |declared: DeclaredType| (Content::Scalar(Expr::null(declared.ty)), vec![declared]);
+        let row = |columns: Vec<(String, DeclaredType)>| {
+            let (fields, types) = columns.into_iter().map(|(name, it)| ((name, Expr::null(it.ty)), it)).unzip();
+            (Content::Record(Some(fields)), types)
+        };
+        Ok(match self {
+            Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
+                (Err(_), Some(table)) if let Ok(columns) = sql::column_types(environment, table) => row(columns),
+                (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(environment, error))?),
+            },
+            Declared::TypeOf(other) if let Some((position, [])) = variables.find(other) => scalar(
+                *variables.list[position]
+                    .types
+                    .first()
+                    .filter(|_| matches!(variables.list[position].content, Content::Scalar(_)))
+                    .ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?,
+            ),
+            Declared::TypeOf(path) => {
+                let (column, table) = path.split_last().expect("a name has a part");
+                let columns = if table.is_empty() { Vec::new() } else { sql::column_types(environment, table)? };
+                let missing = || grammar::syntax_error(format!("invalid type name \"{}%TYPE\"", path.join(".")));
+                scalar(columns.into_iter().find(|(name, _)| name == column).ok_or_else(missing)?.1)
+            }
+            Declared::RowOf(table) => row(sql::column_types(environment, table)?),
+            Declared::Record | Declared::Cursor(_) => (Content::Record(None), Vec::new()),
+            Declared::Alias(other) => (Content::Alias(variables.find_target(other)?.0), Vec::new()),
+            Declared::AliasForParameter(number) if (1..=variables.numbered).contains(number) => {
+                (Content::Alias(number - 1), Vec::new())
+            }
+            Declared::AliasForParameter(number) => {
+                return Err(SqlError::unsupported(format!("an alias for ${number}")));
+            }
+        })
+    }
+}
+
 pub(crate) struct Handler {
     pub conditions: Vec<Condition>,
     pub body: Vec<Step>,
-}
-
-pub(crate) enum Condition {
-    Others,
-    /// One that ends in `000` stands for its whole class.
-    State(SqlState),
 }
 
 pub(crate) struct Step {
@@ -164,4 +203,17 @@ pub(crate) struct Raise {
 pub(crate) enum Level {
     Report(model::Severity),
     Exception,
+}
+
+/// The texts of a RAISE's format, with `None` wherever a value goes.
+pub(crate) fn format_pieces(format: &str) -> Vec<Option<&str>> {
+    let mut pieces = Vec::new();
+    for (position, part) in format.split("%%").enumerate() {
+        pieces.extend((position > 0).then_some(Some("%")));
+        for (position, text) in part.split('%').enumerate() {
+            pieces.extend((position > 0).then_some(None));
+            pieces.push(Some(text));
+        }
+    }
+    pieces
 }

@@ -46,6 +46,11 @@ pub(crate) struct Calls {
     pub arguments: HashMap<expr::ColumnId, usize>,
     /// Whether a definition is being bound, or a view that it reads. No call is made then.
     pub are_only_defined: bool,
+    /// Whether a function's body is being compiled, and whether that is only to learn if it can be.
+    pub is_compiling: bool,
+    pub is_trial: bool,
+    /// The steps of all the programs so far.
+    pub program_steps: usize,
     pub has_any: bool,
     /// Whether a `set_config` so far may change the search path.
     pub may_set_path: bool,

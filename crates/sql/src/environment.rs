@@ -3,9 +3,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use expr::Column;
 use model::catalog::{Catalog, Drift, Routine};
 use model::scram::Salt;
-use model::{ObjectId, Result, RoleId, Type, Value};
+use model::{ObjectId, Result, RoleId, SqlError, Type, Value};
+
+use crate::{Callee, ProgramBuilder};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -72,6 +75,10 @@ pub trait Environment {
     /// Parses a routine's body. One that cannot takes the body to do anything.
     fn survey(&self, _routine: &Arc<Routine>) -> Result<Survey> {
         Ok(Survey { has_effect: true, ..Survey::default() })
+    }
+    /// Tells `program` what a body does, given the variables that hold the arguments. Fails if no program can do that.
+    fn compile(&self, _callee: &Callee, _arguments: &[Column], _program: &mut ProgramBuilder) -> Result<()> {
+        Err(SqlError::unsupported("compiling a function"))
     }
     /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.
     fn has_fixed_snapshot(&self) -> bool {

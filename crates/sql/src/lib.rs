@@ -74,7 +74,7 @@ pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use prepared_literals::read_literals;
-pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
+pub use routine::{Label, ProgramBuilder, callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, Target,
     TransactionMode, Validation, Write, WriteVerb,

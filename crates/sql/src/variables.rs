@@ -80,6 +80,17 @@ impl Variables {
         })
     }
 
+    /// The same for a name that must be a variable's, and may be `$1` or the like.
+    pub fn find_target<'n>(&self, name: &'n [String]) -> Result<(usize, &'n [String])> {
+        let by_number = || {
+            let number = name.first()?.strip_prefix('$')?.parse::<usize>().ok()?;
+            (1..=self.numbered).contains(&number).then(|| (number - 1, &name[1..]))
+        };
+        self.find(name)
+            .or_else(by_number)
+            .ok_or_else(|| grammar::syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
+    }
+
     /// Whether the column stands for an argument of a function that is being inlined.
     pub(crate) fn uses(&self, column: ColumnId) -> bool {
         self.list.iter().any(|it| matches!(it.content, Content::Scalar(Expr::Column(own)) if own.id == column))

@@ -78,7 +78,7 @@ fn of_day(expr: &Expr, source: &mut Option<Column>, nodes_left: &mut usize) -> O
             Some(Expr::Call { name: name.clone(), args, ty: *ty })
         }
         Expr::Literal(Value::Text(text), _) if text.len() > MAX_TEXT_BYTES => None,
-        Expr::Literal(Value::Bytes(_), _) | Expr::SystemFunctionCall { .. } => None,
+        Expr::Literal(Value::Bytes(_), _) | Expr::SystemFunctionCall { .. } | Expr::Program { .. } => None,
         _ => {
             let children = expr.children().into_iter().map(|child| of_day(child, source, nodes_left));
             let children: Vec<_> = children.collect::<Option<_>>()?;

@@ -35,7 +35,7 @@ pub(super) fn suits(expr: &Expr) -> bool {
     let mut is_alone = true;
     expr.visit(&mut |node| is_alone &= node.as_column().is_none_or(|column| *first.get_or_insert(column) == column));
     let reads_text = first.is_some_and(|column| column.ty.layout() == Layout::Text);
-    reads_text && is_alone && operand.as_column().is_none() && !expr.is_volatile()
+    reads_text && is_alone && operand.as_column().is_none() && !expr.is_volatile() && !expr.may_never_end()
 }
 
 pub(super) struct PerValue {

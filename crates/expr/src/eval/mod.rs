@@ -10,6 +10,7 @@ mod branch;
 mod days;
 mod dictionary;
 mod membership;
+mod program;
 mod sharing;
 mod system_function;
 
@@ -25,6 +26,7 @@ use model::{Batch, Layout, Result, Rule, Rules, SqlError, Type, Value};
 use self::days::PerDay;
 use self::dictionary::PerValue;
 use self::membership::Set;
+use self::program::CompiledProgram;
 use self::sharing::{Known, Repeated};
 use self::system_function::SystemFunctionCall;
 use crate::context::Clock;
@@ -79,7 +81,8 @@ impl EvaluatorList {
             Compiler { input, clock, repeated, per_value: true }.compile_all(exprs.iter().copied())
         })?;
         // A user's function may never return for the rows of another branch.
-        let may_speculate = !exprs.iter().any(|expr| expr.is_volatile() || expr.needs_coordinator());
+        let may_speculate =
+            !exprs.iter().any(|expr| expr.is_volatile() || expr.needs_coordinator() || expr.may_never_end());
         Ok(Self { roots, rules, may_speculate })
     }
 
@@ -177,6 +180,7 @@ enum Kind {
     Literal(ArrayRef),
     Call(Box<Call>, Vec<Node>),
     SystemFunctionCall(SystemFunctionCall, Vec<Node>),
+    Program(Box<CompiledProgram>, Vec<Node>),
     Compare(CompareOp, Box<[Node; 2]>),
     And(Vec<Node>),
     Or(Vec<Node>),
@@ -215,6 +219,11 @@ impl Node {
                 let mut input = *input;
                 let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
                 system_function.apply(&args, input.rows, self.ty)
+            }
+            Kind::Program(program, args) => {
+                let mut input = *input;
+                let args = args.iter().map(|arg| input.operand(arg)).collect::<Result<Vec<_>>>()?;
+                program.apply(args, &input)
             }
             Kind::Compare(op, sides) => {
                 let mut input = *input;
@@ -259,6 +268,7 @@ impl Kind {
             Kind::Column(_) | Kind::Literal(_) => Vec::new(),
             Kind::Call(_, nodes)
             | Kind::SystemFunctionCall(_, nodes)
+            | Kind::Program(_, nodes)
             | Kind::And(nodes)
             | Kind::Or(nodes)
             | Kind::Coalesce(nodes) => nodes.iter().collect(),
@@ -279,7 +289,7 @@ impl Kind {
             Kind::Column(position) => columns.insert(*position),
             Kind::Call(call, _) if call.overload.kernel.is_none() => false,
             Kind::IsNull(operand) => operand.is_cheap,
-            Kind::InList(_, Some(_), _) | Kind::SystemFunctionCall(..) => false,
+            Kind::InList(_, Some(_), _) | Kind::SystemFunctionCall(..) | Kind::Program(..) => false,
             _ => children.iter().all(is_plain),
         };
         Node { kind: self, ty, columns, is_cheap, shared_as: None }
@@ -380,6 +390,9 @@ impl Compiler<'_> {
                     SystemFunctionCall { system, function: (**function).clone() },
                     self.compile_all(args)?,
                 )
+            }
+            Expr::Program { program, args } => {
+                Kind::Program(Box::new(CompiledProgram::new(program, args, self)?), self.compile_all(args)?)
             }
             Expr::Compare(op, left, right) => {
                 check_alike([&**left, right])?;

@@ -4,7 +4,7 @@ use expr::Expr;
 use futures::future::BoxFuture;
 use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
-use sql::{Content, DeclaredType};
+use sql::Content;
 
 use super::cursor::Cursor;
 use super::frame::Slot;
@@ -111,7 +111,9 @@ impl Interpreter<'_> {
         self.host.set_loops_over_writes(loops_over_writes);
         let opened_inside = self.frame.slots.iter_mut().filter(|slot| slot.subtransactions_before >= number);
         opened_inside.for_each(|slot| slot.cursor = None);
-        let catches = |handler: &&Handler| handler.conditions.iter().any(|condition| exception.matches(condition));
+        let catches = |handler: &&Handler| {
+            handler.conditions.iter().any(|condition| condition.catches(&exception.error, exception.is_raised))
+        };
         let Some(handler) = block.handlers.iter().find(catches) else { return Err(exception) };
         self.host.note_caught(&exception.error);
         for (name, text) in [("sqlstate", exception.error.state.as_str()), ("sqlerrm", &exception.error.message)] {
@@ -134,35 +136,7 @@ impl Interpreter<'_> {
             None => None,
         };
         let evaluator = self.evaluator().await?;
-        let scalar = |declared: DeclaredType| (Content::Scalar(Expr::null(declared.ty)), vec![declared]);
-        let row = |columns: Vec<(String, DeclaredType)>| {
-            let (fields, types) = columns.into_iter().map(|(name, it)| ((name, Expr::null(it.ty)), it)).unzip();
-            (Content::Record(Some(fields)), types)
-        };
-        let (content, types) = match kind {
-            Declared::Type(text, as_name) => match (DeclaredType::parse(text), as_name) {
-                (Err(_), Some(table)) if let Ok(columns) = sql::column_types(&*evaluator, table) => row(columns),
-                (declared, _) => scalar(declared.map_err(|error| sql::refuse_row_type(&*evaluator, error))?),
-            },
-            Declared::TypeOf(other) if let Some((position, [])) = self.frame.variables.find(other) => scalar(
-                *self.frame.slots[position].types.first().ok_or_else(|| SqlError::unsupported("%TYPE of a record"))?,
-            ),
-            Declared::TypeOf(path) => {
-                let (column, table) = path.split_last().expect("a name has a part");
-                let columns = if table.is_empty() { Vec::new() } else { sql::column_types(&*evaluator, table)? };
-                let missing = || grammar::syntax_error(format!("invalid type name \"{}%TYPE\"", path.join(".")));
-                scalar(columns.into_iter().find(|(name, _)| name == column).ok_or_else(missing)?.1)
-            }
-            Declared::RowOf(table) => row(sql::column_types(&*evaluator, table)?),
-            Declared::Record | Declared::Cursor(_) => (Content::Record(None), Vec::new()),
-            Declared::Alias(other) => (Content::Alias(self.frame.find(other)?.0), Vec::new()),
-            Declared::AliasForParameter(number) if (1..=self.frame.variables.numbered).contains(number) => {
-                (Content::Alias(number - 1), Vec::new())
-            }
-            Declared::AliasForParameter(number) => {
-                return Err(SqlError::unsupported(format!("an alias for ${number}")));
-            }
-        };
+        let (content, types) = kind.empty_variable(&self.frame.variables, &*evaluator)?;
         let query = if let Declared::Cursor(query) = kind { query.clone() } else { None };
         let slot = Slot { types, is_not_null: *is_not_null, query, ..Slot::default() };
         let position = self.frame.declare(name, label, content, slot);

@@ -3,7 +3,6 @@
 use std::sync::Arc;
 
 use expr::{Coercion, Context, Expr, Format, ValueWriter};
-use grammar::syntax_error;
 use memory::Reservation;
 use model::{Result, SqlError, SqlState, Type, Value};
 use sql::{Content, DeclaredType, Parsed, Variable, Variables};
@@ -94,14 +93,7 @@ impl Frame {
     }
 
     pub fn find<'n>(&self, name: &'n [String]) -> Result<(usize, &'n [String])> {
-        let by_number = || {
-            let number = name.first()?.strip_prefix('$')?.parse::<usize>().ok()?;
-            (1..=self.variables.numbered).contains(&number).then(|| (number - 1, &name[1..]))
-        };
-        self.variables
-            .find(name)
-            .or_else(by_number)
-            .ok_or_else(|| syntax_error(format!("\"{}\" is not a known variable", name.join("."))))
+        self.variables.find_target(name)
     }
 
     pub fn value(&self, name: &[String]) -> Result<Typed> {

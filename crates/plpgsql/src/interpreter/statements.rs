@@ -349,10 +349,6 @@ impl Interpreter<'_> {
 
 fn filled_in(format: &str, values: &[String]) -> String {
     let mut values = values.iter();
-    let mut fill = |piece: &str| {
-        let mut parts = piece.split('%');
-        let first = parts.next().unwrap_or_default().to_owned();
-        parts.fold(first, |text, part| text + values.next().map_or("", String::as_str) + part)
-    };
-    format.split("%%").map(&mut fill).collect::<Vec<_>>().join("%")
+    let pieces = format_pieces(format).into_iter();
+    pieces.map(|piece| piece.unwrap_or_else(|| values.next().map_or("", String::as_str))).collect()
 }

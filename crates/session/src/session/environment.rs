@@ -111,6 +111,16 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.runtime.survey(routine)
     }
 
+    fn compile(
+        &self,
+        callee: &sql::Callee,
+        arguments: &[expr::Column],
+        program: &mut sql::ProgramBuilder,
+    ) -> Result<()> {
+        let settings = self.session.settings.of_plpgsql();
+        self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)
+    }
+
     fn runs_calls(&self) -> bool {
         true
     }

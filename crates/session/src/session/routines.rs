@@ -246,7 +246,7 @@ impl Session {
             Err(error) if is_made_once => Err(error),
             Err(error) if self.routines.runtime.was_raised(&error) => Ok((CallResult::Failed(error), None)),
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok((CallResult::Varies, None)),
-            Err(error) if plpgsql::is_ledgerlines_own(&error) => Err(error),
+            Err(error) if expr::program::is_ledgerlines_own(&error) => Err(error),
             Err(error) => Ok((CallResult::Failed(error), None)),
         }
     }

@@ -3,11 +3,12 @@
 //! A body without FROM becomes an expression of the arguments. Any other becomes a subquery, whose first FROM item
 //! computes the arguments. The body's names are looked up with the caller's search path and rights, even in a view.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use expr::{Coercion, Column, Expr};
 use itertools::Itertools;
-use model::catalog::{Language, Routine, Volatility};
+use model::catalog::{Language, Parameter, Routine, Volatility};
 use model::{Result, SqlError, SqlState, Type, Value};
 use plan::logical::{JoinKind, Logical};
 
@@ -17,6 +18,7 @@ use crate::Statement;
 use crate::binder::Binder;
 use crate::invocation::Callee;
 use crate::mentions::{ClosedCall, Mention, sealed};
+use crate::node_id::NodeId;
 use crate::query::Rows;
 use crate::refusal::{FAIL, refuse};
 use crate::scalar::{coerce_or, is_null, not};
@@ -25,12 +27,18 @@ use crate::syntax::{ast, parse};
 use crate::variables::{Content, NameConflict, Variable, Variables};
 
 /// A body that has been bound. Its outputs have the types of the function's result.
-struct Body {
-    rows: Rows,
+pub(super) struct Body {
+    pub rows: Rows,
     /// The columns that stand for some of the arguments, with their values.
     stand_ins: Vec<(Column, Expr)>,
     /// Whether a strict function is called at all.
     is_called: Expr,
+}
+
+impl Body {
+    pub fn new(rows: Rows) -> Self {
+        Self { rows, stand_ins: Vec::new(), is_called: Expr::TRUE }
+    }
 }
 
 fn wrong_result(routine: &Routine, detail: String) -> SqlError {
@@ -47,9 +55,9 @@ fn single_query(Callee { routine, columns, .. }: &Callee) -> Result<Option<Box<a
     Ok(<[_; 1]>::try_from(parse(&routine.body)?).ok().and_then(|[only]| only.into_query()))
 }
 
-/// The one output of a query without FROM, unless that would evaluate something volatile twice.
-fn as_expression(rows: &Rows) -> Option<Expr> {
-    let mut value = rows.outputs[0].1.clone();
+/// An output of a query without FROM, unless that would evaluate something volatile twice.
+pub(super) fn as_expression(rows: &Rows, position: usize) -> Option<Expr> {
+    let mut value = rows.outputs[position].1.clone();
     let mut plan = &rows.plan;
     while let Logical::Project { input, exprs } = plan {
         let definition = |part: &Expr| exprs.iter().find(|(column, _)| part.as_column() == Some(*column));
@@ -94,6 +102,14 @@ fn stays_a_call(call: &Call, body: &Expr, nested: &[ClosedCall], has_stable_valu
     routine.volatility == Volatility::Immutable && is_stable || routine.is_strict && takes_nulls
 }
 
+fn only_if(is_called: Expr, value: Expr) -> Expr {
+    if is_called == Expr::TRUE {
+        return value;
+    }
+    let otherwise = Box::new(Expr::null(value.ty()));
+    Expr::Case { branches: vec![(is_called, value)], otherwise }
+}
+
 /// Whether two runs may give other rows. A failure is volatile only so that the planner leaves it in its place.
 fn varies(plan: &Logical) -> bool {
     let mut varies = false;
@@ -102,7 +118,7 @@ fn varies(plan: &Logical) -> bool {
     varies
 }
 
-fn first_row(plan: Logical) -> Logical {
+pub(super) fn first_row(plan: Logical) -> Logical {
     if plan.has_at_most_one_row() { plan } else { Logical::Limit { input: Box::new(plan), offset: 0, limit: Some(1) } }
 }
 
@@ -131,7 +147,7 @@ impl Binder<'_> {
         let body = self.body(call, &query);
         let mut closed = std::mem::replace(&mut self.calls.closed_in_body, outer).unwrap_or_default();
         let body = body?;
-        let value = as_expression(&body.rows);
+        let value = as_expression(&body.rows, 0);
         // Each call that is made first has the statement bound again, so a body that folds by itself is inlined.
         if must_fold
             && !(value.as_ref().is_some_and(Expr::is_immutable) && self.modifiers.stable_values == stable_values)
@@ -139,14 +155,11 @@ impl Binder<'_> {
             self.modifiers.stable_values = stable_values;
             return Ok(None);
         }
-        if let Some(mut value) = value {
+        if let Some(value) = value {
             let routine = &call.callee.routine;
             let is_closed =
                 has_grouping_sets && stays_a_call(call, &value, &closed, self.modifiers.stable_values > stable_values);
-            if body.is_called != Expr::TRUE {
-                let otherwise = Box::new(Expr::null(value.ty()));
-                value = Expr::Case { branches: vec![(body.is_called, value)], otherwise };
-            }
+            let value = only_if(body.is_called, value);
             for part in closed.iter_mut().flat_map(|it| it.arguments.iter_mut().chain([&mut it.value])) {
                 part.replace(&mut |it| {
                     Some(body.stand_ins.iter().find(|own| it.as_column() == Some(own.0))?.1.clone())
@@ -166,11 +179,22 @@ impl Binder<'_> {
             }
             return Ok(Some(value));
         }
+        self.value_of_subquery(call, body).map(Some)
+    }
+
+    pub(super) fn value_of_compiled(&mut self, call: &Call, mut body: Body) -> Result<Expr> {
+        if body.rows.plan != Logical::unit() {
+            return self.value_of_subquery(call, body);
+        }
+        self.substitute(only_if(body.is_called, body.rows.outputs.remove(0).1), body.stand_ins)
+    }
+
+    fn value_of_subquery(&mut self, call: &Call, body: Body) -> Result<Expr> {
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
         let plan = plan.project(vec![(value, columns[0].into())]);
-        Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).pop())
+        Ok(self.defer_subquery(JoinKind::Single, plan, &[value]).remove(0))
     }
 
     pub(super) fn inline_rows(&mut self, call: &Call) -> Result<Option<(Logical, Vec<Column>)>> {
@@ -214,15 +238,18 @@ impl Binder<'_> {
         binder.body(&Call { callee, arguments, is_made_once: false, output_arguments: Vec::new() }, &query).map(drop)
     }
 
-    fn inlinable(&self, Call { callee, .. }: &Call) -> Result<Option<Box<ast::Query>>> {
-        let routine = &callee.routine;
+    /// Whether the names in a function's body can be looked up now, as the statement's own are.
+    pub(super) fn may_see_into(&self, call: &Call) -> bool {
+        let routine = &call.callee.routine;
         let needs_its_own_session = routine.is_security_definer || !routine.settings.is_empty();
-        // Its names would be looked up before the statement has changed the search path.
-        if self.may_follow_path_change() {
-            return Ok(None);
-        }
         // A definition keeps only the call, and a recursion ends only when it is run.
-        if needs_its_own_session || self.calls.are_only_defined || self.calls.inlining.contains(&routine.id) {
+        let stays_a_call = self.calls.are_only_defined || self.calls.inlining.contains(&routine.id);
+        !needs_its_own_session && !stays_a_call && !self.may_follow_path_change()
+    }
+
+    fn inlinable(&self, call: &Call) -> Result<Option<Box<ast::Query>>> {
+        let callee = &call.callee;
+        if !self.may_see_into(call) {
             return Ok(None);
         }
         // A dump is restored without a search path. A check whose function needs one fails only if a row comes to it.
@@ -242,41 +269,38 @@ impl Binder<'_> {
         single_query(callee)
     }
 
-    fn body(&mut self, call: &Call, query: &ast::Query) -> Result<Body> {
+    /// Gives a column or a constant for each argument, and tells the body how to compute the new columns.
+    pub(super) fn stand_ins(&mut self, call: &Call, body: &mut Body) -> Result<Vec<Expr>> {
         let routine = &call.callee.routine;
-        let mut stand_ins = Vec::new();
         let mut conditions = Vec::new();
-        let mut list = Vec::new();
+        let mut values = Vec::new();
         for (parameter, argument) in routine.inputs().zip(&call.arguments) {
             let mut value = self.copy_of(argument)?;
             let is_constant = value.columns().is_empty() && !value.is_volatile();
             if !is_constant && (value.as_column().is_none() || self.has_deferred(&value)) {
                 let column = self.columns.add(&parameter.name, value.ty());
-                stand_ins.push((column, std::mem::replace(&mut value, column.into())));
+                body.stand_ins.push((column, std::mem::replace(&mut value, column.into())));
             }
             if routine.is_strict && !matches!(&value, Expr::Literal(literal, _) if *literal != Value::Null) {
                 conditions.push(not(is_null(value.clone())));
             }
-            let label = Some(routine.name.name.clone());
-            list.push(Variable {
-                name: parameter.name.clone(),
-                label,
-                content: Content::Scalar(value),
-                types: Vec::new(),
-            });
+            values.push(value);
         }
-        let variables = Arc::new(Variables {
-            numbered: list.len(),
-            list,
-            on_conflict: NameConflict::UseColumn,
-            ..Variables::default()
-        });
-        let mut made_once = Default::default();
-        if call.is_made_once && conditions.is_empty() {
-            made_once = once::calls_in_body(query, &self.catalog);
-        }
+        body.is_called = Expr::all(conditions);
+        Ok(values)
+    }
+
+    /// Binds one of the queries of a function's body.
+    pub(super) fn query_in_body(
+        &mut self,
+        call: &Call,
+        query: &ast::Query,
+        variables: Variables,
+        made_once: HashSet<NodeId>,
+    ) -> Result<Rows> {
+        let routine = &call.callee.routine;
         let outer = (
-            std::mem::replace(&mut self.calls.variables, variables),
+            std::mem::replace(&mut self.calls.variables, Arc::new(variables)),
             std::mem::replace(&mut self.calls.made_once, made_once),
             std::mem::take(&mut self.views),
         );
@@ -285,12 +309,30 @@ impl Binder<'_> {
         let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.perhaps_unneeded(|it| it.query(query))));
         self.calls.inlining.pop();
         (self.calls.variables, self.calls.made_once, self.views) = outer;
-
-        let mut rows = rows?;
         if routine.volatility == Volatility::Volatile {
             let tables = self.calls.tables_read[tables_before..].iter();
             self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));
         }
+        rows
+    }
+
+    fn body(&mut self, call: &Call, query: &ast::Query) -> Result<Body> {
+        let routine = &call.callee.routine;
+        let mut body = Body::new(Rows { plan: Logical::unit(), outputs: Vec::new() });
+        let variable = |(parameter, value): (&Parameter, Expr)| Variable {
+            name: parameter.name.clone(),
+            label: Some(routine.name.name.clone()),
+            content: Content::Scalar(value),
+            types: Vec::new(),
+        };
+        let list: Vec<_> = routine.inputs().zip(self.stand_ins(call, &mut body)?).map(variable).collect();
+        let variables =
+            Variables { numbered: list.len(), list, on_conflict: NameConflict::UseColumn, ..Variables::default() };
+        let mut made_once = HashSet::new();
+        if call.is_made_once && body.is_called == Expr::TRUE {
+            made_once = once::calls_in_body(query, &self.catalog);
+        }
+        let mut rows = self.query_in_body(call, query, variables, made_once)?;
         // As in PostgreSQL, an only output that is a row is the function's whole row.
         if let [(_, record)] = rows.outputs.as_slice()
             && self.shape_of(record.ty()).is_some_and(|shape| shape.fields.len() == call.callee.columns.len())
@@ -307,7 +349,7 @@ impl Binder<'_> {
             let value = crate::scalar::resolve_unknown(std::mem::replace(output, Expr::TRUE))?;
             *output = coerce_or(value, *ty, Coercion::Assignment, mismatch)?;
         }
-        Ok(Body { rows, stand_ins, is_called: Expr::all(conditions) })
+        Ok(Body { rows, ..body })
     }
 
     fn substitute(&mut self, mut value: Expr, stand_ins: Vec<(Column, Expr)>) -> Result<Expr> {

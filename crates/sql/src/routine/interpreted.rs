@@ -1,8 +1,8 @@
 //! Calls that are not inlined.
 //!
 //! One whose arguments are the same for every row is made by the session before the statement runs, as
-//! [`crate::invocation`] tells, and may run any statement. Any other is made for each row, on the coordinator, and may
-//! only evaluate expressions.
+//! [`crate::invocation`] tells, and may run any statement. Any other is made for each row: on the segments if it can
+//! be [compiled](super::compiled), and otherwise on the coordinator, where it may only evaluate expressions.
 
 use std::sync::Arc;
 
@@ -74,7 +74,10 @@ impl Binder<'_> {
                 let is_volatile = self.may_vary(&call.callee.routine)?;
                 let is_condition = matches!(self.level().clause, Clause::Where | Clause::On);
                 let only_computes = is_volatile && is_condition && self.only_computes(&call.callee.routine)?;
-                let value = self.for_each_row(call, is_volatile)?;
+                let value = match self.compiled_value(&call, is_volatile)? {
+                    Some(value) => value,
+                    None => self.for_each_row(call, is_volatile)?,
+                };
                 if only_computes {
                     self.calls.only_computing.insert(value.clone());
                 }
@@ -168,7 +171,8 @@ impl Binder<'_> {
     /// While the result is not known, there are no rows.
     fn result_of(&mut self, call: &Call) -> Result<CallResult> {
         let can_be_known = self.calls.are_made_first || self.is_describing() && self.environment.runs_calls();
-        if self.recorder.is_some() || !can_be_known || !self.has_constant_arguments(call) {
+        // Within a program, even a call with constant arguments is made for each row.
+        if self.recorder.is_some() || self.calls.is_compiling || !can_be_known || !self.has_constant_arguments(call) {
             return Ok(CallResult::Varies);
         }
         // Only a call that is made once waits for the effects to its left.

@@ -1,9 +1,11 @@
 //! Calls of the functions and procedures that users define.
 //!
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
-//! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
+//! segments like the rest of the plan. So does one that can be [compiled](compiled). Any other is
+//! [interpreted](interpreted) on the coordinator.
 
 mod borrowed;
+mod compiled;
 mod earlier_effects;
 mod inline;
 mod interpreted;
@@ -12,6 +14,7 @@ mod once;
 mod volatility;
 
 pub use borrowed::is_borrowed;
+pub use compiled::{Label, ProgramBuilder};
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};

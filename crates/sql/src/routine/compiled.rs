@@ -1,0 +1,363 @@
+//! Calls for each row that run on the segments, as a [`Program`].
+//!
+//! The environment reads the body, and tells a [`ProgramBuilder`] what it does. A program cannot run a query, so each
+//! query of the body is joined to the call's arguments beforehand, and its row becomes more arguments. Where the query
+//! reads a variable, it gets that from a shorter program: the steps so far, followed by a return of that variable.
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+
+use expr::program::{Action, Handler, Program, Step};
+use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
+use model::catalog::Language;
+use model::{Result, Rule, Type};
+use plan::logical::{JoinKind, Logical};
+
+use super::inline::{Body, as_expression, first_row};
+use super::lookup::Call;
+use crate::Parsed;
+use crate::binder::Binder;
+use crate::query::Rows;
+use crate::refusal::refuse;
+use crate::scalar::resolve_unknown;
+use crate::scope::Clause;
+use crate::syntax::Command;
+use crate::variables::{Letters, Variables};
+
+/// Over all the calls of a statement, since each function may call others many times.
+const MAX_STEPS: usize = 5000;
+
+/// A place in a program, to which steps may jump before it is known.
+#[derive(Clone, Copy)]
+pub struct Label(u32);
+
+/// The first row of a query.
+pub struct QueryRow {
+    /// They are NULL if there is none.
+    pub fields: Vec<(String, Expr, crate::DeclaredType)>,
+    /// How many rows there are, counting only as far as was asked.
+    pub count: Expr,
+    /// Whether reading the rest of its rows could have raised an error.
+    pub later_rows_can_fail: bool,
+}
+
+/// A method fails if the body is not one that a program can stand for. The call is then interpreted.
+pub struct ProgramBuilder<'b, 'a> {
+    binder: &'b mut Binder<'a>,
+    call: &'b Call,
+    /// The binder's column for each variable.
+    variables: Vec<Column>,
+    /// The variables that start with a value from outside.
+    inputs: Vec<(Column, Expr)>,
+    assigned: BTreeSet<ColumnId>,
+    /// Their targets are still labels.
+    steps: Vec<Step>,
+    labels: Vec<Option<u32>>,
+    /// One row, with the results of the queries so far.
+    queried: Logical,
+    /// What the next steps get.
+    pub handlers: Vec<Handler>,
+    pub context: String,
+    pub is_in_loop: bool,
+}
+
+fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
+    let mut found = false;
+    plan.visit(&mut |node| found |= test(node));
+    found
+}
+
+fn can_fail(plan: &Logical) -> bool {
+    any_node(plan, |node| node.properties().can_fail || node.exprs().into_iter().any(Expr::can_fail))
+}
+
+/// Whether it means the same in any statement, on any site, however often it is computed.
+fn is_portable(expr: &Expr) -> bool {
+    let mut has_plain_types = true;
+    expr.visit(&mut |part| {
+        has_plain_types &= !expr::carries_names(part.ty()) && !matches!(part.ty(), Type::ZeroBasedArray(_));
+    });
+    has_plain_types && !expr.is_volatile() && !expr.needs_coordinator()
+}
+
+impl ProgramBuilder<'_, '_> {
+    pub fn variable(&mut self, name: &str, ty: Type) -> Column {
+        let column = self.binder.columns.add(name, ty);
+        self.variables.push(column);
+        column
+    }
+
+    fn input(&mut self, name: &str, value: Expr) -> Column {
+        let column = self.variable(name, value.ty());
+        self.inputs.push((column, value));
+        column
+    }
+
+    /// The number by which a step knows a variable.
+    pub fn number(&self, variable: Column) -> ColumnId {
+        let position = self.variables.binary_search_by_key(&variable.id, |it| it.id);
+        ColumnId(position.expect("a step names only the program's variables") as u32)
+    }
+
+    pub fn label(&mut self) -> Label {
+        self.labels.push(None);
+        Label(self.labels.len() as u32 - 1)
+    }
+
+    /// Puts a label at the next step.
+    pub fn place(&mut self, label: Label) {
+        self.labels[label.0 as usize] = Some(self.steps.len() as u32);
+    }
+
+    pub fn handler(
+        &self,
+        conditions: &[expr::program::Condition],
+        target: Label,
+        [state, message]: [Column; 2],
+    ) -> Handler {
+        Handler {
+            conditions: conditions.to_vec(),
+            target: target.0,
+            state: self.number(state),
+            message: self.number(message),
+        }
+    }
+
+    pub fn assign(&mut self, variable: Column, value: Expr) -> Result<()> {
+        self.assigned.insert(variable.id);
+        let action = Action::Assign { variable: self.number(variable), value: self.own(value)? };
+        self.push(action)
+    }
+
+    pub fn jump_unless(&mut self, condition: Expr, target: Label) -> Result<()> {
+        let action = Action::JumpUnless { condition: self.own(condition)?, target: target.0 };
+        self.push(action)
+    }
+
+    pub fn give(&mut self, result: Expr) -> Result<()> {
+        let action = Action::Return(self.own(result)?);
+        self.push(action)
+    }
+
+    pub fn raise(&mut self, state: model::SqlState, [message, detail, hint]: [Expr; 3]) -> Result<()> {
+        let action =
+            Action::Raise { state, message: self.own(message)?, detail: self.own(detail)?, hint: self.own(hint)? };
+        self.push(action)
+    }
+
+    fn push(&mut self, action: Action) -> Result<()> {
+        self.binder.calls.program_steps += 1;
+        refuse(self.binder.calls.is_trial && self.binder.calls.program_steps > MAX_STEPS, "so long a program")?;
+        self.steps.push(Step { action, handlers: self.handlers.clone(), context: self.context.clone() });
+        Ok(())
+    }
+
+    /// An expression of the binder's columns, as one of the variables' numbers.
+    fn own(&self, mut expr: Expr) -> Result<Expr> {
+        refuse(!is_portable(&expr), "this expression in a program")?;
+        expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
+        Ok(expr::simplify(expr, self.binder.environment.context()))
+    }
+
+    /// Binds a query that may name the variables. Its rows are counted up to two if `counts_two`, and otherwise up to one.
+    pub fn query(&mut self, parsed: &Parsed, variables: &Variables, counts_two: bool) -> Result<QueryRow> {
+        refuse(parsed.has_write_in_with(), "a write in a program")?;
+        let Command::Query(query) = parsed.command() else {
+            return Err(model::SqlError::unsupported("a command in a program"));
+        };
+        let Rows { plan, outputs } =
+            self.binder.query_in_body(self.call, query, variables.clone(), Default::default())?;
+        let outputs = outputs.into_iter().map(|(name, value)| Ok((name, resolve_unknown(value)?)));
+        let rows = Rows { plan, outputs: outputs.collect::<Result<_>>()? };
+        let declared = |binder: &mut Binder, value: &Expr| {
+            crate::DeclaredType::of_column(value.ty(), binder.modifier_of_column(value))
+        };
+        let types: Vec<_> = rows.outputs.iter().map(|(_, value)| declared(self.binder, value)).collect();
+        let names: Vec<_> = rows.outputs.iter().map(|(name, _)| name.clone()).collect();
+        let values: Option<Vec<_>> = (0..names.len()).map(|position| as_expression(&rows, position)).collect();
+        let later_rows_can_fail =
+            values.is_none() && (can_fail(&rows.plan) || rows.outputs.iter().any(|(_, it)| it.can_fail()));
+        let (values, count) = match values {
+            Some(values) => (values, Expr::bigint(1)),
+            None => self.join_beforehand(rows, counts_two)?,
+        };
+        Ok(QueryRow { fields: itertools::multizip((names, values, types)).collect(), count, later_rows_can_fail })
+    }
+
+    /// Returns the variables that have the query's first row, and its count.
+    fn join_beforehand(&mut self, rows: Rows, counts_two: bool) -> Result<(Vec<Expr>, Expr)> {
+        refuse(self.is_in_loop, "a query in a program's loop")?;
+        let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
+        let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
+        refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable)), "this query in a program")?;
+        let can_fail = can_fail(&plan);
+        refuse(can_fail && !self.handlers.is_empty(), "a query whose error a program would have to catch")?;
+
+        let count = self.binder.columns.add("count", Type::Int8);
+        plan = if counts_two && !plan.has_at_most_one_row() {
+            let aggregate = |function, args, ty| Aggregate {
+                function,
+                args,
+                distinct: false,
+                filter: None,
+                order_by: Vec::new(),
+                ty,
+            };
+            let mut aggregates = vec![(count, aggregate(AggregateFunction::Count, Vec::new(), Type::Int8))];
+            for column in &mut columns {
+                let any = aggregate(AggregateFunction::AnyValue, vec![(*column).into()], column.ty);
+                *column = self.binder.columns.add_like(*column);
+                aggregates.push((*column, any));
+            }
+            plan.aggregate(Vec::new(), aggregates)
+        } else {
+            first_row(plan).extend(vec![(count, Expr::bigint(1))])
+        };
+
+        let computed = self.supply_variables(&mut plan)?;
+        let mut queried = std::mem::replace(&mut self.queried, Logical::unit()).extend(computed);
+        let may_not_reach = self.steps.iter().any(|step| !matches!(step.action, Action::Assign { .. }));
+        if can_fail && may_not_reach {
+            let reached = self.binder.columns.add("reached", Type::Bool);
+            queried = queried.extend(vec![(reached, self.call_so_far(Some(Expr::TRUE))?)]);
+            plan = Logical::unit().filter(reached.into()).join(JoinKind::Inner, plan, Expr::TRUE);
+        }
+        self.queried = queried.join(JoinKind::Single, plan, Expr::TRUE);
+        let values = columns.into_iter().map(|column| self.input("field", column.into()).into()).collect();
+        Ok((values, Expr::Coalesce(vec![self.input("count", count.into()).into(), Expr::bigint(0)])))
+    }
+
+    /// Has a plan read the present values of the variables. Returns the columns that must be computed for that.
+    fn supply_variables(&mut self, plan: &mut Logical) -> Result<Vec<(Column, Expr)>> {
+        let mut read = BTreeSet::new();
+        plan.visit(&mut |node| read.extend(node.exprs().into_iter().flat_map(Expr::columns)));
+        let mut computed = Vec::new();
+        for variable in self.variables.clone().into_iter().filter(|variable| read.contains(&variable.id)) {
+            let input = self.inputs.iter().find(|(it, _)| *it == variable && !self.assigned.contains(&it.id));
+            let value = match input {
+                Some((_, value)) => value.clone(),
+                None => {
+                    let column = self.binder.columns.add_like(variable);
+                    computed.push((column, self.call_so_far(Some(variable.into()))?));
+                    column.into()
+                }
+            };
+            plan.visit_mut(&mut |node| {
+                for expr in node.exprs_mut() {
+                    expr.replace(&mut |part| (part.as_column() == Some(variable)).then(|| value.clone()));
+                }
+            });
+        }
+        Ok(computed)
+    }
+
+    /// A call of the steps so far. Given a value, it returns that for the rows that get past them, and NULL for the rest.
+    fn call_so_far(&self, value: Option<Expr>) -> Result<Expr> {
+        let mut steps = self.steps.clone();
+        let mut returns = self.call.callee.columns[0].1;
+        if let Some(value) = value {
+            returns = value.ty();
+            for step in steps.iter_mut().filter(|step| matches!(step.action, Action::Return(_))) {
+                step.action = Action::Return(Expr::null(returns));
+            }
+            let returning =
+                |value| Step { action: Action::Return(value), handlers: Vec::new(), context: String::new() };
+            steps.extend([returning(self.own(value)?), returning(Expr::null(returns))]);
+        }
+        let last = steps.len() as u32 - 1;
+        for step in &mut steps {
+            let jump = if let Action::JumpUnless { target, .. } = &mut step.action { Some(target) } else { None };
+            for target in step.handlers.iter_mut().map(|handler| &mut handler.target).chain(jump) {
+                *target = self.labels[*target as usize].unwrap_or(last);
+            }
+        }
+        let name = self.call.callee.routine.name.name.clone();
+        let variables = self.variables.iter().map(|variable| variable.ty).collect();
+        let mut program = Program { name, variables, inputs: Vec::new(), steps, returns, is_volatile: false };
+        // An argument is computed even if it is not read, but a query's column is not.
+        let live = program.live_variables().swap_remove(0);
+        let is_needed = |(position, (variable, _)): &(usize, &(Column, Expr))| {
+            *position < self.call.arguments.len() || live.contains(&self.number(*variable))
+        };
+        let inputs = self.inputs.iter().enumerate().filter(is_needed);
+        let args;
+        (program.inputs, args) = inputs.map(|(_, (variable, value))| (self.number(*variable), value.clone())).unzip();
+        Ok(Expr::Program { program: Arc::new(program), args })
+    }
+}
+
+impl Binder<'_> {
+    /// The value of a call for each row, if a program can stand for its body.
+    pub(super) fn compiled_value(&mut self, call: &Call, is_volatile: bool) -> Result<Option<Expr>> {
+        let rules = &self.environment.context().rules;
+        let callee = &call.callee;
+        let is_plain = callee.routine.language == Language::PlPgSql
+            && callee.letters == Letters::Default
+            && callee.zero_based.is_empty()
+            && call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument));
+        if !is_plain
+            || !rules.is_enabled(Rule::CompiledFunctions)
+            || self.recorder.is_some()
+            || !self.may_see_into(call)
+        {
+            return Ok(None);
+        }
+        // A body that turns out unfit would leave its locks, denials and subqueries behind, so it is first tried apart.
+        // What is wrong with it is an error only for the rows that come to that statement, which the interpreter finds.
+        if !self.calls.is_trial {
+            let mut trial = self.describing();
+            trial.calls.is_trial = true;
+            trial.calls.inlining = self.calls.inlining.clone();
+            trial.calls.program_steps = self.calls.program_steps;
+            let stand_in = |argument: &Expr| trial.columns.add("argument", argument.ty()).into();
+            let arguments = call.arguments.iter().map(stand_in).collect();
+            let call = Call { callee: callee.clone(), arguments, is_made_once: false, output_arguments: Vec::new() };
+            let allows_queries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
+            let is_fit = match trial.compiled_body(&call) {
+                Ok(body) => body.rows.plan == Logical::unit() || allows_queries,
+                Err(error) if error.state == model::SqlState::OUT_OF_MEMORY => return Err(error),
+                Err(_) => false,
+            };
+            if !is_fit || trial.denial.is_some() || trial.locks_rows || trial.collation.is_some() {
+                return Ok(None);
+            }
+        }
+        rules.record(Rule::CompiledFunctions);
+        let mut body = self.compiled_body(call)?;
+        if body.rows.plan == Logical::unit()
+            && let Expr::Program { program, .. } = &mut body.rows.outputs[0].1
+        {
+            // Another program calls it for just the rows that reach the call anyway.
+            let is_outermost = !self.calls.is_compiling;
+            Arc::make_mut(program).is_volatile = is_volatile && is_outermost && self.may_raise(&callee.routine)?;
+        }
+        self.value_of_compiled(call, body).map(Some)
+    }
+
+    fn compiled_body(&mut self, call: &Call) -> Result<Body> {
+        let mut body = Body::new(Rows { plan: Logical::unit(), outputs: Vec::new() });
+        let arguments = self.stand_ins(call, &mut body)?;
+        let was_compiling = std::mem::replace(&mut self.calls.is_compiling, true);
+        let environment = self.environment;
+        let mut builder = ProgramBuilder {
+            binder: self,
+            call,
+            variables: Vec::new(),
+            inputs: Vec::new(),
+            assigned: BTreeSet::new(),
+            steps: Vec::new(),
+            labels: Vec::new(),
+            queried: Logical::unit(),
+            handlers: Vec::new(),
+            context: String::new(),
+            is_in_loop: false,
+        };
+        let arguments: Vec<_> = arguments.into_iter().map(|value| builder.input("argument", value)).collect();
+        let value =
+            environment.compile(&call.callee, &arguments, &mut builder).and_then(|()| builder.call_so_far(None));
+        let plan = builder.queried;
+        self.calls.is_compiling = was_compiling;
+        body.rows = Rows { plan, outputs: vec![(call.callee.routine.name.name.clone(), value?)] };
+        Ok(body)
+    }
+}
