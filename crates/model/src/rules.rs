@@ -38,7 +38,7 @@ pub enum Rule {
     PeriodToRange,
     /// Casts a float straight to the places that it is about to be rounded to.
     RoundedFloatCast,
-    /// Compiles a PL/pgSQL function that only computes and reads, so that the segments run it over batches.
+    /// Compiles a PL/pgSQL function that only computes, so that the segments run it over batches.
     CompiledFunctions,
 
     // Rewrites of the logical plan, in `planner::rewrite`.

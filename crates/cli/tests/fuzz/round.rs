@@ -27,6 +27,7 @@ const STATEMENTS: usize = 500;
 const ORDERED_STATEMENTS: usize = 125;
 /// One in so many of those tests a rule of [volatile](crate::volatile) calls instead.
 const VOLATILE_ONE_IN: u64 = 5;
+const PROGRAM_ONE_IN: u64 = 7;
 const STATEMENTS_PER_SETTINGS: usize = 10;
 /// Few statements are slow enough to be probed for empty inputs, so one set of switches in so many statements forces it.
 const STATEMENTS_PER_PROBING: usize = 100;
@@ -409,6 +410,7 @@ impl Round {
             let (sql, is_in_order) = match seed.is_multiple_of(VOLATILE_ONE_IN) {
                 // The gaps that it leaves are not compared.
                 true => (format!("{}; {}", crate::volatile::statement(&dice), ordered::RESET), false),
+                false if seed % PROGRAM_ONE_IN == 1 => (crate::programs::statement(&dice), false),
                 false => Streams::new(&dice).statement(),
             };
             return Statement {

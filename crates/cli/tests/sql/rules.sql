@@ -22,6 +22,8 @@ CREATE TABLE months (id int, day date) PARTITION BY RANGE (day) DISTRIBUTED BY (
 CREATE TABLE january PARTITION OF months FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
 CREATE TABLE other_months PARTITION OF months DEFAULT;
 INSERT INTO months SELECT n, date '2024-01-01' + n FROM generate_series(0, 99) n;
+CREATE FUNCTION halved(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n > 1 THEN RETURN n / 2; END IF; RETURN n; END';
+CREATE FUNCTION reported(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE DEBUG 'called'; RETURN n; END $$;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -63,6 +65,10 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 SELECT round((a / 8::float8)::numeric, 2), round((a / 2::float8)::numeric) FROM tiny;
 -- does not fire: rounded_float_cast
 SELECT round((a * 7.5::float8)::numeric, -1), trunc((a / 8::float8)::numeric, 2) FROM tiny;
+-- fires: compiled_functions
+SELECT halved(a) FROM tiny;
+-- does not fire: compiled_functions
+SELECT reported(a), halved(6) FROM tiny;
 
 -- Rewrites of the logical plan.
 

@@ -11,9 +11,10 @@ use expr::program::{Action, Handler, Program, Step};
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
 use model::catalog::Language;
 use model::{Result, Rule, Type};
-use plan::logical::{JoinKind, Logical};
+use plan::logical::Logical;
 
 use super::inline::{Body, as_expression, first_row};
+use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
 use crate::Parsed;
 use crate::binder::Binder;
@@ -53,8 +54,7 @@ pub struct ProgramBuilder<'b, 'a> {
     /// Their targets are still labels.
     steps: Vec<Step>,
     labels: Vec<Option<u32>>,
-    /// One row, with the results of the queries so far.
-    queried: Logical,
+    queries: Vec<JoinedQuery>,
     /// What the next steps get.
     pub handlers: Vec<Handler>,
     pub context: String,
@@ -214,37 +214,32 @@ impl ProgramBuilder<'_, '_> {
             first_row(plan).extend(vec![(count, Expr::bigint(1))])
         };
 
-        let computed = self.supply_variables(&mut plan)?;
-        let mut queried = std::mem::replace(&mut self.queried, Logical::unit()).extend(computed);
-        let may_not_reach = self.steps.iter().any(|step| !matches!(step.action, Action::Assign { .. }));
-        if can_fail && may_not_reach {
+        let mut inputs = self.supply_variables(&mut plan)?;
+        let mut is_reached = Expr::TRUE;
+        if can_fail && self.steps.iter().any(|step| !matches!(step.action, Action::Assign { .. })) {
             let reached = self.binder.columns.add("reached", Type::Bool);
-            queried = queried.extend(vec![(reached, self.call_so_far(Some(Expr::TRUE))?)]);
-            plan = Logical::unit().filter(reached.into()).join(JoinKind::Inner, plan, Expr::TRUE);
+            inputs.push((reached, self.call_so_far(Some(Expr::TRUE))?));
+            is_reached = reached.into();
         }
-        self.queried = queried.join(JoinKind::Single, plan, Expr::TRUE);
+        self.queries.push(JoinedQuery { inputs, is_reached, plan, columns: [&columns[..], &[count]].concat() });
         let values = columns.into_iter().map(|column| self.input("field", column.into()).into()).collect();
         Ok((values, Expr::Coalesce(vec![self.input("count", count.into()).into(), Expr::bigint(0)])))
     }
 
-    /// Has a plan read the present values of the variables. Returns the columns that must be computed for that.
+    /// Has a plan read new columns in place of the variables, and returns those with the variables' present values.
     fn supply_variables(&mut self, plan: &mut Logical) -> Result<Vec<(Column, Expr)>> {
         let mut read = BTreeSet::new();
         plan.visit(&mut |node| read.extend(node.exprs().into_iter().flat_map(Expr::columns)));
         let mut computed = Vec::new();
         for variable in self.variables.clone().into_iter().filter(|variable| read.contains(&variable.id)) {
             let input = self.inputs.iter().find(|(it, _)| *it == variable && !self.assigned.contains(&it.id));
-            let value = match input {
-                Some((_, value)) => value.clone(),
-                None => {
-                    let column = self.binder.columns.add_like(variable);
-                    computed.push((column, self.call_so_far(Some(variable.into()))?));
-                    column.into()
-                }
-            };
+            let value =
+                input.map_or_else(|| self.call_so_far(Some(variable.into())), |(_, value)| Ok(value.clone()))?;
+            let column = self.binder.columns.add_like(variable);
+            computed.push((column, value));
             plan.visit_mut(&mut |node| {
                 for expr in node.exprs_mut() {
-                    expr.replace(&mut |part| (part.as_column() == Some(variable)).then(|| value.clone()));
+                    expr.replace(&mut |part| (part.as_column() == Some(variable)).then(|| column.into()));
                 }
             });
         }
@@ -295,11 +290,7 @@ impl Binder<'_> {
             && callee.letters == Letters::Default
             && callee.zero_based.is_empty()
             && call.arguments.iter().all(|argument| self.letter_cases.is_plain(argument));
-        if !is_plain
-            || !rules.is_enabled(Rule::CompiledFunctions)
-            || self.recorder.is_some()
-            || !self.may_see_into(call)
-        {
+        if !is_plain || self.recorder.is_some() || !self.may_see_into(call) {
             return Ok(None);
         }
         // A body that turns out unfit would leave its locks, denials and subqueries behind, so it is first tried apart.
@@ -314,7 +305,9 @@ impl Binder<'_> {
             let call = Call { callee: callee.clone(), arguments, is_made_once: false, output_arguments: Vec::new() };
             let allows_queries = !matches!(self.level().clause, Clause::Check | Clause::Default | Clause::Argument);
             let is_fit = match trial.compiled_body(&call) {
-                Ok(body) => body.rows.plan == Logical::unit() || allows_queries,
+                // Nothing else can run a body that has queries, so for that the rule is not asked.
+                Ok((_, queries)) if !queries.is_empty() => allows_queries,
+                Ok(_) => self.calls.is_compiling || rules.is_enabled(Rule::CompiledFunctions),
                 Err(error) if error.state == model::SqlState::OUT_OF_MEMORY => return Err(error),
                 Err(_) => false,
             };
@@ -322,19 +315,22 @@ impl Binder<'_> {
                 return Ok(None);
             }
         }
-        rules.record(Rule::CompiledFunctions);
-        let mut body = self.compiled_body(call)?;
-        if body.rows.plan == Logical::unit()
+        if rules.is_enabled(Rule::CompiledFunctions) {
+            rules.record(Rule::CompiledFunctions);
+        }
+        let (mut body, queries) = self.compiled_body(call)?;
+        if queries.is_empty()
             && let Expr::Program { program, .. } = &mut body.rows.outputs[0].1
         {
             // Another program calls it for just the rows that reach the call anyway.
             let is_outermost = !self.calls.is_compiling;
             Arc::make_mut(program).is_volatile = is_volatile && is_outermost && self.may_raise(&callee.routine)?;
         }
-        self.value_of_compiled(call, body).map(Some)
+        self.value_with_queries(call, body, queries).map(Some)
     }
 
-    fn compiled_body(&mut self, call: &Call) -> Result<Body> {
+    /// The body's one output reads the columns of the queries, which its plan does not yet have.
+    fn compiled_body(&mut self, call: &Call) -> Result<(Body, Vec<JoinedQuery>)> {
         let mut body = Body::new(Rows { plan: Logical::unit(), outputs: Vec::new() });
         let arguments = self.stand_ins(call, &mut body)?;
         let was_compiling = std::mem::replace(&mut self.calls.is_compiling, true);
@@ -347,7 +343,7 @@ impl Binder<'_> {
             assigned: BTreeSet::new(),
             steps: Vec::new(),
             labels: Vec::new(),
-            queried: Logical::unit(),
+            queries: Vec::new(),
             handlers: Vec::new(),
             context: String::new(),
             is_in_loop: false,
@@ -355,9 +351,9 @@ impl Binder<'_> {
         let arguments: Vec<_> = arguments.into_iter().map(|value| builder.input("argument", value)).collect();
         let value =
             environment.compile(&call.callee, &arguments, &mut builder).and_then(|()| builder.call_so_far(None));
-        let plan = builder.queried;
+        let queries = builder.queries;
         self.calls.is_compiling = was_compiling;
-        body.rows = Rows { plan, outputs: vec![(call.callee.routine.name.name.clone(), value?)] };
-        Ok(body)
+        body.rows.outputs.push((call.callee.routine.name.name.clone(), value?));
+        Ok((body, queries))
     }
 }

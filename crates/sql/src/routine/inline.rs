@@ -30,9 +30,9 @@ use crate::variables::{Content, NameConflict, Variable, Variables};
 pub(super) struct Body {
     pub rows: Rows,
     /// The columns that stand for some of the arguments, with their values.
-    stand_ins: Vec<(Column, Expr)>,
+    pub stand_ins: Vec<(Column, Expr)>,
     /// Whether a strict function is called at all.
-    is_called: Expr,
+    pub is_called: Expr,
 }
 
 impl Body {
@@ -102,7 +102,7 @@ fn stays_a_call(call: &Call, body: &Expr, nested: &[ClosedCall], has_stable_valu
     routine.volatility == Volatility::Immutable && is_stable || routine.is_strict && takes_nulls
 }
 
-fn only_if(is_called: Expr, value: Expr) -> Expr {
+pub(super) fn only_if(is_called: Expr, value: Expr) -> Expr {
     if is_called == Expr::TRUE {
         return value;
     }
@@ -182,14 +182,7 @@ impl Binder<'_> {
         self.value_of_subquery(call, body).map(Some)
     }
 
-    pub(super) fn value_of_compiled(&mut self, call: &Call, mut body: Body) -> Result<Expr> {
-        if body.rows.plan != Logical::unit() {
-            return self.value_of_subquery(call, body);
-        }
-        self.substitute(only_if(body.is_called, body.rows.outputs.remove(0).1), body.stand_ins)
-    }
-
-    fn value_of_subquery(&mut self, call: &Call, body: Body) -> Result<Expr> {
+    pub(super) fn value_of_subquery(&mut self, call: &Call, body: Body) -> Result<Expr> {
         self.check_subquery_is_allowed()?;
         let (plan, columns) = self.as_subquery(call, body, false)?;
         let value = self.columns.add(&call.callee.routine.name.name, columns[0].ty);
@@ -352,7 +345,7 @@ impl Binder<'_> {
         Ok(Body { rows, ..body })
     }
 
-    fn substitute(&mut self, mut value: Expr, stand_ins: Vec<(Column, Expr)>) -> Result<Expr> {
+    pub(super) fn substitute(&mut self, mut value: Expr, stand_ins: Vec<(Column, Expr)>) -> Result<Expr> {
         let arguments: Vec<_> = stand_ins.into_iter().map(|(column, it)| (column, self.evaluated_once(it))).collect();
         let mut outcome = Ok(());
         value.replace(&mut |part| {
@@ -363,7 +356,7 @@ impl Binder<'_> {
         outcome.and_then(|()| check_depth(&value, 0)).map(|()| value)
     }
 
-    fn as_subquery(&mut self, call: &Call, body: Body, is_merged: bool) -> Result<(Logical, Vec<Column>)> {
+    pub(super) fn as_subquery(&mut self, call: &Call, body: Body, is_merged: bool) -> Result<(Logical, Vec<Column>)> {
         let Body { rows, stand_ins, is_called } = body;
         let outputs = rows.outputs.iter().map(|(name, output)| (name.as_str(), output.clone()));
         let (mut plan, columns) = self.project(rows.plan, outputs)?;

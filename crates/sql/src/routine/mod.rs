@@ -9,6 +9,7 @@ mod compiled;
 mod earlier_effects;
 mod inline;
 mod interpreted;
+mod joined_queries;
 mod lookup;
 mod once;
 mod volatility;

@@ -30,7 +30,7 @@ BEGIN
 END $$;
 SELECT id, size_of(nullif(id, 2002)) FROM parcel WHERE id % 143 = 0 ORDER BY id;
 CREATE FUNCTION larger(a anyelement, b anyelement) RETURNS anyelement LANGUAGE plpgsql AS 'BEGIN IF a > b THEN RETURN a; END IF; RETURN $2; END';
-SELECT max(larger(id, 7)), min(larger(zone, 'z2')), min(larger(sent, '2026-02-01')), sum(larger(kilos, 1)) FROM parcel;
+SELECT max(larger(id, 7)), min(larger(zone, 'z2')), min(larger(sent, '2026-02-01')), sum(larger(kilos, 1.0)) FROM parcel;
 
 -- Assignments convert, by way of text where they must.
 CREATE FUNCTION converts(n int) RETURNS text LANGUAGE plpgsql AS $$
@@ -139,6 +139,10 @@ BEGIN
 END $$;
 SELECT zone, sum(charge(kilos, zone, sent)), count(*) FILTER (WHERE charge(kilos, 'z1', sent + 1) > 50) FROM parcel GROUP BY 1 ORDER BY 1;
 SELECT zone, charge(sum(kilos), zone, max(sent)) FROM parcel GROUP BY 1 ORDER BY 1;
+SELECT upper(zone), charge(9, lower(upper(zone)), '2026-02-01') FROM parcel GROUP BY upper(zone) ORDER BY 1;
+SELECT sum(charge(kilos, (SELECT min(z.parent) FROM zone z WHERE z.zone = p.zone), sent)) FROM parcel p;
+-- expect: 0A000
+SELECT sum(charge(kilos, zone, sent + (3 * random())::int)) FROM parcel;
 SELECT charge(kilos, zone, sent) > 9, count(*) FROM parcel GROUP BY 1 ORDER BY 1;
 CREATE FUNCTION lineage(name text) RETURNS text LANGUAGE plpgsql AS $$
 DECLARE own record; above zone%ROWTYPE;
