@@ -79,6 +79,7 @@ model::formats! {
         3 => steps: Vec<Step>,
         4 => returns: Type,
         5 => is_volatile: bool,
+        6 => is_declared_volatile: bool,
     }
 
     struct Step { 0 => action: Action, 1 => handlers: Vec<Handler>, 2 => context: String }

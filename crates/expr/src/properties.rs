@@ -88,6 +88,7 @@ impl Expr {
             || self.any_node(
                 |node| matches!(node, Expr::SystemFunctionCall { function, .. } if function.is_declared_volatile),
             )
+            || self.any_node(|node| matches!(node, Expr::Program { program, .. } if program.is_declared_volatile))
     }
 
     /// Whether it does something, as `pg_cancel_backend` does, and so must be evaluated for exactly its own rows.

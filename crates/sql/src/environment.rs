@@ -76,6 +76,10 @@ pub trait Environment {
     fn survey(&self, _routine: &Arc<Routine>) -> Result<Survey> {
         Ok(Survey { has_effect: true, ..Survey::default() })
     }
+    /// Whether a rule that acts while binding may fire.
+    fn is_enabled(&self, _rule: model::Rule) -> bool {
+        false
+    }
     /// Tells `program` what a body does, given the variables that hold the arguments. Fails if no program can do that.
     fn compile(&self, _callee: &Callee, _arguments: &[Column], _program: &mut ProgramBuilder) -> Result<()> {
         Err(SqlError::unsupported("compiling a function"))

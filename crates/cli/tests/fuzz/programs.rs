@@ -24,7 +24,7 @@ pub fn statement(dice: &Dice) -> String {
     };
     format!(
         "CREATE OR REPLACE FUNCTION made(a bigint, b bigint) RETURNS bigint LANGUAGE plpgsql {options} AS $$ \
-         DECLARE x bigint := 1; y int; BEGIN {body} RETURN x + coalesce(y, 0); END $$; {query}"
+         DECLARE z bigint := 1; y int; BEGIN {body} RETURN z + coalesce(y, 0); END $$; {query}"
     )
 }
 
@@ -33,7 +33,7 @@ fn steps(dice: &Dice, place: Place) -> String {
 }
 
 fn step(dice: &Dice, place: Place) -> String {
-    let variable = || dice.pick(&["a", "b", "x", "y"]);
+    let variable = || dice.pick(&["a", "b", "z", "y"]);
     let value = || {
         let operator = dice.pick(&["+", "-", "*", "+", "/"]);
         format!("({} {operator} {}) % 1000", variable(), dice.pick(&[variable(), "2", "7"]))
@@ -55,14 +55,14 @@ fn step(dice: &Dice, place: Place) -> String {
             ]);
             format!(
                 "SELECT v, k INTO {}, y FROM several WHERE {};",
-                dice.pick(&["a", "x"]),
+                dice.pick(&["a", "z"]),
                 rest.replace('$', variable())
             )
         }
-        3 if place.may_query => format!("x := (SELECT sum(60 / (k - 2)) FROM few WHERE id = {});", variable()),
+        3 if place.may_query => format!("z := (SELECT sum(60 / (k - 2)) FROM few WHERE id = {});", variable()),
         6 | 7 => format!("IF {} THEN {} ELSE {} END IF;", condition(), steps(dice, inner), steps(dice, inner)),
         8 => {
-            format!("FOR i IN 1 .. coalesce({} % 4, 2) LOOP {} x := x + i; END LOOP;", variable(), steps(dice, looping))
+            format!("FOR i IN 1 .. coalesce({} % 4, 2) LOOP {} z := z + i; END LOOP;", variable(), steps(dice, looping))
         }
         9 => format!(
             "DECLARE turns int := 0; BEGIN WHILE {} LOOP turns := turns + 1; EXIT WHEN turns > 3; {} END LOOP; END;",

@@ -13,7 +13,7 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::UInt32Type;
 use model::batch::{concat, flat_bytes};
 use model::copying::take;
-use model::{Result, SqlError, Value};
+use model::{Result, Rule, SqlError, Value};
 
 use super::sharing::{Known, Repeated};
 use super::{Compiler, Input, Node};
@@ -82,6 +82,7 @@ impl CompiledProgram {
         if !program.is_well_formed(args) {
             return Err(SqlError::internal(format!("the program of {} is ill-formed", program.name)));
         }
+        compiler.clock.rules.try_fire(Rule::CompiledFunctions);
         let input: Vec<_> = (0..program.variables.len() as u32).map(ColumnId).collect();
         let compile = |action: &Action| {
             let exprs = action.exprs();

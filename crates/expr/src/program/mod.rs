@@ -23,8 +23,9 @@ pub struct Program {
     pub inputs: Vec<ColumnId>,
     pub steps: Vec<Step>,
     pub returns: Type,
-    /// Whether it is there to raise an error, and so must be called for just the rows for which it was written.
+    /// As for a [`SystemFunction`](crate::system::SystemFunction). Its only effect can be an error.
     pub is_volatile: bool,
+    pub is_declared_volatile: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]

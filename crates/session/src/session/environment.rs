@@ -121,6 +121,10 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)
     }
 
+    fn is_enabled(&self, rule: model::Rule) -> bool {
+        model::Rules::without(self.session.settings.disabled_rules()).is_enabled(rule)
+    }
+
     fn runs_calls(&self) -> bool {
         true
     }

@@ -97,8 +97,8 @@ enum Skipped {
     Unless(Column),
 }
 
-fn is_interpreted(output: &Expr) -> bool {
-    let mut found = false;
+fn calls_users_function(output: &Expr) -> bool {
+    let mut found = output.has_program();
     output.visit(&mut |part| {
         found |= matches!(part, Expr::SystemFunctionCall { function, .. } if function.id == FunctionId::ROUTINE)
     });
@@ -226,7 +226,7 @@ impl Binder<'_> {
         for target in 0..targets.names.len() {
             let output = &targets.exprs[target];
             // So does a costly output, if there is a limit.
-            let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && is_interpreted(output);
+            let is_spared = ordering.limit.is_some() && !targets.order_by.is_empty() && calls_users_function(output);
             // PostgreSQL does not look for calls inside a subquery, but that too may be costly.
             let is_volatile = if ordering.limit.is_some() { Expr::is_volatile } else { makes_volatile_call };
             let goes_along = all_come_last && self.any_operand(output, is_volatile);

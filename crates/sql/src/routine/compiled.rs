@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use expr::program::{Action, Handler, Program, Step};
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, Expr};
-use model::catalog::Language;
+use model::catalog::{Language, Volatility};
 use model::{Result, Rule, Type};
 use plan::logical::Logical;
 
@@ -83,6 +83,7 @@ fn is_portable(expr: &Expr) -> bool {
 impl ProgramBuilder<'_, '_> {
     pub fn variable(&mut self, name: &str, ty: Type) -> Column {
         let column = self.binder.columns.add(name, ty);
+        self.binder.letter_cases.note(column, &Expr::null(ty));
         self.variables.push(column);
         column
     }
@@ -268,7 +269,15 @@ impl ProgramBuilder<'_, '_> {
         }
         let name = self.call.callee.routine.name.name.clone();
         let variables = self.variables.iter().map(|variable| variable.ty).collect();
-        let mut program = Program { name, variables, inputs: Vec::new(), steps, returns, is_volatile: false };
+        let mut program = Program {
+            name,
+            variables,
+            inputs: Vec::new(),
+            steps,
+            returns,
+            is_volatile: false,
+            is_declared_volatile: false,
+        };
         // An argument is computed even if it is not read, but a query's column is not.
         let live = program.live_variables().swap_remove(0);
         let is_needed = |(position, (variable, _)): &(usize, &(Column, Expr))| {
@@ -284,7 +293,6 @@ impl ProgramBuilder<'_, '_> {
 impl Binder<'_> {
     /// The value of a call for each row, if a program can stand for its body.
     pub(super) fn compiled_value(&mut self, call: &Call, is_volatile: bool) -> Result<Option<Expr>> {
-        let rules = &self.environment.context().rules;
         let callee = &call.callee;
         let is_plain = callee.routine.language == Language::PlPgSql
             && callee.letters == Letters::Default
@@ -307,7 +315,7 @@ impl Binder<'_> {
             let is_fit = match trial.compiled_body(&call) {
                 // Nothing else can run a body that has queries, so for that the rule is not asked.
                 Ok((_, queries)) if !queries.is_empty() => allows_queries,
-                Ok(_) => self.calls.is_compiling || rules.is_enabled(Rule::CompiledFunctions),
+                Ok(_) => self.calls.is_compiling || self.environment.is_enabled(Rule::CompiledFunctions),
                 Err(error) if error.state == model::SqlState::OUT_OF_MEMORY => return Err(error),
                 Err(_) => false,
             };
@@ -315,16 +323,14 @@ impl Binder<'_> {
                 return Ok(None);
             }
         }
-        if rules.is_enabled(Rule::CompiledFunctions) {
-            rules.record(Rule::CompiledFunctions);
-        }
         let (mut body, queries) = self.compiled_body(call)?;
         if queries.is_empty()
             && let Expr::Program { program, .. } = &mut body.rows.outputs[0].1
         {
+            let program = Arc::make_mut(program);
+            program.is_declared_volatile = callee.routine.volatility == Volatility::Volatile;
             // Another program calls it for just the rows that reach the call anyway.
-            let is_outermost = !self.calls.is_compiling;
-            Arc::make_mut(program).is_volatile = is_volatile && is_outermost && self.may_raise(&callee.routine)?;
+            program.is_volatile = is_volatile && !self.calls.is_compiling;
         }
         self.value_with_queries(call, body, queries).map(Some)
     }

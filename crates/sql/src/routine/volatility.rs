@@ -41,11 +41,6 @@ impl Binder<'_> {
         Ok(!self.survey_with_callees(routine, varies)?.has_effect)
     }
 
-    /// Whether it, or what it calls, has a RAISE or an ASSERT.
-    pub(super) fn may_raise(&self, routine: &Arc<Routine>) -> Result<bool> {
-        Ok(self.survey_with_callees(routine, |_| false)?.raises)
-    }
-
     /// Whether it names a function that [changes state](Expr::changes_state).
     pub(super) fn may_change_state(&self, routine: &Arc<Routine>) -> Result<bool> {
         let called = self.survey_with_callees(routine, |_| false)?.called;

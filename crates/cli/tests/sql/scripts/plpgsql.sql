@@ -86,8 +86,11 @@ SELECT label, total FROM item JOIN running(2) ON n = id ORDER BY 1;
 CREATE FUNCTION item_count() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT count(*) FROM item); END $$;
 SELECT count(*) FROM item WHERE id > item_count() / 2;
 CREATE FUNCTION price_of(n int) RETURNS numeric LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT price FROM item WHERE id = n); END $$;
--- expect: 0A000
 SELECT price_of(id) FROM item;
+CREATE FUNCTION price_up_to(n int) RETURNS numeric LANGUAGE plpgsql AS $$
+DECLARE total numeric := 0; BEGIN FOR i IN 1 .. n LOOP total := total + price_of(i); END LOOP; RETURN total; END $$;
+-- expect: 0A000
+SELECT price_up_to(id) FROM item;
 -- expect: 0A000
 INSERT INTO item SELECT item_count() FROM generate_series(1, 2);
 CREATE FUNCTION noise() RETURNS float8 LANGUAGE plpgsql AS $$ BEGIN RETURN random(); END $$;

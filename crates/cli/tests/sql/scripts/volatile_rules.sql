@@ -88,6 +88,8 @@ SELECT count(*) BETWEEN 1 AND 199 FROM shipment, (VALUES (0.5)) c (share) WHERE 
 SELECT count(DISTINCT legs) > 2 FROM (SELECT count(p) AS legs FROM leg LEFT JOIN shipment s ON s.id = leg.id AND squared(random()) < 0.3 GROUP BY leg.id) q;
 CREATE FUNCTION all_legs() RETURNS TABLE (id int, p float8) LANGUAGE sql AS 'SELECT s.id, s.p FROM shipment s JOIN leg USING (id)';
 SELECT count(DISTINCT legs) > 2 FROM (SELECT count(*) AS legs FROM all_legs() WHERE random() < p GROUP BY id) q;
+-- Once its tables have been analysed, PostgreSQL reuses one count for all the equal values of `p`.
+-- expect: true
 SELECT count(DISTINCT hits) > 2 FROM shipment s, LATERAL (SELECT count(*) AS hits FROM t WHERE random() < s.p) d;
 
 -- Rule 4. No call for a row that the query's own WHERE or LIMIT drops, or in a branch that is not taken.
