@@ -56,8 +56,13 @@ Check-ups had a like gap: a coordinator that had been paused saw no call fail, a
 
 Sending the age of each last failure was not built. It needs a new field, and a dial that begins in the cut can time out after the heal.
 
+## A choice stays made
+
+On a starved machine, one cut link cost both of its ends their primaries, 0.3 s apart, and an open transaction was rolled back. The logs do not say why. The second failover came just after two stand-ins had started,
+at addresses where earlier ones had been deleted, so the likely cause is dials to those that were still listed as failed. In the simulation, two such unconfirmed links did move the blame to the cut's other end.
+Now they are weighed only when there is a cut that the hosts already blamed do not explain.
+
 ## What is left
 
-- For the few seconds until they are redialled, the stale links of a host that has come back still help to choose which end of another, confirmed, link is blamed. That takes two faults at once.
 - Connections that open and then stall are still the business of `segment::blocked`, and slow ones of the bandwidth probes. A fault that resets connections only after more than 10 KiB each way is reported by none of them.
 - An idle cluster makes no dials of its own accord, so neighbours and coordinators make one now and then. A fault of some other single link shows with the first query that uses it.

@@ -17,18 +17,20 @@ type LinksByPeer = BTreeMap<HostId, BTreeSet<Link>>;
 
 pub(super) fn is_everyones_fault(state: &ClusterState, leaders_host: Option<HostId>, links: &BTreeSet<Link>) -> bool {
     let max_blamed = usize::from(state.layout().host_count()) * MAX_BLAMED_PERCENT / 100;
-    common_racks(state.layout(), links).is_empty() && culprits(state, leaders_host, links).len() > max_blamed.max(1)
+    common_racks(state.layout(), links).is_empty()
+        && culprits(state, leaders_host, links, &BTreeSet::new()).len() > max_blamed.max(1)
 }
 
 /// Returns the hosts to blame, each with the links that it explains.
 ///
 /// If just one rack has an end of every link, they are all in that rack. Each is the host that is cut from the most others. Among equals
-/// it is one whose copies are at an end, since benching those ends no session. Then it is one without a coordinator, whose sessions
-/// must reach every primary, then one that is not the leader's, and then the one with fewest primaries, so a choice stays made.
+/// it is one whose copies are at an end, since benching those ends no session. Then it is one that is `blamed` already, then one without
+/// a coordinator, whose sessions must reach every primary, then one that is not the leader's, and then the one with fewest primaries.
 pub(super) fn culprits(
     state: &ClusterState,
     leaders_host: Option<HostId>,
     links: &BTreeSet<Link>,
+    blamed: &BTreeSet<HostId>,
 ) -> Vec<(HostId, Vec<Link>)> {
     let mut culprits = Vec::new();
     if links.is_empty() {
@@ -46,7 +48,15 @@ pub(super) fn culprits(
         let has_coordinator = layout.coordinators.contains(&host);
         let is_leaders = leaders_host == Some(host);
         let primaries = primaries.get(&host).unwrap_or(&0);
-        (is_in_common_rack, peers.len(), has_cut_copies, !has_coordinator, !is_leaders, -primaries)
+        (
+            is_in_common_rack,
+            peers.len(),
+            has_cut_copies,
+            blamed.contains(&host),
+            !has_coordinator,
+            !is_leaders,
+            -primaries,
+        )
     };
     let mut unexplained = links_by_host(links);
     let mut queue: BinaryHeap<_> = unexplained.iter().map(|(host, peers)| (rank(*host, peers), *host)).collect();

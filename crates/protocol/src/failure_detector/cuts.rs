@@ -168,9 +168,15 @@ impl Cuts {
     }
 
     /// The links that are only `failing` help to choose, since the links of one fault are not all confirmed at the same moment.
+    /// But they do not undo a choice that explains every cut: a second failover would take the copies that the first had left.
     fn blame_one_end_of_each(&self, state: &ClusterState, cuts: &BTreeSet<Link>, failing: &BTreeSet<Link>) -> Blame {
         let mut blame = Blame::default();
-        for (host, links) in culprits(state, self.leaders_host, &(cuts | failing)) {
+        let blamed: BTreeSet<_> = self.blame.ends.iter().map(|end| end.host()).collect();
+        let is_explained = |link: &Link| link.iter().any(|end| blamed.contains(&end.host()));
+        let stands = cuts.iter().all(is_explained);
+        let (evidence, rest) = (cuts | failing).into_iter().partition(|link| !stands || is_explained(link));
+        let chosen = [evidence, rest].into_iter().flat_map(|links| culprits(state, self.leaders_host, &links, &blamed));
+        for (host, links) in chosen {
             let mut lost_by_copies = BTreeSet::new();
             for link in links {
                 let [near, far] = if link[1].host() == host { [link[1], link[0]] } else { link };

@@ -84,6 +84,21 @@ fn a_dial_that_fails_for_a_moment_does_not_acquit_a_host_that_has_been_blamed() 
 }
 
 #[test]
+fn dials_that_fail_for_a_moment_do_not_move_the_blame_to_a_cuts_other_end() {
+    let (mut world, _) = busy_cluster(0, HOSTS, 2);
+    let (innocent, blamed) = (HostId(1), HostId(4));
+    world.network.cuts.extend([(innocent, blamed), (blamed, innocent)]);
+    within(&mut world, 20, |world| !has_primaries(world, blamed));
+    wait(&mut world, 20);
+    let epoch = world.state.epoch();
+    fail_dials(&mut world, |from, to| from == innocent && [HostId(0), HostId(2)].contains(&to));
+    wait(&mut world, 5);
+    assert_eq!(world.state.epoch(), epoch);
+    // Once they have lasted, they do.
+    within(&mut world, 20, |world| !has_primaries(world, innocent));
+}
+
+#[test]
 fn dials_that_fail_for_a_few_seconds_at_a_time_move_nothing() {
     let (mut world, _) = busy_cluster(0, HOSTS, 2);
     let epoch = world.state.epoch();
