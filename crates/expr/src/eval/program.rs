@@ -82,7 +82,9 @@ impl CompiledProgram {
         if !program.is_well_formed(args) {
             return Err(SqlError::internal(format!("the program of {} is ill-formed", program.name)));
         }
-        compiler.clock.rules.try_fire(Rule::CompiledFunctions);
+        if compiler.clock.rules.is_enabled(Rule::CompiledFunctions) {
+            compiler.clock.rules.record(Rule::CompiledFunctions);
+        }
         let input: Vec<_> = (0..program.variables.len() as u32).map(ColumnId).collect();
         let compile = |action: &Action| {
             let exprs = action.exprs();
