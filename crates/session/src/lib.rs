@@ -40,5 +40,5 @@ pub use dispatch::{Field, Fields, Rows, preemptible};
 pub use login::{Challenge, Demand, Entry, Login, PasswordPolicy};
 pub use monitor::{Handle, TransactionStatus as Status};
 pub use parsing::Script;
-pub use session::{ENTRY_BYTES, Outcome, Portal, PortalStart, Prepared, Progress, Session, Tag};
+pub use session::{ENTRY_BYTES, Fed, Outcome, Portal, PortalStart, Prepared, Progress, Session, Tag};
 pub use warehouse::Warehouse;

@@ -13,6 +13,7 @@ use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
 use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
+use crate::feed::Feed;
 use crate::letter_case::LetterCases;
 use crate::mentions::Mention;
 use crate::modifiers::Modifiers;
@@ -113,6 +114,7 @@ pub(crate) struct Writes {
     pub is_one_row: bool,
     /// The table that is loaded with COPY FREEZE.
     pub frozen: Option<Arc<Table>>,
+    pub feed: Option<Feed>,
 }
 
 impl<'a> Binder<'a> {
@@ -236,6 +238,9 @@ impl<'a> Binder<'a> {
         match self.parameters {
             _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
+            Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
+                feed.parameter(index, values)?.ok_or_else(missing)
+            }
             Parameters::Values(values) => {
                 self.mention(|| Mention::Parameter(index));
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)

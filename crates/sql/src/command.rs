@@ -495,6 +495,8 @@ pub struct Parsed {
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
     pub(crate) most_rows: Option<u64>,
+    /// Set if it stands for so many statements: see [`crate::feed`].
+    pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
 }
@@ -507,6 +509,7 @@ impl Parsed {
             results: Vec::new(),
             prepared_in: None,
             most_rows: None,
+            feed_rows: None,
             is_read_on_demand: false,
         }
     }
@@ -532,6 +535,12 @@ impl Parsed {
                 | Command::CreateTable(CreateTable { content: TableContent::Query { .. }, .. })
         );
         Self { variables: takes_variables.then_some(variables), ..self.clone() }
+    }
+
+    /// Makes it stand for so many statements, whose parameters it is given one after another.
+    #[must_use]
+    pub fn as_feed(&self, rows: usize) -> Self {
+        Self { feed_rows: Some(rows), ..self.clone() }
     }
 
     /// A query then makes no call for the rows beyond these, as under a LIMIT.

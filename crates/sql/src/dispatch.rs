@@ -57,6 +57,7 @@ impl Definer<'_> {
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
         let command = parsed.command();
         self.begin_calls(parsed);
+        self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
         self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
         let Definer { mut binder, continued_sequences, dropped_at_commit, .. } = self;

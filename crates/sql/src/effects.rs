@@ -45,6 +45,7 @@ fn branches_of<'e>(choice: &'e mut Expr) -> Vec<Branch<'e>> {
 impl Binder<'_> {
     /// Sets a subquery aside, and returns how to read each of the columns that it makes.
     pub fn defer_subquery(&mut self, kind: JoinKind, plan: Logical, columns: &[Column]) -> Vec<Expr> {
+        self.writes.feed.iter_mut().for_each(|feed| feed.has_subquery = true);
         let has_effect = plan.runs_even_if_unused();
         if let [first, rest @ ..] = columns {
             self.deferred.insert(first.id, Deferred::Subquery { kind, plan: Box::new(plan) });

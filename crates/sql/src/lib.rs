@@ -29,6 +29,7 @@ mod earlier_writes;
 mod effects;
 mod environment;
 mod external;
+mod feed;
 mod foreign_key_hints;
 mod foreign_keys;
 mod in_memory;

@@ -23,7 +23,8 @@ use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
 use crate::column_names::column_position;
 use crate::earlier_writes::Keys;
-use crate::refusal::{fail, refuse_rows};
+use crate::feed::FeedRow;
+use crate::refusal::{fail, refuse, refuse_rows};
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
@@ -254,18 +255,28 @@ impl Binder<'_> {
         let conflicts = conflict(key, &of_key(table, key, &values), &of_key(table, key, &old))?;
         let sources = vec![target, Source { name: vec!["excluded".to_owned()], ..row_of(table, &values) }];
         self.level().sources.clone_from(&sources);
+        let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
+        self.set_feed_row(|| FeedRow::In(ordinals[0]));
         let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
         let is_new = is_null(address.row_id.into());
         let action = first_of(vec![(is_new, action_number(INSERT)), (condition, action_number(UPDATE))]);
         let mut split = self.split(plan.join(JoinKind::Left, scan, conflicts), action)?;
         address.check_same_in_every_copy(table, split.rows())?;
 
-        let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
         for action in [UPDATE, INSERT] {
             let (plan, branch) = self.branch(&split, &[action]);
             let (mut write, row) = if action == UPDATE {
                 self.level().sources = branch.sources(&sources);
+                self.set_feed_row(|| FeedRow::In(branch.column(ordinals[0])));
                 let assigned = self.assignments(table, assignments)?;
+                // One statement of a feed may free a key that another takes, and only their order says whether that is allowed.
+                let changes_key = |(position, value): (&usize, &Expr)| {
+                    let number = &table.columns[*position].number;
+                    let is_kept =
+                        key.columns.contains(number) && value.as_column() == Some(branch.column(values[*position]));
+                    !is_kept && table.enforced_keys().any(|key| key.columns.contains(number))
+                };
+                refuse(self.writes.feed.is_some() && assigned.iter().any(changes_key), "changing a key in a feed")?;
                 if assigned.keys().any(|position| key.columns.contains(&table.columns[*position].number)) {
                     self.target_of(table).arbiters.clear();
                 }

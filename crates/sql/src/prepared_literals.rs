@@ -33,6 +33,11 @@ impl PreparedLiterals {
         }
     }
 
+    /// Whether one would be read otherwise now.
+    pub fn has_any(&self) -> bool {
+        !self.texts.is_empty()
+    }
+
     pub fn read(&self, expr: &mut Expr) -> Result<()> {
         let Some(context) = self.context.as_ref().filter(|_| !self.texts.is_empty()) else { return Ok(()) };
         let mut outcome = Ok(());

@@ -18,6 +18,7 @@ use crate::binder::Binder;
 use crate::branches::Branch;
 use crate::column_names::{column_position, column_positions};
 use crate::earlier_writes::unread_upserts;
+use crate::feed::FeedRow;
 use crate::partitions::holder_of;
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
@@ -160,7 +161,10 @@ impl Binder<'_> {
             ast::WriteAction::Delete(_) => WriteVerb::Delete,
             ast::WriteAction::Merge(_) => WriteVerb::Merge,
         };
-        self.finish_write(verb, table, rows, write.returning.is_some()).map(Statement::Write)
+        self.check_feed(&table, &rows.plan)?;
+        let numbers_rows =
+            self.writes.feed.is_some() && matches!(write.action, ast::WriteAction::Insert { on_conflict: Some(_), .. });
+        self.finish_write(verb, table, rows, write.returning.is_some() || numbers_rows).map(Statement::Write)
     }
 
     pub fn write_in_with(&mut self, write: &ast::Write) -> Result<Rows> {
@@ -238,6 +242,12 @@ impl Binder<'_> {
                             Some(clause) => binder.insert_on_conflict(&table, alias, rows, clause)?,
                             None => binder.store_rows(rows, &table)?,
                         };
+                        if binder.writes.feed.is_some() && on_conflict.is_some() {
+                            return Ok(Rows {
+                                plan: rows.plan,
+                                outputs: vec![("row".to_owned(), rows.order[0].expr.clone())],
+                            });
+                        }
                         old = binder.writes.earlier.upserted.take();
                         binder.level().sources = vec![row_of(&table, &rows.values).aliased(alias)?];
                         order.extend(rows.order.into_iter().filter(|_| is_ordered));
@@ -390,19 +400,31 @@ impl Binder<'_> {
             {
                 let mut positions = inserted_positions(table, columns, values[0].len())?;
                 let mut early = match &values[..] {
-                    [row] if self.may_call_after_defaults() && !row.iter().any(is_expansion) => {
+                    [row]
+                        if self.writes.feed.is_none()
+                            && self.may_call_after_defaults()
+                            && !row.iter().any(is_expansion) =>
+                    {
                         self.in_column_order(table, columns, &positions, row)?
                     }
                     _ => BTreeMap::new(),
                 };
-                let mut rows = if values.len() > 1 && self.may_use_sequences(query)? {
-                    self.rows_with_their_defaults(table, columns, &mut positions, values)?
-                } else {
-                    self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
-                        Some(bound) => Ok(bound),
-                        None => binder.inserted_value(table, positions[n], columns.overriding, value),
-                    })?
-                };
+                let repeats = self.writes.feed.as_ref().map_or(1, |feed| feed.rows);
+                let takes_defaults = values.len() * repeats > 1 && self.may_use_sequences(query)?;
+                let written = positions.clone();
+                let mut rows = Vec::new();
+                for repeat in 0..repeats {
+                    self.set_feed_row(|| FeedRow::At(repeat));
+                    positions.clone_from(&written);
+                    rows.extend(if takes_defaults {
+                        self.rows_with_their_defaults(table, columns, &mut positions, values)?
+                    } else {
+                        self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
+                            Some(bound) => Ok(bound),
+                            None => binder.inserted_value(table, positions[n], columns.overriding, value),
+                        })?
+                    });
+                }
                 let mut given = Vec::from_iter(early);
                 let stored = positions.iter().map(|position| &table.columns[*position]);
                 let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();

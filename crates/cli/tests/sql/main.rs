@@ -10,6 +10,7 @@ mod definitions;
 mod drivers;
 mod dump;
 mod external;
+mod feeds;
 mod foreign_keys;
 mod greenplum;
 mod keys;

@@ -6,19 +6,19 @@ use testbed::{Cluster, Postgres, Reply, Wire, difference};
 
 use crate::LEDGERLINE;
 
-type Message = (char, Vec<u8>);
+pub type Message = (char, Vec<u8>);
 
-fn query(sql: &str) -> Message {
+pub fn query(sql: &str) -> Message {
     ('Q', format!("{sql}\0").into())
 }
 
-fn parse(name: &str, sql: &str, oids: &[u32]) -> Message {
+pub fn parse(name: &str, sql: &str, oids: &[u32]) -> Message {
     let oids = (oids.len() as u16).to_be_bytes().into_iter().chain(oids.iter().flat_map(|oid| oid.to_be_bytes()));
     ('P', format!("{name}\0{sql}\0").bytes().chain(oids).collect())
 }
 
 /// `format` is that of every parameter and every result column.
-fn bind(portal: &str, statement: &str, format: u8, parameters: &[&[u8]]) -> Message {
+pub fn bind(portal: &str, statement: &str, format: u8, parameters: &[&[u8]]) -> Message {
     let mut body = format!("{portal}\0{statement}\0").into_bytes();
     body.extend([0, 1, 0, format, 0, parameters.len() as u8]);
     parameters.iter().for_each(|value| body.extend([&(value.len() as u32).to_be_bytes(), *value].concat()));
@@ -26,11 +26,11 @@ fn bind(portal: &str, statement: &str, format: u8, parameters: &[&[u8]]) -> Mess
     ('B', body)
 }
 
-fn describe(kind: char, name: &str) -> Message {
+pub fn describe(kind: char, name: &str) -> Message {
     ('D', format!("{kind}{name}\0").into())
 }
 
-fn execute(portal: &str, rows: u32) -> Message {
+pub fn execute(portal: &str, rows: u32) -> Message {
     ('E', format!("{portal}\0").bytes().chain(rows.to_be_bytes()).collect())
 }
 
@@ -38,7 +38,7 @@ fn data(bytes: &str) -> Message {
     ('d', bytes.into())
 }
 
-const SYNC: Message = ('S', Vec::new());
+pub const SYNC: Message = ('S', Vec::new());
 const COPY_DONE: Message = ('c', Vec::new());
 
 #[tokio::test]

@@ -24,6 +24,7 @@ mod error_logs;
 mod execute;
 mod explain;
 mod external;
+mod feeds;
 mod file_aliases;
 mod file_log;
 mod foreign_keys;
@@ -53,6 +54,7 @@ use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
+pub use self::feeds::Fed;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
@@ -149,6 +151,13 @@ pub struct Prepared {
     /// Its text, as `pg_stat_activity` shows it.
     text: Arc<str>,
     _memory: (Option<Arc<Reservation>>, Reservation),
+}
+
+impl Prepared {
+    /// Whether it has this text, as far as that is kept.
+    pub fn is_shown_as(&self, sql: &str) -> bool {
+        self.text == monitor::shown_text(sql)
+    }
 }
 
 impl Session {

@@ -121,6 +121,11 @@ impl Session {
         Ok(PortalStart { fields, view, names, identity, search_path, transactions_ended, savepoints_before })
     }
 
+    /// Whether a name means now what it did at a portal's Bind.
+    pub(super) fn has_names_of(&self, start: &PortalStart) -> bool {
+        start.identity.current_role() == self.current_role() && start.search_path == self.settings.text("search_path")
+    }
+
     pub fn add_portal(&mut self, name: String, portal: Portal) {
         self.portals.insert(name, portal);
     }

@@ -504,6 +504,11 @@ impl Session {
 
     pub(super) fn savepoint(&mut self, name: String) -> Result<Outcome> {
         self.require_block("SAVEPOINT")?;
+        self.push_savepoint(name)?;
+        done("SAVEPOINT")
+    }
+
+    pub(super) fn push_savepoint(&mut self, name: String) -> Result<()> {
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
         let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
@@ -513,7 +518,7 @@ impl Session {
         let transaction = self.open_transaction();
         let read_only = transaction.read_only;
         transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
-        done("SAVEPOINT")
+        Ok(())
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {

@@ -3,6 +3,8 @@
 //! After an error in the extended protocol, everything up to the next Sync is skipped; that is how a client can
 //! send many statements without waiting. A commit is always made before the message that tells of it.
 
+mod feed;
+
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::time::Duration;
@@ -18,6 +20,7 @@ use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQu
 use pgwire::messages::startup::ParameterStatus;
 use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 
+use self::feed::{Feed, GATHERING_TIMEOUT};
 use crate::oids;
 use crate::results::{copy_out, description, formats, send_rows};
 use crate::wire::{Received, Wire, protocol_violation};
@@ -34,12 +37,21 @@ pub struct Conversation {
     is_skipping_to_sync: bool,
     /// As in PostgreSQL, this limits only the wait that follows a ReadyForQuery.
     idle_timeout: Option<Duration>,
+    feed: Feed,
 }
 
 impl Conversation {
     pub fn new(session: Session, mut wire: Wire, lease: ClientLease) -> Self {
         wire.outgoing.session = Some(session.handle().clone());
-        Self { session, wire, lease, reported: HashMap::new(), is_skipping_to_sync: false, idle_timeout: None }
+        Self {
+            session,
+            wire,
+            lease,
+            reported: HashMap::new(),
+            is_skipping_to_sync: false,
+            idle_timeout: None,
+            feed: Feed::default(),
+        }
     }
 
     pub async fn run(mut self) {
@@ -47,6 +59,7 @@ impl Conversation {
         // The locks go first, since the client may never read the error.
         self.session.roll_back();
         if let Err(error) = outcome {
+            self.drop_feed();
             self.wire.outgoing.error("FATAL", &error);
             let _ = tokio::time::timeout(FATAL_TIMEOUT, self.wire.outgoing.flush()).await;
         }
@@ -58,40 +71,64 @@ impl Conversation {
     /// Returns an error only if it ends the session.
     async fn converse(&mut self) -> Result<()> {
         self.ready().await?;
-        while let Some(received) = self.next_message().await? {
-            // The rest of a COPY that has already failed gets no answer, even if there was no room to read it.
-            if matches!(received.kind, b'd' | b'c' | b'f') {
-                continue;
+        loop {
+            let received = match self.feed.is_empty() {
+                true => Some(self.next_message().await?),
+                false => tokio::time::timeout(GATHERING_TIMEOUT, self.next_message()).await.ok().transpose()?,
+            };
+            let request = received.iter().flatten().find_map(|received| received.request.as_ref().ok());
+            if !self.feed.is_empty() && !request.is_some_and(|request| self.continues_feed(request)) {
+                let outcome = despite_bugs(self.run_feed()).await;
+                self.report(outcome, false).await?;
             }
-            self.wire.outgoing.set_answering(true);
-            let admitted = self.wait_out_pause().await;
-            let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
-            if self.is_skipping_to_sync && received.kind != b'S' {
-                continue;
+            match received {
+                Some(Some(received)) => self.receive(received).await?,
+                Some(None) => return Ok(()),
+                None => {}
             }
-            let answer = async { self.answer(admitted.and(received.request)?).await };
-            let outcome = AssertUnwindSafe(answer).catch_unwind().await;
-            match outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline"))) {
-                Ok(()) => {}
-                Err(error) if self.session.is_ended_by(&error) => return Err(error),
-                Err(error) => {
-                    let error = self.session.account_for_exports(error);
-                    self.session.fail();
-                    // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
-                    self.session.await_rollback().await;
-                    self.send_notices().await?;
-                    self.wire.outgoing.error("ERROR", &error);
-                    self.is_skipping_to_sync = !ends_exchange;
-                    self.wire.outgoing.flush().await?;
-                }
+            if self.feed.is_empty() {
+                self.wire.outgoing.flush_if_full().await?;
             }
-            if ends_exchange {
-                self.is_skipping_to_sync = false;
-                self.ready().await?;
-            }
-            self.wire.outgoing.flush_if_full().await?;
+        }
+    }
+
+    async fn receive(&mut self, received: Received) -> Result<()> {
+        // The rest of a COPY that has already failed gets no answer, even if there was no room to read it.
+        if matches!(received.kind, b'd' | b'c' | b'f') {
+            return Ok(());
+        }
+        self.wire.outgoing.set_answering(true);
+        let admitted = self.wait_out_pause().await;
+        let ends_exchange = matches!(received.kind, b'Q' | b'S' | b'F');
+        if self.is_skipping_to_sync && received.kind != b'S' {
+            return Ok(());
+        }
+        let mut outcome = despite_bugs(async { self.answer(admitted.and(received.request)?).await }).await;
+        // The statements that were put off came first, and so would an error of theirs.
+        if outcome.as_ref().is_err_and(|error| !self.session.is_ended_by(error)) {
+            outcome = despite_bugs(self.run_feed()).await.and(outcome);
+        }
+        self.report(outcome, ends_exchange).await?;
+        if ends_exchange {
+            self.is_skipping_to_sync = false;
+            self.ready().await?;
         }
         Ok(())
+    }
+
+    /// Tells the client of an error, unless that ends the session.
+    async fn report(&mut self, outcome: Result<()>, ends_exchange: bool) -> Result<()> {
+        let error = match outcome {
+            Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_exports(error),
+            outcome => return outcome,
+        };
+        self.session.fail();
+        // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
+        self.session.await_rollback().await;
+        self.send_notices().await?;
+        self.wire.outgoing.error("ERROR", &error);
+        self.is_skipping_to_sync = !ends_exchange;
+        self.wire.outgoing.flush().await
     }
 
     /// A drain may hold a client back between two transactions.
@@ -126,7 +163,9 @@ impl Conversation {
             Request::Query(query) => self.simple_query(&query.query).await?,
             Request::Parse(parse) => {
                 let types = parse.type_oids.iter().map(|&oid| oids::parameter_type(oid)).collect::<Result<Vec<_>>>()?;
-                self.session.prepare(&parse.name.unwrap_or_default(), &parse.query, &types).await?;
+                if !self.feed.repeats(&parse) {
+                    self.session.prepare(&parse.name.unwrap_or_default(), &parse.query, &types).await?;
+                }
                 self.wire.outgoing.send(ParseComplete::new());
             }
             Request::Bind(bind) => self.bind(bind).await?,
@@ -135,6 +174,7 @@ impl Conversation {
                 let name = execute.name.unwrap_or_default();
                 let limit = (execute.max_rows > 0).then_some(execute.max_rows as u64);
                 match self.session.take_portal(&name) {
+                    Some(portal) if name.is_empty() && self.session.may_feed(&portal) => self.put_off(portal),
                     Some(mut portal) => {
                         let outcome = self.execute(&name, &mut portal, limit).await;
                         self.session.return_portal(name, portal);
@@ -341,6 +381,11 @@ impl Conversation {
         }
         Ok(())
     }
+}
+
+async fn despite_bugs(work: impl Future<Output = Result<()>>) -> Result<()> {
+    let outcome = AssertUnwindSafe(work).catch_unwind().await;
+    outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline")))
 }
 
 fn no_such_portal(name: &str) -> SqlError {

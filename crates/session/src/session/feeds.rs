@@ -1,0 +1,79 @@
+//! Runs the portals of a driver's batch of INSERTs as one statement, or else leaves no trace but gaps in sequences.
+
+use model::{Result, SqlError, SqlState, Value};
+
+use super::routines::NoClient;
+use super::{Outcome, Portal, Progress, Session};
+
+pub enum Fed {
+    /// The tag of each statement.
+    Done(Vec<&'static str>),
+    /// One of the statements may be at fault, or two may have one key. Fewer may succeed.
+    Failed,
+    /// They must be run one by one.
+    Unfit,
+}
+
+/// Whether it is not about the rows, and so would end the first statement as it did all of them.
+fn is_of_session(error: &SqlError) -> bool {
+    let is_of_class = ["08", "25", "40", "55", "57", "58", "XX"].contains(&&error.state.as_str()[..2]);
+    is_of_class || error.state == SqlState::DISK_FULL
+}
+
+impl Session {
+    /// Whether a portal's Execute may wait for others of its statement.
+    pub fn may_feed(&self, portal: &Portal) -> bool {
+        matches!(portal.progress, Progress::NotStarted)
+            && portal.prepared.statement.as_ref().is_some_and(|statement| statement.feeds_with(statement))
+            && self.has_names_of(&portal.start)
+            && self.settings.is_on("ledgerline.batch_inserts")
+    }
+
+    /// The portals are of one statement. An error is the first one's.
+    pub async fn feed(&mut self, portals: &mut [Portal]) -> Result<Fed> {
+        let prepared = portals[0].prepared.clone();
+        if portals.iter().any(|portal| portal.parameters.len() != portals[0].parameters.len()) {
+            return Ok(Fed::Unfit);
+        }
+        self.show_executing(&prepared);
+        self.arm();
+        self.begin_statement(None)?;
+        let bytes = portals.iter().map(|portal| portal._memory.size()).sum();
+        let Ok(_memory) = self.memory.require(bytes) else { return Ok(Fed::Failed) };
+        if self.push_savepoint("feed".to_owned()).is_err() {
+            return Ok(Fed::Unfit);
+        }
+        let savepoint = self.open_transaction().savepoints.len() - 1;
+        let statement = prepared.statement.as_ref().expect("a feed has a statement").as_feed(portals.len());
+        let parameters: Vec<_> = portals.iter().flat_map(|portal| portal.parameters.iter().cloned()).collect();
+        let outcome = match self.execute(&statement, &parameters, &mut NoClient).await {
+            Ok(outcome) => self.tags_of(outcome, portals.len()).await,
+            Err(error) => Err(error),
+        };
+        if outcome.as_ref().is_err_and(|error| !is_of_session(error)) {
+            self.roll_back_to(savepoint);
+        }
+        self.open_transaction().release(savepoint);
+        match outcome {
+            Ok(tags) => {
+                portals.iter_mut().for_each(|portal| portal.progress = Progress::Done);
+                Ok(Fed::Done(tags))
+            }
+            Err(error) if is_of_session(&error) => Err(error),
+            Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok(Fed::Unfit),
+            Err(_) => Ok(Fed::Failed),
+        }
+    }
+
+    async fn tags_of(&self, outcome: Outcome, statements: usize) -> Result<Vec<&'static str>> {
+        const STORED: &str = "INSERT 0 1";
+        let Outcome::Rows(mut rows, _) = outcome else { return Ok(vec![STORED; statements]) };
+        let mut tags = vec!["INSERT 0 0"; statements];
+        while let Some(batch) = self.fetch(&mut rows, usize::MAX).await? {
+            for number in (0..batch.rows()).filter_map(|row| Value::from_array(batch.column(0), row).as_int()) {
+                tags[number as usize] = STORED;
+            }
+        }
+        Ok(tags)
+    }
+}
