@@ -53,4 +53,4 @@ A second review found that the cures were too narrow:
 
 ## Not done
 
-Nothing here was timed. PL/pgSQL for each row runs on one coordinator, so it does not scale; Greenplum runs it on the segments. That needs the interpreter's expressions compiled into the plan.
+Nothing here was timed. PL/pgSQL for each row runs on one coordinator, so it does not scale; Greenplum runs it on the segments. That needs the interpreter's expressions compiled into the plan, which [was done later](functions-over-batches.md).
