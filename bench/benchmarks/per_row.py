@@ -35,7 +35,7 @@ UPSERT = "INSERT INTO stock VALUES (%s, %s, %s) ON CONFLICT (id) DO UPDATE SET a
 
 def measure(dsn: str, pids: list[int], args: argparse.Namespace) -> dict[str, tuple[object, float, float]]:
     """For each case: its answer, and its elapsed and processor seconds. With no `pids`, those are of the session's own process."""
-    results = {}
+    results: dict[str, tuple[object, float, float]] = {}
     with psycopg.connect(dsn, autocommit=True) as connection:
         pids = pids or [connection.info.backend_pid]
 

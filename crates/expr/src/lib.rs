@@ -33,6 +33,7 @@ mod eval;
 mod explain;
 mod format;
 mod functions;
+mod handler_conditions;
 mod json;
 pub mod numeric;
 mod padding;

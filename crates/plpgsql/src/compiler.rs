@@ -25,8 +25,8 @@ struct Enclosing<'p> {
     sets_found: bool,
 }
 
-struct Compiler<'c, 'b, 'a, 'p> {
-    program: &'c mut ProgramBuilder<'b, 'a>,
+struct Compiler<'c, 'p> {
+    program: &'c mut dyn ProgramBuilder,
     environment: &'c dyn Environment,
     callee: &'c Callee,
     settings: Settings,
@@ -80,7 +80,7 @@ impl Runtime {
         arguments: &[Column],
         environment: &dyn Environment,
         settings: Settings,
-        program: &mut ProgramBuilder,
+        program: &mut dyn ProgramBuilder,
     ) -> Result<()> {
         let routine = &callee.routine;
         if matches!(callee.columns[..], [(_, Type::Void | Type::Record(_))]) || settings.counts_targets {
@@ -116,12 +116,12 @@ impl Runtime {
         }
         compiler.name("found", Some(&routine.name.name), found);
         compiler.block(&parsed.program.block)?;
-        compiler.program.context = format!("PL/pgSQL function {}", routine.signature());
+        compiler.program.scope().context = format!("PL/pgSQL function {}", routine.signature());
         compiler.return_output()
     }
 }
 
-impl<'p> Compiler<'_, '_, '_, 'p> {
+impl<'p> Compiler<'_, 'p> {
     fn name(&mut self, name: &str, label: Option<&str>, variable: Column) {
         let types = vec![DeclaredType::plain(variable.ty)];
         self.add(name, label, Content::Scalar(variable.into()), types, None);
@@ -182,11 +182,11 @@ impl<'p> Compiler<'_, '_, '_, 'p> {
     fn steps(&mut self, steps: &'p [Step]) -> Result<()> {
         for step in steps {
             let place = format!("PL/pgSQL function {} line {}", self.callee.routine.signature(), step.line);
-            let outer = std::mem::replace(&mut self.program.context, place);
+            let outer = std::mem::replace(&mut self.program.scope().context, place);
             let first_own = self.declarations.len();
             stacker::maybe_grow(256 << 10, 2 << 20, || self.statement(&step.statement))?;
             self.forget(first_own);
-            self.program.context = outer;
+            self.program.scope().context = outer;
         }
         Ok(())
     }
@@ -222,12 +222,12 @@ impl<'p> Compiler<'_, '_, '_, 'p> {
             Statement::Return(Some(Returned { value, .. })) => {
                 let mut value = self.value(value)?;
                 // As in PostgreSQL, the function's own handlers do not see a failure to cast the result.
-                if !self.program.handlers.is_empty() {
+                if !self.program.scope().handlers.is_empty() {
                     value = self.keep(value)?.into();
                 }
-                let handlers = std::mem::take(&mut self.program.handlers);
+                let handlers = std::mem::take(&mut self.program.scope().handlers);
                 self.program.give(convert(value, DeclaredType::plain(self.callee.columns[0].1))?)?;
-                self.program.handlers = handlers;
+                self.program.scope().handlers = handlers;
                 Ok(())
             }
             Statement::Run { source: Source::Static(query), into: Some(into) } => self.select_into(query, into),
@@ -351,10 +351,11 @@ impl<'p> Compiler<'_, '_, '_, 'p> {
                 .iter()
                 .zip(&starts)
                 .map(|(it, start)| self.program.handler(&it.conditions, *start, texts));
-            let all = own.chain(self.program.handlers.iter().cloned()).collect();
-            let outer = std::mem::replace(&mut self.program.handlers, all);
+            let mut all: Vec<_> = own.collect();
+            all.extend_from_slice(&self.program.scope().handlers);
+            let outer = std::mem::replace(&mut self.program.scope().handlers, all);
             self.branch(&block.body)?;
-            self.program.handlers = outer;
+            self.program.scope().handlers = outer;
             self.name("sqlstate", None, texts[0]);
             self.name("sqlerrm", None, texts[1]);
             for (handler, start) in block.handlers.iter().zip(starts) {
@@ -461,7 +462,7 @@ impl<'p> Compiler<'_, '_, '_, 'p> {
         };
         let has_run = self.keep(Expr::FALSE)?;
         let [start, next, end] = [(); 3].map(|()| self.program.label());
-        let was_in_loop = std::mem::replace(&mut self.program.is_in_loop, true);
+        let was_in_loop = std::mem::replace(&mut self.program.scope().is_in_loop, true);
         self.program.place(start);
         if let Iteration::While(condition) = kind {
             let condition = self.value_as(condition, Type::Bool)?;
@@ -492,7 +493,7 @@ impl<'p> Compiler<'_, '_, '_, 'p> {
             self.program.assign(*counter, moved)?;
         }
         self.jump(start)?;
-        self.program.is_in_loop = was_in_loop;
+        self.program.scope().is_in_loop = was_in_loop;
         self.program.place(end);
         if range.is_some() {
             self.program.assign(self.found, has_run.into())?;

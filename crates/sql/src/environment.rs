@@ -81,7 +81,7 @@ pub trait Environment {
         false
     }
     /// Tells `program` what a body does, given the variables that hold the arguments. Fails if no program can do that.
-    fn compile(&self, _callee: &Callee, _arguments: &[Column], _program: &mut ProgramBuilder) -> Result<()> {
+    fn compile(&self, _callee: &Callee, _arguments: &[Column], _program: &mut dyn ProgramBuilder) -> Result<()> {
         Err(SqlError::unsupported("compiling a function"))
     }
     /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.

@@ -45,6 +45,7 @@ mod orphans;
 mod partition_command;
 mod partitions;
 mod prepared_literals;
+mod program_builder;
 mod query;
 mod recorder;
 mod refusal;
@@ -75,7 +76,8 @@ pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use prepared_literals::read_literals;
-pub use routine::{Label, ProgramBuilder, callee_of, column_types, is_borrowed, refuse_row_type};
+pub use program_builder::{Label, ProgramBuilder};
+pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, Target,
     TransactionMode, Validation, Write, WriteVerb,

@@ -115,7 +115,7 @@ impl sql::Environment for Environment<'_> {
         &self,
         callee: &sql::Callee,
         arguments: &[expr::Column],
-        program: &mut sql::ProgramBuilder,
+        program: &mut dyn sql::ProgramBuilder,
     ) -> Result<()> {
         let settings = self.session.settings.of_plpgsql();
         self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)

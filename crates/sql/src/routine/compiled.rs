@@ -18,6 +18,7 @@ use super::joined_queries::JoinedQuery;
 use super::lookup::Call;
 use crate::Parsed;
 use crate::binder::Binder;
+use crate::program_builder::{Label, ProgramBuilder, QueryRow, StepScope};
 use crate::query::Rows;
 use crate::refusal::refuse;
 use crate::scalar::resolve_unknown;
@@ -28,22 +29,7 @@ use crate::variables::{Letters, Variables};
 /// Over all the calls of a statement, since each function may call others many times.
 const MAX_STEPS: usize = 5000;
 
-/// A place in a program, to which steps may jump before it is known.
-#[derive(Clone, Copy)]
-pub struct Label(u32);
-
-/// The first row of a query.
-pub struct QueryRow {
-    /// They are NULL if there is none.
-    pub fields: Vec<(String, Expr, crate::DeclaredType)>,
-    /// How many rows there are, counting only as far as was asked.
-    pub count: Expr,
-    /// Whether reading the rest of its rows could have raised an error.
-    pub later_rows_can_fail: bool,
-}
-
-/// A method fails if the body is not one that a program can stand for. The call is then interpreted.
-pub struct ProgramBuilder<'b, 'a> {
+struct Builder<'b, 'a> {
     binder: &'b mut Binder<'a>,
     call: &'b Call,
     /// The binder's column for each variable.
@@ -55,10 +41,7 @@ pub struct ProgramBuilder<'b, 'a> {
     steps: Vec<Step>,
     labels: Vec<Option<u32>>,
     queries: Vec<JoinedQuery>,
-    /// What the next steps get.
-    pub handlers: Vec<Handler>,
-    pub context: String,
-    pub is_in_loop: bool,
+    scope: StepScope,
 }
 
 fn any_node(plan: &Logical, test: impl Fn(&Logical) -> bool) -> bool {
@@ -80,37 +63,28 @@ fn is_portable(expr: &Expr) -> bool {
     has_plain_types && !expr.is_volatile() && !expr.needs_coordinator()
 }
 
-impl ProgramBuilder<'_, '_> {
-    pub fn variable(&mut self, name: &str, ty: Type) -> Column {
+impl ProgramBuilder for Builder<'_, '_> {
+    fn scope(&mut self) -> &mut StepScope {
+        &mut self.scope
+    }
+
+    fn variable(&mut self, name: &str, ty: Type) -> Column {
         let column = self.binder.columns.add(name, ty);
         self.binder.letter_cases.note(column, &Expr::null(ty));
         self.variables.push(column);
         column
     }
 
-    fn input(&mut self, name: &str, value: Expr) -> Column {
-        let column = self.variable(name, value.ty());
-        self.inputs.push((column, value));
-        column
-    }
-
-    /// The number by which a step knows a variable.
-    pub fn number(&self, variable: Column) -> ColumnId {
-        let position = self.variables.binary_search_by_key(&variable.id, |it| it.id);
-        ColumnId(position.expect("a step names only the program's variables") as u32)
-    }
-
-    pub fn label(&mut self) -> Label {
+    fn label(&mut self) -> Label {
         self.labels.push(None);
         Label(self.labels.len() as u32 - 1)
     }
 
-    /// Puts a label at the next step.
-    pub fn place(&mut self, label: Label) {
+    fn place(&mut self, label: Label) {
         self.labels[label.0 as usize] = Some(self.steps.len() as u32);
     }
 
-    pub fn handler(
+    fn handler(
         &self,
         conditions: &[expr::program::Condition],
         target: Label,
@@ -124,44 +98,29 @@ impl ProgramBuilder<'_, '_> {
         }
     }
 
-    pub fn assign(&mut self, variable: Column, value: Expr) -> Result<()> {
+    fn assign(&mut self, variable: Column, value: Expr) -> Result<()> {
         self.assigned.insert(variable.id);
         let action = Action::Assign { variable: self.number(variable), value: self.own(value)? };
         self.push(action)
     }
 
-    pub fn jump_unless(&mut self, condition: Expr, target: Label) -> Result<()> {
+    fn jump_unless(&mut self, condition: Expr, target: Label) -> Result<()> {
         let action = Action::JumpUnless { condition: self.own(condition)?, target: target.0 };
         self.push(action)
     }
 
-    pub fn give(&mut self, result: Expr) -> Result<()> {
+    fn give(&mut self, result: Expr) -> Result<()> {
         let action = Action::Return(self.own(result)?);
         self.push(action)
     }
 
-    pub fn raise(&mut self, state: model::SqlState, [message, detail, hint]: [Expr; 3]) -> Result<()> {
+    fn raise(&mut self, state: model::SqlState, [message, detail, hint]: [Expr; 3]) -> Result<()> {
         let action =
             Action::Raise { state, message: self.own(message)?, detail: self.own(detail)?, hint: self.own(hint)? };
         self.push(action)
     }
 
-    fn push(&mut self, action: Action) -> Result<()> {
-        self.binder.calls.program_steps += 1;
-        refuse(self.binder.calls.is_trial && self.binder.calls.program_steps > MAX_STEPS, "so long a program")?;
-        self.steps.push(Step { action, handlers: self.handlers.clone(), context: self.context.clone() });
-        Ok(())
-    }
-
-    /// An expression of the binder's columns, as one of the variables' numbers.
-    fn own(&self, mut expr: Expr) -> Result<Expr> {
-        refuse(!is_portable(&expr), "this expression in a program")?;
-        expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
-        Ok(expr::simplify(expr, self.binder.environment.context()))
-    }
-
-    /// Binds a query that may name the variables. Its rows are counted up to two if `counts_two`, and otherwise up to one.
-    pub fn query(&mut self, parsed: &Parsed, variables: &Variables, counts_two: bool) -> Result<QueryRow> {
+    fn query(&mut self, parsed: &Parsed, variables: &Variables, counts_two: bool) -> Result<QueryRow> {
         refuse(parsed.has_write_in_with(), "a write in a program")?;
         let Command::Query(query) = parsed.command() else {
             return Err(model::SqlError::unsupported("a command in a program"));
@@ -184,15 +143,43 @@ impl ProgramBuilder<'_, '_> {
         };
         Ok(QueryRow { fields: itertools::multizip((names, values, types)).collect(), count, later_rows_can_fail })
     }
+}
+
+impl Builder<'_, '_> {
+    fn input(&mut self, name: &str, value: Expr) -> Column {
+        let column = self.variable(name, value.ty());
+        self.inputs.push((column, value));
+        column
+    }
+
+    /// The number by which a step knows a variable.
+    fn number(&self, variable: Column) -> ColumnId {
+        let position = self.variables.binary_search_by_key(&variable.id, |it| it.id);
+        ColumnId(position.expect("a step names only the program's variables") as u32)
+    }
+
+    fn push(&mut self, action: Action) -> Result<()> {
+        self.binder.calls.program_steps += 1;
+        refuse(self.binder.calls.is_trial && self.binder.calls.program_steps > MAX_STEPS, "so long a program")?;
+        self.steps.push(Step { action, handlers: self.scope.handlers.clone(), context: self.scope.context.clone() });
+        Ok(())
+    }
+
+    /// An expression of the binder's columns, as one of the variables' numbers.
+    fn own(&self, mut expr: Expr) -> Result<Expr> {
+        refuse(!is_portable(&expr), "this expression in a program")?;
+        expr.replace(&mut |part| part.as_column().map(|it| Column { id: self.number(it), ..it }.into()));
+        Ok(expr::simplify(expr, self.binder.environment.context()))
+    }
 
     /// Returns the variables that have the query's first row, and its count.
     fn join_beforehand(&mut self, rows: Rows, counts_two: bool) -> Result<(Vec<Expr>, Expr)> {
-        refuse(self.is_in_loop, "a query in a program's loop")?;
+        refuse(self.scope.is_in_loop, "a query in a program's loop")?;
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
         refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable)), "this query in a program")?;
         let can_fail = can_fail(&plan);
-        refuse(can_fail && !self.handlers.is_empty(), "a query whose error a program would have to catch")?;
+        refuse(can_fail && !self.scope.handlers.is_empty(), "a query whose error a program would have to catch")?;
 
         let count = self.binder.columns.add("count", Type::Int8);
         plan = if counts_two && !plan.has_at_most_one_row() {
@@ -341,7 +328,7 @@ impl Binder<'_> {
         let arguments = self.stand_ins(call, &mut body)?;
         let was_compiling = std::mem::replace(&mut self.calls.is_compiling, true);
         let environment = self.environment;
-        let mut builder = ProgramBuilder {
+        let mut builder = Builder {
             binder: self,
             call,
             variables: Vec::new(),
@@ -350,9 +337,7 @@ impl Binder<'_> {
             steps: Vec::new(),
             labels: Vec::new(),
             queries: Vec::new(),
-            handlers: Vec::new(),
-            context: String::new(),
-            is_in_loop: false,
+            scope: StepScope::default(),
         };
         let arguments: Vec<_> = arguments.into_iter().map(|value| builder.input("argument", value)).collect();
         let value =

@@ -15,7 +15,6 @@ mod once;
 mod volatility;
 
 pub use borrowed::is_borrowed;
-pub use compiled::{Label, ProgramBuilder};
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;
 pub use lookup::{callee_of, column_types, refuse_row_type};

@@ -5,11 +5,9 @@
 //!
 //! Invariant: no step is volatile or needs the coordinator, and every path ends in a step that returns or raises.
 
-mod condition;
-
 use std::collections::BTreeSet;
 
-pub use condition::{Condition, is_ledgerlines_own};
+pub use crate::handler_conditions::{Condition, is_ledgerlines_own};
 use model::{SqlState, Type};
 
 use crate::{ColumnId, Expr};
