@@ -111,6 +111,20 @@ impl sql::Environment for Environment<'_> {
         self.session.routines.runtime.survey(routine)
     }
 
+    fn compile(
+        &self,
+        callee: &sql::Callee,
+        arguments: &[expr::Column],
+        program: &mut dyn sql::ProgramBuilder,
+    ) -> Result<()> {
+        let settings = self.session.settings.of_plpgsql();
+        self.session.routines.runtime.compile_for_batches(callee, arguments, self, settings, program)
+    }
+
+    fn is_enabled(&self, rule: model::Rule) -> bool {
+        model::Rules::without(self.session.settings.disabled_rules()).is_enabled(rule)
+    }
+
     fn runs_calls(&self) -> bool {
         true
     }
