@@ -118,7 +118,7 @@ impl Scope<'_> {
                 let source = format!("SELECT {} FROM {}", dice.pick(&other.columns[1..3]).sql, other.sql);
                 format!("{id}, {} FROM {from} WHERE {} IN ({source}) {and}", key(), key())
             }
-            15 if dice.chance(70) => scope.report(&outer, &other),
+            15 if dice.chance(70) => scope.tool_written(&outer, &other),
             15 => format!("{id}, sum({})::bigint FROM {from} GROUP BY 1", key()),
             16 | 17 => {
                 let moment = scope.column(|kind| matches!(kind, Date | Timestamp)).unwrap_or_else(|| scope.leaf(Date));
@@ -273,7 +273,7 @@ impl Scope<'_> {
     }
 
     /// The shapes that reporting tools write, over `facts`, which are in scope. It gives two integers, without its SELECT.
-    fn report(&self, facts: &Relation, dimension: &Relation) -> String {
+    fn tool_written(&self, facts: &Relation, dimension: &Relation) -> String {
         let dice = self.dice;
         let from = &facts.sql;
         let id = &facts.columns[0].sql;
