@@ -60,12 +60,6 @@ def peak_bytes(pid: int) -> int | None:
     return None
 
 
-def processor_seconds(pids: Iterable[int]) -> float:
-    """What these processes have used so far."""
-    stats = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
-
-
 def pin(pids: Iterable[int], cores: Iterable[int]) -> None:
     """Threads and processes that start later inherit this."""
     for pid in pids:

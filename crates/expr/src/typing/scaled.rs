@@ -38,7 +38,6 @@ impl Scaled {
                 return Some(Scaled { value: args[0].clone(), scale: Some(args[1].clone()) });
             }
             Expr::Literal(Value::Null, Type::Numeric) => Expr::null(Type::Decimal { precision: 1, scale: 0 }),
-            Expr::Cast { input, .. } if input.ty() == Type::Numeric => return None,
             Expr::Literal(..) | Expr::Cast { .. } => fixed_scale(expr.clone()),
             _ if expr.ty() == Type::Numeric => return None,
             _ => expr.clone(),

@@ -16,13 +16,15 @@ use super::Planner;
 use crate::estimate::Profile;
 use crate::passes::rewrite;
 use crate::rewrite::{contains, is_cheap_to_repeat};
-use crate::scalar::{ColumnSet, columns_of, equal_means_same, ids, rename, substitute};
+use crate::scalar::{ColumnSet, columns_of, equal_means_same, ids, rename, size, substitute};
 
 /// With fewer rows than this, or narrower descriptions, there is too little to save.
 const MIN_ROWS: f64 = 100e3;
 const MIN_DESCRIPTION_BYTES: f64 = 16.0;
 /// The dimension is grouped whole, so it must be this much smaller than the join.
 const MIN_ROWS_PER_DESCRIPTION: f64 = 2.0;
+/// Each projection may double an expression that is spelled out through it.
+const MAX_NODES: usize = 200;
 
 /// Which input of the dimension's join keeps its rows that have no match.
 #[derive(Clone, Copy, PartialEq)]
@@ -72,6 +74,9 @@ impl Planner<'_> {
             let arguments = report.aggregates.iter_mut().flat_map(|(_, aggregate)| aggregate.exprs_mut());
             for expr in report.keys.iter_mut().map(|(_, expr)| expr).chain(arguments) {
                 *expr = substitute(std::mem::replace(expr, Expr::TRUE), exprs);
+                if size(expr) > MAX_NODES {
+                    return Ok(None);
+                }
             }
             input = beneath;
         }

@@ -327,10 +327,18 @@ struct Strings {
 fn prefix_at(strings: &BinaryArray, position: usize) -> u128 {
     let onward = &strings.value_data()[strings.value_offsets()[position] as usize..];
     let length = strings.value_length(position) as usize;
-    let padded = || std::array::from_fn(|at| *onward.get(at).unwrap_or(&0));
-    let kept = !(u128::MAX >> (8 * length.min(PREFIX_BYTES)));
-    u128::from_be_bytes(onward.first_chunk().copied().unwrap_or_else(padded)) & kept
-        | (length.min(PREFIX_BYTES + 1) + 1) as u128
+    // The bytes are made a number in each arm. Joining the arms first would copy them one at a time.
+    let bytes = match onward.first_chunk() {
+        Some(&bytes) => u128::from_be_bytes(bytes),
+        None => padded(onward),
+    };
+    bytes & !(u128::MAX >> (8 * length.min(PREFIX_BYTES))) | (length.min(PREFIX_BYTES + 1) + 1) as u128
+}
+
+#[cold]
+#[inline(never)]
+fn padded(last_bytes: &[u8]) -> u128 {
+    u128::from_be_bytes(std::array::from_fn(|at| *last_bytes.get(at).unwrap_or(&0)))
 }
 
 impl PickString {
