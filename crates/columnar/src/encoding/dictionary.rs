@@ -17,6 +17,7 @@ use model::strings::{from_parts, offsets_of};
 use model::{Layout, Result};
 
 use super::frames::{self, Codec, Tables};
+use super::integers::{Forms, Rows};
 use super::{EncodingContext, SLACK, ill_formed};
 use crate::file::{Extent, FileBytes};
 use crate::strings::Strings;
@@ -218,7 +219,7 @@ impl DictionaryBuilder {
             let offsets = &self.offsets[first..=entries.min(first + page_entries)];
             let codec = if context.encodings.zstd_text { Codec::Zstd(&mut context.zstd) } else { Codec::Plain };
             let mut page = Vec::new();
-            frames::encode(Strings { offsets, bytes: &self.bytes }, codec, true, &mut page);
+            frames::encode(Strings { offsets, bytes: &self.bytes }, codec, true, Forms::default(), &mut page);
             page
         };
         let pages = (0..entries).step_by(page_entries).map(page).collect();
@@ -309,7 +310,7 @@ impl PagedDictionary {
         let mut stored = self.pages[page].read(file)?;
         stored.extend([0; SLACK]);
         let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries) as usize;
-        let (offsets, bytes) = frames::decode(&stored, entries, Tables::default(), positions).ok_or_else(ill_formed)?;
+        let (offsets, bytes) = frames::decode(&stored, Rows { positions, ..Rows::all(entries) }, Tables::default()).ok_or_else(ill_formed)?;
         if out.bytes.len() + bytes.len() > self.string_bytes as usize {
             return Err(ill_formed());
         }

@@ -7,7 +7,7 @@
 
 use model::bits::take_bytes;
 
-use super::integers;
+use super::integers::{self, Forms, Rows};
 
 /// The first byte of a block of decimals. No sequence of [`integers`] begins with it.
 const DECIMALS: u8 = 2;
@@ -75,11 +75,11 @@ fn is_decimal<F: Float>(bits: i64, unit: f64) -> bool {
     (number.unsigned_abs() <= MAX_NUMBER) & (from_number::<F>(number, unit).to_plane() == bits)
 }
 
-pub(super) fn encode<F: Float>(plane: &[i64], out: &mut Vec<u8>) {
-    let Some(exponent) = exponent_of::<F>(plane) else { return integers::encode(plane, out) };
+pub(super) fn encode<F: Float>(plane: &[i64], forms: Forms, out: &mut Vec<u8>) {
+    let Some(exponent) = exponent_of::<F>(plane) else { return integers::encode(plane, forms, out) };
     out.extend([DECIMALS, exponent as u8]);
     let numbers: Vec<i64> = plane.iter().map(|&bits| to_number::<F>(bits, POWERS_OF_TEN[exponent])).collect();
-    integers::encode(&numbers, out);
+    integers::encode(&numbers, forms, out);
 }
 
 /// The least power of ten that makes every value a whole number, if there is one.
@@ -88,12 +88,12 @@ fn exponent_of<F: Float>(plane: &[i64]) -> Option<usize> {
     POWERS_OF_TEN.iter().position(|&unit| plane.chunks(16).all(|some| are_decimals(some, unit)))
 }
 
-pub(super) fn decode<F: Float>(input: &mut &[u8], rows: usize, positions: Option<&[u32]>) -> Option<Vec<F>> {
+pub(super) fn decode<F: Float>(input: &mut &[u8], rows: Rows) -> Option<Vec<F>> {
     if input.first() != Some(&DECIMALS) {
-        return Some(integers::decode::<i64>(input, rows, positions)?.into_iter().map(F::from_plane).collect());
+        return Some(integers::decode::<i64>(input, rows)?.into_iter().map(F::from_plane).collect());
     }
     let unit = *POWERS_OF_TEN.get(usize::from(take_bytes(input, 2)?[1]))?;
-    Some(integers::decode::<i64>(input, rows, positions)?.into_iter().map(|number| from_number(number, unit)).collect())
+    Some(integers::decode::<i64>(input, rows)?.into_iter().map(|number| from_number(number, unit)).collect())
 }
 
 #[cfg(test)]
@@ -105,9 +105,9 @@ mod tests {
     fn are_stored_as_decimals<F: Float>(values: &[F]) -> bool {
         let plane: Vec<i64> = values.iter().map(|value| value.to_plane()).collect();
         let mut bytes = Vec::new();
-        encode::<F>(&plane, &mut bytes);
+        encode::<F>(&plane, Forms::default(), &mut bytes);
         bytes.extend([0; SLACK]);
-        let decoded = decode::<F>(&mut &*bytes, values.len(), None).unwrap();
+        let decoded = decode::<F>(&mut &*bytes, Rows::all(values.len())).unwrap();
         assert!(decoded.iter().map(|value| value.to_plane()).eq(plane));
         bytes[0] == DECIMALS
     }

@@ -17,7 +17,8 @@ use model::copying::look_up;
 use model::strings::offsets_of;
 use zstd::zstd_safe::{self, CCtx, DCtx};
 
-use super::integers::{self, FRAME_ROWS, take_below};
+use super::integers::{self, Forms, Rows};
+use super::packed::{FRAME_ROWS, take_below};
 use super::symbols::{DECOMPRESSION_SLACK, SymbolTable};
 use super::tokens::{TokenDecoder, TokenEncoder};
 use crate::strings::Strings;
@@ -78,7 +79,7 @@ impl Zstd {
 }
 
 /// There must be a string. Without `is_sized`, FSST keeps to the frames of release 0.1.
-pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &mut Vec<u8>) {
+pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, forms: Forms, out: &mut Vec<u8>) {
     let rows = strings.rows();
     let (kind, frame_bytes) = match codec {
         Codec::Plain => (PLAIN, None),
@@ -89,7 +90,7 @@ pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &m
     };
     out.push(kind);
     let lengths: Vec<i64> = strings.offsets.windows(2).map(|pair| i64::from(pair[1] - pair[0])).collect();
-    integers::encode(&lengths, out);
+    integers::encode(&lengths, forms, out);
 
     let frame_rows = frame_bytes.map_or(FRAME_ROWS, |bytes| rows.div_ceil(strings.all().len().div_ceil(bytes).max(1)));
     let mut frames = Vec::new();
@@ -113,7 +114,7 @@ pub(super) fn encode(strings: Strings, mut codec: Codec, is_sized: bool, out: &m
     }
     if frame_bytes.is_some() {
         put_varint(frame_rows as u64, out);
-        integers::encode(&sizes, out);
+        integers::encode(&sizes, Forms { validity: None, ..forms }, out);
         out.append(&mut frames);
     }
 }
@@ -143,20 +144,19 @@ impl Codec<'_> {
     }
 }
 
-/// Returns the offsets and bytes of all the strings, or of those at ascending `positions`. `None` if `input` is
+/// Returns the offsets and bytes of all the strings, or of those that are wanted. `None` if `input` is
 /// ill-formed.
 pub(super) fn decode(
     mut input: &[u8],
-    rows: usize,
+    wanted: Rows,
     tables: Tables,
-    positions: Option<&[u32]>,
 ) -> Option<(OffsetBuffer<i32>, Buffer)> {
     let kind = take_bytes(&mut input, 1)?[0];
-    let lengths = integers::decode::<i32>(&mut input, rows, None)?;
+    let lengths = integers::decode::<i32>(&mut input, Rows { positions: None, ..wanted })?;
     let offsets = offsets_of(&lengths)?;
     let frames = Frames::parse(kind, input, &offsets, tables)?;
-    let mut positions = match positions {
-        None => return Some((offsets.clone(), frames.span(0..rows)?)),
+    let mut positions = match wanted.positions {
+        None => return Some((offsets.clone(), frames.span(0..wanted.count)?)),
         Some(positions @ &[first, ..]) if positions.iter().copied().eq(first..first + positions.len() as u32) => {
             let span = first as usize..first as usize + positions.len();
             return Some((offsets_of(&lengths[span.clone()])?, frames.span(span)?));
@@ -221,7 +221,7 @@ impl<'a> Frames<'a> {
             return Some(Frames { decoder, offsets, frame_rows: FRAME_ROWS, bytes, stored });
         }
         let frame_rows = Some(take_varint(input)? as usize).filter(|frame_rows| (1..=rows).contains(frame_rows))?;
-        let starts = offsets_of(&integers::decode::<i32>(input, rows.div_ceil(frame_rows), None)?)?;
+        let starts = offsets_of(&integers::decode::<i32>(input, Rows::all(rows.div_ceil(frame_rows)))?)?;
         let bytes = take_bytes(input, starts[starts.len() - 1] as usize)?;
         let stored = starts.windows(2).map(|pair| pair[0] as usize..pair[1] as usize).collect();
         Some(Frames { decoder, offsets, frame_rows, bytes, stored })

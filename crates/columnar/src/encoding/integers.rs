@@ -1,258 +1,412 @@
-//! A sequence of integers, from which any rows can be read without decoding the rest. Everything else is built on it.
+//! A sequence of integers, on which every other encoding is built.
 //!
-//! *Packed*: each value is `min + step * (base + n)`. `step` takes the zeros out of timestamps in whole minutes and
-//! prices in whole dollars. Each frame of [`FRAME_ROWS`] has its own `base` and its own width for `n`, so rows that
-//! are nearly in order stay narrow, and a jump widens only the frame that it falls in.
+//! At the bottom it is [`packed`] or constant. From cluster version 4, up to [`MAX_LAYERS`] of these may *cascade* over
+//! that, each holding further sequences. The writer takes a layer only if it saves a good part of the bytes.
 //!
-//! *Runs*: a bit for each row that differs from the one before, and the values of those rows, packed.
+//! | Layer | Holds | Suits |
+//! | --- | --- | --- |
+//! | Runs | A bit for each row that begins a run, and the values of those rows | Repeats among neighbours; NULLs |
+//! | Split | A bit for each row, the values of those that have it, and the values of the rest | Skew; outliers |
+//! | Deltas | The first value, and each row's difference from the one before | Rows in order |
+//!
+//! Any rows can be read without decoding the rest, unless they lie under deltas.
 
-use arrow::datatypes::ArrowNativeType;
+use model::bits::{put_varint, take_bytes, take_varint, width_of};
 use model::copying::look_up;
 
+use super::bitmaps::Bitmap;
+use super::expand::{self, PADDING};
+use super::packed::{self, Integer, unzigzag, zigzag};
 use crate::zone::bounds;
-use model::bits::{self, put_varint, take_bytes, take_varint};
-
-pub(super) const FRAME_ROWS: usize = 256;
 
 const PACKED: u8 = 0;
-const RUNS: u8 = 1;
+/// Runs as they were before version 4: whole words of bits, and packed values.
+const PACKED_RUNS: u8 = 1;
+// 2 begins a block of floats.
+const CONSTANT: u8 = 3;
+const RUNS: u8 = 4;
+const SPLIT: u8 = 5;
+const DELTAS: u8 = 6;
 
-/// What a sequence can be decoded as.
-pub(super) trait Integer: ArrowNativeType {
-    fn truncate(value: i64) -> Self;
+const MAX_LAYERS: u32 = 3;
+/// A layer costs about a processor cycle for each row to decode. It must save one part in so many, and half a bit a row.
+const PARTS_PER_SAVED_PART: usize = 10;
+/// About what the headers of a layer's sequences take.
+const LAYER_BYTES: usize = 16;
+/// Layers are chosen by a sample of this size.
+const SAMPLE_ROWS: usize = 96;
+/// Under a layer, it is quicker to decode every row than to find more than one in so many.
+const ROWS_PER_FOUND_ROW: usize = 8;
+
+/// What the writer of a sequence may use.
+#[derive(Clone, Copy, Default)]
+pub(super) struct Forms<'a> {
+    pub cascades: bool,
+    /// For tests: takes a layer even if it saves nothing.
+    pub is_forced: bool,
+    /// Which rows are not NULL, if the sequence has a value for each row of a block in which some are.
+    pub validity: Option<&'a Bitmap>,
 }
 
-macro_rules! integer {
-    ($($native:ty),*) => {$(
-        impl Integer for $native {
-            #[inline]
-            fn truncate(value: i64) -> Self {
-                value as Self
-            }
-        }
-    )*};
+/// What the reader of a sequence knows of it, and wants of it.
+#[derive(Clone, Copy)]
+pub(super) struct Rows<'a> {
+    pub count: usize,
+    /// As the writer had it in [`Forms`].
+    pub validity: Option<&'a Bitmap>,
+    /// The rows to return, ascending, if not all.
+    pub positions: Option<&'a [u32]>,
 }
-integer!(u8, i16, i32, u32, i64);
+
+impl Rows<'_> {
+    pub fn all(count: usize) -> Self {
+        Rows { count, validity: None, positions: None }
+    }
+}
 
 /// `values` must not be empty.
-pub(super) fn encode(values: &[i64], out: &mut Vec<u8>) {
-    encode_within(values, bounds(values), out);
+pub(super) fn encode(values: &[i64], forms: Forms, out: &mut Vec<u8>) {
+    encode_within(values, bounds(values), forms, out);
 }
 
 /// For a caller that knows the least and the greatest of the values.
-pub(super) fn encode_within(values: &[i64], (min, max): (i64, i64), out: &mut Vec<u8>) {
+pub(super) fn encode_within(values: &[i64], (min, max): (i64, i64), forms: Forms, out: &mut Vec<u8>) {
+    if forms.cascades {
+        return encode_cascade(values, (min, max), forms, MAX_LAYERS, out);
+    }
     // Runs cost a bit a row and are slower to decode, so their values must be wide and they must be long.
-    let runs = || 1 + values.iter().zip(&values[1..]).map(|(a, b)| usize::from(a != b)).sum::<usize>();
-    let Some(runs) = (max.abs_diff(min) >= 16).then(runs).filter(|runs| runs * 3 <= values.len()) else {
+    let starts = (max.abs_diff(min) >= 16).then(|| Bitmap::of_changes(values));
+    let Some(starts) = starts.filter(|starts| starts.count() * 3 <= values.len()) else {
         out.push(PACKED);
-        return encode_packed(values, min, out);
+        packed::encode(values, min, out);
+        return;
     };
-    out.push(RUNS);
-    let mut firsts = Vec::with_capacity(runs);
-    let mut previous = !values[0];
-    for chunk in values.chunks(64) {
-        let changes = chunk.iter().zip(&chunk[1..]).zip(1..64u64).map(|((a, b), bit)| u64::from(a != b) << bit);
-        let starts = changes.fold(u64::from(chunk[0] != previous), |starts, change| starts | change);
-        out.extend(starts.to_le_bytes());
-        firsts.extend(set_bits(starts).map(|bit| chunk[bit]));
-        previous = chunk[chunk.len() - 1];
-    }
-    encode_packed(&firsts, min, out);
+    out.push(PACKED_RUNS);
+    out.extend(starts.words.iter().flat_map(|word| word.to_le_bytes()));
+    packed::encode(&starts.select(values), min, out);
 }
 
-fn encode_packed(values: &[i64], min: i64, out: &mut Vec<u8>) {
-    let mut numbers: Vec<u64> = values.iter().map(|value| value.wrapping_sub(min) as u64).collect();
-    let step = divide_by_common_factor(&mut numbers);
-    put_varint(((min << 1) ^ (min >> 63)) as u64, out);
-    put_varint(step, out);
-    for frame in numbers.chunks(FRAME_ROWS) {
-        let (base, top) = frame.iter().fold((u64::MAX, 0), |(base, top), &n| (base.min(n), top.max(n)));
-        let width = bits::width_of(top - base);
-        put_varint(base, out);
-        out.push(width as u8);
-        bits::pack(frame, base, width, out);
-    }
+enum Layer {
+    Runs(Bitmap),
+    /// Runs that begin at the rows that are not NULL.
+    RunsAtValidRows,
+    /// Sets apart the values from the first to the second.
+    SplitByRange(i64, i64),
+    SplitByValidity,
+    Deltas,
 }
 
-/// Returns the factor.
-fn divide_by_common_factor(numbers: &mut [u64]) -> u64 {
-    let mut divisor: Option<ExactDivisor> = None;
-    for &number in numbers.iter().filter(|&&number| number != 0) {
-        if divisor.is_none_or(|divisor| !divisor.divides(number)) {
-            let mut a = number;
-            let mut b = divisor.map_or(0, |divisor| divisor.value);
-            while b != 0 {
-                (a, b) = (b, a % b);
-            }
-            if a == 1 {
-                return 1;
-            }
-            divisor = Some(ExactDivisor::new(a));
-        }
+fn encode_cascade(values: &[i64], (min, max): (i64, i64), forms: Forms, layers: u32, out: &mut Vec<u8>) {
+    if min == max {
+        out.push(CONSTANT);
+        return put_varint(zigzag(min), out);
     }
-    let Some(divisor) = divisor else { return 1 };
-    numbers.iter_mut().for_each(|number| *number = divisor.divide(*number));
-    divisor.value
-}
-
-/// Divides multiples of a number by multiplying with its inverse modulo 2^64, which is far cheaper than dividing.
-#[derive(Clone, Copy)]
-struct ExactDivisor {
-    value: u64,
-    odd_inverse: u64,
-    max_quotient: u64,
-}
-
-impl ExactDivisor {
-    fn new(value: u64) -> Self {
-        let odd = value >> value.trailing_zeros();
-        // Newton's method: `odd` is its own inverse to three bits, and each round doubles them.
-        let odd_inverse = (0..5).fold(odd, |x, _| x.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(x))));
-        Self { value, odd_inverse, max_quotient: u64::MAX / value }
+    let start = out.len();
+    out.push(PACKED);
+    let step = packed::encode(values, min, out);
+    let packed_bytes = out.len() - start;
+    let least_saved = (packed_bytes / PARTS_PER_SAVED_PART).max(values.len() / 16);
+    let most_bytes = if forms.is_forced { usize::MAX } else { packed_bytes.saturating_sub(least_saved) };
+    if layers == 0 || most_bytes < 2 * LAYER_BYTES {
+        return;
     }
-
-    fn divide(self, multiple: u64) -> u64 {
-        multiple.wrapping_mul(self.odd_inverse).rotate_right(self.value.trailing_zeros())
+    let (likely_bytes, layer) = likeliest_layer(values, step, packed_bytes, forms);
+    if likely_bytes + LAYER_BYTES > most_bytes {
+        return;
     }
-
-    fn divides(self, number: u64) -> bool {
-        self.divide(number) <= self.max_quotient
+    let end = out.len();
+    encode_layer(values, layer, forms, layers - 1, out);
+    if out.len() - end <= most_bytes {
+        out.drain(start..end);
+    } else {
+        out.truncate(end);
     }
 }
 
-/// Takes a sequence of `rows` values off the front of `input`. Returns them all, or those at ascending `positions`.
-/// `None` if the input is ill-formed.
-pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, positions: Option<&[u32]>) -> Option<Vec<T>> {
-    if take_bytes(input, 1)?[0] == PACKED {
-        return decode_packed(input, rows, positions);
-    }
-    let starts = take_bytes(input, rows.div_ceil(64) * 8)?.as_chunks::<8>().0;
-    let starts: Vec<u64> = starts.iter().map(|word| u64::from_le_bytes(*word)).collect();
-    let last_start_is_a_row = 64 * starts.len() - starts.last()?.leading_zeros() as usize <= rows;
-    if starts[0] & 1 == 0 || !last_start_is_a_row {
-        return None;
-    }
-    let runs = starts.iter().map(|word| word.count_ones() as usize).sum();
-    match positions {
-        Some(positions) if positions.len() * 4 < rows => decode_packed(input, runs, Some(&runs_at(&starts, positions))),
-        Some(positions) => {
-            let values = repeat_runs(&starts, &decode_packed::<T>(input, runs, None)?, rows);
-            Some(look_up(&values, positions, |value| value))
-        }
-        None => Some(repeat_runs(&starts, &decode_packed(input, runs, None)?, rows)),
-    }
-}
-
-fn decode_packed<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Option<&[u32]>) -> Option<Vec<T>> {
-    let zigzag = take_varint(input)?;
-    let min = (zigzag >> 1) as i64 ^ -((zigzag & 1) as i64);
-    let step = take_varint(input)? as i64;
-    let mut out = Vec::with_capacity(positions.map_or(rows, <[u32]>::len));
-    let mut scratch = [[0; 8]; FRAME_ROWS / 8];
-    let mut wide_scratch = None;
-    for start in (0..rows).step_by(FRAME_ROWS) {
-        let length = FRAME_ROWS.min(rows - start);
-        let base = min.wrapping_add(step.wrapping_mul(take_varint(input)? as i64));
-        let width = usize::from(take_bytes(input, 1)?[0]);
-        let packed = *input;
-        take_bytes(input, bits::packed_bytes(length, width))?;
-        if !matches!(width, 0..=57 | 64) || input.len() < bits::SLACK {
-            return None;
-        }
-        let value = |number: u64| T::truncate(base.wrapping_add(step.wrapping_mul(number as i64)));
-        let wanted = positions.as_mut().map(|rest| take_frame(rest, start + length));
-        let in_frame = |row: &u32| *row as usize % FRAME_ROWS;
-        let is_whole_and_wide = length == FRAME_ROWS && (33..64).contains(&width);
-        match wanted {
-            Some(wanted) if wanted.len() < FRAME_ROWS / 8 || width > 32 && !is_whole_and_wide => {
-                out.extend(wanted.iter().map(|row| value(bits::get(packed, width, in_frame(row)))));
-            }
-            None if width == 64 => {
-                out.extend(packed.as_chunks().0[..length].iter().map(|bytes| value(u64::from_le_bytes(*bytes))));
-            }
-            _ if is_whole_and_wide => {
-                let groups = wide_scratch.get_or_insert([[0; 8]; FRAME_ROWS / 8]);
-                bits::unpack_wide(packed, width, groups);
-                let numbers = groups.as_flattened();
-                let plus_base = |number: u64| T::truncate(base.wrapping_add(number as i64));
-                match (wanted, step) {
-                    (None, 1) => out.extend(numbers.iter().map(|&number| plus_base(number))),
-                    (None, _) => out.extend(numbers.iter().map(|&number| value(number))),
-                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)]))),
-                }
-            }
-            None if width > 32 => out.extend((0..length).map(|row| value(bits::get(packed, width, row)))),
-            _ => {
-                bits::unpack(packed, width, &mut scratch[..length.div_ceil(8)]);
-                let numbers = scratch.as_flattened();
-                let plus_base = |number: u32| T::truncate(base.wrapping_add(number.into()));
-                match (wanted, step) {
-                    (None, 1) => out.extend(numbers[..length].iter().map(|&number| plus_base(number))),
-                    (None, _) => out.extend(numbers[..length].iter().map(|&number| value(number.into()))),
-                    (Some(wanted), 1) => out.extend(wanted.iter().map(|row| plus_base(numbers[in_frame(row)]))),
-                    (Some(wanted), _) => out.extend(wanted.iter().map(|row| value(numbers[in_frame(row)].into()))),
-                }
-            }
-        }
-    }
-    Some(out)
-}
-
-/// Takes the positions below `end` off the front of an ascending list.
-pub(super) fn take_below<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
-    let (below, rest) = positions.split_at(positions.partition_point(|&row| (row as usize) < end));
-    *positions = rest;
-    below
-}
-
-/// The same for the positions of one frame. There are often none, and seldom more than it has rows.
-#[inline]
-fn take_frame<'a>(positions: &mut &'a [u32], end: usize) -> &'a [u32] {
-    let is_past = |count: &usize| positions.get(*count).is_some_and(|&row| row as usize >= end);
-    let most = [0, FRAME_ROWS].into_iter().find(is_past).unwrap_or(positions.len());
-    let below = take_below(&mut &positions[..most], end);
-    *positions = &positions[below.len()..];
-    below
-}
-
-fn repeat_runs<T: Integer>(starts: &[u64], values: &[T], rows: usize) -> Vec<T> {
-    // Whole strides are written, and the next run overwrites the excess. Most runs then take one stride and no branch.
-    const STRIDE: usize = 16;
-    let mut out = vec![T::default(); rows];
-    let mut fill = |mut start: usize, end: usize, value: T| {
-        while start < end {
-            match out.get_mut(start..start + STRIDE) {
-                Some(stride) => stride.copy_from_slice(&[value; STRIDE]),
-                None => out[start..].fill(value),
-            }
-            start += STRIDE;
-        }
+fn encode_layer(values: &[i64], layer: Layer, forms: Forms, layers: u32, out: &mut Vec<u8>) {
+    let validity = || forms.validity.expect("the layer was chosen for a sequence with NULLs");
+    let inner = |values: &[i64], out: &mut Vec<u8>| {
+        encode_cascade(values, bounds(values), Forms { validity: None, ..forms }, layers, out);
     };
-    let mut start = 0;
-    let mut value = T::default();
-    let mut run = 0;
-    for (word, &bits) in starts.iter().enumerate() {
-        for bit in set_bits(bits) {
-            fill(start, word * 64 + bit, value);
-            (start, value, run) = (word * 64 + bit, values[run], run + 1);
+    let runs = |starts: &Bitmap, out: &mut Vec<u8>| {
+        out.push(RUNS);
+        starts.encode(forms.validity, out);
+        inner(&starts.clone().starting_at_first_row().select(values), out);
+    };
+    let split = |mask: &Bitmap, out: &mut Vec<u8>| {
+        out.push(SPLIT);
+        mask.encode(forms.validity, out);
+        let parts = [mask.select(values), mask.inverted().select(values)];
+        parts.iter().filter(|part| !part.is_empty()).for_each(|part| inner(part, out));
+    };
+    match layer {
+        Layer::Runs(starts) => runs(&starts, out),
+        Layer::RunsAtValidRows => runs(validity(), out),
+        Layer::SplitByRange(low, high) => split(&Bitmap::of_test(values, |value| (low <= value) & (value <= high)), out),
+        Layer::SplitByValidity => split(validity(), out),
+        Layer::Deltas => {
+            out.push(DELTAS);
+            put_varint(zigzag(values[0]), out);
+            inner(&values.iter().zip(&values[1..]).map(|(a, b)| b.wrapping_sub(*a)).collect::<Vec<_>>(), out);
         }
     }
-    fill(start, rows, value);
-    out
 }
 
-/// The run in which each position lies.
-fn runs_at(starts: &[u64], positions: &[u32]) -> Vec<u32> {
-    let before = starts.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
-    let before: Vec<u32> = before.collect();
-    let run = |&row: &u32| before[row as usize / 64] + (starts[row as usize / 64] << (63 - row % 64)).count_ones() - 1;
-    positions.iter().map(run).collect()
+/// The layer that promises the fewest bytes, and a guess at those. The values differ, by multiples of `step`.
+fn likeliest_layer(values: &[i64], step: u64, packed_bytes: usize, forms: Forms) -> (usize, Layer) {
+    let rows = values.len();
+    let bytes_for = |count: usize| packed_bytes * count / rows;
+    let mut layers = Vec::new();
+    let starts = Bitmap::of_changes(values);
+    if let Some(validity) = forms.validity {
+        if validity.clone().starting_at_first_row().contains_all(&starts) {
+            layers.push((bytes_for(validity.count()), Layer::RunsAtValidRows));
+        } else {
+            // These are the lengths of strings, of which the NULL ones have none.
+            layers.push((bytes_for(validity.count()), Layer::SplitByValidity));
+        }
+    }
+    let runs = starts.count();
+    layers.push((Bitmap::stored_bytes(runs, rows) + bytes_for(runs), Layer::Runs(starts)));
+    // Long runs are the quickest to decode, and the other layers can lie under them.
+    if runs * 4 > rows {
+        // The golden ratio spreads the sample evenly, and keeps it out of step with any period of the rows.
+        let place = |number: usize| ((u64::from((number as u32).wrapping_mul(0x9e37_79b9)) * (rows as u64 - 1)) >> 32) as usize;
+        let places = (1..=SAMPLE_ROWS.min(rows)).map(place);
+        let mut sample: Vec<i64> = places.clone().map(|row| values[row]).collect();
+        sample.sort_unstable();
+        let (bytes, low, high) = best_split(&sample, step, rows, packed_bytes);
+        layers.push((bytes, Layer::SplitByRange(low, high)));
+
+        let mut deltas: Vec<i64> = places.map(|row| values[row + 1].wrapping_sub(values[row])).collect();
+        deltas.sort_unstable();
+        let delta_bytes = rows * width_of(deltas[deltas.len() - 1].abs_diff(deltas[0]) / step) / 8;
+        // Deltas are summed one at a time, and for all the rows, so they must save more.
+        layers.push((delta_bytes.min(best_split(&deltas, step, rows, delta_bytes).0) + rows / 8, Layer::Deltas));
+    }
+    layers.sort_by_key(|(bytes, _)| *bytes);
+    layers.swap_remove(if forms.is_forced { (runs + rows) % layers.len() } else { 0 })
 }
 
-fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
-    std::iter::from_fn(move || {
-        let bit = (word != 0).then(|| word.trailing_zeros() as usize);
-        word &= word.wrapping_sub(1);
-        bit
-    })
+/// From a sorted sample, the range of values that is best set apart, and what the sequence would take then.
+fn best_split(sample: &[i64], step: u64, rows: usize, packed_bytes: usize) -> (usize, i64, i64) {
+    let mut best = (usize::MAX, 0, 0);
+    let most_width = width_of(sample[sample.len() - 1].abs_diff(sample[0]) / step).min(56);
+    for width in (0..=most_width).step_by(most_width.div_ceil(16).max(1)) {
+        let span = step.saturating_mul((1 << width) - 1);
+        // The window slides on without shrinking, so it ends as long as the most values that one span holds.
+        let mut count = 0;
+        let mut low = sample[0];
+        for (last, value) in sample.iter().enumerate() {
+            if value.abs_diff(sample[last - count]) <= span {
+                low = sample[last - count];
+                count += 1;
+            }
+        }
+        // A sample flatters the range that was chosen by it.
+        let within = rows * (count - 1) / sample.len();
+        let bytes = Bitmap::stored_bytes(within, rows) + within * width / 8 + packed_bytes * (rows - within) / rows;
+        best = best.min((bytes, low, low.saturating_add_unsigned(span)));
+    }
+    best
+}
+
+/// Takes a sequence off the front of `input`. `None` if that is ill-formed.
+pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>> {
+    let mut out = Vec::new();
+    decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
+}
+
+/// Appends to `out`.
+fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut Vec<T>) -> Option<()> {
+    let kind = take_bytes(input, 1)?[0];
+    match kind {
+        PACKED => return packed::decode(input, rows.count, rows.positions, out),
+        CONSTANT => {
+            let value = T::truncate(unzigzag(take_varint(input)?));
+            out.resize(out.len() + rows.positions.map_or(rows.count, <[u32]>::len), value);
+            return Some(());
+        }
+        _ => {}
+    }
+    let layers = layers.checked_sub(1)?;
+    let inner = |input: &mut &[u8], rows: Rows, out: &mut Vec<T>| decode_into(input, rows, layers, out);
+    let few = rows.positions.filter(|positions| kind != DELTAS && positions.len() * ROWS_PER_FOUND_ROW < rows.count);
+    let values = match kind {
+        PACKED_RUNS => {
+            let starts = Bitmap::of_bytes(take_bytes(input, rows.count.div_ceil(64) * 8)?, rows.count);
+            decode_runs(starts, few, |rows, out| packed::decode(input, rows.count, rows.positions, out))?
+        }
+        RUNS => decode_runs(Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?,
+        SPLIT => decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?,
+        DELTAS => {
+            let mut values = Vec::with_capacity(rows.count);
+            values.push(T::truncate(unzigzag(take_varint(input)?)));
+            inner(input, Rows::all(rows.count.checked_sub(1)?), &mut values)?;
+            let mut sum = T::default();
+            for value in &mut values {
+                sum = sum.plus(*value);
+                *value = sum;
+            }
+            values
+        }
+        _ => return None,
+    };
+    let values = match rows.positions {
+        Some(positions) if few.is_none() => look_up(&values, positions, |value| value),
+        _ => values,
+    };
+    if out.capacity() == 0 {
+        *out = values;
+    } else {
+        out.extend_from_slice(&values);
+    }
+    Some(())
+}
+
+fn decode_runs<T: Integer>(
+    starts: Bitmap,
+    positions: Option<&[u32]>,
+    inner: impl FnOnce(Rows, &mut Vec<T>) -> Option<()>,
+) -> Option<Vec<T>> {
+    let starts = starts.starting_at_first_row();
+    let runs = Rows::all(Some(starts.count()).filter(|runs| *runs > 0)?);
+    let Some(positions) = positions else {
+        let mut values = Vec::with_capacity(runs.count + PADDING);
+        inner(runs, &mut values)?;
+        values.resize(runs.count + PADDING, T::default());
+        return Some(expand::repeat(&starts, &values));
+    };
+    let rank = starts.ranker();
+    let wanted: Vec<u32> = positions.iter().map(|&row| rank(row) - 1).collect();
+    let mut values = Vec::new();
+    inner(Rows { positions: Some(&wanted), ..runs }, &mut values).map(|()| values)
+}
+
+fn decode_split<T: Integer>(
+    mask: &Bitmap,
+    positions: Option<&[u32]>,
+    mut inner: impl FnMut(Rows, &mut Vec<T>) -> Option<()>,
+) -> Option<Vec<T>> {
+    let ones = mask.count();
+    let mut values = Vec::with_capacity(positions.map_or(mask.rows + PADDING, <[u32]>::len));
+    let mut part = |count, positions| match count {
+        0 => Some(()),
+        _ => inner(Rows { count, validity: None, positions }, &mut values),
+    };
+    let Some(positions) = positions else {
+        part(ones, None)?;
+        part(mask.rows - ones, None)?;
+        values.resize(mask.rows + PADDING, T::default());
+        return Some(expand::merge(mask, &values));
+    };
+    let rank = mask.ranker();
+    let (mut set, mut unset): (Vec<u32>, Vec<u32>) = positions.iter().partition(|&&row| mask.get(row));
+    set.iter_mut().for_each(|row| *row = rank(*row) - 1);
+    unset.iter_mut().for_each(|row| *row -= rank(*row));
+    part(ones, Some(&set))?;
+    part(mask.rows - ones, Some(&unset))?;
+    let mut next = [set.len(), 0];
+    let value = |&row: &u32| {
+        let next = &mut next[usize::from(mask.get(row))];
+        *next += 1;
+        values[*next - 1]
+    };
+    Some(positions.iter().map(value).collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::prelude::*;
+
+    use super::*;
+    use crate::encoding::SLACK;
+
+    const ROWS: usize = 4096;
+    const CASCADES: Forms = Forms { cascades: true, is_forced: false, validity: None };
+
+    /// Checks that all the rows and some come back at each width, and returns the bits that a row takes.
+    fn bits_per_row(values: &[i64], forms: Forms) -> f64 {
+        fn check<T: Integer>(bytes: &[u8], values: &[i64], validity: Option<&Bitmap>) {
+            for stride in [1, 3, 37] {
+                let positions: Vec<u32> = (0..values.len() as u32).step_by(stride).collect();
+                let rows = Rows { count: values.len(), validity, positions: (stride > 1).then_some(&positions) };
+                let input = &mut { bytes };
+                let expected: Vec<T> = positions.iter().map(|&row| T::truncate(values[row as usize])).collect();
+                assert!(decode::<T>(input, rows) == Some(expected) && input.len() == SLACK);
+            }
+        }
+        let mut bytes = Vec::new();
+        encode(values, forms, &mut bytes);
+        let bits = 8.0 * bytes.len() as f64 / values.len() as f64;
+        bytes.extend([0; SLACK]);
+        check::<i16>(&bytes, values, forms.validity);
+        check::<i32>(&bytes, values, forms.validity);
+        check::<i64>(&bytes, values, forms.validity);
+        bits
+    }
+
+    fn column(rows: usize, mut next: impl FnMut(&mut StdRng, i64) -> i64) -> Vec<i64> {
+        let rng = &mut StdRng::seed_from_u64(rows as u64);
+        std::iter::successors(Some(0), |&last| Some(next(rng, last))).take(rows).collect()
+    }
+
+    #[test]
+    fn each_shape_takes_little_more_than_its_entropy() {
+        let noise = |rng: &mut StdRng| rng.random_range(0..1 << 20);
+        let mostly = |share: f64, usual: fn(&mut StdRng, i64) -> i64| {
+            column(ROWS, |rng, last| if rng.random_bool(share) { usual(rng, last) } else { noise(rng) })
+        };
+        let shapes = [
+            ("noise", mostly(0.0, |_, _| 0), 20.0),
+            ("short runs", mostly(0.4, |_, last| last), 13.0),
+            ("long runs", mostly(0.99, |_, last| last), 0.3),
+            ("a common value", mostly(0.3, |_, _| 77), 14.9),
+            ("outliers", mostly(0.97, |rng, _| rng.random_range(5000..5016)), 4.7),
+            ("ascending", column(ROWS, |rng, last| last + rng.random_range(0..64)), 6.0),
+        ];
+        for (shape, values, entropy) in shapes {
+            let bits = bits_per_row(&values, CASCADES);
+            assert!(bits < entropy * 1.05 + 0.3, "{shape} takes {bits} bits");
+            assert!(bits <= bits_per_row(&values, Forms::default()), "{shape}");
+        }
+    }
+
+    #[test]
+    fn null_rows_take_no_bits() {
+        let values = column(ROWS, |rng, last| if rng.random() { last } else { rng.random_range(1..1 << 20) });
+        let mut validity = Bitmap::of_changes(&values);
+        validity.words[0] &= !1;
+        let first = validity.select(&values)[0];
+        let filled: Vec<i64> = values.iter().map(|&value| if value == 0 { first } else { value }).collect();
+        let zeroed: Vec<i64> = (0..).zip(&values).map(|(row, &value)| value * i64::from(validity.get(row))).collect();
+        for values in [filled, zeroed] {
+            assert!(bits_per_row(&values, Forms { validity: Some(&validity), ..CASCADES }) < 10.4);
+        }
+    }
+
+    #[test]
+    fn any_cascade_of_any_length_comes_back_and_damage_to_it_is_harmless() {
+        let extremes = [i64::MIN, i64::MAX, -1, 0, 1 << 40];
+        for rows in (1..200).chain([255, 256, 257, 4095]) {
+            let values = column(rows, |rng, last| match rng.random_range(0..4 + rows % 7) {
+                0 => *extremes.choose(rng).unwrap(),
+                1 => rng.random(),
+                2 | 3 => last.wrapping_add(rng.random_range(0..9)),
+                _ => last,
+            });
+            let forced = Forms { is_forced: true, ..CASCADES };
+            bits_per_row(&values, forced);
+            let mut bytes = Vec::new();
+            encode(&values, forced, &mut bytes);
+            bytes.extend([0; SLACK]);
+            for byte in 0..bytes.len().min(100) {
+                let mut damaged = bytes.clone();
+                damaged[byte] ^= 1 << (byte % 3);
+                let some = Rows { positions: Some(&[rows as u32 - 1]), ..Rows::all(rows) };
+                assert!(decode::<i64>(&mut &*damaged, Rows::all(rows)).is_none_or(|all| all.len() == rows));
+                assert!(decode::<i32>(&mut &*damaged, some).is_none_or(|one| one.len() == 1));
+            }
+        }
+    }
 }

@@ -8,11 +8,14 @@
 //! Decoding trusts its input, which has passed its checksum, to mean the right values. It does not trust it for memory
 //! safety: whatever is ill-formed is found as it is decoded, and fails the query as corrupt data.
 
+mod bitmaps;
 mod dictionary;
+mod expand;
 mod floats;
 mod frames;
 mod integers;
 mod numerics;
+mod packed;
 mod symbols;
 mod text;
 mod tokens;
@@ -33,6 +36,8 @@ pub(crate) use symbols::SymbolTable;
 pub(crate) use text::{EncodingContext, TextEncoder};
 pub(crate) use tokens::TokenDecoder;
 
+use self::bitmaps::Bitmap;
+use self::integers::{Forms, Rows};
 use crate::mask::mask_of;
 use crate::zone::{Zone, keys_are_values, order_keys, without_nulls};
 
@@ -55,6 +60,8 @@ pub struct Encodings {
     pub large_blocks: bool,
     /// Floats that are decimals, stored as whole numbers.
     pub decimal_floats: bool,
+    /// Layers of runs, splits and deltas over packed [`integers`], and bitmaps as lists. Needs cluster version 4.
+    pub cascades: bool,
     /// For tests: uses the others on small data too, where they do not pay.
     pub is_forced: bool,
 }
@@ -68,6 +75,7 @@ impl Encodings {
         zstd_text: false,
         large_blocks: false,
         decimal_floats: false,
+        cascades: false,
         is_forced: false,
     };
 }
@@ -82,6 +90,7 @@ impl Default for Encodings {
             zstd_text: true,
             large_blocks: true,
             decimal_floats: true,
+            cascades: true,
             is_forced: false,
         }
     }
@@ -116,19 +125,24 @@ impl<'a> PlainBlock<'a> {
         if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
             return;
         }
-        if let Some(nulls) = self.array.nulls().filter(|_| zone.nulls > 0) {
-            let words = nulls.inner().bit_chunks().iter_padded();
-            out.extend(words.flat_map(u64::to_le_bytes).take(nulls.len().div_ceil(8)));
+        let Encodings { cascades, is_forced, .. } = context.encodings;
+        let bitmap = |nulls: &NullBuffer| Bitmap::new(nulls.inner().bit_chunks().iter_padded().collect(), nulls.len());
+        let validity = self.array.nulls().filter(|_| zone.nulls > 0).map(bitmap);
+        match &validity {
+            Some(validity) if cascades => validity.encode(None, out),
+            Some(validity) => validity.encode_words(out),
+            None => {}
         }
+        let forms = Forms { cascades, is_forced, validity: validity.as_ref() };
         match self.planes.as_slice() {
-            [] => text.encode(self.array, context, out),
-            [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), out),
+            [] => text.encode(self.array, context, forms, out),
+            [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), forms, out),
             [plane] if context.encodings.decimal_floats => match Layout::of(self.array) {
-                Layout::F32 => floats::encode::<f32>(plane, out),
-                Layout::F64 => floats::encode::<f64>(plane, out),
+                Layout::F32 => floats::encode::<f32>(plane, forms, out),
+                Layout::F64 => floats::encode::<f64>(plane, forms, out),
                 layout => unreachable!("{layout:?} does not have one plane"),
             },
-            planes => planes.iter().for_each(|plane| integers::encode(plane, out)),
+            planes => planes.iter().for_each(|plane| integers::encode(plane, forms, out)),
         }
         if Layout::of(self.array) == Layout::Numeric {
             numerics::append_long_entries(self.array, out);
@@ -183,6 +197,8 @@ pub(crate) struct EncodedBlock<'a> {
     pub layout: Layout,
     pub rows: usize,
     pub zone: Zone,
+    /// Whether its column was written with [`Encodings::cascades`].
+    pub is_cascaded: bool,
     /// Empty if the block has no bytes. Otherwise they are followed by at least [`SLACK`] more.
     pub bytes: &'a [u8],
     /// What its codes stand for, if it has codes.
@@ -206,36 +222,40 @@ impl EncodedBlock<'_> {
             return is_described.then(|| self.decode_zone(positions.map_or(self.rows, <[u32]>::len)));
         }
         let input = &mut { self.bytes };
-        let rows = self.rows;
-        let valid = if self.zone.nulls > 0 { Some(bits::take_bytes(input, rows.div_ceil(8))?) } else { None };
-        let nulls = valid.map(|valid| {
+        let validity = match self.zone.nulls {
+            0 => None,
+            _ if self.is_cascaded => Some(Bitmap::decode(input, self.rows, None)?),
+            _ => Some(Bitmap::of_bytes(bits::take_bytes(input, self.rows.div_ceil(8))?, self.rows)),
+        };
+        let rows = Rows { count: self.rows, validity: validity.as_ref(), positions };
+        let nulls = validity.as_ref().map(|validity| {
             NullBuffer::new(match positions {
-                Some(positions) => mask_of(positions, |row| valid[row as usize / 8] >> (row % 8) & 1 == 1),
-                None => BooleanBuffer::new(Buffer::from_slice_ref(valid), 0, rows),
+                Some(positions) => mask_of(positions, |row| validity.get(row)),
+                None => BooleanBuffer::new(Buffer::from_slice_ref(&validity.words), 0, self.rows),
             })
         });
         let nulls = nulls.filter(|nulls| nulls.null_count() > 0);
-        let mut plane = || integers::decode::<i64>(input, rows, positions).map(Vec::into_iter);
+        let mut plane = || integers::decode::<i64>(input, rows).map(Vec::into_iter);
         Some(match self.layout {
             Layout::Bool => {
-                let values = integers::decode::<u8>(input, rows, positions)?;
+                let values = integers::decode::<u8>(input, rows)?;
                 Arc::new(BooleanArray::new(mask_of(&values, |value| value != 0), nulls))
             }
-            Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows, positions)?, nulls),
-            Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows, positions)?, nulls),
-            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows, positions)?, nulls),
-            Layout::F32 => primitive::<Float32Type>(floats::decode(input, rows, positions)?, nulls),
-            Layout::F64 => primitive::<Float64Type>(floats::decode(input, rows, positions)?, nulls),
+            Layout::I16 => primitive::<Int16Type>(integers::decode(input, rows)?, nulls),
+            Layout::I32 => primitive::<Int32Type>(integers::decode(input, rows)?, nulls),
+            Layout::I64 => primitive::<Int64Type>(integers::decode(input, rows)?, nulls),
+            Layout::F32 => primitive::<Float32Type>(floats::decode(input, rows)?, nulls),
+            Layout::F64 => primitive::<Float64Type>(floats::decode(input, rows)?, nulls),
             Layout::I128 => {
                 let values = plane()?.zip(plane()?).map(|(low, excess)| join_halves(low, excess));
                 primitive::<Decimal128Type>(values.collect(), nulls)
             }
-            Layout::Numeric => numerics::decode(input, rows, positions, nulls)?,
+            Layout::Numeric => numerics::decode(input, rows, nulls)?,
             Layout::Interval => {
                 let join = |((months, days), micros)| IntervalMonthDayNano::new(months as i32, days as i32, micros);
                 primitive::<IntervalMonthDayNanoType>(plane()?.zip(plane()?).zip(plane()?).map(join).collect(), nulls)
             }
-            Layout::Text | Layout::Bytes => text::decode(self, input, positions, nulls)?,
+            Layout::Text | Layout::Bytes => text::decode(self, input, rows, nulls)?,
         })
     }
 

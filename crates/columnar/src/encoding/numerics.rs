@@ -7,7 +7,8 @@ use arrow::buffer::NullBuffer;
 use model::Numeric;
 use model::numeric::column;
 
-use super::{excess, integers, join_halves};
+use super::integers::{self, Rows};
+use super::{excess, join_halves};
 
 pub(super) fn planes(array: &dyn Array) -> [Vec<i64>; 3] {
     let mut planes = [(); 3].map(|()| Vec::with_capacity(array.len()));
@@ -35,11 +36,10 @@ pub(super) fn append_long_entries(array: &dyn Array, out: &mut Vec<u8>) {
 
 pub(super) fn decode(
     input: &mut &[u8],
-    rows: usize,
-    positions: Option<&[u32]>,
+    rows: Rows,
     nulls: Option<NullBuffer>,
 ) -> Option<ArrayRef> {
-    let mut plane = || integers::decode::<i64>(input, rows, positions);
+    let mut plane = || integers::decode::<i64>(input, rows);
     let [lows, highs, headers] = [plane()?, plane()?, plane()?];
     let mut bytes = Vec::new();
     let mut lengths = Vec::with_capacity(lows.len());

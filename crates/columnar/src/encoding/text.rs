@@ -17,7 +17,8 @@ use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Re
 use super::frames::{self, Codec, Zstd};
 use super::symbols::SymbolTable;
 use super::tokens::{self, TokenEncoder, Vocabulary};
-use super::{EncodedBlock, Encodings, integers};
+use super::integers::{self, Forms, Rows};
+use super::{EncodedBlock, Encodings};
 use crate::strings::Strings;
 
 /// The first byte of a block of codes. The other kinds are in [`frames`].
@@ -150,11 +151,11 @@ impl TextEncoder {
         (self.small_dictionary, self.symbols)
     }
 
-    pub(super) fn encode(&mut self, array: &dyn Array, context: &mut EncodingContext, out: &mut Vec<u8>) {
+    pub(super) fn encode(&mut self, array: &dyn Array, context: &mut EncodingContext, forms: Forms, out: &mut Vec<u8>) {
         if let Some(mut codes) = self.codes(array, context) {
             array.nulls().inspect(|nulls| super::fill_nulls(&mut codes, nulls));
             out.push(CODES);
-            return integers::encode(&codes, out);
+            return integers::encode(&codes, forms, out);
         }
         let strings = Strings::of(array);
         let plain_bytes = strings.all().len();
@@ -180,10 +181,10 @@ impl TextEncoder {
             _ => self.compressor(strings).map_or(Codec::Plain, Codec::Fsst),
         };
         let is_compressed = !matches!(codec, Codec::Plain);
-        frames::encode(strings, codec, is_framed, out);
+        frames::encode(strings, codec, is_framed, forms, out);
         if is_compressed && out.len() - start >= plain_bytes && !context.encodings.is_forced {
             out.truncate(start);
-            frames::encode(strings, Codec::Plain, is_framed, out);
+            frames::encode(strings, Codec::Plain, is_framed, forms, out);
         }
         if self.budget < COMPRESSOR_BYTES || self.choice != Choice::Fsst {
             self.compressor = None;
@@ -268,7 +269,9 @@ impl TextEncoder {
         if let Some(symbols) = &self.symbols {
             return Some(self.compressor.get_or_insert_with(|| symbols.compressor()));
         }
-        if strings.all().len() < MIN_TRAINING_BYTES {
+        // A sparse column may never have a larger block.
+        let block_bytes = strings.all().len();
+        if block_bytes < MIN_TRAINING_BYTES / 4 || self.spelled_bytes + block_bytes < MIN_TRAINING_BYTES {
             return None;
         }
         let compressor = fsst::Compressor::train(&strings.all().chunks(512).collect());
@@ -281,14 +284,14 @@ impl TextEncoder {
 pub(super) fn decode(
     block: &EncodedBlock,
     input: &mut &[u8],
-    positions: Option<&[u32]>,
+    rows: Rows,
     nulls: Option<NullBuffer>,
 ) -> Option<ArrayRef> {
     if let [CODES, codes @ ..] = *input {
-        let codes = integers::decode::<u32>(&mut { codes }, block.rows, positions)?;
+        let codes = integers::decode::<u32>(&mut { codes }, rows)?;
         return Some(Arc::new(UInt32Array::new(codes.into(), nulls)));
     }
-    let (offsets, bytes) = frames::decode(input, block.rows, block.tables, positions)?;
+    let (offsets, bytes) = frames::decode(input, rows, block.tables)?;
     Some(match block.layout {
         Layout::Text => Arc::new(from_parts::<Utf8Type>(offsets, bytes, nulls)?),
         _ => Arc::new(from_parts::<BinaryType>(offsets, bytes, nulls)?),
@@ -306,7 +309,7 @@ mod tests {
     /// Decodes a block of two rows that a faulty writer might have made, in a column with a dictionary of two values.
     fn is_accepted(kind: u8, numbers: [i64; 2], frame: &[u8]) -> bool {
         let mut bytes = vec![kind];
-        integers::encode(&numbers, &mut bytes);
+        integers::encode(&numbers, Forms::default(), &mut bytes);
         put_varint(frame.len() as u64, &mut bytes);
         bytes.extend(frame.iter().chain(&[0; SLACK]));
         let dictionary = DictionaryValues::new(&StringArray::from(vec!["a", "b"]));
@@ -315,6 +318,7 @@ mod tests {
             layout: Layout::Text,
             rows: 2,
             zone,
+            is_cascaded: false,
             bytes: &bytes,
             dictionary: Some(Dictionary::InFooter(&dictionary)),
             tables: Default::default(),

@@ -1,0 +1,160 @@
+//! A bit for each row of a sequence, stored as it is or as a list of the rarer kind of bit.
+
+use model::bits::{put_varint, take_bytes, take_varint};
+
+const WORDS: u8 = 0;
+const LIST_OF_ONES: u8 = 1;
+const LIST_OF_ZEROS: u8 = 2;
+/// The bitmap is that of the block's rows that are not NULL, which the reader has already.
+const VALIDITY: u8 = 3;
+/// A list has a count for so many words, so that a position takes a byte.
+const FRAME_WORDS: usize = 4;
+
+/// Invariant: it has just enough words, and no bit beyond its rows is set.
+#[derive(Clone, PartialEq)]
+pub(super) struct Bitmap {
+    pub words: Vec<u64>,
+    pub rows: usize,
+}
+
+impl Bitmap {
+    pub fn new(mut words: Vec<u64>, rows: usize) -> Self {
+        words.resize(rows.div_ceil(64), 0);
+        if let Some(last) = words.last_mut() {
+            *last &= u64::MAX >> (rows.next_multiple_of(64) - rows);
+        }
+        Self { words, rows }
+    }
+
+    pub fn of_test(values: &[i64], test: impl Fn(i64) -> bool) -> Self {
+        let word = |chunk: &[i64]| chunk.iter().zip(0..64u64).fold(0, |word, (&v, bit)| word | u64::from(test(v)) << bit);
+        Self { words: values.chunks(64).map(word).collect(), rows: values.len() }
+    }
+
+    /// Of the first row, and of each that differs from the one before it.
+    pub fn of_changes(values: &[i64]) -> Self {
+        let mut previous = !values[0];
+        let word = |chunk: &[i64]| {
+            let changes = chunk.iter().zip(&chunk[1..]).zip(1..64u64).map(|((a, b), bit)| u64::from(a != b) << bit);
+            let first = chunk[0] != std::mem::replace(&mut previous, chunk[chunk.len() - 1]);
+            changes.fold(u64::from(first), |word, change| word | change)
+        };
+        Self { words: values.chunks(64).map(word).collect(), rows: values.len() }
+    }
+
+    #[must_use]
+    pub fn inverted(&self) -> Self {
+        Self::new(self.words.iter().map(|word| !word).collect(), self.rows)
+    }
+
+    /// With its first set bit moved to the first row.
+    #[must_use]
+    pub fn starting_at_first_row(mut self) -> Self {
+        if let Some(first) = self.words.iter_mut().find(|word| **word != 0) {
+            *first &= *first - 1;
+            self.words[0] |= 1;
+        }
+        self
+    }
+
+    pub fn contains_all(&self, other: &Bitmap) -> bool {
+        self.words.iter().zip(&other.words).all(|(own, other)| other & !own == 0)
+    }
+
+    pub fn get(&self, row: u32) -> bool {
+        self.words[row as usize / 64] >> (row % 64) & 1 == 1
+    }
+
+    pub fn count(&self) -> usize {
+        self.words.iter().map(|word| word.count_ones() as usize).sum()
+    }
+
+    /// The values of the rows whose bits are set.
+    pub fn select(&self, values: &[i64]) -> Vec<i64> {
+        let mut selected = Vec::with_capacity(self.count());
+        for (chunk, &word) in values.chunks(64).zip(&self.words) {
+            let mut rest = word;
+            selected.extend((0..word.count_ones()).map(|_| {
+                let bit = rest.trailing_zeros();
+                rest &= rest - 1;
+                chunk[bit as usize]
+            }));
+        }
+        selected
+    }
+
+    /// Returns a function that counts the set bits up to a row and with it.
+    pub fn ranker(&self) -> impl Fn(u32) -> u32 {
+        let before = self.words.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
+        let before: Vec<u32> = before.collect();
+        move |row| before[row as usize / 64] + (self.words[row as usize / 64] << (63 - row % 64)).count_ones()
+    }
+
+    /// What [`Bitmap::encode`] takes for a bitmap with so many bits set.
+    pub fn stored_bytes(ones: usize, rows: usize) -> usize {
+        1 + rows.div_ceil(8).min(ones.min(rows - ones) + rows.div_ceil(64 * FRAME_WORDS))
+    }
+
+    pub fn encode(&self, validity: Option<&Bitmap>, out: &mut Vec<u8>) {
+        let ones = self.count();
+        if validity == Some(self) {
+            out.push(VALIDITY);
+        } else if Self::stored_bytes(ones, self.rows) > self.rows.div_ceil(8) {
+            out.push(WORDS);
+            self.encode_words(out);
+        } else if 2 * ones <= self.rows {
+            out.push(LIST_OF_ONES);
+            self.encode_list(out);
+        } else {
+            out.push(LIST_OF_ZEROS);
+            self.inverted().encode_list(out);
+        }
+    }
+
+    pub fn encode_words(&self, out: &mut Vec<u8>) {
+        out.extend(self.words.iter().flat_map(|word| word.to_le_bytes()).take(self.rows.div_ceil(8)));
+    }
+
+    fn encode_list(&self, out: &mut Vec<u8>) {
+        for frame in self.words.chunks(FRAME_WORDS) {
+            put_varint(frame.iter().map(|word| u64::from(word.count_ones())).sum(), out);
+            for (number, &word) in frame.iter().enumerate() {
+                out.extend(set_bits(word).map(|bit| (64 * number + bit) as u8));
+            }
+        }
+    }
+
+    /// Takes a bitmap off the front of `input`. `None` if it is ill-formed.
+    pub fn decode(input: &mut &[u8], rows: usize, validity: Option<&Bitmap>) -> Option<Self> {
+        match take_bytes(input, 1)?[0] {
+            WORDS => Some(Self::of_bytes(take_bytes(input, rows.div_ceil(8))?, rows)),
+            LIST_OF_ONES => Self::decode_list(input, rows),
+            LIST_OF_ZEROS => Some(Self::decode_list(input, rows)?.inverted()),
+            VALIDITY => validity.filter(|validity| validity.rows == rows).cloned(),
+            _ => None,
+        }
+    }
+
+    pub fn of_bytes(bytes: &[u8], rows: usize) -> Self {
+        let (whole, rest) = bytes.as_chunks::<8>();
+        let last = rest.iter().rev().fold(0, |word, &byte| word << 8 | u64::from(byte));
+        Self::new(whole.iter().map(|word| u64::from_le_bytes(*word)).chain([last]).collect(), rows)
+    }
+
+    fn decode_list(input: &mut &[u8], rows: usize) -> Option<Self> {
+        let mut words = vec![0u64; rows.div_ceil(64).next_multiple_of(FRAME_WORDS)];
+        for frame in words.as_chunks_mut::<FRAME_WORDS>().0 {
+            let count = take_varint(input)? as usize;
+            take_bytes(input, count)?.iter().for_each(|&bit| frame[usize::from(bit / 64)] |= 1 << (bit % 64));
+        }
+        Some(Self::new(words, rows))
+    }
+}
+
+pub(super) fn set_bits(mut word: u64) -> impl Iterator<Item = usize> {
+    std::iter::from_fn(move || {
+        let bit = (word != 0).then(|| word.trailing_zeros() as usize);
+        word &= word.wrapping_sub(1);
+        bit
+    })
+}
