@@ -11,7 +11,7 @@
 //! └─────────┴─────────┴─────┴──────────┴─────────┴─────────┴─────
 //! ```
 //!
-//! A column that has an index always gets filters. Another gets them while it looks like a key that is in no order.
+//! From cluster version 4, files have [fingerprints](crate::fingerprints) instead.
 //!
 //! Invariant: equal values have the same [`member`], whose bits are set in the filter of every block that holds one.
 //! The hash is part of the format.
@@ -19,13 +19,12 @@
 use std::borrow::Cow;
 
 use arrow::array::Array;
-use model::{Layout, Result, SqlError, Type, Value, xxh3};
+use model::{Layout, Result, SqlError, Value, xxh3};
 
 use crate::encoding::PlainBlock;
 use crate::file::{Extent, FileBytes};
 use crate::scramble::scramble;
-use crate::strings::Strings;
-use crate::zone::{Zone, keys_are_values, order_key, order_keys, without_nulls};
+use crate::zone::{keys_are_values, order_key, order_keys, without_nulls};
 
 pub(crate) const STRIPE_BLOCKS: usize = 64;
 /// Every filter's number of words is a multiple of this.
@@ -34,10 +33,6 @@ const MIN_PAGE_BYTES: usize = 2 << 10;
 /// A block that lacks a value passes for it 3.3% and 0.5% of the time.
 const LEAN_BITS: usize = 8;
 const AMPLE_BITS: usize = 16;
-/// A column of fewer blocks is read too quickly to need filters.
-const MIN_BLOCKS: usize = 4;
-/// Strings that are longer than this on average are not taken for keys.
-const MAX_KEY_BYTES: usize = 80;
 
 /// What stands for a value in a filter. NULL has nothing.
 pub(crate) fn member(value: &Value) -> Option<i64> {
@@ -58,7 +53,7 @@ pub(crate) fn string_members(strings: &dyn Array) -> Cow<'static, [i64]> {
 }
 
 /// The members of a block's values, with repeats.
-fn members<'a>(block: &'a PlainBlock) -> Cow<'a, [i64]> {
+pub(crate) fn members<'a>(block: &'a PlainBlock) -> Cow<'a, [i64]> {
     match Layout::of(block.array) {
         _ if !block.zone.has_values() => Cow::Borrowed(&[]),
         layout if keys_are_values(layout) => Cow::Borrowed(&block.planes[0]),
@@ -95,6 +90,30 @@ pub(crate) struct BloomStripe {
 }
 
 impl BloomStripe {
+    /// Writes the filters of the blocks from `first_block` on, by passing each page to `append`.
+    pub fn store(
+        first_block: usize,
+        filters: &[Vec<u64>],
+        mut append: impl FnMut(&[u8]) -> Result<Extent>,
+    ) -> Result<Self> {
+        let total_bytes: usize = filters.iter().map(|filter| size_of_val(&**filter)).sum();
+        let pages = 1 << (total_bytes / MIN_PAGE_BYTES).clamp(1, MAX_PAGES).ilog2();
+        let mut bytes = Vec::with_capacity(total_bytes / pages);
+        let store_page = |page: usize| {
+            bytes.clear();
+            for filter in filters {
+                let part = filter.len() / pages;
+                bytes.extend(filter[page * part..][..part].iter().flat_map(|word| word.to_le_bytes()));
+            }
+            append(&bytes)
+        };
+        Ok(BloomStripe {
+            first_block: first_block as u32,
+            words: filters.iter().map(|filter| u16::try_from(filter.len()).expect("a block has few rows")).collect(),
+            pages: (0..pages).map(store_page).collect::<Result<_>>()?,
+        })
+    }
+
     pub fn is_well_formed(&self, blocks: usize) -> bool {
         let total_bytes: usize = self.words.iter().map(|&words| 8 * usize::from(words)).sum();
         self.first_block as usize + self.words.len() <= blocks
@@ -130,102 +149,12 @@ impl BloomStripe {
     }
 }
 
-/// Makes the filters of one column of a file.
-pub(crate) struct BloomBuilder {
-    /// Whether the column gets filters however little they seem to help.
-    is_required: bool,
-    /// The filters of the stripe that is not written yet.
-    filters: Vec<Vec<u64>>,
-    /// The rest are over all of the column's blocks so far.
-    blocks: usize,
-    zone: Zone,
-    /// The sum of the widths of the blocks' zones.
-    spans: f64,
-    /// The sum of the blocks' numbers of distinct values.
-    distinct_in_blocks: usize,
-}
-
-impl BloomBuilder {
-    pub fn required() -> Self {
-        Self { is_required: true, filters: Vec::new(), blocks: 0, zone: Zone::EMPTY, spans: 0.0, distinct_in_blocks: 0 }
-    }
-
-    /// `None` if values of this type are seldom looked up.
-    pub fn on_trial(ty: Type) -> Option<Self> {
-        let may_be_key = matches!(
-            ty,
-            Type::Int4 | Type::Int8 | Type::Text | Type::Varchar(_) | Type::Char(_) | Type::Uuid | Type::Bytea
-        );
-        may_be_key.then(|| Self { is_required: false, ..Self::required() })
-    }
-
-    pub fn held_bytes(&self) -> usize {
-        self.filters.iter().map(|filter| size_of_val(&**filter)).sum()
-    }
-
-    /// Whether a block leaves it possible that the column is a key.
-    pub fn admits(&self, block: &PlainBlock) -> bool {
-        let is_long = block.planes.is_empty()
-            && Strings::of(block.array).all().len() > MAX_KEY_BYTES * (block.array.len() - block.array.null_count());
-        self.is_required || !is_long
-    }
-
-    /// `stored_bytes` is what the block takes in the file.
-    pub fn add(&mut self, block: &PlainBlock, stored_bytes: usize) {
-        let members = members(block);
-        let runs = members.chunk_by(|a, b| a == b).count();
-        let bits = if self.is_required || stored_bytes >= 8 * runs { AMPLE_BITS } else { LEAN_BITS };
-        let (mut filter, distinct) = filter_of(&members, runs * bits);
-        if distinct * 3 < runs * 2 {
-            filter = filter_of(&members, distinct * bits).0;
-        }
-        self.filters.push(filter);
-        self.blocks += 1;
-        self.distinct_in_blocks += distinct;
-        if block.zone.has_values() {
-            self.zone = self.zone.union(block.zone);
-            self.spans += block.zone.max.abs_diff(block.zone.min) as f64 + 1.0;
-        }
-    }
-
-    /// Whether it is time to ask [`Self::is_worthwhile`] again.
-    pub fn is_due_for_trial(&self) -> bool {
-        self.blocks >= MIN_BLOCKS && self.blocks.is_power_of_two()
-    }
-
-    /// Whether a value lies in few blocks, and within the zones of many. `distinct` is the column's count so far.
-    pub fn is_worthwhile(&self, distinct: impl FnOnce() -> f64) -> bool {
-        let blocks = self.blocks as f64;
-        let zones_over_a_value = self.spans / (self.zone.max.abs_diff(self.zone.min) as f64 + 1.0);
-        self.is_required
-            || self.blocks >= MIN_BLOCKS
-                && zones_over_a_value > blocks / 2.0
-                && self.distinct_in_blocks as f64 <= distinct() * (1.5 + blocks / 32.0)
-    }
-
-    /// Writes the filters that have gathered, if there are any, by passing each page to `append`.
-    pub fn store(&mut self, mut append: impl FnMut(&[u8]) -> Result<Extent>) -> Result<Option<BloomStripe>> {
-        let total_bytes = self.held_bytes();
-        let filters = std::mem::take(&mut self.filters);
-        if total_bytes == 0 {
-            return Ok(None);
-        }
-        let pages = 1 << (total_bytes / MIN_PAGE_BYTES).clamp(1, MAX_PAGES).ilog2();
-        let mut bytes = Vec::with_capacity(total_bytes / pages);
-        let store_page = |page: usize| {
-            bytes.clear();
-            for filter in &filters {
-                let part = filter.len() / pages;
-                bytes.extend(filter[page * part..][..part].iter().flat_map(|word| word.to_le_bytes()));
-            }
-            append(&bytes)
-        };
-        Ok(Some(BloomStripe {
-            first_block: (self.blocks - filters.len()) as u32,
-            words: filters.iter().map(|filter| u16::try_from(filter.len()).expect("a block has few rows")).collect(),
-            pages: (0..pages).map(store_page).collect::<Result<_>>()?,
-        }))
-    }
+/// Returns the filter of a block that takes `stored_bytes` in the file, and about how many of its members are distinct.
+pub(crate) fn filter_for(members: &[i64], stored_bytes: usize, is_required: bool) -> (Vec<u64>, usize) {
+    let runs = members.chunk_by(|a, b| a == b).count();
+    let bits = if is_required || stored_bytes >= 8 * runs { AMPLE_BITS } else { LEAN_BITS };
+    let (filter, distinct) = filter_of(members, runs * bits);
+    (if distinct * 3 < runs * 2 { filter_of(members, distinct * bits).0 } else { filter }, distinct)
 }
 
 /// Returns a filter of at least so many bits, and about how many of the members are distinct.

@@ -54,6 +54,8 @@ pub struct FileSummary {
     pub sorted_by: Vec<ColumnNumber>,
     /// If it is a [patch](crate::Patcher), how many of its first bytes are those of another file. Otherwise zero.
     pub base_bytes: u64,
+    /// Whether it was written at cluster version 4 or later, and so has its columns in long chunks. A patch has its base's.
+    pub is_chunked: bool,
     pub(crate) footer: Extent,
     pub(crate) columns: Pageable<Vec<ColumnSummary>>,
 }
@@ -63,7 +65,7 @@ pub(crate) struct ColumnSummary {
     pub number: ColumnNumber,
     pub ty: Type,
     pub zone: Zone,
-    /// Whether its blocks have Bloom filters, so that an index on the column would add nothing to this file.
+    /// Whether it has a key index, so that an index in the catalog would add nothing to this file.
     pub is_indexed: bool,
 }
 
@@ -73,7 +75,7 @@ impl FileSummary {
         Ok(self.columns.get()?.iter().map(|column| (column.number, column.ty)).collect())
     }
 
-    /// Whether the file holds one of these columns without Bloom filters. May read the disk.
+    /// Whether the file holds one of these columns without a key index. May read the disk.
     pub fn lacks_index(&self, indexed: &[ColumnNumber]) -> Result<bool> {
         Ok(self.columns.get()?.iter().any(|column| !column.is_indexed && indexed.contains(&column.number)))
     }

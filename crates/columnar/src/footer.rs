@@ -14,15 +14,18 @@ use model::{Result, SqlError, codec};
 use parking_lot::Mutex;
 
 use crate::bloom::BloomStripe;
-use crate::encoding::{PagedDictionary, SymbolTable};
-use crate::file::Extent;
+use crate::encoding::{PagedDictionary, SymbolTable, ill_formed};
+use crate::file::{Extent, FileBytes};
+use crate::fingerprints::FingerprintStripe;
 use crate::zone::Zone;
-use crate::{FileSummary, VisibleFile};
+use crate::{FileSummary, VisibleFile, packed_blocks};
 
 /// At 40 bytes for each column of a block, enough for 1.6 billion values.
 const CACHE_BYTES: usize = 16 << 20;
 /// A footer up to this size is cached whole.
 const SMALL_FOOTER_BYTES: u32 = 16 << 10;
+/// Fewer entries take no less room when they are packed.
+const MIN_PACKED_BLOCKS: usize = 4;
 
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
@@ -56,6 +59,11 @@ pub(crate) struct ColumnIndex {
     pub bloom_stripes: Vec<BloomStripe>,
     /// Where the tokens are, if some of the blocks are made of them.
     pub vocabulary: Option<Extent>,
+    /// Whether the bitmap of a block's NULLs begins with a tag for its form, as it does with [cascades](crate::Encodings).
+    pub has_tagged_bitmaps: bool,
+    pub fingerprint_stripes: Vec<FingerprintStripe>,
+    /// Takes the place of `blocks` in a long footer as it is stored. It is empty in memory.
+    pub packed_blocks: Vec<u8>,
 }
 
 impl ColumnIndex {
@@ -66,7 +74,16 @@ impl ColumnIndex {
     /// The extents of everything but the blocks.
     pub fn pages(&self) -> impl Iterator<Item = &Extent> {
         let of_dictionaries = self.paged_dictionaries.iter().flat_map(|dictionary| &dictionary.pages);
-        of_dictionaries.chain(self.bloom_stripes.iter().flat_map(|stripe| &stripe.pages)).chain(&self.vocabulary)
+        of_dictionaries
+            .chain(self.bloom_stripes.iter().flat_map(|stripe| &stripe.pages))
+            .chain(self.fingerprint_stripes.iter().flat_map(|stripe| &stripe.pages))
+            .chain(&self.vocabulary)
+    }
+
+    /// Clears the flags of the blocks that its key index shows to hold none of some members.
+    pub fn rule_out(&self, file: &dyn FileBytes, members: &[i64], is_candidate: &mut [bool]) -> Result<()> {
+        self.bloom_stripes.iter().try_for_each(|stripe| stripe.rule_out(file, members, is_candidate))?;
+        self.fingerprint_stripes.iter().try_for_each(|stripe| stripe.rule_out(file, members, is_candidate))
     }
 }
 
@@ -83,10 +100,15 @@ impl Footer {
     }
 
     /// A footer begins with a format version, which covers the whole file.
-    pub fn encode(&self) -> Result<Vec<u8>> {
+    pub fn encode(mut self) -> Result<Vec<u8>> {
+        if self.blocks() >= MIN_PACKED_BLOCKS && version::allows(FormatVersion::V4) {
+            for column in &mut self.columns {
+                column.packed_blocks = packed_blocks::pack(&std::mem::take(&mut column.blocks));
+            }
+        }
         let failed = |error: codec::CodecError| SqlError::internal(error.to_string());
         let mut bytes = codec::to_bytes(&version::active()).map_err(failed)?;
-        codec::append(self, &mut bytes).map_err(failed)?;
+        codec::append(&self, &mut bytes).map_err(failed)?;
         Ok(bytes)
     }
 
@@ -110,6 +132,7 @@ impl Footer {
                 && (column.string_bytes.is_empty() || column.string_bytes.len() == self.blocks())
                 && column.paged_dictionaries.iter().all(PagedDictionary::is_well_formed)
                 && column.bloom_stripes.iter().all(|stripe| stripe.is_well_formed(self.blocks()))
+                && column.fingerprint_stripes.iter().all(|stripe| stripe.is_well_formed(self.blocks()))
         };
         self.block_starts.first() == Some(&0)
             && self.block_starts.last() == Some(&summary.rows)
@@ -124,7 +147,13 @@ impl Footer {
         let bytes = file.summary.footer.read(&*file.bytes)?;
         let (version, body) = codec::from_prefix::<FormatVersion>(&bytes).map_err(invalid)?;
         version::check("a table's file", version).map_err(|error| SqlError::corrupted(error.message.clone()))?;
-        codec::from_bytes(body).map_err(invalid)
+        let mut footer: Footer = codec::from_bytes(body).map_err(invalid)?;
+        let blocks = footer.block_starts.len().saturating_sub(1);
+        for column in footer.columns.iter_mut().filter(|column| !column.packed_blocks.is_empty()) {
+            let packed = std::mem::take(&mut column.packed_blocks);
+            column.blocks = packed_blocks::unpack(&packed, blocks).ok_or_else(ill_formed)?;
+        }
+        Ok(footer)
     }
 }
 
@@ -188,6 +217,7 @@ impl PartialFooter {
                 + column.pages().count() * size_of::<Extent>()
                 + size_of_val(&*column.paged_dictionaries)
                 + column.bloom_stripes.iter().map(|stripe| size_of_val(stripe) + 2 * stripe.words.len()).sum::<usize>()
+                + column.fingerprint_stripes.iter().map(|it| size_of_val(it) + size_of_val(&*it.blocks)).sum::<usize>()
         };
         2 * size_of::<Footer>() + size_of_val(&*self.block_starts) + self.columns.iter().map(column).sum::<usize>()
     }

@@ -10,6 +10,7 @@ use crate::bloom::BloomStripe;
 use crate::deleted::{RowSet, SettledDeletes};
 use crate::encoding::{Encodings, PagedDictionary, SymbolTable};
 use crate::file::{ColumnSummary, Extent, FileSummary};
+use crate::fingerprints::FingerprintStripe;
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::zone::Zone;
 
@@ -24,6 +25,7 @@ model::formats! {
         4 => columns: Pageable<Vec<ColumnSummary>>,
         #[since(V2)] 5 => sorted_by: Vec<ColumnNumber>,
         #[since(V2)] 6 => base_bytes: u64,
+        #[since(V4)] 7 => is_chunked: bool,
     }
 
     struct ColumnSummary {
@@ -49,6 +51,9 @@ model::formats! {
         #[since(V2)] 4 => paged_dictionaries: Vec<PagedDictionary>,
         #[since(V2)] 5 => bloom_stripes: Vec<BloomStripe>,
         #[since(V2)] 6 => vocabulary: Option<Extent>,
+        #[since(V4)] 7 => has_tagged_bitmaps: bool,
+        #[since(V4)] 8 => fingerprint_stripes: Vec<FingerprintStripe>,
+        #[since(V4)] 9 => packed_blocks: Vec<u8>,
     }
 
     struct PagedDictionary {
@@ -61,6 +66,8 @@ model::formats! {
 
     struct BloomStripe { 0 => first_block: u32, 1 => words: Vec<u16>, 2 => pages: Vec<Extent> }
 
+    struct FingerprintStripe { 0 => blocks: Vec<u32>, 1 => pages: Vec<Extent> }
+
     struct Encodings {
         0 => bloom_filters: bool,
         1 => paged_dictionaries: bool,
@@ -70,6 +77,9 @@ model::formats! {
         5 => is_forced: bool,
         6 => decimal_floats: bool,
         7 => token_text: bool,
+        #[advisory(V4)] 8 => cascades: bool,
+        #[advisory(V4)] 9 => fingerprints: bool,
+        #[advisory(V4)] 10 => time_order: bool,
     }
 
     custom BlockEntry {}
@@ -80,7 +90,8 @@ model::formats! {
 const BLOCK_ENTRY_BYTES: usize = 32;
 const SYMBOL_BYTES: usize = 9;
 
-/// Block entries are nearly all of a footer, so a list of them is one string of fixed little-endian records.
+/// Block entries are nearly all of a footer. Unless they are [packed](crate::packed_blocks), a list of them is
+/// one string of fixed little-endian records.
 /// To say more about each block, add a second list to [`ColumnIndex`].
 impl Format for BlockEntry {
     fn encode<W: Write>(&self, encoder: &mut Encoder<W>) -> Result<(), EncodeError<W>> {

@@ -33,6 +33,7 @@ pub fn file_from(input: &[u8], ty: Type) -> Result<VisibleFile> {
             rows,
             bytes: bytes.len() as u64,
             is_full: false,
+            is_chunked: true,
             footer: Extent::of(blocks.len(), footer)?,
             columns: Pageable::new(vec![ColumnSummary {
                 number: ColumnNumber(1),
@@ -60,15 +61,15 @@ fn extents_of(column: &mut ColumnIndex) -> impl Iterator<Item = &mut Extent> {
     of_blocks
         .chain(of_dictionaries)
         .chain(column.bloom_stripes.iter_mut().flat_map(|stripe| &mut stripe.pages))
+        .chain(column.fingerprint_stripes.iter_mut().flat_map(|stripe| &mut stripe.pages))
         .chain(&mut column.vocabulary)
 }
 
-/// Looks a few values up in the file's Bloom filters.
+/// Looks a few values up in the file's key index.
 pub fn probe_filters(file: &VisibleFile) -> Result<()> {
     let footer = Footer::read(file)?;
     let mut is_candidate = vec![true; footer.blocks()];
-    let mut stripes = footer.columns.iter().flat_map(|column| &column.bloom_stripes);
-    stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, &[0, 1, 2, 3], &mut is_candidate))
+    footer.columns.iter().try_for_each(|column| column.rule_out(&*file.bytes, &[0, 1, 2, 3], &mut is_candidate))
 }
 
 /// With these deleted, a scan decodes blocks at a few positions instead of whole.

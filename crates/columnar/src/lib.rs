@@ -11,7 +11,7 @@
 //! ```
 //!
 //! A column lies in a few long [`chunks`], with its large dictionaries and its vocabulary. Between the chunks lie the
-//! pages of [`bloom`] filters. A reader goes by the footer's extents alone, and assumes no order among them.
+//! pages of each [`key_index`]. A reader goes by the footer's extents alone, and assumes no order among them.
 //!
 //! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
 //! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
@@ -26,17 +26,22 @@ mod chunks;
 mod deleted;
 mod encoding;
 mod file;
+mod fingerprints;
 mod footer;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 mod key_filter;
+mod key_index;
 mod mask;
+mod packed_blocks;
 mod patch;
 mod scan;
 mod scramble;
 mod sketch;
 mod strings;
+mod time_order;
+mod waiting;
 mod writer;
 mod zone;
 
@@ -50,4 +55,5 @@ pub use scan::{
     KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
 };
 pub use sketch::Sketch;
+pub use time_order::TimeSorter;
 pub use writer::{FileWriter, WriteOptions};

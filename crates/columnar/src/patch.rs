@@ -209,6 +209,15 @@ impl<W: Write> Patcher<W> {
         let (out, summary) = self.writer.finish_with(Contents { columns, sketch })?;
         let keeps_order = patched.iter().all(|(number, ..)| !old.sorted_by.contains(number));
         let sorted_by = if keeps_order { old.sorted_by.clone() } else { Vec::new() };
-        Ok((out, FileSummary { is_full: old.is_full, sorted_by, base_bytes: base_bytes(old), ..summary }))
+        Ok((
+            out,
+            FileSummary {
+                is_full: old.is_full,
+                is_chunked: old.is_chunked,
+                sorted_by,
+                base_bytes: base_bytes(old),
+                ..summary
+            },
+        ))
     }
 }

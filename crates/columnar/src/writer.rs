@@ -12,16 +12,20 @@ use std::io::Write;
 
 use memory::{Account, Pageable, Reservation};
 use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
+use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
-use crate::bloom::{BloomBuilder, BloomStripe, STRIPE_BLOCKS};
+use crate::bloom::STRIPE_BLOCKS;
 use crate::chunks::{Chunks, Output};
 use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
+use crate::key_index::{KeyIndexBuilder, Stripes};
 use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
+use crate::time_order::{BlockOrder, Place};
+use crate::waiting::Waiting;
 use crate::zone::Zone;
 
 /// A file is full at this size, if it has [`FILE_ROWS`].
@@ -39,22 +43,24 @@ const FILE_BLOCK_ENTRIES: usize = 24 << 10;
 const BLOCK_FIXED_BYTES: usize = 1 << 20;
 /// Shared by the text columns, for their dictionaries and compressors.
 const TEXT_BYTES: usize = 2 << 20;
-const MAX_WAITING_BATCHES: usize = 64;
 /// A block's strings may take this much for each column of the table, up to [`LARGE_BLOCK_BYTES`].
 const BYTES_PER_COLUMN: usize = 32 << 10;
 /// Shared by the paged dictionaries that are being filled, and the encoders of tokens.
 const DICTIONARY_BYTES: usize = 8 << 20;
-/// Shared by the Bloom filters that wait for their stripes to fill.
-const STRIPE_BYTES: usize = 1 << 20;
-/// A writer borrows what it holds beyond this, besides its chunks.
+/// Shared by the key indexes that wait for their stripes to fill. A look-up reads a page of each stripe.
+const STRIPE_BYTES: usize = 16 << 20;
+const UNBORROWED_STRIPE_BYTES: usize = 1 << 20;
+/// A writer borrows what it holds beyond this, besides its chunks and its key indexes.
 const UNBORROWED_BYTES: usize = 4 << 20;
 
 /// How a file is to be written.
 #[derive(Clone, Debug, Default)]
 pub struct WriteOptions {
     pub encodings: Encodings,
-    /// The columns that have an index, and so always get Bloom filters.
+    /// The columns that have an index in the catalog, and so always get a key index.
     pub indexed: Vec<ColumnNumber>,
+    /// Whether the rows may be stored in [another order](crate::time_order) than they are given in.
+    pub may_reorder: bool,
 }
 
 /// How much a writer lets gather before it encodes.
@@ -88,9 +94,12 @@ pub struct FileWriter<W> {
     block_rows: usize,
     block_starts: Vec<u32>,
     chunks: Chunks,
+    /// The rows of the next block, and the bytes of their strings.
     waiting: Waiting,
+    waiting_string_bytes: usize,
     sketch: SketchBuilder,
     reservation: Reservation,
+    for_key_indexes: Reservation,
 }
 
 /// What a footer and a summary say of some columns that are written already.
@@ -103,28 +112,15 @@ pub(crate) struct Contents {
 struct ColumnWriter {
     summary: ColumnSummary,
     text: TextEncoder,
-    /// The extents of blocks, dictionaries and the vocabulary are in the column's stream until the file is finished.
+    /// The extents of blocks, dictionaries and the vocabulary are [located](Chunks::locate) when the file is finished.
     blocks: Vec<BlockEntry>,
     /// `None` unless the footer is to have [`ColumnIndex::string_bytes`].
     string_bytes: Option<Vec<u32>>,
     paged_dictionaries: Vec<PagedDictionary>,
-    /// `None` once the column has shown that Bloom filters would not help it.
-    bloom: Option<BloomBuilder>,
-    bloom_stripes: Vec<BloomStripe>,
+    /// `None` once the column has shown that an index would not help it.
+    key_index: Option<KeyIndexBuilder>,
+    stripes: Stripes,
     vocabulary: Option<Extent>,
-}
-
-/// The rows of the next block.
-#[derive(Default)]
-struct Waiting {
-    batches: Vec<Batch>,
-    rows: usize,
-    string_bytes: usize,
-    /// How many of the batches, from the first, were made by joining others, and what they hold.
-    joined: usize,
-    joined_bytes: usize,
-    /// What the rest hold.
-    loose_bytes: usize,
 }
 
 impl<W: Write> FileWriter<W> {
@@ -138,13 +134,9 @@ impl<W: Write> FileWriter<W> {
         options: &WriteOptions,
         memory: &Account,
     ) -> Result<Self> {
-        let encodings = options.encodings;
-        let bloom = |number: ColumnNumber, ty: Type| {
-            if options.indexed.contains(&number) || encodings.bloom_filters && encodings.is_forced {
-                return Some(BloomBuilder::required());
-            }
-            BloomBuilder::on_trial(ty).filter(|_| encodings.bloom_filters)
-        };
+        let encodings = options.encodings.allowed();
+        // A stripe of Bloom filters is of neighbouring blocks.
+        let may_reorder = options.may_reorder && encodings.time_order && encodings.fingerprints;
         let needs_sizes = encodings.large_blocks || encodings.zstd_text || encodings.token_text;
         let row_width: usize = columns.iter().map(|(_, ty)| ty.layout().usual_width().unwrap_or(4)).sum();
         let string_columns = columns.iter().filter(|(_, ty)| is_string(ty.layout())).count();
@@ -154,8 +146,8 @@ impl<W: Write> FileWriter<W> {
             blocks: Vec::new(),
             string_bytes: (needs_sizes && is_string(ty.layout())).then(Vec::new),
             paged_dictionaries: Vec::new(),
-            bloom: bloom(number, ty),
-            bloom_stripes: Vec::new(),
+            key_index: KeyIndexBuilder::new(ty, options.indexed.contains(&number), encodings),
+            stripes: Stripes::default(),
             vocabulary: None,
         };
         Ok(Self {
@@ -167,10 +159,12 @@ impl<W: Write> FileWriter<W> {
             row_width,
             block_rows: (BLOCK_FIXED_BYTES / row_width.max(1)).clamp(1, BATCH_ROWS),
             block_starts: vec![0],
-            chunks: Chunks::new(columns.len(), memory),
+            chunks: Chunks::new(columns.len(), BlockOrder::new(columns, may_reorder, encodings.is_forced), memory),
             waiting: Waiting::default(),
+            waiting_string_bytes: 0,
             sketch: SketchBuilder::new(columns),
             reservation: memory.reservation(),
+            for_key_indexes: memory.reservation(),
         })
     }
 
@@ -189,15 +183,14 @@ impl<W: Write> FileWriter<W> {
         while start < batch.rows() {
             let mut piece = batch.slice(start, (batch.rows() - start).min(self.block_rows - self.waiting.rows));
             let mut bytes = string_bytes(&piece);
-            let room = self.limits.block_string_bytes.saturating_sub(self.waiting.string_bytes).min(BATCH_BYTES);
+            let room = self.limits.block_string_bytes.saturating_sub(self.waiting_string_bytes).min(BATCH_BYTES);
             while piece.rows() > 1 && bytes > room {
                 piece = piece.slice(0, piece.rows() / 2);
                 bytes = string_bytes(&piece);
             }
             start += piece.rows();
-            self.waiting.push(piece.flatten()?, bytes)?;
-            self.account()?;
-            let has_enough_text = self.waiting.string_bytes >= self.limits.block_string_bytes * 7 / 8;
+            self.hold(&piece, bytes)?;
+            let has_enough_text = self.waiting_string_bytes >= self.limits.block_string_bytes * 7 / 8;
             if self.waiting.rows == self.block_rows || has_enough_text {
                 self.encode_block()?;
             }
@@ -225,8 +218,7 @@ impl<W: Write> FileWriter<W> {
     /// Writes exactly these rows as the next block, however large they are.
     pub(crate) fn write_block(&mut self, batch: &Batch) -> Result<()> {
         assert_eq!(self.waiting.rows, 0, "blocks are not mixed with loose rows");
-        self.waiting.push(batch.flatten()?, string_bytes(batch))?;
-        self.account()?;
+        self.hold(batch, string_bytes(batch))?;
         self.encode_block()
     }
 
@@ -238,7 +230,7 @@ impl<W: Write> FileWriter<W> {
     pub(crate) fn finish_with(mut self, mut others: Contents) -> Result<(W, FileSummary)> {
         self.encode_block()?;
         let is_full = self.is_full();
-        self.write_stripes()?;
+        self.write_stripes(true)?;
         let blocks = self.blocks();
         let string_bytes = self.columns.iter().flat_map(|column| column.string_bytes.iter().flatten());
         let is_small = string_bytes.map(|&bytes| bytes as usize).sum::<usize>() <= SMALL_FILE_STRING_BYTES;
@@ -246,25 +238,61 @@ impl<W: Write> FileWriter<W> {
             // A small file's sizes would be much of its footer, and a reader can do without them.
             column.string_bytes.take_if(|_| is_small);
             column.text.close_dictionary(&mut self.context);
-            let mut push = |bytes: &[u8]| self.chunks.push(position, bytes);
-            column.store_finished_dictionary(blocks, &mut push)?;
+            column.store_finished_dictionary(position, blocks, &mut self.chunks)?;
+            let mut push = |bytes: &[u8]| self.chunks.push(position, Place::PagesBefore(blocks), bytes);
             column.vocabulary = column.text.vocabulary().map(|bytes| push(&bytes)).transpose()?;
         }
         self.chunks.finish(&mut self.out)?;
         for (position, column) in self.columns.iter_mut().enumerate() {
-            column.extents_in_stream().for_each(|extent| self.chunks.locate(position, extent));
+            column.extents_of_pieces().for_each(|extent| self.chunks.locate(position, extent));
         }
+        self.renumber_blocks();
         others.sketch.replace_columns(self.sketch.sketch());
         let sketch = if self.blocks() > 1 { Some(self.out.append(&others.sketch.encode()?)?) } else { None };
-        let written: Vec<_> = self.columns.drain(..).map(ColumnWriter::finish).collect();
+        let written: Vec<_> = self.columns.drain(..).map(|column| column.finish(self.context.encodings)).collect();
         others.columns.retain(|(other, _)| written.iter().all(|(own, _)| own.number != other.number));
         let (summaries, columns): (Vec<_>, Vec<_>) = others.columns.into_iter().chain(written).unzip();
         let rows = self.block_starts[self.blocks()];
         let footer = Footer { block_starts: std::mem::take(&mut self.block_starts), columns, sketch };
         let footer = self.out.append(&footer.encode()?)?;
-        let bytes = self.out.written as u64;
-        let columns = Pageable::new(summaries);
-        Ok((self.out.file, FileSummary { rows, bytes, is_full, sorted_by: Vec::new(), base_bytes: 0, footer, columns }))
+        let summary = FileSummary {
+            rows,
+            bytes: self.out.written as u64,
+            is_full,
+            sorted_by: Vec::new(),
+            base_bytes: 0,
+            is_chunked: version::allows(FormatVersion::V4),
+            footer,
+            columns: Pageable::new(summaries),
+        };
+        Ok((self.out.file, summary))
+    }
+
+    /// Puts all that is known of each block in the order in which the blocks were written.
+    fn renumber_blocks(&mut self) {
+        fn reordered<T: Copy>(items: &[T], arrivals: &[usize]) -> Vec<T> {
+            arrivals.iter().map(|&arrival| items[arrival]).collect()
+        }
+        let arrivals = self.chunks.order.arrivals(self.blocks());
+        let mut numbers = vec![0; arrivals.len()];
+        let mut starts = vec![0];
+        for (number, &arrival) in arrivals.iter().enumerate() {
+            numbers[arrival] = number as u32;
+            starts.push(starts[number] + (self.block_starts[arrival + 1] - self.block_starts[arrival]));
+        }
+        self.block_starts = starts;
+        for column in &mut self.columns {
+            column.blocks = reordered(&column.blocks, &arrivals);
+            column.string_bytes = column.string_bytes.as_ref().map(|sizes| reordered(sizes, &arrivals));
+            let indexed = column.stripes.fingerprints.iter_mut().flat_map(|stripe| &mut stripe.blocks);
+            indexed.for_each(|block| *block = numbers[*block as usize]);
+        }
+    }
+
+    fn hold(&mut self, rows: &Batch, string_bytes: usize) -> Result<()> {
+        self.waiting_string_bytes += string_bytes;
+        self.waiting.push(rows.flatten()?, 2 * self.waiting_string_bytes.saturating_sub(BATCH_BYTES))?;
+        self.account()
     }
 
     fn blocks(&self) -> usize {
@@ -279,7 +307,7 @@ impl<W: Write> FileWriter<W> {
         let number = self.blocks();
         let end = self.block_starts[number].checked_add(waiting.rows as u32);
         self.block_starts.push(end.ok_or_else(|| SqlError::internal("a column file has too many rows"))?);
-        let plain_bytes = waiting.rows * self.row_width + waiting.string_bytes;
+        let plain_bytes = waiting.rows * self.row_width + std::mem::take(&mut self.waiting_string_bytes);
         let blocks_of = |file_bytes: usize| USUAL_RATIO * file_bytes / plain_bytes.max(1);
         self.context.blocks_per_file =
             (FILE_ROWS / waiting.rows).clamp(blocks_of(FILE_BYTES), blocks_of(MAX_FILE_BYTES));
@@ -295,40 +323,47 @@ impl<W: Write> FileWriter<W> {
             encoded.clear();
             plain.encode(&mut column.text, &mut self.context, &mut encoded);
             dictionary_bytes += column.text.dictionary_bytes();
-            column.store_finished_dictionary(number, |page| self.chunks.push(position, page))?;
-            column.add_block(&plain, self.chunks.push(position, &encoded)?);
+            column.store_finished_dictionary(position, number, &mut self.chunks)?;
+            column.add_block(&plain, self.chunks.push(position, Place::Block(number), &encoded)?);
+            self.chunks.order.add(position, plain.zone);
             self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
-            column.bloom.take_if(|bloom| bloom.is_due_for_trial() && !bloom.is_worthwhile(distinct));
+            column.key_index.take_if(|index| index.is_due_for_trial() && !index.is_worthwhile(false, distinct));
         }
         waiting.batches.iter().for_each(|batch| self.sketch.sample(batch));
-        self.chunks.settle(&mut self.out)?;
-        let blooms = self.columns.iter().filter_map(|column| column.bloom.as_ref());
-        let stripe_bytes: usize = blooms.map(BloomBuilder::held_bytes).sum();
-        if self.blocks().is_multiple_of(STRIPE_BLOCKS) || stripe_bytes >= STRIPE_BYTES {
-            self.write_stripes()?;
-        }
-        Ok(())
+        self.chunks.make_room(&mut self.out)?;
+        if self.stripes_are_full()? { self.write_stripes(false) } else { Ok(()) }
     }
 
-    fn write_stripes(&mut self) -> Result<()> {
+    /// Accounts for the key indexes, if they may go on growing.
+    fn stripes_are_full(&mut self) -> Result<bool> {
+        let indexes = self.columns.iter().filter_map(|column| column.key_index.as_ref());
+        let held: usize = indexes.map(KeyIndexBuilder::held_bytes).sum();
+        let has_fingerprints = self.context.encodings.fingerprints;
+        if held < UNBORROWED_STRIPE_BYTES {
+            self.for_key_indexes.require(held)?;
+            return Ok(!has_fingerprints && self.blocks().is_multiple_of(STRIPE_BLOCKS));
+        }
+        // Pages take half as much again, while they are made.
+        let may_grow = has_fingerprints && held < STRIPE_BYTES && !self.for_key_indexes.should_yield();
+        Ok(!(may_grow && self.for_key_indexes.try_resize(held + held / 2)))
+    }
+
+    fn write_stripes(&mut self, is_last: bool) -> Result<()> {
         for (position, column) in self.columns.iter_mut().enumerate() {
-            column.bloom.take_if(|bloom| !bloom.is_worthwhile(|| self.sketch.distinct_values(position)));
-            if let Some(bloom) = &mut column.bloom {
-                column.bloom_stripes.extend(bloom.store(|page| self.out.append(page))?);
+            column.key_index.take_if(|index| !index.is_worthwhile(is_last, || self.sketch.distinct_values(position)));
+            if let Some(index) = &mut column.key_index {
+                index.store(&mut column.stripes, |page| self.out.append(page))?;
             }
         }
-        Ok(())
+        self.for_key_indexes.require(0)
     }
 
     fn held_bytes(&self) -> usize {
-        let column = |column: &ColumnWriter| {
-            column.text.held_bytes()
-                + column.blocks.capacity() * size_of::<BlockEntry>()
-                + column.bloom.as_ref().map_or(0, BloomBuilder::held_bytes)
-        };
+        let column =
+            |column: &ColumnWriter| column.text.held_bytes() + column.blocks.capacity() * size_of::<BlockEntry>();
         // Waiting strings are copied once more when their block is put together.
-        let waiting = self.waiting.joined_bytes + self.waiting.loose_bytes + self.waiting.string_bytes;
+        let waiting = self.waiting.held_bytes() + self.waiting_string_bytes;
         waiting
             + self.sketch.held_bytes()
             + self.context.zstd.held_bytes()
@@ -366,26 +401,28 @@ impl ColumnWriter {
         if let Some(sizes) = &mut self.string_bytes {
             sizes.push(Strings::of(plain.array).all().len() as u32);
         }
-        self.bloom.take_if(|bloom| !bloom.admits(plain));
-        if let Some(bloom) = &mut self.bloom {
-            bloom.add(plain, extent.length as usize);
+        self.key_index.take_if(|index| !index.admits(plain));
+        if let Some(index) = &mut self.key_index {
+            index.add(plain, extent.length as usize);
         }
     }
 
     /// Stores the dictionary, if there is one, that the text encoder finished before block `end_block`.
-    fn store_finished_dictionary(&mut self, end_block: usize, push: impl FnMut(&[u8]) -> Result<Extent>) -> Result<()> {
+    fn store_finished_dictionary(&mut self, position: usize, end_block: usize, chunks: &mut Chunks) -> Result<()> {
         if let Some(pages) = self.text.finished.take() {
+            chunks.order.end_dictionary(end_block);
+            let push = |page: &[u8]| chunks.push(position, Place::PagesBefore(end_block), page);
             self.paged_dictionaries.push(pages.store(end_block, push)?);
         }
         Ok(())
     }
 
-    fn extents_in_stream(&mut self) -> impl Iterator<Item = &mut Extent> {
+    fn extents_of_pieces(&mut self) -> impl Iterator<Item = &mut Extent> {
         let pages = self.paged_dictionaries.iter_mut().flat_map(|dictionary| &mut dictionary.pages);
         self.blocks.iter_mut().map(|block| &mut block.extent).chain(pages).chain(&mut self.vocabulary)
     }
 
-    fn finish(self) -> (ColumnSummary, ColumnIndex) {
+    fn finish(self, encodings: Encodings) -> (ColumnSummary, ColumnIndex) {
         let (dictionary, symbols) = self.text.finish();
         let index = ColumnIndex {
             blocks: self.blocks,
@@ -393,32 +430,14 @@ impl ColumnWriter {
             symbols,
             string_bytes: self.string_bytes.unwrap_or_default(),
             paged_dictionaries: self.paged_dictionaries,
-            bloom_stripes: self.bloom_stripes,
+            bloom_stripes: self.stripes.bloom,
+            fingerprint_stripes: self.stripes.fingerprints,
+            // The field is left out where it can be, for the sake of tiny files.
+            has_tagged_bitmaps: encodings.cascades && self.summary.zone.nulls > 0 && self.summary.zone.has_values(),
+            packed_blocks: Vec::new(),
             vocabulary: self.vocabulary,
         };
-        (ColumnSummary { is_indexed: self.bloom.is_some(), ..self.summary }, index)
-    }
-}
-
-impl Waiting {
-    fn push(&mut self, batch: Batch, string_bytes: usize) -> Result<()> {
-        self.rows += batch.rows();
-        self.string_bytes += string_bytes;
-        self.loose_bytes += batch.held_bytes();
-        self.batches.push(batch);
-        // Small batches are mostly overhead, and slices keep their parents alive.
-        let loose = &self.batches[self.joined..];
-        if loose.len() > MAX_WAITING_BATCHES
-            || self.loose_bytes > BLOCK_FIXED_BYTES + 2 * BATCH_BYTES.max(self.string_bytes)
-        {
-            let joined = Batch::concat(loose)?;
-            self.joined_bytes += joined.flat_bytes();
-            self.loose_bytes = 0;
-            self.batches.truncate(self.joined);
-            self.batches.push(joined);
-            self.joined += 1;
-        }
-        Ok(())
+        (ColumnSummary { is_indexed: self.key_index.is_some(), ..self.summary }, index)
     }
 }
 

@@ -52,9 +52,42 @@ impl Zone {
         self.min <= self.max
     }
 
+    /// How many keys it spans.
+    fn width(self) -> f64 {
+        self.max.abs_diff(self.min) as f64 + 1.0
+    }
+
     #[must_use]
     pub fn union(self, other: Zone) -> Zone {
         Zone { min: self.min.min(other.min), max: self.max.max(other.max), nulls: self.nulls + other.nulls }
+    }
+}
+
+/// How much some blocks' zones overlap.
+#[derive(Clone, Copy)]
+pub(crate) struct Coverage {
+    all: Zone,
+    /// The sum of the zones' widths.
+    widths: f64,
+}
+
+impl Default for Coverage {
+    fn default() -> Self {
+        Self { all: Zone::EMPTY, widths: 0.0 }
+    }
+}
+
+impl Coverage {
+    pub fn add(&mut self, zone: Zone) {
+        if zone.has_values() {
+            self.all = self.all.union(zone);
+            self.widths += zone.width();
+        }
+    }
+
+    /// In how many of the zones a key lies, on average.
+    pub fn depth(self) -> f64 {
+        self.widths / self.all.width()
     }
 }
 

@@ -113,12 +113,14 @@ const DEFINITIONS: &[Definition] = &[
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
     setting("ledgerline.broadcast", "on", Kind::Bool),
+    setting("ledgerline.cascades", "on", Kind::Bool),
     setting("ledgerline.decimal_floats", "on", Kind::Bool),
     setting("ledgerline.disabled_rules", "", Kind::Rules),
     setting("ledgerline.early_aggregation", "on", Kind::Bool),
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_checkpoints", "off", Kind::Bool),
+    setting("ledgerline.fingerprints", "on", Kind::Bool),
     setting("ledgerline.force_encodings", "off", Kind::Bool),
     setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
@@ -141,6 +143,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.speculative_subqueries", "on", Kind::Bool),
     setting("ledgerline.table_partitions", "1", Kind::Integer(1, 10)),
     setting("ledgerline.table_segments", "0", Kind::Integer(0, u16::MAX as i64)),
+    setting("ledgerline.time_order", "on", Kind::Bool),
     setting("ledgerline.token_text", "on", Kind::Bool),
     setting("ledgerline.zstd_text", "on", Kind::Bool),
 ];
@@ -411,6 +414,9 @@ impl Settings {
             zstd_text: self.is_on("ledgerline.zstd_text"),
             large_blocks: self.is_on("ledgerline.large_blocks"),
             decimal_floats: self.is_on("ledgerline.decimal_floats"),
+            cascades: self.is_on("ledgerline.cascades"),
+            fingerprints: self.is_on("ledgerline.fingerprints"),
+            time_order: self.is_on("ledgerline.time_order"),
             is_forced: self.is_on("ledgerline.force_encodings"),
         };
         executor::Tuning {

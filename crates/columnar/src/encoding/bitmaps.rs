@@ -27,7 +27,8 @@ impl Bitmap {
     }
 
     pub fn of_test(values: &[i64], test: impl Fn(i64) -> bool) -> Self {
-        let word = |chunk: &[i64]| chunk.iter().zip(0..64u64).fold(0, |word, (&v, bit)| word | u64::from(test(v)) << bit);
+        let word =
+            |chunk: &[i64]| chunk.iter().zip(0..64u64).fold(0, |word, (&v, bit)| word | u64::from(test(v)) << bit);
         Self { words: values.chunks(64).map(word).collect(), rows: values.len() }
     }
 
@@ -85,7 +86,8 @@ impl Bitmap {
 
     /// Returns a function that counts the set bits up to a row and with it.
     pub fn ranker(&self) -> impl Fn(u32) -> u32 {
-        let before = self.words.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
+        let before =
+            self.words.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
         let before: Vec<u32> = before.collect();
         move |row| before[row as usize / 64] + (self.words[row as usize / 64] << (63 - row % 64)).count_ones()
     }

@@ -310,7 +310,8 @@ impl PagedDictionary {
         let mut stored = self.pages[page].read(file)?;
         stored.extend([0; SLACK]);
         let entries = (self.entries - page as u32 * self.page_entries).min(self.page_entries) as usize;
-        let (offsets, bytes) = frames::decode(&stored, Rows { positions, ..Rows::all(entries) }, Tables::default()).ok_or_else(ill_formed)?;
+        let (offsets, bytes) = frames::decode(&stored, Rows { positions, ..Rows::all(entries) }, Tables::default())
+            .ok_or_else(ill_formed)?;
         if out.bytes.len() + bytes.len() > self.string_bytes as usize {
             return Err(ill_formed());
         }

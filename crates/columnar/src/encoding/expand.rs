@@ -49,7 +49,8 @@ pub(super) fn merge<T: Integer>(mask: &Bitmap, values: &[T]) -> Vec<T> {
 
 fn repeat_long_runs<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
     let mut out = Vec::with_capacity(starts.rows);
-    let later_starts = starts.words.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit));
+    let later_starts =
+        starts.words.iter().enumerate().flat_map(|(word, &bits)| set_bits(bits).map(move |bit| 64 * word + bit));
     later_starts.skip(1).chain([starts.rows]).zip(values).for_each(|(end, &value)| out.resize(end, value));
     out
 }
@@ -83,7 +84,8 @@ mod avx2 {
     /// Only the bits for one register count.
     #[inline(always)]
     fn permutation<T>(bits: u64) -> __m256i {
-        let entry = if size_of::<T>() == 4 { &OF_EIGHT_LANES[bits as usize % 256] } else { &OF_FOUR_LANES[bits as usize % 16] };
+        let entry =
+            if size_of::<T>() == 4 { &OF_EIGHT_LANES[bits as usize % 256] } else { &OF_FOUR_LANES[bits as usize % 16] };
         // SAFETY: AVX2 is enabled, and an entry fills a register.
         unsafe { _mm256_loadu_si256(entry.as_ptr().cast()) }
     }

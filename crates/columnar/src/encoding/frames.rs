@@ -146,11 +146,7 @@ impl Codec<'_> {
 
 /// Returns the offsets and bytes of all the strings, or of those that are wanted. `None` if `input` is
 /// ill-formed.
-pub(super) fn decode(
-    mut input: &[u8],
-    wanted: Rows,
-    tables: Tables,
-) -> Option<(OffsetBuffer<i32>, Buffer)> {
+pub(super) fn decode(mut input: &[u8], wanted: Rows, tables: Tables) -> Option<(OffsetBuffer<i32>, Buffer)> {
     let kind = take_bytes(&mut input, 1)?[0];
     let lengths = integers::decode::<i32>(&mut input, Rows { positions: None, ..wanted })?;
     let offsets = offsets_of(&lengths)?;

@@ -142,7 +142,9 @@ fn encode_layer(values: &[i64], layer: Layer, forms: Forms, layers: u32, out: &m
     match layer {
         Layer::Runs(starts) => runs(&starts, out),
         Layer::RunsAtValidRows => runs(validity(), out),
-        Layer::SplitByRange(low, high) => split(&Bitmap::of_test(values, |value| (low <= value) & (value <= high)), out),
+        Layer::SplitByRange(low, high) => {
+            split(&Bitmap::of_test(values, |value| (low <= value) & (value <= high)), out)
+        }
         Layer::SplitByValidity => split(validity(), out),
         Layer::Deltas => {
             out.push(DELTAS);
@@ -171,7 +173,8 @@ fn likeliest_layer(values: &[i64], step: u64, packed_bytes: usize, forms: Forms)
     // Long runs are the quickest to decode, and the other layers can lie under them.
     if runs * 4 > rows {
         // The golden ratio spreads the sample evenly, and keeps it out of step with any period of the rows.
-        let place = |number: usize| ((u64::from((number as u32).wrapping_mul(0x9e37_79b9)) * (rows as u64 - 1)) >> 32) as usize;
+        let place =
+            |number: usize| ((u64::from((number as u32).wrapping_mul(0x9e37_79b9)) * (rows as u64 - 1)) >> 32) as usize;
         let places = (1..=SAMPLE_ROWS.min(rows)).map(place);
         let mut sample: Vec<i64> = places.clone().map(|row| values[row]).collect();
         sample.sort_unstable();
@@ -237,8 +240,12 @@ fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut
             let starts = Bitmap::of_bytes(take_bytes(input, rows.count.div_ceil(64) * 8)?, rows.count);
             decode_runs(starts, few, |rows, out| packed::decode(input, rows.count, rows.positions, out))?
         }
-        RUNS => decode_runs(Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?,
-        SPLIT => decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?,
+        RUNS => {
+            decode_runs(Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?
+        }
+        SPLIT => {
+            decode_split(&Bitmap::decode(input, rows.count, rows.validity)?, few, |rows, out| inner(input, rows, out))?
+        }
         DELTAS => {
             let mut values = Vec::with_capacity(rows.count);
             values.push(T::truncate(unzigzag(take_varint(input)?)));

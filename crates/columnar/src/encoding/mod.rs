@@ -26,6 +26,7 @@ use std::sync::Arc;
 use arrow::array::*;
 use arrow::buffer::{BooleanBuffer, Buffer, NullBuffer};
 use arrow::datatypes::*;
+use model::version::{self, FormatVersion};
 use model::{Layout, Result, SqlError};
 
 pub(crate) use dictionary::{Dictionary, Entries, PagedDictionary};
@@ -47,7 +48,7 @@ pub(crate) const LARGE_BLOCK_BYTES: usize = 3 << 20;
 /// Which of the forms that release 0.1 lacked a writer may use. Readers always know them all.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Encodings {
-    /// Bloom filters on columns that have no index, where they look useful.
+    /// Key indexes on columns that have no index in the catalog, where they look useful.
     pub bloom_filters: bool,
     /// Dictionaries that are too large for the footer.
     pub paged_dictionaries: bool,
@@ -62,6 +63,10 @@ pub struct Encodings {
     pub decimal_floats: bool,
     /// Layers of runs, splits and deltas over packed [`integers`], and bitmaps as lists. Needs cluster version 4.
     pub cascades: bool,
+    /// Key indexes of fingerprints instead of Bloom filters. Needs cluster version 4.
+    pub fingerprints: bool,
+    /// Rows and blocks brought nearer to the [order of their time](crate::time_order), where the statement allows it.
+    pub time_order: bool,
     /// For tests: uses the others on small data too, where they do not pay.
     pub is_forced: bool,
 }
@@ -76,8 +81,16 @@ impl Encodings {
         large_blocks: false,
         decimal_floats: false,
         cascades: false,
+        fingerprints: false,
+        time_order: false,
         is_forced: false,
     };
+
+    /// Without the forms that the cluster's version does not allow yet.
+    pub(crate) fn allowed(self) -> Encodings {
+        let is_allowed = version::allows(FormatVersion::V4);
+        Encodings { cascades: self.cascades && is_allowed, fingerprints: self.fingerprints && is_allowed, ..self }
+    }
 }
 
 impl Default for Encodings {
@@ -91,6 +104,8 @@ impl Default for Encodings {
             large_blocks: true,
             decimal_floats: true,
             cascades: true,
+            fingerprints: true,
+            time_order: true,
             is_forced: false,
         }
     }
@@ -182,7 +197,7 @@ fn join_halves(low: i64, excess: i64) -> i128 {
 }
 
 /// Gives each NULL row its neighbour's value. That widens no frame, and makes a column that is mostly NULL into runs.
-fn fill_nulls(values: &mut [i64], nulls: &NullBuffer) {
+pub(crate) fn fill_nulls(values: &mut [i64], nulls: &NullBuffer) {
     let mut last = nulls.valid_indices().next().map_or(0, |row| values[row]);
     for (chunk, valid) in values.chunks_mut(64).zip(nulls.inner().bit_chunks().iter_padded()) {
         for (bit, value) in chunk.iter_mut().enumerate() {
@@ -197,8 +212,8 @@ pub(crate) struct EncodedBlock<'a> {
     pub layout: Layout,
     pub rows: usize,
     pub zone: Zone,
-    /// Whether its column was written with [`Encodings::cascades`].
-    pub is_cascaded: bool,
+    /// Whether its bitmap of NULLs, if it has one, begins with a tag for its form.
+    pub has_tagged_bitmaps: bool,
     /// Empty if the block has no bytes. Otherwise they are followed by at least [`SLACK`] more.
     pub bytes: &'a [u8],
     /// What its codes stand for, if it has codes.
@@ -224,7 +239,7 @@ impl EncodedBlock<'_> {
         let input = &mut { self.bytes };
         let validity = match self.zone.nulls {
             0 => None,
-            _ if self.is_cascaded => Some(Bitmap::decode(input, self.rows, None)?),
+            _ if self.has_tagged_bitmaps => Some(Bitmap::decode(input, self.rows, None)?),
             _ => Some(Bitmap::of_bytes(bits::take_bytes(input, self.rows.div_ceil(8))?, self.rows)),
         };
         let rows = Rows { count: self.rows, validity: validity.as_ref(), positions };
@@ -270,6 +285,16 @@ impl EncodedBlock<'_> {
             _ => primitive::<Int64Type>(vec![value; rows], None),
         }
     }
+}
+
+/// Appends some integers, of which there must be one, in as few bytes as cascades allow.
+pub(crate) fn encode_integers(values: &[i64], out: &mut Vec<u8>) {
+    integers::encode(values, Forms { cascades: true, ..Forms::default() }, out);
+}
+
+/// Takes what [`encode_integers`] made off the front of `input`, which must go on for [`SLACK`] more bytes.
+pub(crate) fn decode_integers(input: &mut &[u8], count: usize) -> Option<Vec<i64>> {
+    integers::decode(input, Rows::all(count))
 }
 
 pub(crate) fn ill_formed() -> SqlError {

@@ -34,11 +34,7 @@ pub(super) fn append_long_entries(array: &dyn Array, out: &mut Vec<u8>) {
     entries.iter().flatten().filter(|entry| column::is_long(entry)).for_each(|entry| out.extend_from_slice(entry));
 }
 
-pub(super) fn decode(
-    input: &mut &[u8],
-    rows: Rows,
-    nulls: Option<NullBuffer>,
-) -> Option<ArrayRef> {
+pub(super) fn decode(input: &mut &[u8], rows: Rows, nulls: Option<NullBuffer>) -> Option<ArrayRef> {
     let mut plane = || integers::decode::<i64>(input, rows);
     let [lows, highs, headers] = [plane()?, plane()?, plane()?];
     let mut bytes = Vec::new();

@@ -106,7 +106,12 @@ impl ExactDivisor {
 
 /// Takes `rows` values off the front of `input`, and appends them all, or those at ascending `positions`.
 /// `None` if the input is ill-formed.
-pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: usize, mut positions: Option<&[u32]>, out: &mut Vec<T>) -> Option<()> {
+pub(super) fn decode<T: Integer>(
+    input: &mut &[u8],
+    rows: usize,
+    mut positions: Option<&[u32]>,
+    out: &mut Vec<T>,
+) -> Option<()> {
     let min = unzigzag(take_varint(input)?);
     let step = take_varint(input)? as i64;
     out.reserve_exact(positions.map_or(rows, <[u32]>::len));

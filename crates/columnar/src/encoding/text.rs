@@ -15,9 +15,9 @@ use model::strings::from_parts;
 
 use super::dictionary::{DictionaryBuilder, DictionaryLimits, DictionaryPages, Refusal};
 use super::frames::{self, Codec, Zstd};
+use super::integers::{self, Forms, Rows};
 use super::symbols::SymbolTable;
 use super::tokens::{self, TokenEncoder, Vocabulary};
-use super::integers::{self, Forms, Rows};
 use super::{EncodedBlock, Encodings};
 use crate::strings::Strings;
 
@@ -318,7 +318,7 @@ mod tests {
             layout: Layout::Text,
             rows: 2,
             zone,
-            is_cascaded: false,
+            has_tagged_bitmaps: false,
             bytes: &bytes,
             dictionary: Some(Dictionary::InFooter(&dictionary)),
             tables: Default::default(),

@@ -1,4 +1,4 @@
-//! Finds the conditions that ask for a few values of a column, and skips the blocks whose Bloom filters lack them all.
+//! Finds the conditions that ask for a few values of a column, and skips the blocks that its key index rules out.
 
 use expr::{ColumnId, CompareOp, Expr};
 use model::{Result, Value};
@@ -64,8 +64,7 @@ impl Lookup {
         match self {
             Lookup::Members { column, members } => {
                 let index: Option<&ColumnIndex> = stored[*column].map(|position| footer.column(position));
-                let mut stripes = index.into_iter().flat_map(|index| &index.bloom_stripes);
-                stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, members, is_candidate))
+                index.map_or(Ok(()), |index| index.rule_out(&*file.bytes, members, is_candidate))
             }
             Lookup::All(parts) => parts.iter().try_for_each(|part| part.rule_out(file, footer, stored, is_candidate)),
             Lookup::Any(parts) => {

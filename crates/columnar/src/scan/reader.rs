@@ -102,6 +102,7 @@ impl BlockReader {
             layout,
             rows: footer.block_rows(block as usize) as usize,
             zone: entry.zone,
+            has_tagged_bitmaps: index.has_tagged_bitmaps,
             bytes: if extent.length > 0 { &self.buffer[(extent.offset - self.start) as usize..] } else { &[] },
             dictionary: match index.paged_dictionary(block) {
                 Some(dictionary) => Some(Dictionary::Paged(dictionary, &*file.bytes)),

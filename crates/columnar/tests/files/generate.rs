@@ -34,6 +34,9 @@ pub fn encodings(rng: &mut StdRng) -> Encodings {
         zstd_text: rng.random_bool(0.8),
         large_blocks: rng.random_bool(0.8),
         decimal_floats: rng.random_bool(0.8),
+        cascades: rng.random_bool(0.8),
+        fingerprints: rng.random_bool(0.8),
+        time_order: rng.random_bool(0.8),
         is_forced: rng.random_bool(0.5),
     }
 }

@@ -28,7 +28,7 @@ proptest! {
         let whole = Batch::from_rows(&TYPES.map(Type::layout), &rows);
         let piece = *[7, 1000, 4096, 50_000].choose(rng).unwrap();
         let slices = (0..count).step_by(piece).map(|start| whole.slice(start, piece.min(count - start)));
-        let options = WriteOptions { encodings: generate::encodings(rng), indexed: Vec::new() };
+        let options = WriteOptions { encodings: generate::encodings(rng), ..WriteOptions::default() };
         let file = write_batches_with(&TYPES, slices, &options, &account()).0;
         assert!(Query::of(&TYPES).rows(&[file]).unwrap() == rows);
     }

@@ -96,7 +96,12 @@ pub fn write(types: &[Type], rows: &[Row]) -> (VisibleFile, Arc<Copies>) {
 }
 
 pub fn write_with(types: &[Type], rows: &[Row], encodings: Encodings) -> (VisibleFile, Arc<Copies>) {
-    write_batches_with(types, batches_of(types, rows), &WriteOptions { encodings, indexed: Vec::new() }, &account())
+    write_batches_with(
+        types,
+        batches_of(types, rows),
+        &WriteOptions { encodings, ..WriteOptions::default() },
+        &account(),
+    )
 }
 
 pub fn batches_of(types: &[Type], rows: &[Row]) -> Vec<Batch> {

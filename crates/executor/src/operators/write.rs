@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
-use columnar::{FileWriter, WriteOptions};
+use columnar::{FileWriter, TimeSorter, WriteOptions};
 use expr::Evaluator;
 use futures::TryStreamExt;
 use memory::{Account, Reservation};
@@ -42,7 +42,7 @@ pub struct Target {
 impl Target {
     pub fn new(local: &SiteContext) -> Result<Self> {
         let (segment, tables) = local.segment()?;
-        let options = WriteOptions { encodings: local.tuning.encodings.unwrap_or_default(), indexed: Vec::new() };
+        let options = WriteOptions { encodings: local.tuning.encodings.unwrap_or_default(), ..WriteOptions::default() };
         Ok(Target { tables, segment, file_rows: local.tuning.file_rows, options, wrote: local.wrote.clone() })
     }
 }
@@ -81,7 +81,7 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
     Ok(input.into_iter().map(worker).collect())
 }
 
-pub fn insert(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let Operator::Insert { table, values, checks, replaces } = &node.operator else {
         return Err(SqlError::internal("not an insert"));
     };
@@ -97,6 +97,9 @@ pub fn insert(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> R
         }
         None => {
             let columns = values.iter().map(|(number, column)| (*number, column.ty)).collect();
+            // Rows that the statement has put in order are stored in that order.
+            target.options.may_reorder = true;
+            node.visit(&mut |node| target.options.may_reorder &= !matches!(node.operator, Operator::Sort { .. }));
             Box::new(TableWriter::new(target, table, columns, setup)?)
         }
     };
@@ -131,15 +134,35 @@ pub struct Appender {
     storage: StorageId,
     columns: Vec<(ColumnNumber, Type)>,
     memory: Account,
+    sorter: TimeSorter,
     file: Option<FileWriter<Box<dyn NewFile>>>,
 }
 
 impl Appender {
     pub fn new(target: Target, storage: StorageId, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
-        Self { target, storage, columns, memory: memory.clone(), file: None }
+        let sorter = TimeSorter::new(&columns, &target.options, memory);
+        Self { target, storage, columns, memory: memory.clone(), sorter, file: None }
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        self.sorter.push(batch)?;
+        self.write_sorted()
+    }
+
+    pub fn finish(&mut self) -> Result<()> {
+        self.sorter.flush();
+        self.write_sorted()?;
+        self.finish_file()
+    }
+
+    fn write_sorted(&mut self) -> Result<()> {
+        while let Some(batch) = self.sorter.pop()? {
+            self.write_to_file(&batch)?;
+        }
+        Ok(())
+    }
+
+    fn write_to_file(&mut self, batch: &Batch) -> Result<()> {
         let file = match &mut self.file {
             Some(file) => file,
             None => {
@@ -149,10 +172,10 @@ impl Appender {
             }
         };
         file.write(batch)?;
-        if file.is_full() { self.finish() } else { Ok(()) }
+        if file.is_full() { self.finish_file() } else { Ok(()) }
     }
 
-    pub fn finish(&mut self) -> Result<()> {
+    fn finish_file(&mut self) -> Result<()> {
         let Some(writer) = self.file.take() else { return Ok(()) };
         let (file, summary) = writer.finish()?;
         self.target.wrote.store(true, Relaxed);

@@ -1,0 +1,135 @@
+//! An index from a value to the blocks that may hold it, in which a look-up reads one page and hardly a needless block.
+//!
+//! A value's hash chooses a *page* of a *stripe* of blocks, which is usually the whole file. Sixteen more bits of the
+//! hash are its *fingerprint*. A page lists the fingerprints of one block after another, and then says where each
+//! block's end, in unary: a zero for each fingerprint, and a one for each block.
+//!
+//! A value that a stripe lacks meets its fingerprint in one page of sixteen, however many blocks the stripe has. With a
+//! Bloom filter of the same size for each block, it would pass in one *block* of two hundred.
+//!
+//! Invariant: each [member](crate::bloom::member) of a block has its fingerprint listed for that block, in its page.
+//! The hash is part of the format.
+
+use model::Result;
+
+use crate::encoding::ill_formed;
+use crate::file::{Extent, FileBytes};
+use crate::scramble::scramble;
+
+/// How many fingerprints a page has on average.
+const PAGE_ENTRIES: usize = 4096;
+const FORCED_PAGE_ENTRIES: usize = 32;
+/// With more, the page would tell something of the fingerprint.
+const MAX_PAGES: usize = 1 << 12;
+
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) struct Hash(u32);
+
+impl Hash {
+    fn of(member: i64) -> Hash {
+        Hash((scramble(member) >> 32) as u32)
+    }
+
+    fn page(self, pages: usize) -> usize {
+        ((u64::from(self.0) * pages as u64) >> 32) as usize
+    }
+
+    fn fingerprint(self) -> [u8; 2] {
+        (self.0 as u16).to_le_bytes()
+    }
+}
+
+/// The hashes of a block's members, with few repeats.
+pub(crate) fn distinct_hashes(members: &[i64]) -> Box<[Hash]> {
+    // Each slot has the last hash that fell in it. None begins with a hash that could.
+    let slots = (4 * members.len()).next_power_of_two().max(2);
+    let mut seen = vec![Hash(0); slots];
+    seen[0] = Hash(1);
+    let mut hashes = vec![Hash(0); members.len()];
+    let mut count = 0;
+    for hash in members.iter().copied().map(Hash::of) {
+        hashes[count] = hash;
+        count += usize::from(std::mem::replace(&mut seen[hash.0 as usize & (slots - 1)], hash) != hash);
+    }
+    hashes[..count].into()
+}
+
+/// What the footer says of a stripe.
+pub(crate) struct FingerprintStripe {
+    /// In the order in which the pages list them.
+    pub blocks: Vec<u32>,
+    pub pages: Vec<Extent>,
+}
+
+impl FingerprintStripe {
+    /// Writes the index of the blocks from `first_block` on, by passing each page to `append`.
+    pub fn store(
+        first_block: usize,
+        blocks: Vec<Box<[Hash]>>,
+        is_forced: bool,
+        mut append: impl FnMut(&[u8]) -> Result<Extent>,
+    ) -> Result<Self> {
+        let entries: usize = blocks.iter().map(|hashes| hashes.len()).sum();
+        let count = entries.div_ceil(if is_forced { FORCED_PAGE_ENTRIES } else { PAGE_ENTRIES }).clamp(1, MAX_PAGES);
+        let mut sizes = vec![0usize; count];
+        blocks.iter().flatten().for_each(|hash| sizes[hash.page(count)] += 1);
+        let mut pages: Vec<_> = sizes.iter().map(|size| vec![0; page_bytes(*size, blocks.len())]).collect();
+        let mut filled = vec![0; count];
+        let numbers = (first_block as u32..).take(blocks.len()).collect();
+        for (block, hashes) in blocks.into_iter().enumerate() {
+            for hash in hashes {
+                let page = hash.page(count);
+                pages[page].as_chunks_mut().0[filled[page]] = hash.fingerprint();
+                filled[page] += 1;
+            }
+            for ((page, size), filled) in pages.iter_mut().zip(&sizes).zip(&filled) {
+                page[2 * size + (filled + block) / 8] |= 1 << ((filled + block) % 8);
+            }
+        }
+        Ok(Self { blocks: numbers, pages: pages.iter().map(|page| append(page)).collect::<Result<_>>()? })
+    }
+
+    pub fn is_well_formed(&self, blocks: usize) -> bool {
+        !self.pages.is_empty() && self.blocks.iter().all(|&block| (block as usize) < blocks)
+    }
+
+    /// The page that answers for a member.
+    pub fn page_of(&self, member: i64) -> Extent {
+        self.pages[Hash::of(member).page(self.pages.len())]
+    }
+
+    /// Clears the flags of the stripe's blocks that hold none of some members. There is a flag for each block of the file.
+    pub fn rule_out(&self, file: &dyn FileBytes, members: &[i64], is_candidate: &mut [bool]) -> Result<()> {
+        if !self.blocks.iter().any(|&block| is_candidate[block as usize]) {
+            return Ok(());
+        }
+        let mut members = members.to_vec();
+        members.sort_unstable_by_key(|&member| self.page_of(member).offset);
+        let mut may_hold = vec![false; self.blocks.len()];
+        for in_page in members.chunk_by(|&a, &b| self.page_of(a) == self.page_of(b)) {
+            let page = self.page_of(in_page[0]).read(file)?;
+            for &member in in_page {
+                find(&page, Hash::of(member), &mut may_hold).ok_or_else(ill_formed)?;
+            }
+        }
+        self.blocks.iter().zip(may_hold).for_each(|(&block, may_hold)| is_candidate[block as usize] &= may_hold);
+        Ok(())
+    }
+}
+
+fn page_bytes(entries: usize, blocks: usize) -> usize {
+    (17 * entries + blocks).div_ceil(8)
+}
+
+/// Sets the flag of each block for which a page lists a fingerprint. `None` if the page is ill-formed.
+fn find(page: &[u8], hash: Hash, may_hold: &mut [bool]) -> Option<()> {
+    let entries = (8 * page.len()).checked_sub(may_hold.len())? / 17;
+    let (fingerprints, ends) = page.split_at_checked(2 * entries)?;
+    let matches = fingerprints.as_chunks().0.iter().enumerate().filter(|(_, listed)| **listed == hash.fingerprint());
+    let mut zeros = (0..8 * ends.len()).filter(|bit| ends[bit / 8] >> (bit % 8) & 1 == 0).enumerate();
+    for (entry, _) in matches {
+        let (_, bit) = zeros.find(|(number, _)| *number == entry)?;
+        *may_hold.get_mut(bit - entry)? = true;
+    }
+    Some(())
+}

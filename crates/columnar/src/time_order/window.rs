@@ -1,0 +1,247 @@
+//! Sorts a load's rows by their time, as many at once as borrowed memory holds.
+//!
+//! Every few windows, a *trial* measures what sorting does to the zones and the runs of every column, and decides for
+//! the next ones. If many rows share a time, as they do a date, the trial also finds the integer column by which to
+//! sort those, for the fewest bytes: a sorted column is stored as small deltas.
+//!
+//! Invariant: every row that is pushed comes out once, whatever the trials and the broker say.
+
+use std::collections::VecDeque;
+
+use arrow::array::{Array, ArrayRef};
+use arrow::compute::interleave;
+use memory::{Account, Reservation};
+use model::batch::{BATCH_BYTES, BATCH_ROWS};
+use model::{Batch, ColumnNumber, Layout, Result, Type};
+
+use super::time_column;
+use crate::encoding::{LARGE_BLOCK_BYTES, encode_integers, fill_nulls};
+use crate::waiting::Waiting;
+use crate::writer::WriteOptions;
+use crate::zone::{Coverage, Zone, bounds, order_keys};
+
+const WINDOW_BYTES: usize = 32 << 20;
+/// A sort key ends with its row's number in so many bits.
+const ROW_BITS: u32 = 20;
+/// What sorting takes for each row: its key, its place, and three columns of a trial.
+const SORT_ROW_BYTES: usize = 40;
+/// The order within so few blocks helps no scan.
+const MIN_BLOCKS: usize = 3;
+const WINDOWS_PER_TRIAL: usize = 8;
+/// Sorting must narrow the zones of time so many times more than it widens those of any other column.
+const MIN_GAIN: f64 = 2.0;
+/// No column's zones may widen, nor its runs multiply, by more than this.
+const MAX_HARM: f64 = 4.0;
+/// Rows that share a time are sorted only if there are so many, and the trial takes no more than four blocks of them.
+const MIN_TIED_ROWS: usize = 256;
+const MAX_TIED_ROWS: usize = 4 * BATCH_ROWS;
+/// So many integer columns are tried for breaking ties, and weighed for what that saves.
+const MAX_TIE_BREAKERS: usize = 12;
+
+pub struct TimeSorter {
+    /// `None` if rows pass through as they come.
+    time: Option<usize>,
+    is_forced: bool,
+    waiting: Waiting,
+    /// What the last trial chose, and for how many more windows.
+    tie_breaker: Option<usize>,
+    windows_until_trial: usize,
+    /// After a trial that failed, so many rows pass through.
+    rows_to_pass: usize,
+    ready: VecDeque<Ready>,
+    reservation: Reservation,
+}
+
+enum Ready {
+    AsItCame(Batch),
+    /// The rest of a window, by the batch and the row within it. The last is the next.
+    Sorted {
+        batches: Vec<Batch>,
+        places: Vec<(u32, u32)>,
+        rows_per_batch: usize,
+    },
+}
+
+impl TimeSorter {
+    pub fn new(columns: &[(ColumnNumber, Type)], options: &WriteOptions, memory: &Account) -> Self {
+        Self {
+            time: time_column(columns).filter(|_| options.may_reorder && options.encodings.time_order),
+            is_forced: options.encodings.is_forced,
+            waiting: Waiting::default(),
+            tie_breaker: None,
+            windows_until_trial: 0,
+            rows_to_pass: 0,
+            ready: VecDeque::new(),
+            reservation: memory.reservation(),
+        }
+    }
+
+    /// [`TimeSorter::pop`] must be called until it gives nothing, before the next batch is pushed.
+    pub fn push(&mut self, batch: &Batch) -> Result<()> {
+        // Flattening a batch of codes into long strings could take any amount of memory.
+        let is_held = self.time.is_some() && self.rows_to_pass == 0 && batch.flat_bytes() <= 8 * BATCH_BYTES;
+        if !is_held || batch.rows() > BATCH_ROWS {
+            self.rows_to_pass = self.rows_to_pass.saturating_sub(batch.rows());
+            self.flush();
+            self.ready.push_back(Ready::AsItCame(batch.clone()));
+            return Ok(());
+        }
+        self.waiting.push(batch.flatten()?, 0)?;
+        let held = self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES;
+        let is_lent = !self.reservation.should_yield() && self.reservation.try_resize(held);
+        let is_full = held >= WINDOW_BYTES || self.waiting.rows + BATCH_ROWS > 1 << ROW_BITS;
+        if is_full || !is_lent {
+            self.flush();
+        }
+        Ok(())
+    }
+
+    /// Makes all the rows that wait ready.
+    pub fn flush(&mut self) {
+        let Waiting { batches, rows, .. } = std::mem::take(&mut self.waiting);
+        let Some(time) = self.time.filter(|_| rows > 0) else { return };
+        let row_bytes = batches.iter().map(Batch::flat_bytes).sum::<usize>().div_ceil(rows).max(1);
+        let window =
+            Window { batches: &batches, time, block_rows: (LARGE_BLOCK_BYTES / row_bytes).clamp(1, BATCH_ROWS) };
+        let is_large = self.is_forced || rows >= MIN_BLOCKS * window.block_rows;
+        let Some(order) = is_large.then(|| self.order_of(&window)).flatten() else {
+            self.ready.extend(batches.into_iter().map(Ready::AsItCame));
+            return;
+        };
+        let rows_of = |(number, batch): (u32, &Batch)| (0..batch.rows() as u32).zip(std::iter::repeat(number));
+        let arrived: Vec<_> = (0..).zip(&batches).flat_map(rows_of).map(|(row, batch)| (batch, row)).collect();
+        let places = order.iter().rev().map(|&row| arrived[row as usize]).collect();
+        let rows_per_batch = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
+        self.ready.push_back(Ready::Sorted { batches, places, rows_per_batch });
+    }
+
+    /// The next of the rows that are ready.
+    pub fn pop(&mut self) -> Result<Option<Batch>> {
+        let (batches, mut places, rows_per_batch) = match self.ready.pop_front() {
+            Some(Ready::Sorted { batches, places, rows_per_batch }) => (batches, places, rows_per_batch),
+            Some(Ready::AsItCame(batch)) => return Ok(Some(batch)),
+            None if self.waiting.rows == 0 => return self.reservation.require(0).map(|()| None),
+            None => return Ok(None),
+        };
+        let next = places.drain(places.len().saturating_sub(rows_per_batch)..).rev();
+        let next: Vec<_> = next.map(|(batch, row)| (batch as usize, row as usize)).collect();
+        let column = |column: usize| {
+            let parts: Vec<&dyn Array> = batches.iter().map(|batch| &**batch.column(column)).collect();
+            Ok(interleave(&parts, &next)?)
+        };
+        let columns = (0..batches[0].columns().len()).map(column).collect::<Result<_>>()?;
+        if !places.is_empty() {
+            self.ready.push_front(Ready::Sorted { batches, places, rows_per_batch });
+        }
+        Ok(Some(Batch::new(columns, next.len())))
+    }
+
+    /// The numbers of a window's rows in the order in which to write them, unless they are best left as they are.
+    fn order_of(&mut self, window: &Window) -> Option<Vec<u32>> {
+        let times = window.keys(window.time);
+        let is_trial = self.windows_until_trial == 0;
+        if is_trial {
+            self.tie_breaker = window.best_tie_breaker(&times);
+        }
+        let order = sort(&times, self.tie_breaker.map(|column| window.keys(column)).as_deref());
+        if is_trial && !window.is_improved_by(&order) && !self.is_forced {
+            self.rows_to_pass = WINDOWS_PER_TRIAL * times.len();
+            return None;
+        }
+        self.windows_until_trial = self.windows_until_trial.checked_sub(1).unwrap_or(WINDOWS_PER_TRIAL);
+        Some(order)
+    }
+}
+
+struct Window<'a> {
+    batches: &'a [Batch],
+    time: usize,
+    block_rows: usize,
+}
+
+impl Window<'_> {
+    fn columns(&self) -> &[ArrayRef] {
+        self.batches[0].columns()
+    }
+
+    /// An order key for each row. A NULL row gets its neighbour's, so that it widens no zone.
+    fn keys(&self, column: usize) -> Vec<i64> {
+        let mut keys = Vec::with_capacity(self.batches.iter().map(Batch::rows).sum());
+        for array in self.batches.iter().map(|batch| batch.column(column)) {
+            let start = keys.len();
+            keys.extend_from_slice(&order_keys(array));
+            array.nulls().inspect(|nulls| fill_nulls(&mut keys[start..], nulls));
+        }
+        keys
+    }
+
+    /// Tries each integer column on the rows that share the time of the middle one.
+    fn best_tie_breaker(&self, times: &[i64]) -> Option<usize> {
+        let tied = (0..).zip(times).filter(|(_, time)| **time == times[times.len() / 2]).map(|(row, _)| row);
+        let tied: Vec<u32> = tied.take(MAX_TIED_ROWS).collect();
+        if tied.len() < MIN_TIED_ROWS {
+            return None;
+        }
+        let is_integer = |column: &usize| matches!(Layout::of(&self.columns()[*column]), Layout::I32 | Layout::I64);
+        let integers = (0..self.columns().len()).filter(is_integer).take(MAX_TIE_BREAKERS);
+        let samples = integers.map(|column| (column, permuted(&self.keys(column), &tied)));
+        let samples: Vec<(usize, Vec<i64>)> = samples.collect();
+        let bytes_if_sorted_by = |keys: Option<&[i64]>| -> usize {
+            let order = sort(&vec![0; tied.len()], keys);
+            let blocks = samples.iter().flat_map(|(_, keys)| order.chunks(BATCH_ROWS).map(|rows| permuted(keys, rows)));
+            let mut bytes = Vec::new();
+            blocks.for_each(|block| encode_integers(&block, &mut bytes));
+            bytes.len()
+        };
+        let sorted = samples.iter().map(|(column, keys)| (bytes_if_sorted_by(Some(keys)), Some(*column)));
+        sorted.chain([(bytes_if_sorted_by(None), None)]).min().and_then(|(_, column)| column)
+    }
+
+    fn is_improved_by(&self, order: &[u32]) -> bool {
+        let depth = |keys: &[i64]| {
+            let mut coverage = Coverage::default();
+            keys.chunks(self.block_rows).for_each(|block| coverage.add(Zone::of_keys(block, 0)));
+            coverage.depth()
+        };
+        // A run in every tenth row costs about what its bitmap does, so fewer than that count for no less.
+        let runs =
+            |keys: &[i64]| (keys.windows(2).filter(|pair| pair[0] != pair[1]).count() + keys.len() / 10 + 1) as f64;
+        let times = self.keys(self.time);
+        let gain = depth(&times) / depth(&permuted(&times, order));
+        drop(times);
+        let most_harm = MAX_HARM.min(gain / MIN_GAIN);
+        if most_harm < 1.0 {
+            return false;
+        }
+        for column in 0..self.columns().len() {
+            let before = self.keys(column);
+            let after = permuted(&before, order);
+            if depth(&after) > most_harm * depth(&before) || runs(&after) > MAX_HARM * runs(&before) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+fn permuted(keys: &[i64], order: &[u32]) -> Vec<i64> {
+    order.iter().map(|&row| keys[row as usize]).collect()
+}
+
+/// The numbers of the rows, by their times, then their `ties`, then their numbers. The three are packed into one word,
+/// which may lose the low bits of the first two. No answer depends on this order.
+fn sort(times: &[i64], ties: Option<&[i64]>) -> Vec<u32> {
+    let mut words: Vec<u64> = (0..times.len() as u64).collect();
+    let mut free_bits = u64::BITS - ROW_BITS;
+    for keys in std::iter::once(times).chain(ties) {
+        let (min, max) = bounds(keys);
+        let bits = u64::BITS - max.abs_diff(min).leading_zeros();
+        let lost_bits = bits.saturating_sub(free_bits);
+        free_bits -= bits - lost_bits;
+        for (word, key) in words.iter_mut().zip(keys) {
+            *word |= key.abs_diff(min).unbounded_shr(lost_bits).unbounded_shl(ROW_BITS + free_bits);
+        }
+    }
+    words.sort_unstable();
+    words.iter().map(|word| (word % (1 << ROW_BITS)) as u32).collect()
+}
