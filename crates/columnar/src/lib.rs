@@ -56,4 +56,4 @@ pub use scan::{
 };
 pub use sketch::Sketch;
 pub use time_order::TimeSorter;
-pub use writer::{FileWriter, WriteOptions};
+pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES, WriteOptions};

@@ -31,9 +31,9 @@ use crate::zone::Zone;
 /// A file is full at this size, if it has [`FILE_ROWS`].
 const FILE_BYTES: usize = 48 << 20;
 /// In a file of fewer rows, a column of a byte or two for each is too short to be worth a request to the disk.
-const FILE_ROWS: usize = 256 << 10;
+pub const FILE_ROWS: usize = 256 << 10;
 /// A file is full at this size, however few rows it has.
-const MAX_FILE_BYTES: usize = 192 << 20;
+pub const MAX_FILE_BYTES: usize = 192 << 20;
 /// About how many times smaller rows are in a file than in a batch.
 const USUAL_RATIO: usize = 3;
 const SMALL_FILE_STRING_BYTES: usize = 4 << 10;

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, AsArray, BinaryArray, Int64Array, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int64Array, StringArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Int64Type;
 use model::dictionary::TextDictionary;
@@ -16,13 +16,24 @@ pub struct Piece<'a> {
     pub bytes: &'a [u8],
 }
 
+fn column_of(bytes: Vec<u8>) -> ArrayRef {
+    Arc::new(BinaryArray::new(OffsetBuffer::from_lengths([bytes.len()]), bytes.into(), None))
+}
+
 impl<'a> Piece<'a> {
     /// Pieces travel as rows of a batch, so that an ordinary motion can distribute them.
     pub(crate) fn pack(file: Option<&str>, first_line: i64, bytes: Vec<u8>) -> Batch {
-        let bytes = BinaryArray::new(OffsetBuffer::from_lengths([bytes.len()]), bytes.into(), None);
         let line = Int64Array::from(vec![first_line]);
         let file = StringArray::from(vec![file]);
-        Batch::new(vec![Arc::new(line), Arc::new(bytes), Arc::new(file)], 1)
+        Batch::new(vec![Arc::new(line), column_of(bytes), Arc::new(file)], 1)
+    }
+
+    /// A batch of one piece, with other bytes in the place of its own.
+    pub fn with_bytes(batch: &Batch, bytes: Vec<u8>) -> Batch {
+        assert_eq!(batch.rows(), 1, "the batch is of one piece");
+        let mut columns = batch.columns().to_vec();
+        columns[1] = column_of(bytes);
+        Batch::new(columns, 1)
     }
 
     /// The number of the first row of a piece whose splitter [numbers rows](crate::Splitter::numbering_rows).

@@ -8,7 +8,7 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
-//! | `replay` | keeps a client's COPY data, so that a round of the load can be run again |
+//! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
@@ -24,6 +24,7 @@ mod copy_files;
 mod copy_values;
 mod dispatcher;
 mod format;
+mod kept_pieces;
 mod on_demand;
 mod outlet;
 mod pending_checks;

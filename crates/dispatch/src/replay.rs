@@ -6,17 +6,12 @@
 //! A round may also be *gathered*: all of its data is kept before it asks to be admitted, so it never holds a segment's
 //! memory while it waits for its client.
 
-use memory::{Account, Reservation, SpillFile, SpillWriter};
-use model::{Batch, Result, SqlError, SqlState};
+use memory::Account;
+use model::{Batch, Result};
 use tokio::sync::mpsc;
 
 use crate::attempt::ClientData;
-
-/// A COPY that is no larger than this does not touch the coordinator's disk.
-const IN_MEMORY_BYTES: usize = 512 << 10;
-
-/// A load that is spread over thousands of partitions has very long rounds, which must not fill the disk of the log.
-const MAX_KEPT_BYTES: u64 = 64 << 30;
+use crate::kept_pieces::KeptPieces;
 
 /// The data of one round, which ends when the channel is closed.
 pub struct ClientStream {
@@ -30,34 +25,12 @@ pub(crate) struct Replay {
     /// The piece at which gathering stopped, since it could not be kept. It comes before those in `live`.
     unkept: Option<Batch>,
     /// `None` once a piece could not be kept, as when the disk is full. The load goes on, but cannot be run again.
-    kept: Option<Kept>,
-}
-
-/// Pieces in order: those in `memory`, then those in `files`, then those in `writer`.
-struct Kept {
-    account: Account,
-    /// How many were kept whole. A write that failed may have left one more in the file.
-    pieces: usize,
-    total_bytes: u64,
-    memory: Vec<Batch>,
-    reservation: Reservation,
-    files: Vec<SpillFile>,
-    writer: Option<SpillWriter>,
+    kept: Option<KeptPieces>,
 }
 
 impl Replay {
     pub fn new(live: ClientData, account: &Account) -> Replay {
-        let reservation = account.reservation();
-        let kept = Kept {
-            account: account.clone(),
-            pieces: 0,
-            total_bytes: 0,
-            memory: Vec::new(),
-            reservation,
-            files: Vec::new(),
-            writer: None,
-        };
-        Replay { live, unkept: None, kept: Some(kept) }
+        Replay { live, unkept: None, kept: Some(KeptPieces::new(account)) }
     }
 
     /// Whether it has every piece that the client has sent so far.
@@ -96,19 +69,8 @@ impl Replay {
         // If the attempt has stopped listening, it has an error of its own to report.
         let send = async |piece| drop(sender.send(Ok(piece)).await);
         let kept = self.kept.as_mut().expect("a round that lacks a piece is not run again");
-        kept.files.extend(kept.writer.take().map(SpillWriter::finish));
-        for piece in &kept.memory {
-            send(piece.clone()).await;
-        }
-        let mut unsent = kept.pieces - kept.memory.len();
-        for file in &kept.files {
-            let mut reader = file.reader();
-            while unsent > 0
-                && let Some(piece) = kept.account.step(|| reader.next()).transpose()?
-            {
-                unsent -= 1;
-                send(piece).await;
-            }
+        for piece in kept.replay() {
+            send(piece?).await;
         }
         if let Some(piece) = self.unkept.take() {
             tracing::warn!("this round of a COPY cannot be kept, and will not survive a failover");
@@ -122,27 +84,6 @@ impl Replay {
             }
             send(piece).await;
         }
-        Ok(())
-    }
-}
-
-impl Kept {
-    fn push(&mut self, piece: &Batch) -> Result<()> {
-        self.total_bytes += piece.flat_bytes() as u64;
-        if self.total_bytes > MAX_KEPT_BYTES {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the round is too long"));
-        }
-        let bytes = self.reservation.size() + piece.held_bytes();
-        let has_spilled = self.writer.is_some() || !self.files.is_empty();
-        if !has_spilled && bytes <= IN_MEMORY_BYTES && self.reservation.try_resize(bytes) {
-            self.memory.push(piece.clone());
-        } else {
-            self.account.step(|| match &mut self.writer {
-                Some(writer) => writer.write(piece),
-                none => none.insert(self.account.spill()?).write(piece),
-            })?;
-        }
-        self.pieces += 1;
         Ok(())
     }
 }

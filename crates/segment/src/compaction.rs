@@ -35,8 +35,14 @@ pub async fn compact(server: Arc<Server>, broker: Arc<Broker>, call: Compact) ->
         let numbers: Vec<_> = table.columns.iter().map(|column| column.number).collect();
         let options = WriteOptions { indexed: table.indexed_columns(), ..WriteOptions::default() };
         let key = table.clustering_key();
-        let goal = Goal { columns: &numbers, indexed: &options.indexed, key, thorough, sort_before };
+        let rewrites_old_files =
+            !thorough && server.old_files.is_step_due() && server.store.storages_to_rewrite().contains(&storage);
+        let goal =
+            Goal { columns: &numbers, indexed: &options.indexed, key, thorough, sort_before, rewrites_old_files };
         let Some(files) = tables.statement.begin_compaction(storage, &goal)? else { return Ok(false) };
+        if files.iter().any(|file| storage::is_old(&file.summary)) {
+            server.old_files.note_step(files.iter().map(|file| file.summary.bytes).sum());
+        }
         let memory = broker.account(0, false);
         let columns = table.columns.iter().map(|column| (column.number, column.ty)).collect();
         let mut rows = columnar::live_rows(files, &table.columns, &memory)?;

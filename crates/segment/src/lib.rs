@@ -28,6 +28,7 @@ mod load;
 mod mirroring;
 #[cfg(feature = "next-format")]
 mod next_format;
+mod old_files;
 mod orphans;
 mod peers;
 mod probes;

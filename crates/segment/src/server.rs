@@ -20,6 +20,7 @@ use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
 use crate::mirroring::{Assemblies, Stalls};
+use crate::old_files::OldFiles;
 use crate::orphans::Orphans;
 use crate::peers::Peers;
 use crate::probes::Probes;
@@ -65,6 +66,7 @@ pub struct Server {
     pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
+    pub old_files: OldFiles,
     pub damaged: Mutex<Vec<StorageId>>,
 }
 
@@ -109,6 +111,7 @@ impl Server {
             defers_backfill: AtomicBool::new(false),
             has_writers: AtomicBool::new(false),
             untidy,
+            old_files: OldFiles::new(config.scrub_rate(place.host)),
             damaged: Mutex::default(),
         }))
     }

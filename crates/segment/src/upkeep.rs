@@ -222,7 +222,10 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
         let store = server.store.clone();
         let (untidy, mut damaged) =
             blocking(move || store.tidy().map(|()| (store.untidy(), store.damaged_storages()))).await?;
-        *server.untidy.lock() = some_to_report(untidy);
+        let shared = server.clone();
+        let old = blocking(move || Ok(shared.old_files.storage_to_report(&shared.store))).await?;
+        let old = old.filter(|storage| !untidy.contains(storage));
+        *server.untidy.lock() = some_to_report(untidy.into_iter().chain(old).collect());
         damaged.truncate(MAX_DAMAGED_REPORTED);
         *server.damaged.lock() = damaged;
     }

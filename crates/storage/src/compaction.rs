@@ -4,10 +4,11 @@
 //! file is merged only with at least its own weight of later ones, so a row is rewritten a logarithmic number of times.
 //!
 //! In a table with a declared order every rewrite sorts, and [`clustering`] chooses more files when these rules find none.
+//! Last of all come [old](is_old) files.
 
 use std::ops::Range;
 
-use columnar::VisibleFile;
+use columnar::{FILE_ROWS, FileSummary, MAX_FILE_BYTES, VisibleFile};
 use model::{ColumnNumber, Result, TxnId};
 
 use crate::FileId;
@@ -19,12 +20,18 @@ const LARGE_BYTES: u64 = 4 << 20;
 /// Replaces `LARGE_BYTES` in a table of `MANY_FILES` or more, because each file takes some memory.
 const LARGE_AMONG_MANY_BYTES: u64 = 16 << 20;
 const MANY_FILES: usize = 256;
+/// A file of fewer rows is not large, unless it has `LARGE_AND_WIDE_BYTES`: its lean columns are too short for a disk.
+const LARGE_ROWS: u64 = FILE_ROWS as u64 / 8;
+const LARGE_AND_WIDE_BYTES: u64 = MAX_FILE_BYTES as u64 / 4;
+/// An old file of this size was written as one piece for each column.
+const OLD_CHUNKS_BYTES: u64 = 1 << 20;
+pub(crate) const MIN_FREE_BYTES_TO_REWRITE: u64 = 1 << 30;
 /// A file this small costs more to open than to rewrite.
 const TINY_BYTES: u64 = 64 << 10;
 const FILES_WORTH_MERGING: usize = 8;
 /// A file is rewritten once one row in this many is deleted.
 const ROWS_PER_DELETED_ROW: u64 = 4;
-/// Bounds on one rewrite.
+/// Bounds on one rewrite. It may take more bytes to make a file of wide rows.
 const MAX_BYTES: u64 = 64 << 20;
 pub(crate) const MAX_FILES: usize = 2000;
 /// A rank must fit in 32 bits, and each takes some bytes of a temporary file.
@@ -43,6 +50,13 @@ pub struct Goal<'a> {
     pub thorough: bool,
     /// If set, the only aim is to sort completely what the transactions before this one wrote.
     pub sort_before: Option<TxnId>,
+    /// Whether to take old files, if there is nothing else to do.
+    pub rewrites_old_files: bool,
+}
+
+/// Whether a file's columns lie in short pieces, as they did before cluster version 4.
+pub fn is_old(file: &FileSummary) -> bool {
+    !file.is_chunked && file.bytes > OLD_CHUNKS_BYTES
 }
 
 impl Goal<'_> {
@@ -53,12 +67,23 @@ impl Goal<'_> {
         listing: &Listing,
         first_writer: impl Fn(FileId) -> Result<TxnId>,
     ) -> Result<Option<Vec<usize>>> {
-        if self.sort_before.is_none() {
-            let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
-            if let Some(range) = choose(&weights.collect::<Result<Vec<_>>>()?, self.thorough) {
-                return Ok(Some(range.collect()));
-            }
+        if self.sort_before.is_some() {
+            return self.choose_to_sort(listing, first_writer);
         }
+        let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
+        let weights = weights.collect::<Result<Vec<_>>>()?;
+        if let Some(range) = choose(&weights, self.thorough) {
+            return Ok(Some(range.collect()));
+        }
+        let old = || choose_old(&weights).filter(|_| self.rewrites_old_files).map(Iterator::collect);
+        Ok(self.choose_to_sort(listing, first_writer)?.or_else(old))
+    }
+
+    fn choose_to_sort(
+        &self,
+        listing: &Listing,
+        first_writer: impl Fn(FileId) -> Result<TxnId>,
+    ) -> Result<Option<Vec<usize>>> {
         let Some(&leading) = self.key.first() else { return Ok(None) };
         let mut candidates = Vec::new();
         for (position, (id, file)) in listing.ids.iter().zip(listing.files.iter()).enumerate() {
@@ -85,6 +110,7 @@ pub(crate) struct Weight {
     is_full: bool,
     /// Whether it holds a column that has been dropped, or lacks the filters of an index.
     is_outdated: bool,
+    is_old: bool,
 }
 
 impl From<&Entry> for Weight {
@@ -95,6 +121,7 @@ impl From<&Entry> for Weight {
             live_rows: entry.live_rows(),
             is_full: entry.file.summary.is_full,
             is_outdated: false,
+            is_old: is_old(&entry.file.summary),
         }
     }
 }
@@ -110,6 +137,7 @@ impl Weight {
             live_rows: file.live_rows(),
             is_full: file.summary.is_full,
             is_outdated: holds_dropped_column || lacks_index,
+            is_old: is_old(&file.summary),
         })
     }
 
@@ -127,19 +155,29 @@ impl Weight {
 /// The neighbours to rewrite next, if any are worth it.
 pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
     let large = if files.len() < MANY_FILES { LARGE_BYTES } else { LARGE_AMONG_MANY_BYTES };
+    let is_light =
+        |file: &Weight| file.live_bytes() < if file.live_rows < LARGE_ROWS { LARGE_AND_WIDE_BYTES } else { large };
     // Full files of a wide table can be light. Merging them would yield as many again, for ever.
-    let is_small = |file: &Weight| file.live_bytes() < large && !(file.is_full && 2 * file.live_rows > file.rows);
+    let is_small = |file: &Weight| is_light(file) && !(file.is_full && 2 * file.live_rows > file.rows);
     let mut start = 0;
     for run in files.chunk_by(|a, b| is_small(a) && is_small(b)) {
         let skipped = if thorough { 0 } else { outweighing_prefix(run) };
         if run.len() - skipped >= if thorough { 2 } else { FILES_WORTH_MERGING } {
-            return Some(within_bounds(files, start + skipped..start + run.len()));
+            return Some(within_bounds(files, start + skipped..start + run.len(), 2));
         }
         start += run.len();
     }
-    let first = files.iter().position(|file| file.is_bloated(thorough))?;
-    let bloated = files[first..].iter().take_while(|file| file.is_bloated(thorough)).count();
-    Some(within_bounds(files, first..first + bloated))
+    first_neighbours(files, |file| file.is_bloated(thorough))
+}
+
+fn choose_old(files: &[Weight]) -> Option<Range<usize>> {
+    first_neighbours(files, |file| file.is_old)
+}
+
+fn first_neighbours(files: &[Weight], is_wanted: impl Fn(&Weight) -> bool) -> Option<Range<usize>> {
+    let first = files.iter().position(&is_wanted)?;
+    let count = files[first..].iter().take_while(|file| is_wanted(file)).count();
+    Some(within_bounds(files, first..first + count, 1))
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.
@@ -152,17 +190,17 @@ fn outweighing_prefix(run: &[Weight]) -> usize {
     run.iter().take_while(&mut outweighs_rest).count()
 }
 
-fn within_bounds(files: &[Weight], range: Range<usize>) -> Range<usize> {
+/// A merge must keep two files in any case, or else the first of a run would be rewritten alone for ever.
+fn within_bounds(files: &[Weight], range: Range<usize>, min_files: usize) -> Range<usize> {
     let mut bytes = 0;
     let mut rows = 0;
     let mut fits = |file: &&Weight| {
         bytes += file.live_bytes();
         rows += file.live_rows;
-        // Any two files may be merged, or else the first of a run would be rewritten alone for ever.
-        bytes <= MAX_BYTES && rows <= 2 * MAX_ROWS
+        bytes <= if rows <= FILE_ROWS as u64 { MAX_FILE_BYTES as u64 } else { MAX_BYTES } && rows <= 2 * MAX_ROWS
     };
     let count = files[range.clone()].iter().take(MAX_FILES).take_while(&mut fits).count();
-    range.start..range.start + count.max(1)
+    range.start..range.start + count.max(min_files)
 }
 
 #[cfg(test)]
@@ -170,15 +208,15 @@ mod tests {
     use super::*;
 
     fn file(bytes: u64) -> Weight {
-        Weight { bytes, rows: 1000, live_rows: 1000, is_full: false, is_outdated: false }
+        Weight { bytes, rows: 100_000, live_rows: 100_000, is_full: false, is_outdated: false, is_old: false }
     }
 
     #[test]
     fn large_files_are_left_alone_until_a_quarter_is_deleted() {
         let mut files = vec![file(40 << 20); 20];
-        files[7].live_rows = 751;
+        files[7].live_rows = 75_001;
         assert_eq!(choose(&files, false), None);
-        files[7].live_rows = 750;
+        files[7].live_rows = 75_000;
         assert_eq!(choose(&files, false), Some(7..8));
     }
 
@@ -198,6 +236,22 @@ mod tests {
     fn a_table_of_many_files_merges_larger_ones() {
         assert_eq!(choose(&[file(5 << 20); MANY_FILES - 1], false), None);
         assert_eq!(choose(&[file(5 << 20); MANY_FILES], false), Some(0..12));
+    }
+
+    #[test]
+    fn files_of_wide_rows_are_merged_until_their_lean_columns_are_long() {
+        let wide =
+            |megabytes: u64| Weight { rows: 500 * megabytes, live_rows: 500 * megabytes, ..file(megabytes << 20) };
+        assert_eq!(choose(&[wide(20); 12], false), Some(0..9));
+        assert_eq!(choose(&[wide(60); 12], true), None);
+    }
+
+    #[test]
+    fn old_neighbours_are_rewritten_together_within_the_bounds() {
+        let old = Weight { is_old: true, rows: 1 << 20, live_rows: 1 << 20, ..file(30 << 20) };
+        let files = [file(40 << 20), old, old, old, file(40 << 20)];
+        assert_eq!((choose(&files, true), choose_old(&files)), (None, Some(1..3)));
+        assert_eq!(choose_old(&files[4..]), None);
     }
 
     #[test]

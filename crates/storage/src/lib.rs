@@ -40,7 +40,7 @@ mod transaction;
 mod write_set;
 mod write_set_parts;
 
-pub use compaction::Goal;
+pub use compaction::{Goal, is_old};
 pub use disk::Disk;
 pub use file_counts::FileCounts;
 pub use files::{Condition, Draft, Files, OtherCopy};

@@ -610,6 +610,22 @@ impl Store {
         untidy.sort_by_key(|storage| std::cmp::Reverse(manifest.last_change_of(*storage)));
         untidy
     }
+
+    /// The tables that have [old](compaction::is_old) files, if there is room to rewrite those. May use the disk.
+    pub fn storages_to_rewrite(&self) -> Vec<StorageId> {
+        let storages: Vec<_> = {
+            let manifest = &self.state.lock().logged.manifest;
+            let is_old = |entry: &Entry| entry.removed.is_none() && compaction::is_old(&entry.file.summary);
+            manifest.storages().filter(|storage| manifest.entries_of(*storage).iter().any(is_old)).collect()
+        };
+        if !storages.is_empty() && self.has_room_to_rewrite() { storages } else { Vec::new() }
+    }
+
+    /// Snapshots and history keep what has been rewritten, so that stops while less is free than half of what this copy holds.
+    fn has_room_to_rewrite(&self) -> bool {
+        let held: u64 = self.state.lock().logged.manifest.files().map(|file| file.length).sum();
+        self.files.free_bytes().is_ok_and(|free| free >= held / 2 + compaction::MIN_FREE_BYTES_TO_REWRITE)
+    }
 }
 
 /// Finding damage, and letting go of what was kept because of it.

@@ -19,7 +19,14 @@ use tempfile::TempDir;
 
 pub const TABLE: StorageId = StorageId(7);
 pub const IDENTITY: Identity = Identity { cluster: ClusterId(1), segment: SegmentId(0) };
-const THOROUGH: Goal = Goal { columns: &[ColumnNumber(1)], indexed: &[], key: &[], thorough: true, sort_before: None };
+const THOROUGH: Goal = Goal {
+    columns: &[ColumnNumber(1)],
+    indexed: &[],
+    key: &[],
+    thorough: true,
+    sort_before: None,
+    rewrites_old_files: false,
+};
 
 /// Tenures name files, and so key the process's cache of footers. Tests share a process, so they share this counter.
 static NUMBERS: AtomicU64 = AtomicU64::new(1);
