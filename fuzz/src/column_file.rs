@@ -37,7 +37,7 @@ pub fn seeds() -> Vec<Vec<u8>> {
         let others = [(600, Encodings::NONE), (600, forced)].into_iter().chain((20..26).map(|size| (size, forced)));
         let is_string = sample.0.layout().width().is_none();
         for (size, encodings) in usual.chain(others.filter(|_| is_string || sample.0 == Type::Int8)) {
-            let options = WriteOptions { encodings, indexed: Vec::new() };
+            let options = WriteOptions { encodings, ..WriteOptions::default() };
             let columns = [(ColumnNumber(1), sample.0)];
             let mut writer = FileWriter::with_options(Vec::new(), &columns, &options, &rows::account()).unwrap();
             writer.write(&rows::batch(sample, size)).unwrap();

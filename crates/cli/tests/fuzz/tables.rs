@@ -89,9 +89,12 @@ fn table(dice: &Dice, name: String, rows: usize) -> Table {
         format!("INSERT INTO {name} SELECT {values} FROM (SELECT {numbers} FROM {series}) numbers")
     };
     let mut filling = vec![format!("SET ledgerline.reencode = {}", dice.pick(&[0, 1 + dice.below(1_000_000)]))];
-    // Every other file has Bloom filters, paged dictionaries and zstd, however small it is.
+    // Every other file has key indexes, paged dictionaries, cascades, zstd and rows in the order of their time, however small it is.
     let force = |file: usize| format!("SET ledgerline.force_encodings = {}", (rows + file).is_multiple_of(2));
-    filling.extend((0..files).flat_map(|file| [force(file), insert(file)]));
+    // Every third has the forms of cluster version 3.
+    let allow = |form: &str, file: usize| format!("SET ledgerline.{form} = {}", !(rows + file).is_multiple_of(3));
+    let write = |file| [force(file), allow("cascades", file), allow("fingerprints", file), insert(file)];
+    filling.extend((0..files).flat_map(write));
     filling.extend(dice.maybe(50, || format!("DELETE FROM {name} WHERE id % 13 = 6 OR id BETWEEN 900 AND 1400")));
     if (rows + files).is_multiple_of(3) {
         let key = &columns[rows % columns.len()].sql;

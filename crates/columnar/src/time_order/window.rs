@@ -30,8 +30,12 @@ const MIN_BLOCKS: usize = 3;
 const WINDOWS_PER_TRIAL: usize = 8;
 /// Sorting must narrow the zones of time so many times more than it widens those of any other column.
 const MIN_GAIN: f64 = 2.0;
-/// No column's zones may widen, nor its runs multiply, by more than this.
+/// No column's zones may widen by more than this.
 const MAX_HARM: f64 = 4.0;
+/// Nor may the bits that the rows take grow by more than this, as their runs are broken up.
+const MAX_GROWTH: f64 = 1.25;
+/// The keys of a text say little of what a value takes, so none counts for more.
+const MAX_VALUE_BITS: f64 = 24.0;
 /// Rows that share a time are sorted only if there are so many, and the trial takes no more than four blocks of them.
 const MIN_TIED_ROWS: usize = 256;
 const MAX_TIED_ROWS: usize = 4 * BATCH_ROWS;
@@ -203,9 +207,6 @@ impl Window<'_> {
             keys.chunks(self.block_rows).for_each(|block| coverage.add(Zone::of_keys(block, 0)));
             coverage.depth()
         };
-        // A run in every tenth row costs about what its bitmap does, so fewer than that count for no less.
-        let runs =
-            |keys: &[i64]| (keys.windows(2).filter(|pair| pair[0] != pair[1]).count() + keys.len() / 10 + 1) as f64;
         let times = self.keys(self.time);
         let gain = depth(&times) / depth(&permuted(&times, order));
         drop(times);
@@ -213,15 +214,31 @@ impl Window<'_> {
         if most_harm < 1.0 {
             return false;
         }
+        let mut bits_before = 0.0;
+        let mut bits_after = 0.0;
         for column in 0..self.columns().len() {
             let before = self.keys(column);
             let after = permuted(&before, order);
-            if depth(&after) > most_harm * depth(&before) || runs(&after) > MAX_HARM * runs(&before) {
+            let nulls: usize = self.batches.iter().map(|batch| batch.column(column).null_count()).sum();
+            // The keys that stand in for NULLs move with their rows, and would seem to widen the zones.
+            if 2 * nulls > before.len() {
+                continue;
+            }
+            if depth(&after) > most_harm * depth(&before) {
                 return false;
             }
+            bits_before += bits_as_runs(&before);
+            bits_after += bits_as_runs(&after);
         }
-        true
+        bits_after <= MAX_GROWTH * bits_before
     }
+}
+
+/// About what some keys take if each run of them is stored once.
+fn bits_as_runs(keys: &[i64]) -> f64 {
+    let (min, max) = bounds(keys);
+    let runs = keys.iter().zip(&keys[1..]).filter(|(a, b)| a != b).count();
+    runs as f64 * (max.abs_diff(min) as f64 + 1.0).log2().min(MAX_VALUE_BITS)
 }
 
 fn permuted(keys: &[i64], order: &[u32]) -> Vec<i64> {

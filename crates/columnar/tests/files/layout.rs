@@ -40,9 +40,7 @@ fn chunks_of(column: usize, bits: &[u32], (file, copies): &(VisibleFile, Arc<Cop
     let batches = query.batches(files).unwrap();
     let values = batches.iter().flat_map(|batch| batch.column(0).as_primitive::<Int64Type>().values().to_vec());
     assert!(values.eq((0..file.summary.rows.into()).map(|row| value(column, row, bits[column]))));
-    let mut reads = copies.reads.lock().clone();
-    reads.sort_by_key(|read| read.start);
-    reads.chunk_by(|a, b| a.end >= b.start).count()
+    copies.stretches_read()
 }
 
 #[test]

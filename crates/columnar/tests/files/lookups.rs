@@ -61,6 +61,18 @@ fn equality_a_list_and_a_few_join_keys_read_little_of_an_unordered_key() {
 }
 
 #[test]
+fn a_look_up_reads_one_page_of_the_index_and_seldom_a_needless_block() {
+    let (file, copies) = write(&[Type::Int8], &keys(Type::Int8, 0..2 * ROWS));
+    let files = [file];
+    equals(Type::Int8, 0).rows(&files).unwrap();
+    copies.reads.lock().clear();
+    for row in (0..100).map(|number| number * 5987) {
+        assert_eq!(equals(Type::Int8, row).rows(&files).unwrap(), keys(Type::Int8, [row]));
+    }
+    assert!((200..220).contains(&copies.reads.lock().len()));
+}
+
+#[test]
 fn a_column_that_is_in_order_or_has_few_values_gets_no_filters_unless_it_is_indexed() {
     let is_indexed = |rows: &[Row], indexed: &[ColumnNumber]| {
         let options = WriteOptions { indexed: indexed.to_vec(), ..WriteOptions::default() };

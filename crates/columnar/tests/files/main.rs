@@ -9,3 +9,4 @@ mod scans;
 mod statistics;
 mod table;
 mod text;
+mod time_order;

@@ -39,6 +39,13 @@ impl Copies {
             repairs: 0.into(),
         })
     }
+
+    /// In how many separate stretches of the file the reads lie.
+    pub fn stretches_read(&self) -> usize {
+        let mut reads = self.reads.lock().clone();
+        reads.sort_by_key(|read| read.start);
+        reads.chunk_by(|a, b| a.end >= b.start).count()
+    }
 }
 
 impl FileBytes for Copies {
