@@ -14,14 +14,13 @@ use std::io::Write;
 use memory::{Account, Reservation, SpillBlocks};
 use model::{Result, SqlError};
 
+use crate::borrowing::borrow_spare;
 use crate::file::{BlockChecksum, Extent};
 use crate::time_order::{BlockOrder, Place};
 
 const WAITING_BYTES: usize = 32 << 20;
 /// So much may wait in memory without being borrowed.
 const UNBORROWED_BYTES: usize = 1 << 20;
-/// Memory is borrowed only if this much more could be, so that the statement's other needs come first.
-const HEADROOM_BYTES: usize = 16 << 20;
 /// A chunk this long costs a disk more to transfer than to find, so it is not worth a second write to lengthen it.
 const LONG_CHUNK_BYTES: usize = 512 << 10;
 /// Short pieces are joined up to this size before they are written.
@@ -144,11 +143,7 @@ impl Chunks {
         if self.columns.iter().map(|pieces| pieces.loose_bytes).sum::<usize>() <= UNBORROWED_BYTES {
             return self.reservation.require(held).map(|()| true);
         }
-        // The trial has a meter of its own, so that it does not count toward the operator's peak.
-        let leaves_headroom = |more: usize| self.memory.metered().reservation().try_resize(more + HEADROOM_BYTES);
-        Ok(!self.reservation.should_yield()
-            && (held <= self.reservation.size() || leaves_headroom(held - self.reservation.size()))
-            && self.reservation.try_resize(held))
+        Ok(borrow_spare(&self.memory, &mut self.reservation, held))
     }
 
     fn held_bytes(&self) -> usize {

@@ -22,6 +22,7 @@
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
 mod bloom;
+mod borrowing;
 mod chunks;
 mod deleted;
 mod encoding;

@@ -4,7 +4,7 @@
 //!
 //! A wide table needs more bytes of rows, or its blocks would have a few hundred rows and cost more to find than to
 //! decode. That memory and the room for large dictionaries are borrowed. A writer that is refused makes do without
-//! them for the rest of its file.
+//! them until memory is plentiful again.
 //!
 //! Invariant: both waits are bounded in bytes as well as rows, and what they hold is on the writer's account.
 
@@ -16,6 +16,7 @@ use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
 use crate::bloom::STRIPE_BLOCKS;
+use crate::borrowing::{borrow_spare, is_plentiful};
 use crate::chunks::{Chunks, Output};
 use crate::encoding::LARGE_BLOCK_BYTES;
 use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
@@ -98,6 +99,7 @@ pub struct FileWriter<W> {
     waiting: Waiting,
     waiting_string_bytes: usize,
     sketch: SketchBuilder,
+    memory: Account,
     reservation: Reservation,
     for_key_indexes: Reservation,
 }
@@ -163,6 +165,7 @@ impl<W: Write> FileWriter<W> {
             waiting: Waiting::default(),
             waiting_string_bytes: 0,
             sketch: SketchBuilder::new(columns),
+            memory: memory.clone(),
             reservation: memory.reservation(),
             for_key_indexes: memory.reservation(),
         })
@@ -193,6 +196,9 @@ impl<W: Write> FileWriter<W> {
             let has_enough_text = self.waiting_string_bytes >= self.limits.block_string_bytes * 7 / 8;
             if self.waiting.rows == self.block_rows || has_enough_text {
                 self.encode_block()?;
+                if self.limits == Limits::FRUGAL && is_plentiful(&self.memory, 0) {
+                    self.limits = Limits::of(self.columns.len(), self.context.encodings);
+                }
             }
         }
         self.account()
@@ -345,8 +351,8 @@ impl<W: Write> FileWriter<W> {
             return Ok(!has_fingerprints && self.blocks().is_multiple_of(STRIPE_BLOCKS));
         }
         // Pages take half as much again, while they are made.
-        let may_grow = has_fingerprints && held < STRIPE_BYTES && !self.for_key_indexes.should_yield();
-        Ok(!(may_grow && self.for_key_indexes.try_resize(held + held / 2)))
+        let may_grow = has_fingerprints && held < STRIPE_BYTES;
+        Ok(!(may_grow && borrow_spare(&self.memory, &mut self.for_key_indexes, held + held / 2)))
     }
 
     fn write_stripes(&mut self, is_last: bool) -> Result<()> {

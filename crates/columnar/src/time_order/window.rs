@@ -15,6 +15,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, ColumnNumber, Layout, Result, Type};
 
 use super::time_column;
+use crate::borrowing::borrow_spare;
 use crate::encoding::{LARGE_BLOCK_BYTES, encode_integers, fill_nulls};
 use crate::waiting::Waiting;
 use crate::writer::WriteOptions;
@@ -53,6 +54,7 @@ pub struct TimeSorter {
     /// After a trial that failed, so many rows pass through.
     rows_to_pass: usize,
     ready: VecDeque<Ready>,
+    memory: Account,
     reservation: Reservation,
 }
 
@@ -76,6 +78,7 @@ impl TimeSorter {
             windows_until_trial: 0,
             rows_to_pass: 0,
             ready: VecDeque::new(),
+            memory: memory.clone(),
             reservation: memory.reservation(),
         }
     }
@@ -92,7 +95,7 @@ impl TimeSorter {
         }
         self.waiting.push(batch.flatten()?, 0)?;
         let held = self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES;
-        let is_lent = !self.reservation.should_yield() && self.reservation.try_resize(held);
+        let is_lent = borrow_spare(&self.memory, &mut self.reservation, held);
         let is_full = held >= WINDOW_BYTES || self.waiting.rows + BATCH_ROWS > 1 << ROW_BITS;
         if is_full || !is_lent {
             self.flush();
