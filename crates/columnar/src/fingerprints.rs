@@ -93,8 +93,13 @@ impl FingerprintStripe {
         !self.pages.is_empty() && self.blocks.iter().all(|&block| (block as usize) < blocks)
     }
 
-    /// The page that answers for a member.
-    pub fn page_of(&self, member: i64) -> Extent {
+    /// The pages that [`Self::rule_out`] will read for some members, if these ascending blocks are the candidates.
+    pub fn pages_for<'a>(&'a self, members: &'a [i64], blocks: &[u32]) -> impl Iterator<Item = Extent> + 'a {
+        let has_candidate = self.blocks.iter().any(|block| blocks.binary_search(block).is_ok());
+        members.iter().filter(move |_| has_candidate).map(|&member| self.page_of(member))
+    }
+
+    fn page_of(&self, member: i64) -> Extent {
         self.pages[Hash::of(member).page(self.pages.len())]
     }
 

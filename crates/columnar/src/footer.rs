@@ -80,6 +80,12 @@ impl ColumnIndex {
             .chain(&self.vocabulary)
     }
 
+    /// The pages that [`Self::rule_out`] will read for some members, if these ascending blocks are the candidates.
+    pub fn pages_for<'a>(&'a self, members: &'a [i64], blocks: &'a [u32]) -> impl Iterator<Item = Extent> + 'a {
+        let of_bloom = self.bloom_stripes.iter().flat_map(|stripe| stripe.pages_for(members, blocks));
+        of_bloom.chain(self.fingerprint_stripes.iter().flat_map(|stripe| stripe.pages_for(members, blocks)))
+    }
+
     /// Clears the flags of the blocks that its key index shows to hold none of some members.
     pub fn rule_out(&self, file: &dyn FileBytes, members: &[i64], is_candidate: &mut [bool]) -> Result<()> {
         self.bloom_stripes.iter().try_for_each(|stripe| stripe.rule_out(file, members, is_candidate))?;
