@@ -162,23 +162,29 @@ async fn what_worked_at_version_3_needs_no_later_form() {
 async fn the_large_files_of_version_3_are_rewritten_once_the_version_is_raised() {
     let cluster = start("0.2").await;
     let session = cluster.connect().await;
-    session.run("CREATE TABLE scan (id bigint, parcel bigint, shipper int) DISTRIBUTED BY (id)").await;
-    let rows = "SELECT n, n * 742938285 % 2147483647, CASE WHEN n % 9 = 0 THEN n % 99991 ELSE 1 END";
-    session.run(&format!("INSERT INTO scan {rows} FROM generate_series(1::bigint, 600000) n")).await;
+    let rows = "SELECT n, n * 742938285 % 2147483647, CASE WHEN n % 2 = 0 THEN n * n % 2147483647 ELSE 1 END";
+    let create = async |table: &str| {
+        session.run(&format!("CREATE TABLE {table} (id bigint, parcel bigint, shipper int) DISTRIBUTED BY (id)")).await;
+        session.run(&format!("INSERT INTO {table} {rows} FROM generate_series(1::bigint, 600000) n")).await;
+    };
     let answers = async || {
         let totals = session.value("SELECT count(*), sum(id), sum(parcel), sum(shipper) FROM scan").await;
         (totals, session.rows("SELECT id FROM scan WHERE parcel = 742938285").await)
     };
-    let bytes =
-        async || session.value("SELECT bytes FROM gp_table_size WHERE relname = 'scan'").await.parse::<u64>().unwrap();
+    let bytes = async |table: &str| -> f64 {
+        session.value(&format!("SELECT bytes FROM gp_table_size WHERE relname = '{table}'")).await.parse().unwrap()
+    };
+    create("scan").await;
     let before = answers().await;
-    let old_bytes = bytes().await;
-    assert!(old_bytes > 4 << 20, "each segment has a file that counts as old");
+    let old_bytes = bytes("scan").await;
+    assert!(old_bytes > 4e6, "each of three segments has a file that counts as old");
 
     cluster.ledgerline(&["raise-version"]).await.unwrap();
-    // Cascades save over two bytes a row, and fingerprints take one more. So this size takes all three segments.
-    let is_rewritten = async || (bytes().await + 1_000_000 < old_bytes).then_some(());
-    eventually("the old files are rewritten", is_rewritten).await;
+    create("twin").await;
+    let saving = old_bytes - bytes("twin").await;
+    assert!(saving > old_bytes / 10.0, "{saving} of {old_bytes} bytes");
+    let is_rewritten = async || (old_bytes - bytes("scan").await > 0.8 * saving).then_some(());
+    eventually("the files of every segment are rewritten", is_rewritten).await;
     assert_eq!(answers().await, before);
     cluster.assert_nothing_panicked();
 }

@@ -22,6 +22,9 @@ use crate::writer::WriteOptions;
 use crate::zone::{Coverage, Zone, bounds, order_keys};
 
 const WINDOW_BYTES: usize = 32 << 20;
+/// A window of five blocks of wide rows spares a scan more than the writer could save with that memory, so up to this
+/// size it leaves no headroom.
+const SMALL_WINDOW_BYTES: usize = 16 << 20;
 /// A sort key ends with its row's number in so many bits.
 const ROW_BITS: u32 = 20;
 /// What sorting takes for each row: its key, its place, and three columns of a trial.
@@ -95,7 +98,10 @@ impl TimeSorter {
         }
         self.waiting.push(batch.flatten()?, 0)?;
         let held = self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES;
-        let is_lent = borrow_spare(&self.memory, &mut self.reservation, held);
+        let is_lent = match held <= SMALL_WINDOW_BYTES {
+            true => !self.reservation.should_yield() && self.reservation.try_resize(held),
+            false => borrow_spare(&self.memory, &mut self.reservation, held),
+        };
         let is_full = held >= WINDOW_BYTES || self.waiting.rows + BATCH_ROWS > 1 << ROW_BITS;
         if is_full || !is_lent {
             self.flush();

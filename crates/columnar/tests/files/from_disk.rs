@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use expr::CompareOp;
-use ledgerline_columnar::{BlockChecksum, FileBytes, VisibleFile};
+use ledgerline_columnar::{BlockChecksum, Encodings, FileBytes, VisibleFile};
 use memory::FileRange;
 use model::{Result, SqlError, Type, Value};
 use plan::logical::ScanColumn;
@@ -65,8 +65,13 @@ struct Table {
 }
 
 impl Table {
-    /// `None` where files cannot be evicted, as in a file system in memory.
+    /// The tests' shares of a file count on its key indexes being as small as Bloom filters are.
     fn cold(files: usize) -> Option<Table> {
+        Self::cold_with(files, Encodings { fingerprints: false, ..Encodings::default() })
+    }
+
+    /// `None` where files cannot be evicted, as in a file system in memory.
+    fn cold_with(files: usize, encodings: Encodings) -> Option<Table> {
         static NEXT_KEY: AtomicU64 = AtomicU64::new(1 << 60);
         let mut random = rand::rngs::StdRng::seed_from_u64(1);
         let mut row = |number| {
@@ -74,7 +79,7 @@ impl Table {
             [first, random.random_range(0..1 << 30), random.random_range(0..1 << 30)].map(Value::Int).to_vec()
         };
         let rows: Vec<Row> = (0..ROWS).map(&mut row).collect();
-        let (written, copies) = write(&TYPES, &rows);
+        let (written, copies) = write_with(&TYPES, &rows, encodings);
         let store = |_| {
             let file = tempfile::tempfile_in(env!("CARGO_TARGET_TMPDIR")).unwrap();
             file.write_all_at(&copies.own, 0).unwrap();
@@ -130,6 +135,15 @@ fn other_columns_are_fetched_only_for_blocks_in_which_rows_survive() {
     assert_eq!(rows, table.rows_where(|row| row[0] == Value::Int(RARE)));
     assert_eq!((rows.len(), table.misses()), (2 * RARE_ROWS.len(), 0));
     assert!(table.cached_share() < 0.25, "{}", table.cached_share());
+}
+
+#[test]
+fn a_look_up_requests_its_page_of_the_key_index_ahead() {
+    let Some(table) = Table::cold_with(2, Encodings::default()) else { return };
+    let key = &table.rows[123_456][1];
+    let query = Query::of(&TYPES).filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone()));
+    assert_eq!(query.rows(&table.files).unwrap(), table.rows_where(|row| row[1] == *key));
+    assert!(table.misses() == 0 && table.cached_share() < 0.02, "{}", table.cached_share());
 }
 
 #[test]
