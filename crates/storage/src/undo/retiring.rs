@@ -1,0 +1,128 @@
+//! Moves what the horizon has passed from the manifest to the undo log.
+//!
+//! A copy is not told which commit dropped a storage. But it moves its horizon only with the list of storages that
+//! belongs to that horizon, so the storage goes into the chunk whose range has that commit, on every copy.
+//!
+//! Invariant: the manifest forgets nothing that a named snapshot needs until that is flushed in a chunk.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::{Duration, Instant};
+
+use columnar::RowSet;
+use model::{CommitNumber, Result, SqlState, StorageId};
+use protocol::{Heartbeat, HistoryOrder, Retention};
+
+use super::chunk::{ChunkWriter, Frame};
+use super::{Orders, Undo, UndoLog};
+use crate::Files;
+use crate::manifest::{Entry, Manifest};
+
+/// A chunk costs three flushes, so a busy copy writes one only this often.
+const MIN_CHUNK_INTERVAL: Duration = Duration::from_secs(3);
+
+/// What the manifest would forget if its horizon moved.
+pub(crate) struct Retirement {
+    /// The manifest's [`Manifest::retired_through`] and horizon before the move.
+    after: CommitNumber,
+    old_horizon: CommitNumber,
+    pub horizon: CommitNumber,
+    pub dropped: HashSet<StorageId>,
+    entries: Vec<(StorageId, Entry)>,
+}
+
+impl Retirement {
+    pub fn of(manifest: &Manifest, horizon: CommitNumber, dropped: HashSet<StorageId>) -> Retirement {
+        let old_horizon = manifest.horizon;
+        let horizon = horizon.max(old_horizon);
+        let mut entries = Vec::new();
+        for storage in manifest.storages().filter(|storage| !storage.is_temporary()) {
+            let is_dropped = dropped.contains(&storage);
+            let is_changed = |entry: &&Entry| {
+                is_dropped
+                    || entry.removed.is_some_and(|removed| removed <= horizon)
+                    || entry.deletes_through(horizon).len() > entry.deletes_through(old_horizon).len()
+            };
+            if is_dropped || manifest.last_change_of(storage) > Some(old_horizon) {
+                entries.extend(manifest.entries_of(storage).iter().filter(is_changed).map(|it| (storage, it.clone())));
+            }
+        }
+        Retirement { after: manifest.retired_through.unwrap_or_default(), old_horizon, horizon, dropped, entries }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.entries.is_empty()
+    }
+
+    fn write(&self, log: &UndoLog, retention: &Retention, files: &Files) -> Result<()> {
+        let mut writer = ChunkWriter::new(&log.folder, log.new_id(self.after, self.horizon))?;
+        for (storage, entry) in &self.entries {
+            let mut push = |until, undo: &dyn Fn() -> Result<Undo>| {
+                if !retention.keeps_any(*storage, entry.added..until) {
+                    return Ok(());
+                }
+                writer.push(&Frame::new(*storage, entry.added..until, &undo()?)?, |id, path| files.link(id, path))
+            };
+            let removed = entry.removed.filter(|removed| *removed <= self.horizon);
+            for (commit, rows) in entry.deletes_through(self.horizon) {
+                if *commit > self.old_horizon && Some(*commit) != removed {
+                    push(*commit, &|| Ok(Undo::Rows { file: entry.file.id, rows: rows.clone() }))?;
+                }
+            }
+            if let Some(until) = removed.or(self.dropped.contains(storage).then_some(self.horizon)) {
+                push(until, &|| {
+                    let deleted = entry.deleted_at(CommitNumber(until.0 - 1)).load()?.unwrap_or_default();
+                    Ok(Undo::File { record: entry.file.clone(), deleted: RowSet::new(Arc::unwrap_or_clone(deleted)) })
+                })?;
+            }
+        }
+        let purged = retention.purged.iter().copied().filter(|(_, floor)| *floor > self.after).collect();
+        let complete_for = Retention { floor: retention.floor.min(self.horizon), purged, ..retention.clone() };
+        log.replace(&[], Some(writer.finish(complete_for, files.disk())?));
+        Ok(())
+    }
+}
+
+impl UndoLog {
+    /// Notes what a heartbeat says is kept.
+    pub(crate) fn follow(&self, heartbeat: &Heartbeat, order: HistoryOrder) {
+        let mut current = self.orders.lock();
+        let orders = current.get_or_insert_default();
+        let floor = orders.retention.floor.max(order.floor);
+        if let Some(live) = heartbeat.live_storages.as_ref().filter(|live| live.sweep != orders.sweep) {
+            let retention = Retention { floor, snapshots: live.snapshots.clone(), purged: live.purged.clone() };
+            *orders = Orders { sweep: live.sweep, horizon: heartbeat.horizon, retention: Arc::new(retention) };
+        } else if order.sweep == orders.sweep {
+            orders.horizon = orders.horizon.max(heartbeat.horizon);
+        }
+        if floor > orders.retention.floor {
+            Arc::make_mut(&mut orders.retention).floor = floor;
+        }
+    }
+
+    pub(crate) fn sweep(&self) -> Option<u64> {
+        self.orders.lock().as_ref().map(|orders| orders.sweep)
+    }
+
+    /// Writes what is to be kept of a retirement. Returns whether the manifest may now forget it.
+    pub(crate) fn keep(&self, retirement: &mut Retirement, files: &Files) -> Result<bool> {
+        let Some(Orders { retention, horizon: known, .. }) = self.orders() else { return Ok(false) };
+        if retirement.is_empty() || retirement.horizon <= retirement.after.max(retention.oldest()) {
+            return Ok(true);
+        }
+        let is_early = self.last_written.lock().is_some_and(|at| at.elapsed() < MIN_CHUNK_INTERVAL);
+        if known < retirement.horizon || (is_early && !self.is_short_of_room()) {
+            return Ok(false);
+        }
+        *self.last_written.lock() = Some(Instant::now());
+        retirement.entries.sort_by_key(|(storage, entry)| (*storage, entry.added));
+        match retirement.write(self, &retention, files) {
+            Err(error) if error.state == SqlState::DISK_FULL => {
+                self.shed_floor.fetch_max(retirement.horizon.0, Relaxed);
+                Ok(!retention.names_any(CommitNumber(0)..retirement.horizon))
+            }
+            outcome => outcome.map(|()| true),
+        }
+    }
+}
