@@ -64,7 +64,8 @@ fn commit(store: &Arc<Store>, sequence: u64, write: impl FnOnce(&Arc<Statement>)
     let txn = TxnId { term: Term(1), sequence };
     let own = Some(OwnWrites { txn, current: StatementNumber(0), earlier: Default::default(), is_mirrored: false });
     let snapshot = store.applied();
-    let stamp = SegmentStamp { term: Term(1), epoch: Epoch(1), snapshot, last_commit: snapshot, own, mirror: None };
+    let stamp =
+        SegmentStamp { term: Term(1), epoch: Epoch(1), snapshot, last_commit: snapshot, own, mirror: None, past: None };
     let statement = Statement::begin(store, stamp).unwrap();
     write(&statement);
     statement.finish().unwrap();

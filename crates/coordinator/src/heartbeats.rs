@@ -168,6 +168,10 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
+    pub fn shed_floor(&self, state: &ClusterState) -> Option<model::CommitNumber> {
+        self.detector.lock().shed_floor(state)
+    }
+
     pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
         self.detector.lock().damaged(state)
     }

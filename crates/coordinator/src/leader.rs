@@ -68,6 +68,8 @@ pub struct Leader {
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
+    /// Held while a page of the timeline is written.
+    pub(crate) writing_page: tokio::sync::Mutex<()>,
     /// Held during each step of a restore.
     pub(crate) restore_plan: tokio::sync::Mutex<Option<RestorePlan>>,
     /// Follows the state's epoch, for those who need not wake at every commit.
@@ -125,6 +127,7 @@ impl Leader {
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
+            writing_page: tokio::sync::Mutex::default(),
             restore_plan: tokio::sync::Mutex::default(),
             epoch,
             confirmations,
@@ -158,6 +161,7 @@ impl Leader {
             never = self.follow_plans() => match never {},
             never = self.drain_coordinators() => match never {},
             never = self.keep_archive() => match never {},
+            never = self.keep_timeline() => match never {},
             () = self.compact_untidy_tables() => {}
             () = self.rewrite_outdated_files() => {}
         }

@@ -151,7 +151,7 @@ impl Snapshot {
 
     pub fn drift_until(&self, later: &Snapshot) -> Drift {
         let dropped = later.0.applied.dropped_access.clone();
-        Drift { then: self.catalog().clone(), now: later.catalog().clone(), dropped }
+        Drift { then: self.catalog().clone(), now: later.catalog().clone(), dropped, is_history: false }
     }
 
     /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.

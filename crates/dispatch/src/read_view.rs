@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
-use model::{ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
+use model::catalog::{Catalog, CatalogChange, Drift, Past, Privileges};
+use model::{
+    ObjectId, OwnWrites, PastReads, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::pending_checks::PendingChecks;
@@ -73,6 +75,12 @@ pub struct ReadView {
     pub statements: Arc<AtomicU32>,
     /// Whether the mirrors follow the transaction's work, so that it outlasts a primary.
     pub is_mirrored: bool,
+    /// The old commits at which the statement reads, if any.
+    pub past: Option<Arc<PastReads>>,
+    /// Set if all of it is of an old commit, whose definitions `catalog` then has.
+    pub as_of: Option<Arc<Past>>,
+    /// Accounts for old catalogs.
+    pub past_memory: Vec<Arc<Reservation>>,
 }
 
 impl ReadView {
@@ -100,6 +108,6 @@ impl ReadView {
         if let Some(later) = &self.later {
             stamp.last_commit = later.stamp(segment, route, None).last_commit;
         }
-        stamp
+        SegmentStamp { past: self.past.clone(), ..stamp }
     }
 }

@@ -18,6 +18,7 @@
 //! | `requests` | each request, and the leader's answer to it |
 //! | `server`, `lease_table` | the leader's side of all links, and of one |
 //! | `row_counts` | how many rows commits have changed, which tells every coordinator when statistics are stale |
+//! | `past` | the commit and the catalog of an old moment |
 //! | `sequences` | the counts of sequences |
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
@@ -30,6 +31,7 @@ mod lease_table;
 mod leases;
 mod link;
 mod locator;
+mod past;
 mod requests;
 mod row_counts;
 mod sequences;

@@ -42,6 +42,7 @@ pub struct Locator {
     coordinator: Arc<Coordinator>,
     pub(crate) network: Arc<Network>,
     pub(crate) exports: Exports,
+    pub(crate) past: crate::past::PastCache,
     pub(crate) admission: Arc<Admission>,
     pub(crate) leases: Arc<Leases>,
     /// The latest link, which may have ended.
@@ -58,6 +59,7 @@ impl Locator {
         let locator = Arc::new(Locator {
             coordinator,
             exports: Exports::serve(&network),
+            past: Default::default(),
             network,
             admission: Admission::new(memory::lendable_bytes(config.segment_memory.bytes())),
             leases: Arc::default(),

@@ -314,6 +314,14 @@ requests! {
         server.leader.cluster(&table, Caller { session, timeout }).await
     }
 
+    "leader.keep_snapshot": KeepSnapshot { name: String, owner: RoleId, made_at: std::time::SystemTime } -> () = |server, _| {
+        server.leader.keep_snapshot(name, owner, made_at).await
+    }
+
+    "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
+        server.leader.change_timeline(change).await
+    }
+
     /// As with [`Commit`], only the inner result is the outcome.
     "leader.change_layout": ChangeLayout { change: LayoutChange } -> Result<()> = |server, _| {
         Ok(server.leader.change_layout(change).await)

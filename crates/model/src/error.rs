@@ -112,6 +112,7 @@ impl SqlState {
     pub const STATEMENT_TOO_COMPLEX: Self = Self(*b"54001");
     pub const TOO_MANY_COLUMNS: Self = Self(*b"54011");
     pub const OBJECT_NOT_IN_PREREQUISITE_STATE: Self = Self(*b"55000");
+    pub const SNAPSHOT_TOO_OLD: Self = Self(*b"72000");
     pub const OBJECT_IN_USE: Self = Self(*b"55006");
     pub const CANT_CHANGE_RUNTIME_PARAM: Self = Self(*b"55P02");
     pub const LOCK_NOT_AVAILABLE: Self = Self(*b"55P03");
@@ -214,6 +215,11 @@ impl SqlError {
 
     pub fn unsupported(what: impl fmt::Display) -> Self {
         Self::new(SqlState::FEATURE_NOT_SUPPORTED, format!("{what} is not supported"))
+    }
+
+    pub fn history_gone(reason: impl fmt::Display) -> Self {
+        Self::new(SqlState::SNAPSHOT_TOO_OLD, format!("the history of that moment is gone: {reason}"))
+            .hint("gp_stat_history shows how far back history goes.")
     }
 
     pub fn denied(message: impl Into<String>) -> Self {

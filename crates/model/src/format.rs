@@ -16,7 +16,7 @@ use crate::ids::{QueryId, Site};
 use crate::numeric::{Long, Numeric};
 use crate::rules::{Rule, RuleSet, Rules};
 use crate::scram::{Key, Verifier};
-use crate::snapshot::{OwnWrites, SegmentStamp, Since};
+use crate::snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
 use crate::types::{Registry, RowShape, Type};
 use crate::value::{Interval, Value};
 use crate::version::{FormatVersion, VersionRange};
@@ -82,6 +82,12 @@ crate::formats! {
         3 => last_commit: CommitNumber,
         4 => own: Option<OwnWrites>,
         #[since(V2)] 51 => mirror: Option<u64>,
+        #[since(V4)] 85 => past: Option<std::sync::Arc<PastReads>>,
+    }
+
+    struct PastReads {
+        0 => as_of: Option<CommitNumber>,
+        1 => moments: Vec<CommitNumber>,
     }
 
     struct OwnWrites {

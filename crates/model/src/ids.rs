@@ -80,13 +80,40 @@ impl StorageId {
     /// No term of a leader is high enough to give out an id with this bit.
     const SCRATCH: u64 = 1 << 63;
 
+    const TEMPORARY: u64 = 1 << 62;
+    /// Both bits mark a storage as it was at one of a statement's moments. The next six number that moment.
+    const PAST: u64 = Self::SCRATCH | Self::TEMPORARY;
+    const MOMENT_SHIFT: u32 = 56;
+    pub const MAX_MOMENTS: usize = 64;
+
     /// A storage whose rows are never committed, so that each transaction finds only its own there.
     pub fn scratch(owner: ObjectId) -> Self {
         Self(Self::SCRATCH | u64::from(owner.0))
     }
 
     pub fn is_scratch(self) -> bool {
-        self.0 & Self::SCRATCH != 0
+        self.0 & Self::PAST == Self::SCRATCH
+    }
+
+    /// A storage of which no history is kept.
+    pub fn temporary(fresh_id: u64) -> Self {
+        Self(Self::TEMPORARY | fresh_id)
+    }
+
+    pub fn is_temporary(self) -> bool {
+        self.0 & Self::PAST == Self::TEMPORARY
+    }
+
+    /// The name by which a statement reads this storage at a position in [`SegmentStamp::moments`](crate::SegmentStamp).
+    pub fn at_moment(self, moment: usize) -> Option<Self> {
+        let fits = moment < Self::MAX_MOMENTS && self.0 >> Self::MOMENT_SHIFT == 0;
+        fits.then_some(Self(Self::PAST | (moment as u64) << Self::MOMENT_SHIFT | self.0))
+    }
+
+    /// Undoes [`StorageId::at_moment`].
+    pub fn split_moment(self) -> Option<(Self, usize)> {
+        let moment = (self.0 & !Self::PAST) >> Self::MOMENT_SHIFT;
+        (self.0 & Self::PAST == Self::PAST).then_some((Self(self.0 % (1 << Self::MOMENT_SHIFT)), moment as usize))
     }
 }
 

@@ -41,7 +41,7 @@ pub use notice::{Notice, Severity};
 pub use numeric::Numeric;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
-pub use snapshot::{OwnWrites, SegmentStamp, Since};
+pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
 

@@ -1,8 +1,10 @@
 //! What a statement tells a segment about the data that it must see.
 
+use std::sync::Arc;
+
 use roaring::RoaringBitmap;
 
-use crate::{CommitNumber, Epoch, StatementNumber, Term, TxnId};
+use crate::{CommitNumber, Epoch, StatementNumber, StorageId, Term, TxnId};
 
 /// A snapshot as one segment needs it. A copy that cannot show exactly this refuses; it never shows less.
 #[derive(Clone, Debug, PartialEq)]
@@ -18,6 +20,30 @@ pub struct SegmentStamp {
     /// Present if the statement is for the mirror: the incarnation of the process that was the mirror in `epoch`.
     /// Otherwise it is for the primary whose tenure began in `epoch`.
     pub mirror: Option<u64>,
+    pub past: Option<Arc<PastReads>>,
+}
+
+/// The old commits at which a statement reads. It sees none of its transaction's own work there.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct PastReads {
+    /// For every storage that does not name a moment.
+    pub as_of: Option<CommitNumber>,
+    /// For those that [do](StorageId::at_moment).
+    pub moments: Vec<CommitNumber>,
+}
+
+impl PastReads {
+    /// The storage that a name stands for, and the commit at which to read it, if that is an old one.
+    pub fn resolve(&self, name: StorageId) -> Option<(StorageId, CommitNumber)> {
+        match name.split_moment() {
+            Some((storage, moment)) => Some((storage, *self.moments.get(moment)?)),
+            None => Some((name, self.as_of?)),
+        }
+    }
+
+    pub fn oldest(&self) -> Option<CommitNumber> {
+        self.moments.iter().copied().chain(self.as_of).min()
+    }
 }
 
 /// A transaction's uncommitted work on one segment.

@@ -26,8 +26,12 @@ use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
 use crate::takeover::{TenureHistory, WorkPosition, WriteSetDigest};
+use crate::{CloneStorages, Cloned, ReadPage, WritePage};
 use crate::{
     ClusterLayout, Host, Incarnation, Member, Membership, Place, ProbePlan, TermRecord, Watermark, WitnessUpdate,
+};
+use crate::{
+    DroppedObject, HistoryOrder, NamedSnapshot, Page, PageContents, Retention, Stretch, Timeline, TimelineChange,
 };
 
 model::formats! {
@@ -98,11 +102,21 @@ model::formats! {
         10 => defers_backfill: bool,
         #[skippable(V3)] 11 => unlinked: Vec<CoordinatorId>,
         #[since(V2)] 84 => digests: Vec<(CommitNumber, WriteSetDigest)>,
+        #[since(V4)] 85 => history: Option<HistoryOrder>,
     }
 
     newtype Declined(Watermark)
     struct OpenTransactions { 0 => term: Term, 1 => next: u64, 2 => sequences: Vec<u64> }
-    struct LiveStorages { 0 => sweep: u64, 1 => storages: Vec<StorageId> }
+
+    struct LiveStorages {
+        0 => sweep: u64,
+        1 => storages: Vec<StorageId>,
+        #[since(V4)] 2 => snapshots: Vec<CommitNumber>,
+        #[since(V4)] 3 => purged: Vec<(StorageId, CommitNumber)>,
+    }
+
+    struct HistoryOrder { 0 => sweep: u64, 1 => floor: CommitNumber }
+    struct Retention { 0 => floor: CommitNumber, 1 => snapshots: Vec<CommitNumber>, 2 => purged: Vec<(StorageId, CommitNumber)> }
 
     struct Report {
         0 => incarnation: Incarnation,
@@ -127,6 +141,7 @@ model::formats! {
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
+        #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
     }
 
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
@@ -195,6 +210,7 @@ model::formats! {
         9 => RaiseVersion(0 => version: FormatVersion),
         #[since(V4)] 45 => Archive(0 => change: ArchiveChange),
         #[since(V4)] 46 => Restore(0 => change: RestoreChange),
+        #[since(V4)] 47 => Timeline(0 => change: TimelineChange),
     }
 
     struct ArchiveState {
@@ -252,6 +268,61 @@ model::formats! {
         3 => Cancel,
     }
 
+    #[since(V4)] call CloneStorages { 0 => pairs: Vec<(StorageId, StorageId)>, 1 => stamp: SegmentStamp }
+    struct Cloned { 0 => wrote: bool, 1 => rows: u64 }
+    #[since(V4)] call WritePage { 0 => storage: StorageId, 1 => bytes: Arc<[u8]>, 2 => stamp: SegmentStamp }
+    #[since(V4)] call ReadPage { 0 => storage: StorageId, 1 => part: u32, 2 => stamp: SegmentStamp }
+
+    struct Timeline {
+        0 => keep: Duration,
+        1 => floor: CommitNumber,
+        2 => pages: Vector<Page>,
+        3 => tail: Stretch,
+        4 => staged: Option<StorageId>,
+        5 => snapshots: imbl::OrdMap<String, NamedSnapshot>,
+        6 => purged: imbl::OrdMap<StorageId, CommitNumber>,
+        7 => dropped: Vector<DroppedObject>,
+        8 => shed_at: Option<SystemTime>,
+        9 => since: i64,
+    }
+
+    struct Stretch {
+        0 => after: CommitNumber,
+        1 => since: i64,
+        2 => times: Vector<i64>,
+        3 => ddl: Vector<(CommitNumber, Vec<CatalogChange>)>,
+        4 => ddl_bytes: usize,
+    }
+
+    struct Page {
+        0 => storage: StorageId,
+        1 => after: CommitNumber,
+        2 => since: i64,
+        3 => through: CommitNumber,
+        4 => until: i64,
+        5 => bytes: u64,
+    }
+
+    struct PageContents { 0 => stretch: Stretch, 1 => catalog: Catalog }
+    struct NamedSnapshot { 0 => page: Page, 1 => owner: model::RoleId, 2 => made_at: SystemTime }
+
+    struct DroppedObject {
+        0 => commit: CommitNumber,
+        1 => at: i64,
+        2 => id: model::ObjectId,
+        3 => access: model::catalog::Access,
+        4 => table: Option<QualifiedName>,
+    }
+
+    enum TimelineChange {
+        0 => Keep(0 => keep: Duration),
+        1 => Expire { 0 => floor: CommitNumber, 1 => since: i64, 2 => shed_at: Option<SystemTime> },
+        2 => Stage(0 => storage: StorageId),
+        3 => Seal { 0 => page: Page, 1 => name: Option<(String, model::RoleId, SystemTime)> },
+        4 => DropSnapshot(0 => name: String),
+        5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
+    }
+
     custom CommitRecord {}
 
     struct StoredCommit {
@@ -289,6 +360,7 @@ model::formats! {
         #[since(V4)] 45 => archive: Option<ArchiveState>,
         #[since(V4)] 46 => restore: Option<Arc<Restore>>,
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
+        #[since(V4)] 48 => timeline: Option<Timeline>,
     }
 }
 

@@ -34,6 +34,8 @@ pub struct Heartbeat {
     pub horizon: CommitNumber,
     /// Sent only to a copy that may still hold a dropped table.
     pub live_storages: Option<LiveStorages>,
+    /// Present once the cluster keeps history.
+    pub history: Option<crate::HistoryOrder>,
     /// The cluster version.
     pub version: FormatVersion,
     /// Whether this copy stands in for one that will soon be back, and so should not fetch old files yet. This
@@ -81,11 +83,14 @@ impl OpenTransactions {
 }
 
 /// The tables that some snapshot can still see.
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct LiveStorages {
-    /// Rises whenever the horizon passes a drop. The copy repeats it in [`Report::sweep`].
+    /// Rises whenever the horizon passes a drop, or the lists below change. The copy repeats it in [`Report::sweep`].
     pub sweep: u64,
     pub storages: Vec<StorageId>,
+    /// As in a [`Retention`](crate::Retention).
+    pub snapshots: Vec<CommitNumber>,
+    pub purged: Vec<(StorageId, CommitNumber)>,
 }
 
 /// A copy's state, just after it followed a [`Heartbeat`].
@@ -134,6 +139,8 @@ pub struct Report {
     pub failed_dials: Vec<FailedDial>,
     /// Some of the tables that have a damaged file here.
     pub damaged: Vec<StorageId>,
+    /// The commit before which it has given up unnamed history for lack of room, if the leader has yet to.
+    pub shed_floor: Option<CommitNumber>,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

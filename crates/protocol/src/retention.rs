@@ -54,8 +54,10 @@ mod tests {
     #[test]
     fn a_named_snapshot_outlasts_the_floor_and_a_purge() {
         let purged = vec![(StorageId(2), CommitNumber(15))];
-        let retention = Retention { floor: CommitNumber(10), snapshots: vec![CommitNumber(4), CommitNumber(12)], purged };
-        let kept = |storage| Vec::from_iter((0..17).filter(|it| retention.keeps(StorageId(storage), CommitNumber(*it))));
+        let retention =
+            Retention { floor: CommitNumber(10), snapshots: vec![CommitNumber(4), CommitNumber(12)], purged };
+        let kept =
+            |storage| Vec::from_iter((0..17).filter(|it| retention.keeps(StorageId(storage), CommitNumber(*it))));
         assert_eq!(kept(1), [4, 10, 11, 12, 13, 14, 15, 16]);
         assert_eq!(kept(2), [4, 12, 15, 16]);
         assert!(!retention.keeps_any(StorageId(1), CommitNumber(5)..CommitNumber(10)));

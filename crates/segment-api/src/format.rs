@@ -28,6 +28,7 @@ model::formats! {
         2 => spill_bytes: u64,
         3 => backfill: Option<Backfill>,
         4 => integrity: Option<Integrity>,
+        #[advisory(V4)] 85 => history_bytes: Option<u64>,
     }
 
     struct Integrity {

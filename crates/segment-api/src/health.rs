@@ -26,6 +26,8 @@ pub struct ProcessHealth {
     pub backfill: Option<Backfill>,
     /// `None` for a coordinator.
     pub integrity: Option<Integrity>,
+    /// What its undo log takes on disk. `None` for a coordinator.
+    pub history_bytes: Option<u64>,
 }
 
 /// What a copy knows of damage to its folder.
@@ -65,6 +67,7 @@ impl ProcessHealth {
             spill_bytes: broker.spill_bytes(),
             backfill: None,
             integrity: None,
+            history_bytes: None,
         }
     }
 }

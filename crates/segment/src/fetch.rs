@@ -116,6 +116,12 @@ impl Fetcher {
         if !self.store.files().wants(file) {
             return Ok(());
         }
+        let store = self.store.clone();
+        let record = file.clone();
+        let may_be_here = file.origin.is_some() || urgency == Urgency::Background;
+        if may_be_here && blocking(move || Ok(store.files().find_locally(&record))).await? {
+            return Ok(());
+        }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in self.peers.places() {
             result = self.fetch_from(place, traffic_class, file).await;
@@ -127,20 +133,24 @@ impl Fetcher {
     }
 
     async fn fetch_from(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<()> {
+        let draft = self.download(place, traffic_class, file).await?;
+        let id = file.id;
+        blocking(move || Ok(draft.publish(id)?)).await
+    }
+
+    /// Fails unless the draft has the file's checksum.
+    pub async fn download(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<Draft> {
         let mut draft = self.new_draft().await?;
         while draft.length() < file.length {
             let chunk = self.peers.file_chunk(place, traffic_class, file.id, draft.length(), file.length).await?;
             draft = self.append(draft, chunk).await?;
         }
-        let id = file.id;
-        let checksum = file.checksum;
-        blocking(move || {
-            if draft.checksum() != checksum {
-                return Err(SqlError::corrupted(format!("file {id} is damaged on host {}", place.host)));
-            }
-            Ok(draft.publish(id)?)
-        })
-        .await
+        if draft.checksum() != file.checksum {
+            // Removing the draft uses the disk.
+            tokio::task::spawn_blocking(move || drop(draft));
+            return Err(SqlError::corrupted(format!("file {} is damaged on host {}", file.id, place.host)));
+        }
+        Ok(draft)
     }
 
     pub async fn new_draft(&self) -> Result<Draft> {

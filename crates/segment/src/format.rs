@@ -7,6 +7,7 @@ use model::{Epoch, SegmentId};
 use protocol::Member;
 use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 
+use crate::history::{ListChunks, ReadIndex};
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
 use crate::probes::{BandwidthProbe, Probe};
@@ -29,6 +30,8 @@ model::formats! {
     call Offer { 0 => segment: SegmentId, 1 => file: Arc<FileRecord> }
     call ReadFile { 0 => file: FileId, 1 => offset: u64, 2 => length: usize }
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
+    #[since(V4)] call ListChunks { 0 => segment: SegmentId }
+    #[since(V4)] call ReadIndex { 0 => segment: SegmentId, 1 => chunk: storage::ChunkId, 2 => offset: u64 }
     call Probe {}
     call BandwidthProbe(0 => bytes: Bytes)
 }

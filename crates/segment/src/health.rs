@@ -12,5 +12,6 @@ pub(crate) fn of_copy(broker: &Broker, store: &Store) -> ProcessHealth {
         damaged_files: store.file_counts().damaged + u64::from(store.has_damaged_log()),
         has_quarantine: store.has_quarantine(),
     };
-    ProcessHealth { backfill, integrity: Some(integrity), ..ProcessHealth::of_this_process(broker) }
+    let history_bytes = Some(store.files().undo_log().usage().bytes);
+    ProcessHealth { backfill, integrity: Some(integrity), history_bytes, ..ProcessHealth::of_this_process(broker) }
 }

@@ -11,6 +11,7 @@
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, bloated and unsorted files |
 //! | `archiving`, `restoring` | sends files to the archive, and takes them from one |
+//! | `history` | clones tables, keeps the timeline's pages, and fetches and prunes the undo log |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch`, `salvage` | moves files between copies |
 //! | `probes`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
@@ -24,6 +25,7 @@ mod compaction;
 mod fetch;
 mod format;
 mod health;
+mod history;
 mod load;
 mod mirroring;
 #[cfg(feature = "next-format")]
@@ -121,6 +123,13 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: Compact| compaction::compact(server, lender.clone(), call));
+    answer(&network, &server, history::clone_storages);
+    answer(&network, &server, history::list_chunks);
+    answer(&network, &server, history::read_index);
+    let lender = broker.clone();
+    answer(&network, &server, move |server, call| history::write_page(server, lender.clone(), call));
+    let lender = broker.clone();
+    answer(&network, &server, move |server, call| history::read_page(server, lender.clone(), call));
     answer(&network, &server, archiving::archive_files);
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);

@@ -264,7 +264,12 @@ impl Peers {
     }
 
     /// A peer's own errors, such as a full disk, are not this copy's: they all come back as an interruption.
-    async fn read<C: Call<Reply = Bytes>>(&self, place: Place, traffic_class: TrafficClass, call: &C) -> Result<Bytes> {
+    pub async fn read<C: Call<Reply = Bytes>>(
+        &self,
+        place: Place,
+        traffic_class: TrafficClass,
+        call: &C,
+    ) -> Result<Bytes> {
         let address = self.address_of(place).map_err(|error| SqlError::interrupted(error.to_string()))?;
         // A reply that is given up still crosses the link, and would hold up the next attempt in its turn.
         let silence = async {

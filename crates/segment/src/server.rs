@@ -132,7 +132,7 @@ impl Server {
             if replica.needs_manifest(self.store.applied()) {
                 self.store.discard_ended_work(&heartbeat.open);
             }
-            self.store.reclaim(heartbeat.horizon, heartbeat.live_storages.as_ref().filter(|_| is_at_end));
+            self.store.follow_horizon(heartbeat, is_at_end);
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
             }
@@ -161,7 +161,7 @@ impl Server {
             applied: self.store.applied(),
             durable: self.store.durable(),
             missing_files: files.missing,
-            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log(),
+            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log() || self.store.lacks_history(),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),
@@ -177,6 +177,7 @@ impl Server {
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
+            shed_floor: self.store.files().undo_log().shed_floor(),
             failed_dials: self.peers.failed_dials(),
         }))
     }

@@ -74,8 +74,9 @@ pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description
     let Describe { storages, stamp, onward } = call;
     let storages = &storages;
     let own = async {
-        let files = SegmentTables::at(&server, stamp).await?.files_of_all(storages)?;
-        blocking(move || Sketch::of_files(&files)).await
+        let tables = SegmentTables::at(&server, stamp).await?;
+        let storages = storages.clone();
+        blocking(move || Sketch::of_files(&tables.files_of_all(&storages)?)).await
     };
     let network = server.peers.network();
     let ask = |(address, stamp): (Address, _)| async move {
@@ -117,6 +118,9 @@ impl SegmentTables {
         {
             let role = if stamp.mirror.is_some() { "mirror" } else { "primary" };
             return Err(SqlError::interrupted(format!("segment {} changed its {role}", server.segment)));
+        }
+        if let Some(oldest) = stamp.past.as_ref().and_then(|past| past.oldest()) {
+            crate::history::await_indexes(server, oldest).await?;
         }
         let statement = match stamp.own.as_ref().map(|own| own.txn) {
             Some(txn) => server.unless_ended(txn, || Statement::begin(store, stamp))?,

@@ -40,6 +40,8 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
+        never = crate::history::repair(server) => Ok(never),
+        never = crate::history::prune(server) => Ok(never),
         never = verify_after_start(server) => Ok(never),
         failure = scrub(server) => failure,
         never = try_the_disk(server, broker) => Ok(never),

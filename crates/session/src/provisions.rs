@@ -8,9 +8,15 @@
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
 
+use std::sync::Arc;
+
+use dispatch::ReadView;
 use leader::{FreshIds, IdCounts};
+use memory::Reservation;
 use model::catalog::{Catalog, Numbering};
+use model::catalog::{Moment, Past};
 use model::{ObjectId, Result, RoleId, Term, TxnId};
+use model::{PastReads, StorageId};
 use protocol::TxnStatus;
 
 use crate::transaction::Transaction;
@@ -20,6 +26,8 @@ use crate::transaction::Transaction;
 pub(crate) struct Provisions {
     ids: FreshIds,
     statuses: BTreeMap<(Term, u64), Option<TxnStatus>>,
+    pasts: Vec<(Moment, Arc<Past>)>,
+    past_memory: Vec<Arc<Reservation>>,
 }
 
 /// Hands the provisions to one binding, and notes what they lack.
@@ -30,6 +38,7 @@ pub(crate) struct Supply<'a> {
     placeholders: Numbering,
     lacks_txn: Cell<bool>,
     lacking_statuses: RefCell<BTreeSet<(Term, u64)>>,
+    lacking_moments: RefCell<Vec<Moment>>,
 }
 
 /// What a binding was given placeholders for.
@@ -38,6 +47,14 @@ pub(crate) struct Shortage {
     ids: IdCounts,
     txn: bool,
     statuses: BTreeSet<(Term, u64)>,
+    moments: Vec<Moment>,
+}
+
+impl Shortage {
+    /// The session fetches these itself.
+    pub fn moments(&self) -> &[Moment] {
+        &self.moments
+    }
 }
 
 impl Provisions {
@@ -49,6 +66,21 @@ impl Provisions {
             placeholders: Numbering::default(),
             lacks_txn: Cell::default(),
             lacking_statuses: RefCell::default(),
+            lacking_moments: RefCell::default(),
+        }
+    }
+
+    pub fn add_past(&mut self, moment: Moment, past: Arc<Past>, memory: Option<Arc<Reservation>>) {
+        self.pasts.push((moment, past));
+        self.past_memory.extend(memory);
+    }
+
+    /// Tells the segments which commits the statement's moments are.
+    pub fn add_moments_to(&self, view: &mut ReadView) {
+        if !self.pasts.is_empty() {
+            let as_of = view.as_of.as_ref().map(|past| past.commit);
+            let moments = self.pasts.iter().map(|(_, past)| past.commit).collect();
+            view.past = Some(Arc::new(PastReads { as_of, moments }));
         }
     }
 
@@ -109,6 +141,17 @@ impl Supply<'_> {
         })
     }
 
+    pub fn past(&self, moment: &Moment) -> Option<(usize, Arc<Past>)> {
+        let pasts = &self.provisions.pasts;
+        let position = pasts.iter().position(|(known, _)| known == moment);
+        let mut lacking = self.lacking_moments.borrow_mut();
+        // Beyond the limit the statement fails, however often its moments change between bindings.
+        if position.is_none() && pasts.len() + lacking.len() <= StorageId::MAX_MOMENTS && !lacking.contains(moment) {
+            lacking.push(moment.clone());
+        }
+        position.map(|position| (position, pasts[position].1.clone()))
+    }
+
     /// `None` if no placeholder was given.
     pub fn shortage(self) -> Option<Shortage> {
         let used = self.ids_used.get();
@@ -118,7 +161,12 @@ impl Supply<'_> {
             objects: used.objects.saturating_sub(fetched.objects.len()),
             roles: used.roles.saturating_sub(fetched.roles.len()),
         };
-        let shortage = Shortage { ids, txn: self.lacks_txn.get(), statuses: self.lacking_statuses.into_inner() };
+        let shortage = Shortage {
+            ids,
+            txn: self.lacks_txn.get(),
+            statuses: self.lacking_statuses.into_inner(),
+            moments: self.lacking_moments.into_inner(),
+        };
         Some(shortage).filter(|shortage| *shortage != Shortage::default())
     }
 }

@@ -112,6 +112,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
+    setting("ledgerline.as_of", "", Kind::Text),
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.decimal_floats", "on", Kind::Bool),
     setting("ledgerline.disabled_rules", "", Kind::Rules),

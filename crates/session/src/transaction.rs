@@ -249,6 +249,9 @@ impl Transaction {
             txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,
+            past: None,
+            as_of: None,
+            past_memory: Vec::new(),
         })
     }
 

@@ -329,11 +329,20 @@ pub(crate) enum FromSource {
     },
     Function(TableFunction),
     Sample(Box<Sample>),
+    Past(Box<PastRead>),
     Subquery {
         query: Box<Query>,
         lateral: bool,
     },
     Join(Box<Join>),
+}
+
+/// A table with FOR SYSTEM_TIME AS OF.
+#[derive(PartialEq)]
+pub(crate) struct PastRead {
+    pub name: Name,
+    pub only: bool,
+    pub moment: Expr,
 }
 
 /// A call in FROM.

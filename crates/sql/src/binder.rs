@@ -70,6 +70,8 @@ pub(crate) struct Binder<'a> {
     pub writes: Writes,
     pub relied_on: Vec<ObjectId>,
     pub locks_rows: bool,
+    /// How many tables it reads with FOR SYSTEM_TIME.
+    pub past_reads: u32,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -152,6 +154,7 @@ impl<'a> Binder<'a> {
             inferred_types: Vec::new(),
             locks: Vec::new(),
             locks_rows: false,
+            past_reads: 0,
             notices: Vec::new(),
             depth: 0,
             joins: 0,

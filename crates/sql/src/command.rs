@@ -61,6 +61,8 @@ pub(crate) enum Command {
         name: String,
         owner: RoleName,
     },
+    CloneTable(Box<CloneTable>),
+    Undrop(Name),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),
@@ -220,6 +222,14 @@ pub(crate) enum OptionValue {
     One(String),
     Names(Vec<String>),
     Star,
+}
+
+pub(crate) struct CloneTable {
+    pub name: Name,
+    pub is_temporary: bool,
+    pub if_not_exists: bool,
+    pub source: Name,
+    pub moment: Option<crate::ast::Expr>,
 }
 
 pub(crate) struct CreateTable {

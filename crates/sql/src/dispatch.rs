@@ -172,6 +172,8 @@ impl Definer<'_> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
+            Command::CloneTable(command) => self.clone_table(command)?,
+            Command::Undrop(name) => self.undrop_table(name)?,
             Command::Partition(command) => self.partition_command(command)?,
             Command::CreateIndex { name, if_not_exists, table, columns, key } => {
                 self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?

@@ -3,9 +3,9 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use model::catalog::{Catalog, Drift, Routine};
+use model::catalog::{Catalog, Drift, Moment, Past, QualifiedName, Routine};
 use model::scram::Salt;
-use model::{ObjectId, Result, RoleId, Type, Value};
+use model::{CommitNumber, ObjectId, Result, RoleId, Type, Value};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -26,6 +26,18 @@ pub trait Environment {
     fn catalog(&self) -> &Catalog;
     /// Set if the catalog has the rights of a later commit than its definitions.
     fn drift(&self) -> Option<&Drift> {
+        None
+    }
+    /// Set if the whole statement is of an old commit, whose definitions the catalog then has.
+    fn as_of(&self) -> Option<&Past> {
+        None
+    }
+    /// An old snapshot, and its position among the statement's. `None` if it has not been fetched.
+    fn past(&self, _moment: &Moment) -> Option<(usize, Arc<Past>)> {
+        None
+    }
+    /// The table that was last dropped under a name and that `catalog` lacks, the commit that dropped it, and its owner.
+    fn dropped_table(&self, _name: &QualifiedName, _catalog: &Catalog) -> Option<(ObjectId, CommitNumber, RoleId)> {
         None
     }
     /// Whether the statement is part of an operation that may leave nothing behind in the session, such as REFRESH.

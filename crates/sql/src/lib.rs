@@ -43,6 +43,7 @@ mod on_conflict;
 mod orphans;
 mod partition_command;
 mod partitions;
+mod past;
 mod prepared_literals;
 mod query;
 mod recorder;
@@ -73,13 +74,14 @@ pub use environment::{Environment, Survey};
 pub use in_memory::InMemory;
 pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
+pub use past::moment_of;
 pub use prepared_literals::read_literals;
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, Target,
-    TransactionMode, Validation, Write, WriteVerb,
+    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, TableClone,
+    Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
-pub use syntax::{parse, parse_type, without_passwords};
+pub use syntax::{parse, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

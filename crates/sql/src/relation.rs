@@ -180,6 +180,9 @@ impl Binder<'_> {
                     let error = SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message);
                     self.denial = Some(error.hint("Use the REFRESH MATERIALIZED VIEW command."));
                 }
+                if self.denial.is_none() {
+                    self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
+                }
                 let (scan, source) = self.scan(&table, alias);
                 (Logical::Scan(scan), source)
             }

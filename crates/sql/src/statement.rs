@@ -35,6 +35,8 @@ pub enum Statement {
     },
     Reshape(Reshape),
     Reorganize(Box<Reorganize>),
+    /// CREATE TABLE ... CLONE, or UNDROP TABLE.
+    CloneTable(Box<TableClone>),
     Explain {
         statement: Box<Statement>,
         analyze: bool,
@@ -127,6 +129,20 @@ impl Statement {
             _ => None,
         }
     }
+}
+
+/// Creates a table that shares another's files.
+#[derive(Clone, Debug)]
+pub struct TableClone {
+    pub tag: &'static str,
+    pub changes: Vec<CatalogChange>,
+    pub source: ObjectId,
+    /// As the changes leave it.
+    pub table: Arc<Table>,
+    /// Each storage to read, with the one that gets its rows.
+    pub storages: Vec<(model::StorageId, model::StorageId)>,
+    /// The foreign keys that the rows are not known to keep.
+    pub references: Vec<Reference>,
 }
 
 /// A change to the catalog that holds only if the stored rows suit it, or that moves some of them.

@@ -164,8 +164,12 @@ fn require_free(path: &Path, bytes: u64) -> io::Result<()> {
 }
 
 pub(crate) fn free_bytes(folder: &Path) -> io::Result<u64> {
+    free_and_total_bytes(folder).map(|(free, _)| free)
+}
+
+pub(crate) fn free_and_total_bytes(folder: &Path) -> io::Result<(u64, u64)> {
     let space = watched(DiskWork::Read, || Ok(nix::sys::statvfs::statvfs(folder)?))?;
-    Ok(space.blocks_available() * space.fragment_size())
+    Ok((space.blocks_available() * space.fragment_size(), space.blocks() * space.fragment_size()))
 }
 
 #[cfg(test)]

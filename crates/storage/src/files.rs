@@ -19,7 +19,7 @@ use model::{Result, SqlError, SqlState};
 use nix::fcntl::{OFlag, PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
 
-use crate::{Disk, FileId, FileRecord, disk};
+use crate::{Disk, FileId, FileRecord, UndoLog, disk};
 
 const MAX_OPEN_FILES: usize = 256;
 /// Trial reads take turns among so many files.
@@ -57,6 +57,7 @@ pub struct Files {
     trial_reads: AtomicU64,
     disk: Disk,
     other_copy: OtherCopy,
+    undo_log: UndoLog,
 }
 
 impl Files {
@@ -68,6 +69,8 @@ impl Files {
         }
         fs::create_dir_all(&incoming)?;
         fs::create_dir_all(&dir)?;
+        let undo_log = UndoLog::open(folder)?;
+        undo_log.flush(&disk)?;
         // The last process may have died between a rename and its flush, and a power cut could still undo that.
         for directory in [dir.as_path(), folder].into_iter().chain(folder.parent().filter(|parent| parent.is_dir())) {
             disk.flush_folder(directory)?;
@@ -89,6 +92,7 @@ impl Files {
             trial_reads: AtomicU64::new(0),
             disk,
             other_copy,
+            undo_log,
         }))
     }
 
@@ -117,7 +121,8 @@ impl Files {
     /// Reads a whole file, and notes whether it matches its checksum.
     pub fn verify(&self, record: &FileRecord) -> bool {
         let file = watched(DiskWork::Read, || File::open(self.path(record.id)));
-        let is_sound = file.and_then(|file| matches(&file, record, &mut |_| {})).unwrap_or(false);
+        let is_sound =
+            file.and_then(|file| matches(&file, record.length, record.checksum, &mut |_| {})).unwrap_or(false);
         self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
         is_sound
     }
@@ -128,13 +133,7 @@ impl Files {
         let path = self.path(record.id);
         let inode = || path.metadata().ok().map(|metadata| metadata.ino());
         let inode_before = inode();
-        let mut check =
-            |flags: OFlag| matches(&File::options().read(true).custom_flags(flags.bits()).open(&path)?, record, pace);
-        let is_sound = match check(OFlag::O_DIRECT) {
-            // Some file systems have no direct reads.
-            Err(error) if error.kind() == io::ErrorKind::InvalidInput => check(OFlag::empty()).unwrap_or(false),
-            outcome => outcome.unwrap_or(false),
-        };
+        let is_sound = is_sound_on_disk(&path, record.length, record.checksum, pace);
         let was_replaced = inode() != inode_before;
         if !was_replaced {
             self.note(record.id, if is_sound { Condition::Sound } else { Condition::Damaged });
@@ -185,6 +184,63 @@ impl Files {
         &self.disk
     }
 
+    pub fn undo_log(&self) -> &UndoLog {
+        &self.undo_log
+    }
+
+    /// Gives up history until `check` finds room, and returns its last answer.
+    pub(crate) fn make_room(&self, check: impl Fn() -> io::Result<()>) -> io::Result<()> {
+        self.undo_log.make_room(&self.disk, check)
+    }
+
+    /// Calls `action` with a file's path, which may be in the undo log.
+    fn with_path<T>(&self, id: FileId, action: impl Fn(&Path) -> io::Result<T>) -> io::Result<T> {
+        match action(&self.path(id)) {
+            Err(error) if error.kind() == io::ErrorKind::NotFound => self.undo_log.with_file(id, action),
+            outcome => outcome,
+        }
+    }
+
+    /// Gives a file a further name.
+    pub(crate) fn link(&self, id: FileId, to: &Path) -> io::Result<()> {
+        self.with_path(id, |path| fs::hard_link(path, to))
+    }
+
+    /// Makes a file that is missing out of its origin, or out of the undo log's link to it.
+    pub(crate) fn link_locally(&self, record: &FileRecord) -> io::Result<()> {
+        let source = record.origin.unwrap_or(record.id);
+        let link = |from: &Path| match from.metadata()?.len() == record.length {
+            true => fs::hard_link(from, self.path(record.id)),
+            false => Err(io::ErrorKind::NotFound.into()),
+        };
+        self.with_path(source, link).or_else(|_| self.undo_log.with_file(record.id, link))
+    }
+
+    /// Lets the files that were linked count as present. A power cut could otherwise leave a prepared transaction in the
+    /// log but lose them.
+    pub(crate) fn flush_links<'a>(&self, linked: impl IntoIterator<Item = &'a FileRecord>) -> io::Result<()> {
+        let flushed = self.disk.flush_folder(&self.dir);
+        for record in linked {
+            if flushed.is_err() {
+                self.remove(record.id);
+                continue;
+            }
+            let mut present = self.present.lock();
+            let of_origin = record.origin.and_then(|origin| present.get(&origin));
+            let condition = of_origin.map_or(Condition::Sound, |(_, condition)| *condition);
+            present.insert(record.id, (record.length, condition));
+            if condition != Condition::Sound {
+                self.doubts.fetch_add(1, Ordering::SeqCst);
+            }
+        }
+        flushed
+    }
+
+    /// Returns whether a missing file could be had without another copy.
+    pub fn find_locally(&self, record: &FileRecord) -> bool {
+        !self.has(record) && self.link_locally(record).is_ok() && self.flush_links([record]).is_ok()
+    }
+
     pub(crate) fn free_bytes(&self) -> io::Result<u64> {
         disk::free_bytes(&self.dir)
     }
@@ -224,7 +280,7 @@ impl Files {
     fn open_and_cache(&self, id: FileId) -> io::Result<Arc<File>> {
         // Opened under the lock, so that a descriptor of a file that has just been replaced is never left cached.
         let mut open = self.open.lock();
-        let file = Arc::new(watched(DiskWork::Read, || File::open(self.path(id)))?);
+        let file = Arc::new(watched(DiskWork::Read, || self.with_path(id, |path| File::open(path)))?);
         // A scan knows which parts it will want next, and the kernel does not.
         let _ = posix_fadvise(&*file, 0, 0, PosixFadviseAdvice::POSIX_FADV_RANDOM);
         if open.len() >= MAX_OPEN_FILES
@@ -261,20 +317,32 @@ impl Files {
     }
 }
 
-/// Whether a file has the recorded length and checksum.
-fn matches(file: &File, record: &FileRecord, pace: &mut dyn FnMut(u64)) -> io::Result<bool> {
+/// Like [`matches`], past the page cache.
+pub(crate) fn is_sound_on_disk(path: &Path, length: u64, checksum: u32, pace: &mut dyn FnMut(u64)) -> bool {
+    let mut check = |flags: OFlag| {
+        matches(&File::options().read(true).custom_flags(flags.bits()).open(path)?, length, checksum, pace)
+    };
+    match check(OFlag::O_DIRECT) {
+        // Some file systems have no direct reads.
+        Err(error) if error.kind() == io::ErrorKind::InvalidInput => check(OFlag::empty()).unwrap_or(false),
+        outcome => outcome.unwrap_or(false),
+    }
+}
+
+/// Whether a file has this length and checksum.
+fn matches(file: &File, length: u64, checksum: u32, pace: &mut dyn FnMut(u64)) -> io::Result<bool> {
     let mut space = vec![0; VERIFY_CHUNK_BYTES + DIRECT_ALIGNMENT];
     let start = space.as_ptr().align_offset(DIRECT_ALIGNMENT);
     let buffer = &mut space[start..][..VERIFY_CHUNK_BYTES];
     let mut hasher = crc32fast::Hasher::new();
     let mut offset = 0;
-    while offset < record.length {
+    while offset < length {
         let read @ 1.. = watched(DiskWork::Read, || file.read_at(buffer, offset))? else { return Ok(false) };
         hasher.update(&buffer[..read]);
         offset += read as u64;
         pace(read as u64);
     }
-    Ok(offset == record.length && hasher.finalize() == record.checksum)
+    Ok(offset == length && hasher.finalize() == checksum)
 }
 
 /// A file being written. It is removed if it is dropped unpublished.
@@ -289,7 +357,7 @@ pub struct Draft {
 
 impl Draft {
     pub fn append(&mut self, bytes: &[u8]) -> io::Result<()> {
-        disk::check_room(&self.files.incoming, bytes.len() as u64)?;
+        self.files.make_room(|| disk::check_room(&self.files.incoming, bytes.len() as u64))?;
         self.files.disk.write(|| self.file.write_all(bytes))?;
         self.hasher.update(bytes);
         self.length += bytes.len() as u64;

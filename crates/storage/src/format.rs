@@ -9,7 +9,7 @@ use columnar::{FileSummary, RowSet, SettledDeletes};
 use model::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
 use model::version::FormatVersion;
 use model::{ClusterId, CommitNumber, Epoch, SegmentId, StorageId, TxnId};
-use protocol::WorkPosition;
+use protocol::{Retention, WorkPosition};
 use roaring::RoaringBitmap;
 
 use crate::conflicts::Move;
@@ -19,6 +19,7 @@ use crate::manifest::{Entry, Settled};
 use crate::permutation::Permutation;
 use crate::scrub::ScrubState;
 use crate::transaction::{Bundle, Change, WorkUpdate};
+use crate::undo::{ChunkId, Footer, Undo};
 use crate::write_set::{Successor, TableWrites};
 use crate::{FileId, FileRecord, WriteSet, WriteSetPart};
 
@@ -41,11 +42,13 @@ model::formats! {
             0 => applied: CommitNumber,
             1 => last_txn: Option<TxnId>,
             2 => horizon: CommitNumber,
+            #[since(V4)] 3 => retired_through: Option<CommitNumber>,
         },
         3 => Prepared(0 => write_set: Arc<WriteSet>),
         4 => Committed { 0 => commit: CommitNumber, 1 => txn: TxnId, 2 => horizon: CommitNumber },
         5 => Dropped { 0 => horizon: CommitNumber, 1 => storages: Vec<StorageId> },
         #[since(V3)] 200 => PreparedPart(0 => part: WriteSetPart),
+        #[since(V4)] 201 => Retired(0 => through: CommitNumber),
         #[cfg(feature = "next-format")]
         1000 => Remark(0 => text: String),
     }
@@ -77,6 +80,7 @@ model::formats! {
         3 => summary: Arc<FileSummary>,
         4 => inline: Option<Bytes>,
         #[since(V2)] 5 => base: Option<Arc<FileRecord>>,
+        #[since(V4)] 85 => origin: Option<FileId>,
     }
 
     struct FileChange {
@@ -89,6 +93,14 @@ model::formats! {
 
     enum FileEvent { 0 => Added(0 => file: Arc<FileRecord>), 1 => RowsDeleted(0 => rows: Arc<RowSet>), 2 => Removed }
     struct HeldBack { 0 => disk_bytes: u64, 1 => is_in_the_way: bool }
+
+    enum Undo {
+        0 => File { 0 => record: Arc<FileRecord>, 1 => deleted: Arc<RowSet> },
+        1 => Rows { 0 => file: FileId, 1 => rows: Arc<RowSet> },
+    }
+
+    struct Footer { 0 => retention: Retention, 1 => frame_bytes: u64, 2 => sections: u64, 3 => files: u64, 4 => file_bytes: u64 }
+    struct ChunkId { 0 => after: CommitNumber, 1 => through: CommitNumber, 2 => serial: u64 }
 
     struct Successor { 0 => file: FileId, 1 => changed: Arc<RowSet> }
 

@@ -3,6 +3,7 @@
 //! ```text
 //! log          a checkpoint of the manifest, then what was prepared and committed since
 //! files/       immutable column files, each complete and flushed, under the same names on every copy
+//! history/     the undo log: what the horizon has passed, for reading old snapshots
 //! incoming/    files being written or fetched; emptied at each start
 //! scrub        how far the scrub has come, and when it last finished
 //! damaged/     logs that were found damaged, with the files that they may name
@@ -37,6 +38,7 @@ mod statement;
 mod store;
 mod superseded;
 mod transaction;
+mod undo;
 mod write_set;
 mod write_set_parts;
 
@@ -53,5 +55,6 @@ pub use settings::{Medium, Settings};
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;
 pub use transaction::WorkUpdate;
+pub use undo::{Chunk, ChunkId, HistoryUsage, UndoLog};
 pub use write_set::{FileId, FileRecord, WriteSet};
 pub use write_set_parts::{Assembly, WriteSetPart};

@@ -47,6 +47,7 @@ pub(crate) enum Record {
         applied: CommitNumber,
         last_txn: Option<TxnId>,
         horizon: CommitNumber,
+        retired_through: Option<CommitNumber>,
     },
     Prepared(Arc<WriteSet>),
     /// A long write set is logged as its parts, one after the other.
@@ -61,6 +62,8 @@ pub(crate) enum Record {
         horizon: CommitNumber,
         storages: Vec<StorageId>,
     },
+    /// Sets [`Manifest::retired_through`](crate::manifest::Manifest). It comes before the horizon moves there.
+    Retired(CommitNumber),
     /// The record that the made-up next version adds, with which upgrades are tested. No other build can decode it.
     #[cfg(feature = "next-format")]
     Remark(String),

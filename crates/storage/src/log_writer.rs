@@ -315,7 +315,9 @@ fn write_records<'a>(
 fn next_batch(jobs: &mpsc::Receiver<Job>) -> Option<Vec<Job>> {
     let mut batch = vec![jobs.recv().ok()?];
     let deadline = Instant::now() + LINGER;
-    let can_wait = |job: &Job| matches!(job.work, Work::Append(Record::Committed { .. } | Record::Dropped { .. }));
+    let can_wait = |job: &Job| {
+        matches!(job.work, Work::Append(Record::Committed { .. } | Record::Dropped { .. } | Record::Retired(_)))
+    };
     while batch.last().is_some_and(can_wait)
         && let Ok(job) = jobs.recv_timeout(deadline.saturating_duration_since(Instant::now()))
     {

@@ -86,7 +86,7 @@ impl Entry {
         self.settled.as_ref().map(|settled| settled.through)
     }
 
-    fn is_visible_at(&self, snapshot: CommitNumber) -> bool {
+    pub fn is_visible_at(&self, snapshot: CommitNumber) -> bool {
         self.added <= snapshot && self.removed.is_none_or(|removed| removed > snapshot)
     }
 }
@@ -114,6 +114,8 @@ pub(crate) struct Manifest {
     /// The transaction that committed as `applied`.
     pub last_txn: Option<TxnId>,
     pub horizon: CommitNumber,
+    /// It has forgotten nothing of a later commit, so the [undo log](crate::undo) need go no further.
+    pub retired_through: Option<CommitNumber>,
     /// No entry is left that a commit up to this removed. A copy that is behind applies commits below its horizon.
     forgotten_through: CommitNumber,
     tables: BTreeMap<StorageId, Table>,

@@ -94,7 +94,8 @@ impl Recovered {
             match record {
                 Record::Header { .. } => return Err(unreadable(path, "it has two headers")),
                 Record::Entry(storage, entry) => recovered.manifest.restore(storage, entry),
-                Record::CheckpointEnd { applied, last_txn, horizon } => {
+                Record::CheckpointEnd { applied, last_txn, horizon, retired_through } => {
+                    recovered.manifest.retired_through = retired_through;
                     recovered.manifest.last_txn = last_txn;
                     (recovered.manifest.applied, recovered.manifest.horizon) = (applied, horizon);
                     checkpoint_bytes = Some(reader.end.offset);
@@ -127,6 +128,7 @@ impl Recovered {
                         ));
                     }
                 }
+                Record::Retired(through) => recovered.manifest.retired_through = Some(through),
                 Record::Dropped { horizon, storages } => recovered.manifest.reclaim(horizon, &storages),
                 #[cfg(feature = "next-format")]
                 Record::Remark(_) => {}
@@ -166,8 +168,8 @@ impl Recovered {
         for storage in manifest.storages() {
             records.extend(manifest.entries_of(storage).iter().map(|entry| Record::Entry(storage, entry.clone())));
         }
-        let Manifest { applied, last_txn, horizon, .. } = *manifest;
-        records.push(Record::CheckpointEnd { applied, last_txn, horizon });
+        let Manifest { applied, last_txn, horizon, retired_through, .. } = *manifest;
+        records.push(Record::CheckpointEnd { applied, last_txn, horizon, retired_through });
         records.extend(prepared.values().cloned().map(Record::Prepared));
         records
     }

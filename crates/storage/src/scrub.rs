@@ -74,6 +74,7 @@ impl Store {
             }
             self.scrub_state().lock().cursor = Some(id);
         }
+        self.files().undo_log().scrub(pace)?;
         let mut state = self.scrub_state().lock();
         state.cursor = None;
         state.last_complete = Some(SystemTime::now());

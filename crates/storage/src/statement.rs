@@ -20,6 +20,7 @@ use crate::manifest::{Listing, Manifest};
 use crate::permutation::PermutationBuilder;
 use crate::superseded::{Superseded, all_rows};
 use crate::transaction::{Crowd, Transaction};
+use crate::undo::PastFile;
 use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
 
@@ -28,6 +29,8 @@ const INLINE_BYTES: usize = 64 << 10;
 /// The store recounts its inline files without those of running statements. One that leaves a small file in each of
 /// thousands of partitions would otherwise outgrow both the store's budget and a write set.
 const INLINE_BYTES_A_STATEMENT: usize = 4 << 20;
+
+const COPY_BYTES: usize = 1 << 20;
 
 /// What a statement's new files are.
 #[derive(Default)]
@@ -155,6 +158,44 @@ impl Statement {
         let table = writes.entry(storage).or_default();
         table.deleted.extend((deleted.count() > 0).then_some((file.id, deleted)));
         table.added.push(file);
+    }
+
+    /// Adds the rows that it sees in the first storage of each pair to the second, by giving their files further names.
+    /// Returns how many there are.
+    pub fn clone_storages(self: &Arc<Self>, pairs: &[(StorageId, StorageId)]) -> Result<u64> {
+        let mut linked = Vec::new();
+        let cloned = pairs.iter().map(|(from, to)| self.clone_files(*from, *to, &mut linked)).sum();
+        // After a failure too, so that they are found and removed when the transaction ends.
+        if !linked.is_empty() {
+            self.store.files().flush_links(linked.iter().map(Arc::as_ref))?;
+        }
+        cloned
+    }
+
+    fn clone_files(self: &Arc<Self>, from: StorageId, to: StorageId, linked: &mut Vec<Arc<FileRecord>>) -> Result<u64> {
+        let files = match self.past_files(from)? {
+            Some(past) => past.into_iter().map(|file| (file.record, file.deleted)).collect(),
+            None => {
+                let Listing { ids, files } = self.listing(from)?;
+                let live = ids.iter().zip(files.iter()).filter(|(_, file)| file.live_rows() > 0);
+                live.map(|(id, file)| Ok((self.record(from, *id)?, file.deleted.clone())))
+                    .collect::<Result<Vec<_>>>()?
+            }
+        };
+        let mut rows = 0;
+        for (record, deleted) in files {
+            let mut clone_part = |part, base| {
+                let clone = self.create_file(to)?.finish_clone(part, base)?;
+                linked.extend(clone.origin.map(|_| clone.clone()));
+                Ok::<_, SqlError>(clone)
+            };
+            let base = record.base.as_ref().map(|base| clone_part(base, None)).transpose()?;
+            let clone = clone_part(&record, base)?;
+            let deleted = Arc::unwrap_or_clone(deleted.load()?.unwrap_or_default());
+            rows += u64::from(record.summary.rows) - deleted.len();
+            self.add_copy(to, clone, RowSet::placed(deleted, self.store.pages()));
+        }
+        Ok(rows)
     }
 
     /// Deletes rows, by their file's position in [`Statement::files`].
@@ -287,10 +328,27 @@ impl Statement {
         }
     }
 
+    /// `None` if the statement reads this storage at its snapshot.
+    fn past_files(&self, name: StorageId) -> Result<Option<Vec<PastFile>>> {
+        match self.stamp.past.as_ref().and_then(|past| past.resolve(name)) {
+            Some((storage, commit)) if commit <= self.stamp.snapshot => self.store.files_at(storage, commit).map(Some),
+            None if name.split_moment().is_none() => Ok(None),
+            _ => Err(SqlError::internal("a statement names a moment that its snapshot does not have")),
+        }
+    }
+
     fn listing(&self, storage: StorageId) -> Result<Listing> {
         let mut listings = self.listings.lock();
         if let Some(listing) = listings.get(&storage) {
             return Ok(listing.clone());
+        }
+        if let Some(past) = self.past_files(storage)? {
+            let view = |file: &PastFile| VisibleFile { deleted: file.deleted.clone(), ..self.view(&file.record) };
+            let ids = past.iter().map(|file| file.record.id).collect();
+            return Ok(listings
+                .entry(storage)
+                .or_insert(Listing { ids, files: past.iter().map(view).collect() })
+                .clone());
         }
         let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
         if let Some(own) = &self.stamp.own
@@ -398,15 +456,53 @@ impl FileBuilder {
         let record = if self.draft.is_none() && self.statement.admit_inline(self.buffer.len()) {
             let length = self.buffer.len() as u64;
             let checksum = crc32fast::hash(&self.buffer);
-            FileRecord { id, length, checksum, summary, inline: Some(Bytes::copy_from_slice(&self.buffer)), base }
+            FileRecord {
+                id,
+                length,
+                checksum,
+                summary,
+                inline: Some(Bytes::copy_from_slice(&self.buffer)),
+                base,
+                origin: None,
+            }
         } else {
             let draft = self.drain()?;
-            let record =
-                FileRecord { id, length: draft.length(), checksum: draft.checksum(), summary, inline: None, base };
+            let record = FileRecord {
+                id,
+                length: draft.length(),
+                checksum: draft.checksum(),
+                summary,
+                inline: None,
+                base,
+                origin: None,
+            };
             draft.publish(id)?;
             record
         };
         Ok(Arc::new(record))
+    }
+
+    /// Like [`FileBuilder::finish_copy`], with the bytes of `original`. They are copied only if they cannot be linked.
+    /// The caller must then [flush the links](crate::Files::flush_links).
+    fn finish_clone(mut self, original: &Arc<FileRecord>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+        let files = self.statement.store.files().clone();
+        let clone =
+            FileRecord { id: self.id, base: base.clone(), origin: Some(original.id), ..FileRecord::clone(original) };
+        if original.inline.is_none() && files.link_locally(&clone).is_ok() {
+            return Ok(Arc::new(clone));
+        }
+        let reader = files.reader(&Arc::new(FileRecord { base: None, ..FileRecord::clone(original) }));
+        let mut buffer = vec![0; COPY_BYTES.min(original.length as usize)];
+        for offset in (0..original.length).step_by(COPY_BYTES) {
+            let part = &mut buffer[..COPY_BYTES.min((original.length - offset) as usize)];
+            reader.read_at(offset, part)?;
+            self.write_all(part)?;
+        }
+        let copy = self.finish_copy(original.summary.clone(), base)?;
+        if copy.checksum != original.checksum {
+            return Err(SqlError::corrupted(format!("file {} is damaged", original.id)));
+        }
+        Ok(copy)
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

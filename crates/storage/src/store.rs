@@ -21,7 +21,7 @@ use memory::PageFile;
 use model::{CommitNumber, Epoch, OwnWrites, Result, SqlError, StorageId, TxnId, codec};
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use parking_lot::Mutex;
-use protocol::{CommitStore, Label, LiveStorages, OpenTransactions, Watermark, WriteSetDigest};
+use protocol::{CommitStore, Heartbeat, Label, LiveStorages, OpenTransactions, Watermark, WriteSetDigest};
 use roaring::RoaringBitmap;
 use tokio::sync::watch;
 
@@ -35,6 +35,7 @@ use crate::recovery::Found;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
+use crate::undo::Retirement;
 use crate::{
     Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, WriteSetPart,
     conflicts, permutation, quarantine,
@@ -85,6 +86,10 @@ struct State {
     /// The open transactions, as the leader last reported them at a moment when the manifest held every commit.
     open: OpenTransactions,
     sweep: u64,
+    /// How far the horizon may move once the undo log has what that passes, and the storages that go then.
+    retirable: Option<(CommitNumber, HashSet<StorageId>)>,
+    /// Counts the manifests that have been adopted.
+    adoptions: u64,
     inline_bytes: usize,
     /// What the write sets that were rolled back since the last checkpoint would take in a replay.
     rolled_back_bytes: usize,
@@ -142,6 +147,8 @@ impl Store {
             work: BTreeMap::new(),
             open,
             sweep: 0,
+            retirable: None,
+            adoptions: 0,
             inline_bytes: 0,
             rolled_back_bytes: 0,
             unapplied_bytes: 0,
@@ -185,11 +192,11 @@ impl Store {
     }
 
     pub(crate) fn check_room_to_log(&self, bytes: u64) -> Result<()> {
-        Ok(crate::disk::check_room_to_log(&self.log_path, bytes)?)
+        Ok(self.files.make_room(|| crate::disk::check_room_to_log(&self.log_path, bytes))?)
     }
 
     pub(crate) fn check_room_to_adopt(&self, log_bytes: u64) -> Result<()> {
-        Ok(crate::disk::check_room_to_adopt(&self.log_path, log_bytes)?)
+        Ok(self.files.make_room(|| crate::disk::check_room_to_adopt(&self.log_path, log_bytes))?)
     }
 
     pub fn pages(&self) -> &Arc<PageFile> {
@@ -541,7 +548,12 @@ impl Store {
         let mut state = self.state.lock();
         if other.applied() > state.logged.applied() {
             let horizon = state.logged.manifest.horizon;
+            let retired_through = state.logged.manifest.retired_through.max(other.manifest.retired_through);
             state.logged.manifest = other.manifest;
+            state.logged.manifest.retired_through = retired_through;
+            state.retirable = None;
+            state.adoptions += 1;
+            self.files.undo_log().note_beyond_repair(false);
             state.logged.manifest.reclaim(horizon, &[]);
             (state.sweep, state.last_file_counts) = (0, None);
             state.rewrite_log(self.identity, Work::Rewrite);
@@ -553,15 +565,56 @@ impl Store {
     pub fn reclaim(&self, horizon: CommitNumber, live: Option<&LiveStorages>) {
         let mut state = self.state.lock();
         let mut dropped = Vec::new();
-        if let Some(LiveStorages { sweep, storages }) = live {
-            let live: HashSet<_> = storages.iter().collect();
-            dropped.extend(state.logged.manifest.storages().filter(|storage| !live.contains(storage)));
-            state.sweep = *sweep;
+        if let Some(live) = live {
+            dropped.extend(state.storages_outside(live));
+            state.sweep = live.sweep;
         }
-        state.logged.manifest.reclaim(horizon, &dropped);
-        if !dropped.is_empty() {
-            state.append(Record::Dropped { horizon, storages: dropped });
+        state.reclaim(horizon, dropped);
+    }
+
+    /// Follows a heartbeat's horizon. If history is kept, that takes effect at a later [`Store::tidy`]. `is_at_end` says
+    /// whether the manifest stands exactly at the heartbeat's last commit.
+    pub fn follow_horizon(&self, heartbeat: &Heartbeat, is_at_end: bool) {
+        let live = heartbeat.live_storages.as_ref().filter(|_| is_at_end);
+        let Some(order) = heartbeat.history else { return self.reclaim(heartbeat.horizon, live) };
+        let state = &mut *self.state.lock();
+        self.files.undo_log().follow(heartbeat, order, state.sweep, is_at_end);
+        if let Some(live) = live {
+            state.sweep = live.sweep;
+            state.retirable = Some((heartbeat.horizon, state.storages_outside(live).collect()));
+        } else if is_at_end && order.sweep == state.sweep {
+            let (horizon, _) = state.retirable.get_or_insert_default();
+            *horizon = heartbeat.horizon.max(*horizon);
         }
+    }
+
+    /// Moves the horizon as far as it may go, once the undo log has all that is to be kept.
+    fn retire(&self) -> Result<()> {
+        let state = self.state.lock();
+        let manifest = &state.logged.manifest;
+        let is_due = |(horizon, dropped): &(_, HashSet<_>)| *horizon > manifest.horizon || !dropped.is_empty();
+        let is_known = self.files.undo_log().sweep() == Some(state.sweep);
+        let Some((horizon, dropped)) = state.retirable.clone().filter(|it| is_known && is_due(it)) else {
+            return Ok(());
+        };
+        let mut retirement = Retirement::of(manifest, horizon, dropped);
+        let adoptions = state.adoptions;
+        drop(state);
+        if !self.files.undo_log().keep(&mut retirement, &self.files)? {
+            return Ok(());
+        }
+        let state = &mut *self.state.lock();
+        if state.adoptions != adoptions {
+            return Ok(());
+        }
+        let horizon = retirement.horizon;
+        if !retirement.is_empty() {
+            state.logged.manifest.retired_through = Some(horizon);
+            state.append(Record::Retired(horizon));
+        }
+        state.retirable.iter_mut().for_each(|(_, dropped)| dropped.retain(|it| !retirement.dropped.contains(it)));
+        state.reclaim(horizon, retirement.dropped.into_iter().collect());
+        Ok(())
     }
 
     /// Removes garbage files, and shrinks the manifest and the log. It uses the disk, and fails if that has.
@@ -569,6 +622,7 @@ impl Store {
         self.log_path.metadata().map_err(|error| SqlError::from(error).context("looking for the log"))?;
         self.pages.check()?;
         self.files.disk().examine(&self.log_path);
+        self.retire()?;
         self.remove_garbage();
         self.files.close_idle();
         columnar::forget_footers_of_removed_files();
@@ -585,6 +639,11 @@ impl Store {
             state.rewrite_log(self.identity, Work::RewriteIfRoom);
         }
         Ok(())
+    }
+
+    /// Shrinks the undo log. It may use the disk for seconds.
+    pub fn tidy_history(&self) -> Result<()> {
+        self.files.undo_log().tidy(self.files.disk())
     }
 
     fn remove_garbage(&self) {
@@ -753,6 +812,18 @@ impl State {
         let writes = Arc::new(WriteSet { label: Some(tenure), ..WriteSet::clone(prepared) });
         self.record_prepared(writes.clone());
         Some(writes)
+    }
+
+    fn storages_outside(&self, live: &LiveStorages) -> impl Iterator<Item = StorageId> {
+        let live: HashSet<_> = live.storages.iter().copied().collect();
+        self.logged.manifest.storages().filter(move |storage| !live.contains(storage))
+    }
+
+    fn reclaim(&mut self, horizon: CommitNumber, dropped: Vec<StorageId>) {
+        self.logged.manifest.reclaim(horizon, &dropped);
+        if !dropped.is_empty() {
+            self.append(Record::Dropped { horizon, storages: dropped });
+        }
     }
 
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {

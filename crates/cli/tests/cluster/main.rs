@@ -33,6 +33,7 @@ mod rewrites;
 mod sessions;
 mod shared_state;
 mod takeover;
+mod undo;
 mod upgrade;
 mod workload;
 

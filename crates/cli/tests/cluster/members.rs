@@ -70,6 +70,7 @@ fn order_from_the_future(term: u64, epoch: u64) -> Heartbeat {
         terms: Vec::new(),
         open: OpenTransactions { term: Term(term), ..OpenTransactions::default() },
         horizon: CommitNumber(0),
+        history: None,
         live_storages: None,
         version: FormatVersion::FIRST,
         defers_backfill: false,

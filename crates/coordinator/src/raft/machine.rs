@@ -55,11 +55,12 @@ impl Applied {
                 let last_commit = self.state.commit();
                 let before = (!record.catalog.is_empty()).then(|| self.state.catalog().clone());
                 let outcome = self.state.apply(self.term, command);
-                if let Some(before) = before {
-                    self.dropped_access.note(self.state.commit(), &before, &record.catalog, self.state.catalog());
+                if let Some(before) = &before {
+                    self.dropped_access.note(self.state.commit(), before, &record.catalog, self.state.catalog());
                 }
                 if self.state.commit() > last_commit {
                     self.state.date_commit(*at, &record.catalog);
+                    self.state.extend_timeline(*at, record, before.as_ref());
                 }
                 outcome
             }

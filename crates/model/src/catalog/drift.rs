@@ -45,8 +45,19 @@ impl DroppedAccess {
         }
     }
 
+    /// If an object comes twice, the later is what it had last.
+    pub fn iter(&self) -> impl Iterator<Item = (ObjectId, &Access)> {
+        self.0.iter().map(|(_, object, access)| (*object, access))
+    }
+
     fn last_of(&self, object: ObjectId) -> Option<&Access> {
         self.0.iter().rev().find(|(_, dropped, _)| *dropped == object).map(|(.., access)| access)
+    }
+}
+
+impl FromIterator<(CommitNumber, ObjectId, Access)> for DroppedAccess {
+    fn from_iter<I: IntoIterator<Item = (CommitNumber, ObjectId, Access)>>(dropped: I) -> Self {
+        Self(dropped.into_iter().collect())
     }
 }
 
@@ -55,6 +66,8 @@ pub struct Drift {
     pub then: Catalog,
     pub now: Catalog,
     pub dropped: DroppedAccess,
+    /// Whether the snapshot was asked for as history. Beginning again would then not help, so a refusal is a denial.
+    pub is_history: bool,
 }
 
 impl Drift {
@@ -75,7 +88,14 @@ impl Drift {
             }
             is_new |= can_use && !could_use;
         }
-        if is_new && self.has_changed(object) { Err(changed_meanwhile()) } else { Ok(()) }
+        // Whoever may not name it where it is now may not name it where it was.
+        if let Some(moved) = self.now.get(object).filter(|_| self.is_history).map(Relation::name)
+            && let Some(schema) = self.now.schema_id(&moved.schema).filter(|it| Some(*it) != self.schema_of(object))
+            && !self.now.privileges(role, schema).contains(Privileges::USAGE)
+        {
+            return Err(self.denied(object));
+        }
+        if is_new && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
     }
 
     /// Fails if the old text of a view or of a SECURITY DEFINER function would run with rights that it never had.
@@ -95,7 +115,7 @@ impl Drift {
                     || self.then.accesses().filter(is_regranted).any(|(on, _)| has_gained(on))
             }
         };
-        if has_new_rights && self.has_changed(object) { Err(changed_meanwhile()) } else { Ok(()) }
+        if has_new_rights && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
     }
 
     /// For an object that is gone, they are those that it gave last.
@@ -103,7 +123,14 @@ impl Drift {
         match self.now.access(object).or_else(|| self.dropped.last_of(object)) {
             Some(access) => Ok(self.now.privileges_under(role, access)),
             None if self.now.roles().is_superuser(role) => Ok(Privileges::all()),
-            None => Err(changed_meanwhile()),
+            None => Err(self.refusal(object)),
+        }
+    }
+
+    fn refusal(&self, object: ObjectId) -> SqlError {
+        match self.is_history {
+            true => self.denied(object).detail("It was defined otherwise at that moment, and the right is newer."),
+            false => changed_meanwhile(),
         }
     }
 
@@ -145,6 +172,12 @@ impl Drift {
     fn differs(&self, relation: &Relation) -> bool {
         match (relation, self.now.get(relation.id())) {
             (Relation::Table(then), Some(Relation::Table(now))) if Arc::ptr_eq(then, now) => false,
+            // A right to a table is a right to its past rows, but not to columns that had gone before it was given.
+            (Relation::Table(_) | Relation::Partition(_), Some(now))
+                if self.is_history && relation.query().is_none() =>
+            {
+                relation.columns().iter().any(|then| now.columns().iter().all(|now| now.number != then.number))
+            }
             (Relation::Partition(then), Some(Relation::Partition(now))) if Arc::ptr_eq(then, now) => false,
             (then, now) => now != Some(then),
         }

@@ -1,4 +1,4 @@
-//! Makes one table of an archive's catalog anew in another catalog.
+//! Makes one table of an archived or earlier catalog anew in another catalog.
 //!
 //! The table comes with its partitions, indexes, checks, comments, grants and the sequences that it owns, which all get
 //! fresh ids. Anything else that it names is found by name. Its foreign keys are left out, because the rows that they
@@ -47,6 +47,17 @@ impl Catalog {
         if name.is_temporary() {
             return Err(SqlError::unsupported("restoring into a temporary schema"));
         }
+        self.duplicate_table(table, target, name, |_| fresh_id())
+    }
+
+    /// The same, with the id that `new_id` gives for each object's old one.
+    pub fn duplicate_table(
+        &self,
+        table: &Table,
+        target: &Catalog,
+        name: &QualifiedName,
+        mut new_id: impl FnMut(ObjectId) -> ObjectId,
+    ) -> Result<Vec<CatalogChange>> {
         let sequences = table.sequences.iter().map(|owned| owned.sequence);
         let family = sequences.chain([table.id]).chain(self.descendants(table.id));
         let family: Vec<_> = family.filter_map(|id| self.get(id)).collect();
@@ -54,7 +65,7 @@ impl Catalog {
         for relation in &family {
             let indexes = relation.indexes().iter().map(|index| index.id);
             for id in relation.checks().iter().map(|check| check.id).chain(indexes).chain([relation.id()]) {
-                ids.entry(id).or_insert_with(&mut fresh_id);
+                ids.entry(id).or_insert_with(|| new_id(id));
             }
         }
         let mut copy = TableCopy { source: self, target, table, name, ids, names: BTreeSet::from([name.clone()]) };

@@ -335,6 +335,16 @@ impl FailureDetector {
         untidy
     }
 
+    /// The latest commit before which some member has given up history for lack of room.
+    pub fn shed_floor(&self, state: &ClusterState) -> Option<CommitNumber> {
+        let of_segment = |segment| {
+            let membership = state.membership(segment);
+            let members = membership.primary.into_iter().chain(membership.mirror);
+            members.filter_map(move |member| self.last_report(segment, member.place)?.shed_floor)
+        };
+        state.layout().segment_ids().flat_map(of_segment).max()
+    }
+
     /// The tables that had a damaged file in some copy's last report, each with those copies.
     pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
         let mut damaged = BTreeMap::<_, Vec<_>>::new();

@@ -11,6 +11,7 @@ pub(crate) mod layout_changes;
 #[cfg(test)]
 mod rack_tests;
 mod restoring;
+pub(crate) mod timeline;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -26,6 +27,7 @@ pub use self::layout_changes::LayoutChange;
 pub use self::restoring::{
     FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice,
 };
+use self::timeline::{Timeline, TimelineChange};
 use crate::lineage::Lineage;
 use crate::outcomes::Outcomes;
 use crate::{
@@ -80,6 +82,7 @@ pub enum Command {
     ChangeLayout(LayoutChange),
     Archive(ArchiveChange),
     Restore(RestoreChange),
+    Timeline(TimelineChange),
 }
 
 /// The log entry that commits a transaction. Apart from any DDL it takes a few dozen bytes, whether the transaction
@@ -135,6 +138,7 @@ pub struct ClusterState {
     pub(crate) archive: Option<ArchiveState>,
     pub(crate) restore: Option<Arc<Restore>>,
     pub(crate) finished_restore: Option<Arc<FinishedRestore>>,
+    pub(crate) timeline: Option<Timeline>,
 }
 
 impl ClusterState {
@@ -238,7 +242,7 @@ impl ClusterState {
         // A statement runs on the segments that there are now, and one may have been added since its snapshot.
         let last_commit =
             if segment.0 < self.layout.segment_count() { self.last_commit(segment) } else { CommitNumber(0) };
-        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit, own, mirror: None }
+        SegmentStamp { term, epoch: tenure, snapshot: self.commit, last_commit, own, mirror: None, past: None }
     }
 
     /// Builds a heartbeat for a copy of `segment`. `open` must have been listed before this state was read. `last` is
@@ -265,7 +269,10 @@ impl ClusterState {
                     .into_iter()
                     .chain(dropped)
                     .chain(self.staged_ids().map(StorageId))
+                    .chain(self.timeline().into_iter().flat_map(Timeline::storages))
                     .collect(),
+                snapshots: self.timeline().map(Timeline::named_commits).unwrap_or_default(),
+                purged: self.timeline().into_iter().flat_map(|timeline| timeline.purged.clone()).collect(),
             }
         });
         Heartbeat {
@@ -278,6 +285,7 @@ impl ClusterState {
             open,
             horizon: self.horizon,
             live_storages,
+            history: self.history_order(),
             version: self.version,
             defers_backfill: false,
             probes: None,
@@ -334,6 +342,7 @@ impl ClusterState {
             Command::ChangeLayout(ref change) => self.change_layout(change).map_err(Rejection::Failed)?,
             Command::Archive(ref change) => self.change_archive(change),
             Command::Restore(ref change) => self.change_restore(change)?,
+            Command::Timeline(ref change) => self.change_timeline(change)?,
             Command::BeginTerm { term: begun, nonce } => {
                 require(begun == term)?;
                 self.lineage.insert(term, TermRecord { term, nonce, last_commit: self.commit });
@@ -390,7 +399,9 @@ impl ClusterState {
                 known.extend(change.partitions.iter().map(|partition| partition.storage));
             }
         }
-        if !record.storages.iter().all(|storage| known.contains(storage) || self.staged_ids().contains(&storage.0)) {
+        let staged_page = self.timeline().and_then(|timeline| timeline.staged);
+        let is_staged = |storage: &StorageId| self.staged_ids().contains(&storage.0) || staged_page == Some(*storage);
+        if !record.storages.iter().all(|storage| known.contains(storage) || is_staged(storage)) {
             return Err(changed_meanwhile());
         }
         let catalog = match self.version < FormatVersion::V3 {

@@ -261,6 +261,7 @@ impl Process {
         let longest_wait = waits.map(|(_, since)| context.now - since).max().unwrap_or_default();
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
         Ok(Report {
+            shed_floor: None,
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),

@@ -85,6 +85,8 @@ impl Session {
         // The writer has begun, so if the locks are still held, it is on their link, and can commit only while they are.
         let may_commit = async {
             self.advisory.check_are_held().await?;
+            let has_written = self.transaction.as_ref().is_some_and(Transaction::has_written);
+            self.notices.extend(Box::pin(self.history_requests.make(&self.leader, has_written)).await?);
             self.layout_change.propose().await
         };
         if let Err(error) = may_commit.await {
@@ -134,6 +136,7 @@ impl Session {
         // A statement that was abandoned may still be running.
         self.assignments = Assignments::default();
         self.layout_change = PendingLayoutChange::default();
+        self.history_requests = Default::default();
         self.handle.set_writing(self.advisory.holds_any());
         self.handle.activity().transaction_start = None;
         let this = self.transactions_ended;

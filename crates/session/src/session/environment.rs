@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use dispatch::ReadView;
-use model::catalog::{Catalog, Drift, Privileges, Routine};
+use model::catalog::{Catalog, Drift, Moment, Past, Privileges, QualifiedName, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
 
@@ -44,6 +44,24 @@ impl sql::Environment for Environment<'_> {
 
     fn drift(&self) -> Option<&Drift> {
         self.view.drift.as_deref()
+    }
+
+    fn as_of(&self) -> Option<&Past> {
+        self.view.as_of.as_deref()
+    }
+
+    fn past(&self, moment: &Moment) -> Option<(usize, Arc<Past>)> {
+        self.supply.past(moment)
+    }
+
+    fn dropped_table(
+        &self,
+        name: &QualifiedName,
+        catalog: &Catalog,
+    ) -> Option<(ObjectId, model::CommitNumber, RoleId)> {
+        let (_, dropped) =
+            self.view.snapshot.state().timeline()?.dropped_tables(catalog).find(|(had, _)| *had == name)?;
+        Some((dropped.id, dropped.commit, dropped.access.owner))
     }
 
     fn is_restricted(&self) -> bool {
@@ -104,7 +122,7 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn is_read_only(&self) -> bool {
-        self.session.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
+        self.session.is_read_only()
     }
 
     fn survey(&self, routine: &Arc<Routine>) -> Result<sql::Survey> {

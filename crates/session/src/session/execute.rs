@@ -11,6 +11,7 @@ use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
+use super::history::AS_OF;
 use super::statements::{Outcome, verb_name};
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
@@ -87,7 +88,15 @@ impl Session {
             Some((parsed, None)) => {
                 self.begin_statement(None)?;
                 let view = self.view_for(parsed).await?;
-                let (bound, _memory) = self.bind(parsed, &view, Parameters::Types(types), &Provisions::default()).0?;
+                let mut provisions = Provisions::default();
+                let (bound, _memory) = loop {
+                    match self.bind(parsed, &view, Parameters::Types(types), &provisions) {
+                        (_, Some(shortage)) if !shortage.moments().is_empty() => {
+                            Box::pin(self.fetch_moments(&shortage, &view, &mut provisions)).await?;
+                        }
+                        (bound, _) => break bound?,
+                    }
+                };
                 (bound.parameter_types, self.fields_of(&bound.statement))
             }
         };
@@ -191,6 +200,7 @@ impl Session {
             portal_names = self.portal_names.take();
             let (mut bound, memory) = match attempt {
                 (_, Some(shortage)) => {
+                    Box::pin(self.fetch_moments(&shortage, &view, &mut provisions)).await?;
                     provisions.fetch(shortage, self.open_transaction()).await?;
                     // That may have begun the transaction, and once a call has been made no new view is taken.
                     view.txn = self.open_transaction().id();
@@ -203,6 +213,10 @@ impl Session {
             if bound.locks_rows {
                 if self.routines.scope.callers_view.is_some() {
                     return Err(SqlError::unsupported("FOR UPDATE or FOR SHARE in a function that is not volatile"));
+                }
+                if view.as_of.is_some() {
+                    let message = "cannot execute SELECT FOR UPDATE while ledgerline.as_of is set";
+                    return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
                 }
                 // No other session can see or change a temporary table.
                 if !bound.locks.iter().all(|(table, _)| self.is_own_temporary(*table, &view)) {
@@ -273,6 +287,7 @@ impl Session {
                 }
                 continue;
             }
+            provisions.add_moments_to(&mut view);
             Box::pin(self.continue_sequences(&bound.continued_sequences)).await?;
             if let Some(table) = &bound.frozen {
                 self.open_transaction().check_may_freeze(table)?;
@@ -340,6 +355,10 @@ impl Session {
             let message = "terminating connection because its temporary tables were lost in a failover";
             return Err(SqlError::new(SqlState::ADMIN_SHUTDOWN, message).hint("Connect again."));
         }
+        if self.is_in_the_past() {
+            let text = self.settings.text(AS_OF).to_owned();
+            return Box::pin(self.view_as_of(&text, view)).await;
+        }
         Ok(view)
     }
 
@@ -393,15 +412,20 @@ impl Session {
             Statement::Refresh { .. } => verb_name(&sql::WriteVerb::Refresh),
             Statement::Reshape(reshape) => reshape.tag,
             Statement::Reorganize(reorganize) => reorganize.tag,
+            Statement::CloneTable(clone) => clone.tag,
             Statement::Cluster { changes, .. } if !changes.is_empty() => "CLUSTER",
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
         };
-        if self.open_transaction().read_only {
+        if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
         Ok(true)
+    }
+
+    pub(super) fn is_read_only(&self) -> bool {
+        self.transaction.as_ref().is_some_and(|transaction| transaction.read_only) || self.is_in_the_past()
     }
 
     fn is_own_temporary(&self, table: ObjectId, view: &ReadView) -> bool {
@@ -482,6 +506,7 @@ impl Session {
             time_zone: self.settings.text("timezone").to_owned(),
             now: self.context.transaction_start,
         };
+        let history = self.history_calls(asker.search_path.clone());
         let snapshot = Snapshot::new(view.catalog.clone(), asker, &LISTING);
         let watcher = Watcher::new(self.warehouse.monitor.clone(), view.clone(), role, self.handle().pid);
         let in_use = self.settings_in_use.clone();
@@ -491,7 +516,7 @@ impl Session {
         let layout_change = (!self.is_in_block()).then(|| self.layout_change.clone());
         let exports = self.transaction.as_ref().and_then(Transaction::exports);
         let dispatcher = self.warehouse.dispatcher.clone();
-        let live = Live { settings, watcher, layout_change, exports, dispatcher };
+        let live = Live { settings, watcher, history, layout_change, exports, dispatcher };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 

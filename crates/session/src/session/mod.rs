@@ -29,6 +29,7 @@ mod file_log;
 mod foreign_keys;
 mod frames;
 mod hints;
+mod history;
 mod keys;
 mod loaded_rows;
 mod on_demand;
@@ -59,6 +60,7 @@ pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
 use crate::login::Login;
 use crate::settings::Settings;
+use crate::system_views::history::PendingHistoryRequests;
 use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Transaction;
@@ -88,6 +90,9 @@ pub struct Session {
     /// The settings that the statement relies on, and would not see a change of.
     settings_in_use: Vec<&'static str>,
     layout_change: PendingLayoutChange,
+    history_requests: PendingHistoryRequests,
+    /// The moment that this text of `ledgerline.as_of` was found to mean.
+    as_of: Option<(String, model::catalog::Moment)>,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
@@ -184,6 +189,8 @@ impl Session {
             assignments: Assignments::default(),
             settings_in_use: Vec::new(),
             layout_change: PendingLayoutChange::default(),
+            history_requests: PendingHistoryRequests::default(),
+            as_of: None,
             transaction: None,
             advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),

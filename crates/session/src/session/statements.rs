@@ -107,7 +107,7 @@ impl Session {
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {
                 role: self.current_role(),
-                is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
+                is_read_only: self.is_read_only(),
                 current_values: self.current_values.clone(),
                 own: self.own_sequences.clone(),
                 copy_values: Arc::default(),
@@ -172,6 +172,7 @@ impl Session {
                 Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
             }
             Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
+            Statement::CloneTable(clone) => Box::pin(self.clone_table(*clone, view)).await,
             Statement::Explain { statement, analyze, style } => self.explain(*statement, analyze, style, view).await,
             Statement::Analyze(tables) => {
                 for table in tables {
@@ -549,6 +550,7 @@ impl Session {
         match name {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,
+            super::history::AS_OF if let Some(text) = value => Box::pin(self.check_as_of(text)).await?,
             _ if settings::is_for_superusers(name) => {
                 let view = self.open_transaction().view().await?;
                 settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;
@@ -600,7 +602,7 @@ impl Session {
                 Isolation::ReadCommitted => "read committed",
                 Isolation::RepeatableRead => "repeatable read",
             },
-            ("transaction_read_only", Some(transaction)) if transaction.read_only => "on",
+            ("transaction_read_only", _) if self.is_read_only() => "on",
             ("transaction_read_only", _) => "off",
             _ => self.settings.get(name)?,
         };

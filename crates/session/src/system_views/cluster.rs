@@ -50,6 +50,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
                 backfill_bytes_left: Int8 = process.health.map(|health| health.backfill.map_or(0, |it| it.missing_bytes)),
                 last_scrub: TimestampTz = process.health.and_then(|health| health.integrity?.last_scrub).map(timestamp),
                 damaged_files: Int8 = process.health.and_then(|health| Some(health.integrity?.damaged_files)),
+                history_bytes: Int8 = process.health.and_then(|health| health.history_bytes),
             }
         ),
         relation!(pg_catalog.gp_configuration_history(12221), |live| for (number, event, dbid) in live.watcher.events().await? => {

@@ -7,6 +7,7 @@
 
 pub(crate) mod advisory_functions;
 mod cluster;
+pub(crate) mod history;
 pub(crate) mod layout;
 pub(crate) mod pg_settings;
 mod queries;
@@ -39,6 +40,7 @@ use crate::transaction::Exports;
 pub(crate) struct Live {
     pub settings: StatementSettings,
     pub watcher: Watcher,
+    pub history: history::HistoryCalls,
     /// `None` inside a transaction block, where a savepoint could not undo a change.
     pub layout_change: Option<PendingLayoutChange>,
     /// `None` after a savepoint.
@@ -56,6 +58,7 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     advisory_functions::MODULE,
     snapshots::MODULE,
     statistics::MODULE,
+    history::MODULE,
 ];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));

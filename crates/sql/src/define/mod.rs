@@ -4,6 +4,7 @@
 //! made, so a later part of a statement sees an earlier one, and a list that is returned is known to apply.
 
 mod alter;
+mod clone;
 mod comment;
 mod drop;
 mod earlier_views;
@@ -151,6 +152,13 @@ impl<'a> Definer<'a> {
 
     fn fresh_object(&self) -> ObjectId {
         self.environment.fresh_object()
+    }
+
+    /// No history is kept of a temporary table's rows.
+    fn fresh_storage_for(&self, table: &QualifiedName) -> model::StorageId {
+        let id = self.environment.fresh_id();
+        let is_marked = table.is_temporary() && model::version::allows(model::version::FormatVersion::V4);
+        if is_marked { model::StorageId::temporary(id) } else { model::StorageId(id) }
     }
 
     /// Where a new relation goes. Creates the session's temporary schema if that is the place.

@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use expr::Expr;
 use model::catalog::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
-use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
+use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
 use plan::logical::{Logical, Query};
 
 use super::keys::distribution_for_keys;
@@ -79,7 +79,7 @@ impl Definer<'_> {
         let mut copy = None;
         if is_rewritten {
             for partition in &mut new.partitioning.partitions {
-                *partition = partition.rewritten_to(StorageId(self.environment.fresh_id()));
+                *partition = partition.rewritten_to(self.fresh_storage_for(&old.name));
             }
             copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);

@@ -191,7 +191,8 @@ impl Definer<'_> {
     }
 
     pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
-        let mut table = empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
+        let storage = self.fresh_storage_for(&name);
+        let mut table = empty_table(self.fresh_object(), name, storage);
         table.segments = self.environment.new_table_segments();
         let mut constraints = Vec::new();
         let mut defaults = Vec::new();
@@ -362,7 +363,7 @@ impl Definer<'_> {
     pub(super) fn emptied(&self, table: &Table) -> Table {
         let mut new = table.clone();
         for partition in &mut new.partitioning.partitions {
-            *partition = partition.truncated_to(StorageId(self.environment.fresh_id()));
+            *partition = partition.truncated_to(self.fresh_storage_for(&table.name));
         }
         new
     }

@@ -75,6 +75,7 @@ impl Binder<'_> {
                 }
                 (plan, source)
             }
+            ast::FromSource::Past(read) => self.read_past(read, alias.map(|alias| alias.name.as_str()))?,
             ast::FromSource::Function(function) => self.table_function(function, alias)?,
             ast::FromSource::Sample(sample) => return self.sample(sample),
             ast::FromSource::Subquery { query, lateral } => {

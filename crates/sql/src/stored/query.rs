@@ -217,6 +217,7 @@ impl Writer {
                 self.sql_if(*only, "ONLY ");
                 self.named_item(source()?, alias)
             }
+            FromSource::Past(_) => Err(model::SqlError::unsupported("FOR SYSTEM_TIME in a view or a default")),
             FromSource::Subquery { query, lateral } => {
                 self.between(if *lateral { "LATERAL (" } else { "(" }, ")", |w| w.query(query))?;
                 self.alias(source()?, alias, false)

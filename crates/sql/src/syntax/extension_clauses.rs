@@ -13,4 +13,6 @@ pub(super) struct Extensions {
     pub rejects: Option<RejectClause>,
     /// The locations of the unique keys that are NOT ENFORCED.
     pub key_hints: Vec<i32>,
+    /// Each FOR SYSTEM_TIME that no table has taken yet, with the location at which it stood.
+    pub moments: Vec<(i32, crate::ast::Expr)>,
 }

@@ -9,6 +9,7 @@
 mod extension_clauses;
 mod extensions;
 mod external_clauses;
+mod history_clauses;
 mod key_hints;
 mod labels;
 mod long_lists;
@@ -50,6 +51,9 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
 }
 
 fn parse_statement(mut text: Text) -> Result<Command> {
+    if let Some(command) = history_clauses::statement(&text) {
+        return command;
+    }
     if let Some(external) = external_clauses::take_from(&mut text)? {
         return parse_with_grammar(text).map(|command| external.around(command));
     }
@@ -63,7 +67,9 @@ fn parse_statement(mut text: Text) -> Result<Command> {
 }
 
 fn parse_with_grammar(mut text: Text) -> Result<Command> {
+    let moments = history_clauses::take_from(&mut text)?;
     let mut extensions = extensions::take_from(&mut text)?;
+    extensions.moments = moments;
     extensions.key_hints = key_hints::take_from(&mut text);
     let lists = long_lists::find(&text.tokens);
     let short = long_lists::shortened(&text, &lists);
@@ -89,7 +95,7 @@ pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
 }
 
 /// Parses the name of a relation that was given as a string.
-pub(crate) fn parse_name(text: &str) -> Result<Name> {
+pub fn parse_name(text: &str) -> Result<Vec<String>> {
     let invalid = || syntax_error(format!("invalid name syntax: \"{text}\""));
     if !text::is_balanced(&grammar::scan(text)?.1) {
         return Err(invalid());

@@ -207,6 +207,10 @@ impl Chunk {
         self.is_damaged.load(Relaxed)
     }
 
+    pub fn is_obsolete(&self) -> bool {
+        self.is_obsolete.load(Relaxed)
+    }
+
     pub(super) fn discard(&self) {
         self.is_obsolete.store(true, Relaxed);
     }

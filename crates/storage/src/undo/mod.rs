@@ -173,7 +173,8 @@ fn first_gap(
     after: CommitNumber,
     through: CommitNumber,
 ) -> Option<CommitNumber> {
-    let extend = |covered: CommitNumber, id: ChunkId| if id.after <= covered { covered.max(id.through) } else { covered };
+    let extend =
+        |covered: CommitNumber, id: ChunkId| if id.after <= covered { covered.max(id.through) } else { covered };
     let covered = chunks.into_iter().fold(after, extend);
     (covered < through).then(|| covered.next())
 }

@@ -135,7 +135,8 @@ impl UndoLog {
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
         let retention = &orders.retention;
-        let sound: Vec<_> = self.chunks().iter().filter(|it| !it.is_damaged() && !it.is_partial()).map(|it| it.id).collect();
+        let sound: Vec<_> =
+            self.chunks().iter().filter(|it| !it.is_damaged() && !it.is_partial()).map(|it| it.id).collect();
         let is_needless = |chunk: &Arc<Chunk>| {
             let is_replaced = || first_gap(sound.iter().copied(), chunk.id.after, chunk.id.through).is_none();
             chunk.id.through <= retention.oldest() || (chunk.is_damaged() && is_replaced())

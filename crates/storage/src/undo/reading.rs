@@ -42,7 +42,8 @@ impl Replay {
                     record.parts().for_each(|part| part.summary.place(pages));
                     deleted.place(pages);
                     let recent = Vec::from_iter((deleted.count() > 0).then_some(deleted));
-                    let file = PastFile { record, deleted: Deleted { settled: None, recent }, added: frame.snapshots.start };
+                    let file =
+                        PastFile { record, deleted: Deleted { settled: None, recent }, added: frame.snapshots.start };
                     self.files.entry(file.record.id).or_insert(file);
                 }
                 Undo::Rows { file, rows } => {
@@ -81,7 +82,8 @@ impl Store {
         let mut replay = Replay::default();
         let retired_through = self.with_manifest(|manifest, _| {
             for entry in manifest.entries_of(storage).iter().filter(|entry| entry.is_visible_at(commit)) {
-                let file = PastFile { record: entry.file.clone(), deleted: entry.deleted_at(commit), added: entry.added };
+                let file =
+                    PastFile { record: entry.file.clone(), deleted: entry.deleted_at(commit), added: entry.added };
                 replay.files.insert(entry.file.id, file);
             }
             (commit < manifest.horizon).then(|| manifest.retired_through.unwrap_or_default())

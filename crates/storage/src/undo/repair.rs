@@ -53,7 +53,11 @@ impl UndoLog {
             let Some(chunk) = self.chunks().iter().find(|chunk| chunk.id == id).map(Arc::downgrade) else { continue };
             let mut records = Vec::new();
             let read = chunk.upgrade().map_or(Ok(()), |chunk| {
-                chunk.frames()?.try_for_each(|frame| frame?.data_files().map(|files| records.extend(files.iter().map(|it| (it.id, it.length, it.checksum)))))
+                chunk.frames()?.try_for_each(|frame| {
+                    frame?
+                        .data_files()
+                        .map(|files| records.extend(files.iter().map(|it| (it.id, it.length, it.checksum))))
+                })
             });
             match read {
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => continue,

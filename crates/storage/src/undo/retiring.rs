@@ -85,12 +85,15 @@ impl Retirement {
 }
 
 impl UndoLog {
-    /// Notes what a heartbeat says is kept.
-    pub(crate) fn follow(&self, heartbeat: &Heartbeat, order: HistoryOrder) {
+    /// Notes what a heartbeat says is kept. `sweep` is the last that the store has followed.
+    pub(crate) fn follow(&self, heartbeat: &Heartbeat, order: HistoryOrder, sweep: u64, is_at_end: bool) {
         let mut current = self.orders.lock();
-        let orders = current.get_or_insert_default();
+        // The lists are empty until a sweep that comes after the first order.
+        let orders = current.get_or_insert_with(|| Orders { sweep, ..Orders::default() });
         let floor = orders.retention.floor.max(order.floor);
-        if let Some(live) = heartbeat.live_storages.as_ref().filter(|live| live.sweep != orders.sweep) {
+        // The store follows a late list only if it is at that heartbeat's end, and is then sent the latest again.
+        let is_news = |sweep| sweep > orders.sweep || (sweep < orders.sweep && is_at_end);
+        if let Some(live) = heartbeat.live_storages.as_ref().filter(|live| is_news(live.sweep)) {
             let retention = Retention { floor, snapshots: live.snapshots.clone(), purged: live.purged.clone() };
             *orders = Orders { sweep: live.sweep, horizon: heartbeat.horizon, retention: Arc::new(retention) };
         } else if order.sweep == orders.sweep {

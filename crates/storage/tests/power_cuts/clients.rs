@@ -147,7 +147,8 @@ impl World {
         let current = std::mem::replace(next_attempt, next_attempt.next());
         let own = OwnWrites { txn: *id, current, earlier: effects.attempts.clone(), is_mirrored: *is_mirrored };
         let (term, epoch, snapshot) = (self.term, membership.tenure, *snapshot);
-        let stamp = SegmentStamp { term, epoch, snapshot, last_commit: snapshot, own: Some(own), mirror: None };
+        let stamp =
+            SegmentStamp { term, epoch, snapshot, last_commit: snapshot, own: Some(own), mirror: None, past: None };
         let mut effects = effects.clone();
         if !self.process(host).may_run(&stamp) {
             return Ok(());

@@ -331,7 +331,8 @@ impl World {
         let me = process.replica.me();
         let mirror = (membership.primary != Some(me)).then_some(me.incarnation.0);
         let epoch = if mirror.is_some() { membership.epoch } else { membership.tenure };
-        let stamp = SegmentStamp { term: self.term, epoch, snapshot, last_commit: snapshot, own: None, mirror };
+        let stamp =
+            SegmentStamp { term: self.term, epoch, snapshot, last_commit: snapshot, own: None, mirror, past: None };
         if !process.may_run(&stamp) {
             return false;
         }

@@ -82,6 +82,7 @@ impl Folder {
             last_commit: snapshot,
             own: own.cloned(),
             mirror: None,
+            past: None,
         };
         Statement::begin(&self.store, stamp)
     }

@@ -178,7 +178,7 @@ fn an_open_transactions_files_are_kept_and_an_ended_ones_removed() {
 fn a_dropped_table_gives_its_disk_back_and_is_not_missed_after_a_restart() {
     let folder = Folder::new();
     let commit = folder.autocommit(|it| insert(it, &many_rows(1)));
-    folder.store.reclaim(commit.next(), Some(&LiveStorages { sweep: 1, storages: Vec::new() }));
+    folder.store.reclaim(commit.next(), Some(&LiveStorages { sweep: 1, ..LiveStorages::default() }));
     folder.reclaim(commit.next());
     assert!(folder.data_files().is_empty());
     let folder = folder.restart_after(|_| {});

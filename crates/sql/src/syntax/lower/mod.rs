@@ -56,7 +56,12 @@ pub(super) fn statement(tree: &Node, text: &Text, extensions: Extensions, long_l
         into_location: None,
         ties_lowered: None,
     };
-    let command = lowering.command(tree).unwrap_or_else(Command::Refused);
+    let command = match lowering.command(tree) {
+        Ok(_) if !lowering.extensions.moments.is_empty() => {
+            Command::Refused(super::syntax_error("FOR SYSTEM_TIME must follow the name of a table that is read"))
+        }
+        command => command.unwrap_or_else(Command::Refused),
+    };
     lowering.piece_error.map_or(Ok(command), Err)
 }
 

@@ -244,6 +244,10 @@ impl Lowering<'_> {
 
     pub(super) fn table_reference(&mut self, node: &Node) -> Result<FromItem> {
         let (source, given) = match kind(node)? {
+            Kind::RangeVar(relation) if let Some(moment) = self.take_moment(relation) => {
+                let read = crate::ast::PastRead { name: relation_name(relation), only: !relation.inh, moment };
+                (FromSource::Past(Box::new(read)), &relation.alias)
+            }
             Kind::RangeVar(relation) => {
                 (FromSource::Named { name: relation_name(relation), only: !relation.inh }, &relation.alias)
             }
@@ -257,6 +261,19 @@ impl Lowering<'_> {
             _ => return Err(SqlError::unsupported("this kind of FROM item")),
         };
         Ok(FromItem { identity: Identity::new(), source, alias: alias(given)? })
+    }
+
+    /// The FOR SYSTEM_TIME that stood after a table's name, or after its alias.
+    fn take_moment(&mut self, relation: &raw::RangeVar) -> Option<crate::ast::Expr> {
+        if self.extensions.moments.is_empty() || self.is_in_piece {
+            return None;
+        }
+        let after_name = self.text.position_at(relation.location) + 2 * relation_name(relation).len() - 1;
+        let alias_tokens =
+            relation.alias.as_ref().map_or(0, |_| 1 + usize::from(self.text.has_words(after_name, "as")));
+        let is_its = |location| [after_name, after_name + alias_tokens].contains(&self.text.position_at(location));
+        let position = self.extensions.moments.iter().position(|(location, _)| is_its(*location))?;
+        Some(self.extensions.moments.remove(position).1)
     }
 
     fn table_function(&mut self, function: &raw::RangeFunction) -> Result<FromSource> {

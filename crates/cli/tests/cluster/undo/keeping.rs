@@ -1,0 +1,68 @@
+//! How long history is kept, and that its disk is given back.
+
+use super::*;
+
+async fn await_gone(db: &Session, mark: &Mark) {
+    let read = format!("SELECT {DIGEST} FROM {}", as_of(&mark.at));
+    let is_gone = async || match db.try_rows(&read).await {
+        Ok(digest) => (digest != mark.digest).then(|| panic!("an expiring moment read as {digest:?}")),
+        Err(error) => Some(assert_eq!(testbed::sqlstate(&error), Some("72000"), "{error:?}")),
+    };
+    eventually("the moment expires", is_gone).await;
+}
+
+async fn await_no_files(cluster: &Cluster) {
+    let copies = copies(cluster).await;
+    eventually("the disk is given back", async || {
+        copies.iter().all(|it| files_in_history(it).is_empty()).then_some(())
+    })
+    .await;
+}
+
+#[tokio::test]
+async fn a_named_snapshot_outlasts_the_history_around_it_until_it_is_dropped() {
+    let (cluster, db) = with_payments(3).await;
+    assert_eq!(db.value("SELECT keep_seconds / 86400 FROM gp_stat_history").await, "7");
+    let before = mark(&db).await;
+    db.run("DELETE FROM payment WHERE id % 13 = 0").await;
+    db.run("SELECT ledgerline.keep_snapshot('december')").await;
+    let marks = make_history(&db).await;
+    db.run("DROP TABLE payment").await;
+    await_retirement(&cluster, &db).await;
+    let held = async || db.value("SELECT disk_bytes FROM gp_stat_history").await.parse::<u64>().unwrap();
+    let held_by_all = held().await;
+
+    db.run("SELECT ledgerline.keep_history('1 second')").await;
+    await_gone(&db, &before).await;
+    await_gone(&db, marks.last().unwrap()).await;
+    assert_eq!(db.error("UNDROP TABLE payment").await, "72000");
+    eventually("only the snapshot's files are left", async || (held().await < held_by_all * 4 / 5).then_some(())).await;
+    cluster.down().await;
+    cluster.up().await;
+    let db = cluster.connect().await;
+    db.run("SET ledgerline.as_of = 'december'").await;
+    assert_eq!(digest(&db, "payment").await, marks[0].digest);
+
+    db.run("RESET ledgerline.as_of").await;
+    db.run("SELECT ledgerline.drop_snapshot('december')").await;
+    await_no_files(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_purge_takes_one_tables_past_and_leaves_the_others() {
+    let (cluster, db) = with_payments(3).await;
+    db.run("CREATE TABLE other AS SELECT generate_series(1, 10) a").await;
+    let marks = make_history(&db).await;
+    db.run("TRUNCATE payment; DELETE FROM other; INSERT INTO payment VALUES (1, 1, 'new')").await;
+    await_retirement(&cluster, &db).await;
+    db.run("SELECT ledgerline.purge_history('payment')").await;
+    assert_eq!(db.error(&format!("SELECT * FROM {}", as_of(&marks[0].at))).await, "72000");
+    await_no_files(&cluster).await;
+    assert_eq!(db.value(&format!("SELECT count(*) FROM other FOR SYSTEM_TIME AS OF '{}'", marks[0].at)).await, "10");
+    let after = mark(&db).await;
+    db.run("DROP TABLE payment").await;
+    await_retirement(&cluster, &db).await;
+    assert_marks(&db, &[after]).await;
+    db.run("SELECT ledgerline.purge_history('public.payment')").await;
+    assert_eq!(db.error("UNDROP TABLE payment").await, "72000");
+}

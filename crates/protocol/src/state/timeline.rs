@@ -1,0 +1,439 @@
+//! What the log keeps of the past: when each commit was made, what the catalog was, and which snapshots are kept.
+//!
+//! The latest commits' times and DDL are the *tail*. Before that grows large, the leader writes it, with the catalog at
+//! its end, to a *page*: a storage of segment 0 that no table has. Pages are mirrored, rebuilt and scrubbed as tables
+//! are. The catalog at any commit is then that of the page before, with some DDL applied. A named snapshot is a page
+//! that never expires.
+//!
+//! Invariant: everything here has a limit, so the state does not grow with the history.
+
+use std::ops::Deref;
+use std::time::{Duration, SystemTime};
+
+use imbl::{OrdMap, Vector};
+use model::catalog::{Access, Catalog, CatalogChange, DroppedAccess, QualifiedName, Relation};
+use model::version::FormatVersion;
+use model::{CommitNumber, ObjectId, RoleId, SqlError, SqlState, StorageId, codec};
+
+use super::{ClusterState, CommitRecord, Rejection, require};
+use crate::HistoryOrder;
+
+const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
+const BYTES_PER_TIME: usize = 9;
+/// A page is due at this size of the tail, which is 32 hours of a commit each second.
+const PAGE_BYTES: usize = 1 << 20;
+/// A tail that cannot be written is given up at this size, and the timeline has a gap.
+const MAX_TAIL_BYTES: usize = 4 << 20;
+/// Room for some hundreds of millions of commits.
+const MAX_PAGES: usize = 4096;
+const MAX_SNAPSHOTS: usize = 1000;
+const MAX_PURGED: usize = 50_000;
+const MAX_DROPPED: usize = 10_000;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Timeline {
+    pub keep: Duration,
+    /// The oldest unnamed snapshot that is kept.
+    pub floor: CommitNumber,
+    /// When that commit was made, or a little earlier.
+    pub since: i64,
+    /// Oldest first. The first may be kept only for its catalog.
+    pub pages: Vector<Page>,
+    pub tail: Stretch,
+    /// The storage to which a page is being written.
+    pub(crate) staged: Option<StorageId>,
+    pub snapshots: OrdMap<String, NamedSnapshot>,
+    /// The oldest unnamed snapshot that is kept of each storage that has been purged.
+    pub purged: OrdMap<StorageId, CommitNumber>,
+    /// Oldest first.
+    pub dropped: Vector<DroppedObject>,
+    /// When history was last given up for lack of room.
+    pub shed_at: Option<SystemTime>,
+}
+
+/// Consecutive commits. Times are in microseconds since 1970, as their leaders proposed them, and never fall.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct Stretch {
+    pub after: CommitNumber,
+    /// From when `after` was the latest commit.
+    pub since: i64,
+    pub(crate) times: Vector<i64>,
+    pub(crate) ddl: Vector<(CommitNumber, Vec<CatalogChange>)>,
+    pub(crate) ddl_bytes: usize,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Page {
+    pub storage: StorageId,
+    pub after: CommitNumber,
+    pub since: i64,
+    pub through: CommitNumber,
+    pub until: i64,
+    /// The length of its [`PageContents`].
+    pub bytes: u64,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PageContents {
+    pub stretch: Stretch,
+    /// As of the end of the stretch.
+    pub catalog: Catalog,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct NamedSnapshot {
+    pub page: Page,
+    pub owner: RoleId,
+    pub made_at: SystemTime,
+}
+
+/// Something that has left the catalog, with the owner and the grants that it had last.
+#[derive(Clone, Debug, PartialEq)]
+pub struct DroppedObject {
+    pub commit: CommitNumber,
+    pub at: i64,
+    pub id: ObjectId,
+    pub access: Access,
+    /// Its name, if it was a table that can be brought back.
+    pub table: Option<QualifiedName>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TimelineChange {
+    Keep(Duration),
+    Expire {
+        floor: CommitNumber,
+        since: i64,
+        shed_at: Option<SystemTime>,
+    },
+    Stage(StorageId),
+    /// Adds the staged page, whose rows have been committed.
+    Seal {
+        page: Page,
+        name: Option<(String, RoleId, SystemTime)>,
+    },
+    DropSnapshot(String),
+    /// Gives up the unnamed snapshots of these storages that are older than `floor`.
+    Purge {
+        storages: Vec<StorageId>,
+        floor: CommitNumber,
+    },
+}
+
+pub fn micros(time: SystemTime) -> i64 {
+    time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
+}
+
+impl Stretch {
+    pub fn through(&self) -> CommitNumber {
+        CommitNumber(self.after.0 + self.times.len() as u64)
+    }
+
+    pub fn until(&self) -> i64 {
+        self.times.back().copied().unwrap_or(self.since)
+    }
+
+    /// The latest commit at a time that is not before `since`.
+    pub fn commit_at(&self, time: i64) -> CommitNumber {
+        let later = self.times.binary_search_by(|at| at.cmp(&time).then(std::cmp::Ordering::Less));
+        CommitNumber(self.after.0 + later.unwrap_or_else(|position| position) as u64)
+    }
+
+    /// When a commit of the stretch was made, or `after`.
+    pub fn time_of(&self, commit: CommitNumber) -> i64 {
+        let position = commit.0.checked_sub(self.after.0 + 1);
+        position.and_then(|position| self.times.get(position as usize)).copied().unwrap_or(self.since)
+    }
+
+    pub fn ddl_bytes(&self) -> u64 {
+        self.ddl_bytes as u64
+    }
+
+    /// The changes of each commit that made any.
+    pub fn ddl(&self) -> impl DoubleEndedIterator<Item = (CommitNumber, &[CatalogChange])> {
+        self.ddl.iter().map(|(commit, changes)| (*commit, changes.deref()))
+    }
+
+    fn bytes(&self) -> usize {
+        self.times.len() * BYTES_PER_TIME + self.ddl_bytes
+    }
+
+    fn forget_through(&mut self, commit: CommitNumber) {
+        while self.after < commit
+            && let Some(time) = self.times.pop_front()
+        {
+            self.after = self.after.next();
+            self.since = time;
+        }
+        while self.ddl.front().is_some_and(|(of, _)| *of <= commit)
+            && let Some((_, changes)) = self.ddl.pop_front()
+        {
+            self.ddl_bytes = self.ddl_bytes.saturating_sub(codec::encoded_size(&changes));
+        }
+    }
+}
+
+impl Timeline {
+    fn beginning(after: CommitNumber, since: i64) -> Timeline {
+        let (pages, staged, snapshots, purged, dropped, shed_at) = Default::default();
+        let tail = Stretch { after, since, ..Stretch::default() };
+        Timeline { keep: DEFAULT_KEEP, floor: after, since, pages, tail, staged, snapshots, purged, dropped, shed_at }
+    }
+
+    /// Whether the tail is long, or no page has the catalog from which it starts.
+    pub fn needs_page(&self) -> bool {
+        let has_start = self.tail.after == self.pages.back().map_or(CommitNumber(0), |page| page.through);
+        !self.keep.is_zero() && (self.tail.bytes() >= PAGE_BYTES || !has_start)
+    }
+
+    pub fn is_named(&self, commit: CommitNumber) -> bool {
+        self.snapshots.values().any(|snapshot| snapshot.page.through == commit)
+    }
+
+    pub fn check_may_name(&self, name: &str) -> model::Result<()> {
+        if self.snapshots.contains_key(name) {
+            return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("snapshot \"{name}\" already exists")));
+        }
+        if self.snapshots.len() >= MAX_SNAPSHOTS {
+            let problem = format!("a cluster may keep at most {MAX_SNAPSHOTS} named snapshots");
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, problem));
+        }
+        Ok(())
+    }
+
+    pub fn snapshot(&self, name: &str) -> model::Result<&NamedSnapshot> {
+        self.snapshots.get(name).ok_or_else(|| no_such_snapshot(name))
+    }
+
+    /// The last drop of each table that `catalog` lacks, newest first.
+    pub fn dropped_tables<'a>(
+        &'a self,
+        catalog: &'a Catalog,
+    ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
+        let mut seen = std::collections::HashSet::new();
+        let last = self.dropped.iter().rev().filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
+        last.filter_map(|dropped| Some((dropped.table.as_ref()?, dropped)))
+    }
+
+    pub fn dropped_access(&self) -> DroppedAccess {
+        self.dropped.iter().map(|it| (it.commit, it.id, it.access.clone())).collect()
+    }
+
+    pub(super) fn storages(&self) -> impl Iterator<Item = StorageId> {
+        let named = self.snapshots.values().map(|snapshot| &snapshot.page);
+        self.pages.iter().chain(named).map(|page| page.storage).chain(self.staged)
+    }
+
+    pub(super) fn named_commits(&self) -> Vec<CommitNumber> {
+        let mut commits: Vec<_> = self.snapshots.values().map(|snapshot| snapshot.page.through).collect();
+        commits.sort_unstable();
+        commits
+    }
+
+    /// Returns whether the copies must be told of more than the floor.
+    fn raise_floor(&mut self, floor: CommitNumber) -> bool {
+        self.floor = self.floor.max(floor);
+        let before = (self.pages.len(), self.purged.len());
+        while self.pages.get(1).is_some_and(|next| next.through <= self.floor) {
+            self.pages.pop_front();
+        }
+        if self.keep.is_zero() {
+            self.pages.clear();
+            self.tail.forget_through(self.floor);
+        }
+        let start = self.pages.front().map_or((self.tail.after, self.tail.since), |page| (page.through, page.until));
+        if start.0 <= self.floor {
+            self.since = self.since.max(start.1);
+        }
+        if self.purged.values().any(|own| *own <= self.floor) {
+            self.purged = self.purged.clone().into_iter().filter(|(_, own)| *own > self.floor).collect();
+        }
+        let oldest = self.snapshots.values().map(|snapshot| snapshot.page.through).fold(self.floor, Ord::min);
+        while self.dropped.front().is_some_and(|dropped| dropped.commit <= oldest) {
+            self.dropped.pop_front();
+        }
+        before != (self.pages.len(), self.purged.len())
+    }
+
+    fn note_drops(&mut self, commit: CommitNumber, before: &Catalog, changes: &[CatalogChange], after: &Catalog) {
+        let mut gone = DroppedAccess::default();
+        gone.note(commit, before, changes, after);
+        // A table may have thousands of partitions, and a temporary schema has no history.
+        let is_minor = |id: ObjectId| match before.get(id) {
+            Some(Relation::Partition(partition)) => after.get(partition.table).is_none(),
+            Some(_) => false,
+            None => before.schemas().any(|(name, it)| it == id && name.starts_with(model::catalog::TEMP_SCHEMA_PREFIX)),
+        };
+        for (id, access) in gone.iter().filter(|(id, _)| !is_minor(*id)) {
+            let table = before.get(id).and_then(Relation::as_table);
+            let table = table.filter(|it| it.external.is_none() && it.materialized.is_none()).map(|it| it.name.clone());
+            self.dropped.push_back(DroppedObject { commit, at: self.tail.until(), id, access: access.clone(), table });
+        }
+        while self.dropped.len() > MAX_DROPPED {
+            self.dropped.pop_front();
+        }
+    }
+
+    fn seal(&mut self, page: Page, name: Option<(String, RoleId, SystemTime)>) -> Result<(), Rejection> {
+        require(self.staged == Some(page.storage) && self.tail.after <= page.through)?;
+        if let Some((name, owner, made_at)) = name {
+            self.check_may_name(&name).map_err(Rejection::Failed)?;
+            self.snapshots.insert(name, NamedSnapshot { page, owner, made_at });
+        }
+        self.staged = None;
+        self.pages.push_back(page);
+        self.tail.forget_through(page.through);
+        let excess = self.pages.len().saturating_sub(MAX_PAGES);
+        self.raise_floor(if excess > 0 { self.pages[excess].through } else { self.floor });
+        Ok(())
+    }
+}
+
+pub fn no_such_snapshot(name: &str) -> SqlError {
+    SqlError::new(SqlState::UNDEFINED_OBJECT, format!("snapshot \"{name}\" does not exist"))
+        .hint("gp_snapshots lists the named snapshots.")
+}
+
+impl ClusterState {
+    /// There is none until the first commit at cluster version 4.
+    pub fn timeline(&self) -> Option<&Timeline> {
+        self.timeline.as_ref()
+    }
+
+    pub(super) fn history_order(&self) -> Option<HistoryOrder> {
+        self.timeline().map(|timeline| HistoryOrder { sweep: self.sweep, floor: timeline.floor })
+    }
+
+    /// Adds the latest commit to the timeline. It must be called once for each, as soon as that is applied. `before` is
+    /// the catalog that it changed, if it has DDL.
+    pub fn extend_timeline(&mut self, at: SystemTime, record: &CommitRecord, before: Option<&Catalog>) {
+        if self.version < FormatVersion::V4 {
+            return;
+        }
+        let commit = self.commit;
+        let is_restored = self.finished_restore().is_some_and(|restore| restore.replaced_catalog == Some(record.txn));
+        let timeline = self.timeline.get_or_insert_with(|| Timeline::beginning(CommitNumber(commit.0 - 1), micros(at)));
+        let tail = &mut timeline.tail;
+        tail.times.push_back(micros(at).max(tail.until()));
+        if let Some(before) = before {
+            tail.ddl_bytes += codec::encoded_size(&record.catalog);
+            tail.ddl.push_back((commit, record.catalog.clone()));
+            timeline.note_drops(commit, before, &record.catalog, &self.catalog);
+        }
+        // No list of changes describes the last commit of a restore.
+        if is_restored || timeline.tail.bytes() > MAX_TAIL_BYTES {
+            timeline.tail.forget_through(commit);
+        }
+        if is_restored || timeline.keep.is_zero() {
+            self.sweep += u64::from(timeline.raise_floor(commit));
+        }
+    }
+
+    pub(super) fn change_timeline(&mut self, change: &TimelineChange) -> Result<(), Rejection> {
+        let mut timeline = self.timeline.clone().unwrap_or_else(|| Timeline::beginning(self.commit, 0));
+        let mut must_sweep = true;
+        match change.clone() {
+            TimelineChange::Keep(keep) => {
+                timeline.keep = keep;
+                must_sweep = keep.is_zero() && timeline.raise_floor(self.commit);
+            }
+            TimelineChange::Expire { floor, since, shed_at } => {
+                timeline.since = timeline.since.max(since);
+                timeline.shed_at = shed_at.or(timeline.shed_at);
+                must_sweep = timeline.raise_floor(floor.min(self.commit));
+            }
+            TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),
+            TimelineChange::Seal { page, name } => {
+                // Otherwise a copy may have let go of some of it.
+                require(name.is_none() || page.through >= self.horizon)?;
+                timeline.seal(page, name)?;
+            }
+            TimelineChange::DropSnapshot(name) => must_sweep = timeline.snapshots.remove(&name).is_some(),
+            TimelineChange::Purge { storages, floor } => {
+                for storage in storages {
+                    let own = timeline.purged.entry(storage).or_default();
+                    *own = floor.min(self.commit).max(*own);
+                }
+                if timeline.purged.len() > MAX_PURGED {
+                    let problem = format!("the history of at most {MAX_PURGED} partitions can be purged at a time");
+                    return Err(Rejection::Failed(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, problem)));
+                }
+            }
+        }
+        self.timeline = Some(timeline);
+        self.sweep += u64::from(must_sweep);
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use model::{Epoch, Term, TxnId};
+
+    use super::*;
+    use crate::{ClusterLayout, Command};
+
+    fn commit_at(state: &mut ClusterState, second: u64) {
+        let (segments, storages, catalog, digests) = Default::default();
+        let txn = TxnId { term: Term(1), sequence: state.commit.0 };
+        let record = CommitRecord { txn, prepared_in: Epoch(0), segments, storages, catalog, digests };
+        state.apply(Term(1), &Command::Commit(record.clone())).unwrap();
+        state.extend_timeline(SystemTime::UNIX_EPOCH + Duration::from_secs(second), &record, None);
+    }
+
+    fn cluster() -> ClusterState {
+        ClusterState { version: FormatVersion::V4, ..ClusterState::new(ClusterLayout::regular(3, 1, 3)) }
+    }
+
+    fn write_page(state: &mut ClusterState, name: Option<&str>) -> Result<(), Rejection> {
+        let storage = StorageId(state.commit.0);
+        state.change_timeline(&TimelineChange::Stage(storage))?;
+        let tail = &state.timeline().unwrap().tail;
+        let page = Page {
+            storage,
+            after: tail.after,
+            since: tail.since,
+            through: tail.through(),
+            until: tail.until(),
+            bytes: 0,
+        };
+        let name = name.map(|name| (name.to_owned(), RoleId::BOOTSTRAP, SystemTime::UNIX_EPOCH));
+        state.change_timeline(&TimelineChange::Seal { page, name })
+    }
+
+    #[test]
+    fn a_clock_that_goes_back_does_not_reorder_commits() {
+        let mut state = cluster();
+        [10, 20, 15, 30].into_iter().for_each(|second| commit_at(&mut state, second));
+        let commits = [10, 19, 20, 29, 30].map(|second| state.timeline().unwrap().tail.commit_at(second * 1_000_000).0);
+        assert_eq!(commits, [1, 1, 3, 3, 4]);
+    }
+
+    #[test]
+    fn five_weeks_of_a_commit_each_second_leave_the_timeline_small() {
+        let mut timeline = Timeline::beginning(CommitNumber(0), 0);
+        for second in 0..35 * 24 * 3600 {
+            timeline.tail.times.push_back(second * 1_000_000);
+            if timeline.needs_page() {
+                let Stretch { after, since, .. } = timeline.tail;
+                let storage = *timeline.staged.insert(StorageId(after.0));
+                let page = Page { storage, after, since, through: timeline.tail.through(), until: second, bytes: 0 };
+                timeline.seal(page, None).unwrap();
+            }
+        }
+        assert_eq!((timeline.floor, timeline.pages.len()), (CommitNumber(0), 25));
+        assert!(timeline.tail.bytes() < PAGE_BYTES);
+    }
+
+    #[test]
+    fn a_named_page_outlasts_the_floor() {
+        let mut state = cluster();
+        for name in [Some("december"), None, None] {
+            commit_at(&mut state, 1);
+            write_page(&mut state, name).unwrap();
+        }
+        state.change_timeline(&TimelineChange::Expire { floor: CommitNumber(3), since: 0, shed_at: None }).unwrap();
+        assert_eq!(Vec::from_iter(state.timeline().unwrap().storages()), [StorageId(3), StorageId(1)]);
+        assert!(matches!(write_page(&mut state, Some("december")), Err(Rejection::Failed(_))));
+    }
+}
