@@ -168,6 +168,10 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
+    pub fn is_crowded(&self, state: &ClusterState) -> bool {
+        self.detector.lock().is_crowded(state)
+    }
+
     pub fn shed_floor(&self, state: &ClusterState) -> Option<model::CommitNumber> {
         self.detector.lock().shed_floor(state)
     }

@@ -78,7 +78,7 @@ pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
 pub use rebalance::{CheckCertificate, CheckMemory, Replan};
 pub use routes::{ReadPreference, Route};
-pub use snapshot::{ABSENCE_GRACE, Snapshot};
+pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use succession::LockHolders;
 pub use timeline::PAGE_SEGMENT;
 pub use transaction::{Changes, Transaction, outcome_unknown};

@@ -9,7 +9,7 @@
 //! a state that was read before that lock was taken.
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, Weak};
 use std::time::Duration;
 
 use model::catalog::{Catalog, Drift};
@@ -24,9 +24,26 @@ use crate::{Leader, Route};
 /// How long a leader keeps the snapshots and the temporary tables of a coordinator from which it does not hear.
 pub const ABSENCE_GRACE: Duration = Duration::from_secs(30);
 
-/// How many snapshots this process has of each commit.
+/// How many snapshots this process has of each commit, and those that it may release.
 #[derive(Clone, Default)]
-pub(crate) struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>);
+pub(crate) struct Pins(Arc<Mutex<BTreeMap<CommitNumber, usize>>>, Arc<Mutex<Vec<Weak<Slot>>>>);
+
+type Slot = Mutex<Option<Snapshot>>;
+
+/// A transaction's snapshot, whose pin is taken away if it keeps the segments from writing. It can then still be read,
+/// as history. A statement that is running keeps its own pin.
+pub struct ReleasableSnapshot {
+    pub commit: CommitNumber,
+    pub catalog: Catalog,
+    slot: Arc<Slot>,
+}
+
+impl ReleasableSnapshot {
+    /// `None` once it has been released.
+    pub fn pinned(&self) -> Option<Snapshot> {
+        self.slot.lock().clone()
+    }
+}
 
 impl Pins {
     /// Pins all that `log` has applied.
@@ -50,6 +67,10 @@ impl Pins {
 
     /// No snapshot is older than this, and none will be.
     pub fn oldest(&self, log: &ReplicatedLog) -> CommitNumber {
+        let released_before = log.applied.borrow().state.timeline().map(|timeline| timeline.released_before);
+        let is_kept =
+            |slot: Arc<Slot>| slot.lock().take_if(|snapshot| Some(snapshot.commit()) < released_before).is_none();
+        self.1.lock().retain(|slot| slot.upgrade().is_some_and(is_kept));
         let pins = self.0.lock();
         pins.keys().next().copied().unwrap_or_else(|| log.applied.borrow().state.commit())
     }
@@ -149,9 +170,14 @@ impl Snapshot {
         self.0.applied.state.catalog()
     }
 
-    pub fn drift_until(&self, later: &Snapshot) -> Drift {
-        let dropped = later.0.applied.dropped_access.clone();
-        Drift { then: self.catalog().clone(), now: later.catalog().clone(), dropped, is_history: false }
+    pub fn drift_since(&self, then: Catalog) -> Drift {
+        Drift { then, now: self.catalog().clone(), dropped: self.0.applied.dropped_access.clone(), is_history: false }
+    }
+
+    pub fn releasable(&self) -> ReleasableSnapshot {
+        let slot = Arc::new(Mutex::new(Some(self.clone())));
+        self.0.pins.1.lock().push(Arc::downgrade(&slot));
+        ReleasableSnapshot { commit: self.commit(), catalog: self.catalog().clone(), slot }
     }
 
     /// The stamp has the route's term, which may be later than the one in which the snapshot was taken.

@@ -5,6 +5,7 @@
 //!
 //! Invariant: a page's snapshot stays pinned until the page is sealed, so the copies have let go of nothing that it needs.
 
+use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
@@ -23,6 +24,8 @@ const PART_BYTES: usize = 2 << 20;
 const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
+/// A snapshot is never released before it is so many checks old.
+const YOUNG_FOR_CHECKS: usize = 5;
 /// Each step of the floor has the copies rewrite a chunk, so it takes only so many in the time that history is kept.
 const FLOOR_STEPS: u32 = 1000;
 
@@ -74,6 +77,7 @@ impl Leader {
         tokio::select! {
             never = self.write_pages() => never,
             never = self.expire_history() => never,
+            never = self.release_old_snapshots() => never,
         }
     }
 
@@ -123,6 +127,29 @@ impl Leader {
         let page =
             Page { storage, after, since, through: tail.through(), until: tail.until(), bytes: encoded.len() as u64 };
         self.change_timeline(TimelineChange::Seal { page, name }).await
+    }
+
+    /// While a copy is crowded, has the older half of the snapshots let go. It goes no further if the oldest cannot.
+    async fn release_old_snapshots(&self) -> Infallible {
+        let mut recent_commits = VecDeque::new();
+        loop {
+            sleep(CHECK_INTERVAL).await;
+            let state = &self.applied().state;
+            recent_commits.push_back(state.commit());
+            let Some(young) = (recent_commits.len() > YOUNG_FOR_CHECKS).then(|| recent_commits.pop_front()).flatten()
+            else {
+                continue;
+            };
+            let Some(timeline) = state.timeline().filter(|_| self.heartbeats.is_crowded(state)) else { continue };
+            let oldest = self.oldest_snapshot();
+            if oldest < young && oldest >= timeline.released_before {
+                let before = CommitNumber(oldest.0.midpoint(young.0)).next();
+                tracing::warn!(
+                    "old snapshots take too much memory, so those before commit {before} are read as history"
+                );
+                let _tried_again_soon = self.change_timeline(TimelineChange::ReleaseBefore(before)).await;
+            }
+        }
     }
 
     async fn expire_history(self: &Arc<Self>) -> Infallible {

@@ -84,6 +84,11 @@ pub struct ReadView {
 }
 
 impl ReadView {
+    /// The commit at which it reads, if that is older than its snapshot.
+    pub fn past_commit(&self) -> Option<model::CommitNumber> {
+        self.past.as_ref()?.as_of
+    }
+
     /// Whether a role may be shown a table's values, in statistics or in a message.
     pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
         self.catalog.privileges(role, table).contains(Privileges::SELECT)

@@ -84,7 +84,7 @@ impl Statistics {
         let whole = view.catalog.get(table.id).and_then(|relation| view.catalog.table_of(relation));
         let table = whole.as_deref().unwrap_or(table);
         let storages: Storages = table.storages().collect();
-        if view.as_of.is_some() || storages.iter().any(|storage| storage.split_moment().is_some()) {
+        if view.past_commit().is_some() || storages.iter().any(|storage| storage.split_moment().is_some()) {
             return self.gather(table, view).await;
         }
         // Rows of a partition are also its table's, and the other way round.

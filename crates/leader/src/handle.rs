@@ -65,9 +65,39 @@ impl Deref for Snapshot {
 }
 
 impl Snapshot {
+    pub fn releasable(&self) -> ReleasableSnapshot {
+        ReleasableSnapshot {
+            releasable: self.pinned.releasable(),
+            term: self.term,
+            row_counts: self.row_counts.clone(),
+        }
+    }
+
     /// The term in which it was taken, and how many rows the commits of that term had changed in these storages.
     pub fn rows_changed(&self, storages: &[StorageId]) -> (Term, u64) {
         (self.term, storages.iter().map(|storage| self.row_counts.of(*storage)).sum())
+    }
+}
+
+/// See [`coordinator::ReleasableSnapshot`].
+pub struct ReleasableSnapshot {
+    releasable: coordinator::ReleasableSnapshot,
+    term: Term,
+    row_counts: RowCounts,
+}
+
+impl Deref for ReleasableSnapshot {
+    type Target = coordinator::ReleasableSnapshot;
+
+    fn deref(&self) -> &coordinator::ReleasableSnapshot {
+        &self.releasable
+    }
+}
+
+impl ReleasableSnapshot {
+    /// `None` once it has been released.
+    pub fn snapshot(&self) -> Option<Snapshot> {
+        Some(Snapshot { pinned: self.releasable.pinned()?, term: self.term, row_counts: self.row_counts.clone() })
     }
 }
 

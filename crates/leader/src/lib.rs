@@ -40,7 +40,7 @@ mod transaction;
 
 pub use coordinator::{Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route};
 pub use exports::Export;
-pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
+pub use handle::{Admitted, LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};

@@ -26,7 +26,7 @@ pub struct SegmentStamp {
 /// The old commits at which a statement reads. It sees none of its transaction's own work there.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct PastReads {
-    /// For every storage that does not name a moment.
+    /// For every storage that does not name a moment, but for temporary ones, which only their own session changes.
     pub as_of: Option<CommitNumber>,
     /// For those that [do](StorageId::at_moment).
     pub moments: Vec<CommitNumber>,
@@ -37,7 +37,7 @@ impl PastReads {
     pub fn resolve(&self, name: StorageId) -> Option<(StorageId, CommitNumber)> {
         match name.split_moment() {
             Some((storage, moment)) => Some((storage, *self.moments.get(moment)?)),
-            None => Some((name, self.as_of?)),
+            None => Some((name, self.as_of.filter(|_| !name.is_temporary())?)),
         }
     }
 

@@ -142,6 +142,7 @@ model::formats! {
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
         #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
+        #[advisory(V4)] 86 => is_crowded: bool,
     }
 
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
@@ -284,6 +285,7 @@ model::formats! {
         7 => dropped: Vector<DroppedObject>,
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
+        10 => released_before: CommitNumber,
     }
 
     struct Stretch {
@@ -320,6 +322,7 @@ model::formats! {
         2 => Stage(0 => storage: StorageId),
         3 => Seal { 0 => page: Page, 1 => name: Option<(String, model::RoleId, SystemTime)> },
         4 => DropSnapshot(0 => name: String),
+        6 => ReleaseBefore(0 => commit: CommitNumber),
         5 => Purge { 0 => storages: Vec<StorageId>, 1 => floor: CommitNumber },
     }
 

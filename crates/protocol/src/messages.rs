@@ -141,6 +141,8 @@ pub struct Report {
     pub damaged: Vec<StorageId>,
     /// The commit before which it has given up unnamed history for lack of room, if the leader has yet to.
     pub shed_floor: Option<CommitNumber>,
+    /// Whether what old snapshots hold back takes memory that writes may soon need.
+    pub is_crowded: bool,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

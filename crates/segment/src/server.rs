@@ -178,6 +178,7 @@ impl Server {
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
             shed_floor: self.store.files().undo_log().shed_floor(),
+            is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),
         }))
     }

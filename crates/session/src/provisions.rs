@@ -78,7 +78,7 @@ impl Provisions {
     /// Tells the segments which commits the statement's moments are.
     pub fn add_moments_to(&self, view: &mut ReadView) {
         if !self.pasts.is_empty() {
-            let as_of = view.as_of.as_ref().map(|past| past.commit);
+            let as_of = view.past_commit();
             let moments = self.pasts.iter().map(|(_, past)| past.commit).collect();
             view.past = Some(Arc::new(PastReads { as_of, moments }));
         }

@@ -8,10 +8,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 
 use dispatch::{ReadView, Storages, Work};
-use leader::{Changes, HeldLocks, LeaderHandle, Snapshot};
+use leader::{Changes, HeldLocks, LeaderHandle, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, Table};
-use model::{ObjectId, Result, SqlError, SqlState, TxnId};
+use model::{ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::conflict_locks::ConflictLocks;
@@ -53,7 +53,7 @@ pub(crate) struct Transaction {
     /// What its changes to the catalog take for granted, each with how many changes came before its statement.
     premises: Vec<(usize, Premise)>,
     /// Under REPEATABLE READ, the first statement's snapshot.
-    snapshot: Option<Snapshot>,
+    snapshot: Option<ReleasableSnapshot>,
     has_read: bool,
     exports: Arc<Exports>,
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
@@ -128,7 +128,7 @@ impl Transaction {
     }
 
     pub(crate) fn import(&mut self, snapshot: Snapshot) {
-        self.snapshot = Some(snapshot);
+        self.snapshot = Some(snapshot.releasable());
         self.has_read = true;
     }
 
@@ -199,7 +199,9 @@ impl Transaction {
         let view = self.view().await?;
         if !statement.is_lock_table() {
             self.has_read = true;
-            self.snapshot = (self.isolation == Isolation::RepeatableRead).then(|| view.snapshot.clone());
+            if self.isolation == Isolation::RepeatableRead {
+                self.snapshot.get_or_insert_with(|| view.snapshot.releasable());
+            }
         }
         Ok(view)
     }
@@ -218,18 +220,24 @@ impl Transaction {
         self.view_at(self.snapshot.as_ref(), work).await
     }
 
-    async fn view_at(&self, fixed: Option<&Snapshot>, work: &Arc<Work>) -> Result<ReadView> {
+    async fn view_at(&self, fixed: Option<&ReleasableSnapshot>, work: &Arc<Work>) -> Result<ReadView> {
         let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
         let committed = match fixed {
-            Some(fixed) => fixed.catalog().with_rights_of(latest.catalog()),
+            Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
-        let older = fixed.filter(|fixed| fixed.commit() < latest.commit());
-        let drift = older.map(|fixed| Arc::new(fixed.drift_until(&latest)));
-        let snapshot = fixed.cloned().unwrap_or(latest);
+        let older = fixed.filter(|fixed| fixed.commit < latest.commit());
+        let drift = older.map(|fixed| Arc::new(latest.drift_since(fixed.catalog.clone())));
+        let pinned = fixed.and_then(ReleasableSnapshot::snapshot);
+        let released = fixed.filter(|_| pinned.is_none());
+        if released.is_some() && self.has_locked_or_written() {
+            return Err(snapshot_released());
+        }
+        let past = released.map(|fixed| Arc::new(PastReads { as_of: Some(fixed.commit), moments: Vec::new() }));
+        let snapshot = pinned.unwrap_or(latest);
         // Another transaction may have taken a name that this one has used, and then this one can never commit.
         let apply = || committed.with(&crate::role_changes::rebased(&work.catalog, committed.roles()));
         // A change of a few bytes may stand for thousands of partitions, which each view has anew.
@@ -249,7 +257,7 @@ impl Transaction {
             txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,
-            past: None,
+            past,
             as_of: None,
             past_memory: Vec::new(),
         })
@@ -358,6 +366,11 @@ impl Transaction {
 
     /// Drops the tables made ON COMMIT DROP, and then has the leader commit all the work, if there is any.
     pub(crate) async fn commit(mut self) -> Result<()> {
+        // The segments find conflicts by what has happened since the snapshot, so they must remember that until the end.
+        let pinned = self.snapshot.as_ref().map(ReleasableSnapshot::snapshot);
+        if matches!(pinned, Some(None)) && self.has_written() {
+            return Err(snapshot_released());
+        }
         if !self.dropped_at_commit.is_empty() {
             let view = self.view().await?;
             let drops = view.catalog.removal(self.dropped_at_commit.iter().copied()).changes;
@@ -376,4 +389,10 @@ impl Transaction {
         let storages: BTreeSet<_> = changed_rows.into_keys().flatten().collect();
         writer.commit(Changes { writes: statements, storages: storages.into_iter().collect(), catalog }).await
     }
+}
+
+fn snapshot_released() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "the transaction's snapshot is too old to write from")
+        .detail("It held back so much that it would have stopped other writers, and is now only kept as history.")
+        .hint("Run the transaction again.")
 }

@@ -41,6 +41,19 @@ impl Footprint {
         footprint
     }
 
+    /// What would go if the horizon were the latest commit.
+    pub fn obsolete_in(manifest: &Manifest) -> Footprint {
+        let mut footprint = Footprint::default();
+        for entry in manifest.storages().flat_map(|storage| manifest.entries_of(storage)) {
+            footprint.add(entry.removed.is_some().into(), entry.deletes.len());
+        }
+        footprint
+    }
+
+    pub fn is_in_the_way(&self, spare_bytes: usize) -> bool {
+        4 * self.bytes() > spare_bytes
+    }
+
     pub fn add_writes(&mut self, writes: &TableWrites) {
         self.tables += 1;
         self.files += writes.added.len();

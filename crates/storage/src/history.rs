@@ -131,7 +131,7 @@ impl Store {
                     memory.add(is_obsolete.into(), entry.deletes.len() - entry.deletes_through(after).len());
                 }
             }
-            HeldBack { disk_bytes, is_in_the_way: 4 * memory.bytes() > spare_memory_bytes || disk_bytes > free_bytes }
+            HeldBack { disk_bytes, is_in_the_way: memory.is_in_the_way(spare_memory_bytes) || disk_bytes > free_bytes }
         })
     }
 }

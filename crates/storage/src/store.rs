@@ -90,6 +90,7 @@ struct State {
     retirable: Option<(CommitNumber, HashSet<StorageId>)>,
     /// Counts the manifests that have been adopted.
     adoptions: u64,
+    is_crowded: bool,
     inline_bytes: usize,
     /// What the write sets that were rolled back since the last checkpoint would take in a replay.
     rolled_back_bytes: usize,
@@ -149,6 +150,7 @@ impl Store {
             sweep: 0,
             retirable: None,
             adoptions: 0,
+            is_crowded: false,
             inline_bytes: 0,
             rolled_back_bytes: 0,
             unapplied_bytes: 0,
@@ -349,6 +351,11 @@ impl Store {
     /// About how much memory the prepared transactions and the unprepared work took at the last [`Store::tidy`].
     pub fn unapplied_bytes(&self) -> usize {
         self.state.lock().unapplied_bytes
+    }
+
+    /// Whether, at the last [`Store::tidy`], what only old snapshots see took memory that writes may soon need.
+    pub fn is_crowded(&self) -> bool {
+        self.state.lock().is_crowded
     }
 
     pub fn has_prepared(&self) -> bool {
@@ -633,6 +640,10 @@ impl Store {
         let mut state = self.state.lock();
         state.inline_bytes = state.count_inline_bytes();
         state.footprint = state.count_footprint();
+        let spare_bytes = state.footprint.spare_bytes(state.footprint_limit_bytes);
+        let is_in_the_way = |footprint: Footprint| footprint.is_in_the_way(spare_bytes);
+        state.is_crowded =
+            is_in_the_way(state.footprint) && is_in_the_way(Footprint::obsolete_in(&state.logged.manifest));
         state.unapplied_bytes = state.count_unapplied_bytes();
         let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MAX_ROLLED_BACK_BYTES;
         if is_due && !self.is_rewriting(&state) {

@@ -337,12 +337,20 @@ impl FailureDetector {
 
     /// The latest commit before which some member has given up history for lack of room.
     pub fn shed_floor(&self, state: &ClusterState) -> Option<CommitNumber> {
-        let of_segment = |segment| {
+        self.reports_of_members(state).filter_map(|report| report.shed_floor).max()
+    }
+
+    /// Whether old snapshots are in some member's way.
+    pub fn is_crowded(&self, state: &ClusterState) -> bool {
+        self.reports_of_members(state).any(|report| report.is_crowded)
+    }
+
+    fn reports_of_members<'a>(&'a self, state: &'a ClusterState) -> impl Iterator<Item = &'a Report> {
+        state.layout().segment_ids().flat_map(move |segment| {
             let membership = state.membership(segment);
             let members = membership.primary.into_iter().chain(membership.mirror);
-            members.filter_map(move |member| self.last_report(segment, member.place)?.shed_floor)
-        };
-        state.layout().segment_ids().flat_map(of_segment).max()
+            members.filter_map(move |member| self.last_report(segment, member.place))
+        })
     }
 
     /// The tables that had a damaged file in some copy's last report, each with those copies.

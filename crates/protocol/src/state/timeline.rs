@@ -49,6 +49,8 @@ pub struct Timeline {
     pub dropped: Vector<DroppedObject>,
     /// When history was last given up for lack of room.
     pub shed_at: Option<SystemTime>,
+    /// Transactions must let go of their snapshots of earlier commits, and read them as history.
+    pub released_before: CommitNumber,
 }
 
 /// Consecutive commits. Times are in microseconds since 1970, as their leaders proposed them, and never fall.
@@ -106,6 +108,7 @@ pub enum TimelineChange {
         since: i64,
         shed_at: Option<SystemTime>,
     },
+    ReleaseBefore(CommitNumber),
     Stage(StorageId),
     /// Adds the staged page, whose rows have been committed.
     Seal {
@@ -175,9 +178,21 @@ impl Stretch {
 
 impl Timeline {
     fn beginning(after: CommitNumber, since: i64) -> Timeline {
-        let (pages, staged, snapshots, purged, dropped, shed_at) = Default::default();
+        let (pages, staged, snapshots, purged, dropped, shed_at, released_before) = Default::default();
         let tail = Stretch { after, since, ..Stretch::default() };
-        Timeline { keep: DEFAULT_KEEP, floor: after, since, pages, tail, staged, snapshots, purged, dropped, shed_at }
+        Timeline {
+            keep: DEFAULT_KEEP,
+            floor: after,
+            since,
+            pages,
+            tail,
+            staged,
+            snapshots,
+            purged,
+            dropped,
+            shed_at,
+            released_before,
+        }
     }
 
     /// Whether the tail is long, or no page has the catalog from which it starts.
@@ -341,6 +356,10 @@ impl ClusterState {
                 timeline.since = timeline.since.max(since);
                 timeline.shed_at = shed_at.or(timeline.shed_at);
                 must_sweep = timeline.raise_floor(floor.min(self.commit));
+            }
+            TimelineChange::ReleaseBefore(commit) => {
+                timeline.released_before = timeline.released_before.max(commit);
+                must_sweep = false;
             }
             TimelineChange::Stage(storage) => must_sweep = timeline.staged.replace(storage).is_some(),
             TimelineChange::Seal { page, name } => {

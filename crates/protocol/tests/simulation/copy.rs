@@ -262,6 +262,7 @@ impl Process {
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
         Ok(Report {
             shed_floor: None,
+            is_crowded: false,
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),

@@ -22,6 +22,9 @@ fn export(live: &Live, _: Args) -> Result<Value> {
         return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message));
     }
     let view = &live.watcher.view;
+    if view.past_commit().is_some() {
+        return Err(SqlError::unsupported("exporting a snapshot that is read as history"));
+    }
     // The export outlives the query.
     let name = memory::charge_to_process(|| {
         let export = view.leader.export_snapshot(&view.snapshot);

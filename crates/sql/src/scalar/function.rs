@@ -278,6 +278,7 @@ impl Binder<'_> {
         if let Some((schema, own_name)) = name.split_once('.')
             && !own_name.contains('.')
             && !expr::has_function(name)
+            && self.environment.context().system.as_ref().is_none_or(|system| system.overloads(name).is_empty())
             && self.lacks_schema(schema)
         {
             return Err(no_such_schema(schema));

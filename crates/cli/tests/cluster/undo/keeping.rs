@@ -35,7 +35,7 @@ async fn a_named_snapshot_outlasts_the_history_around_it_until_it_is_dropped() {
     db.run("SELECT ledgerline.keep_history('1 second')").await;
     await_gone(&db, &before).await;
     await_gone(&db, marks.last().unwrap()).await;
-    assert_eq!(db.error("UNDROP TABLE payment").await, "72000");
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "72000");
     eventually("only the snapshot's files are left", async || (held().await < held_by_all * 4 / 5).then_some(())).await;
     cluster.down().await;
     cluster.up().await;
@@ -56,7 +56,7 @@ async fn a_purge_takes_one_tables_past_and_leaves_the_others() {
     db.run("TRUNCATE payment; DELETE FROM other; INSERT INTO payment VALUES (1, 1, 'new')").await;
     await_retirement(&cluster, &db).await;
     db.run("SELECT ledgerline.purge_history('payment')").await;
-    assert_eq!(db.error(&format!("SELECT * FROM {}", as_of(&marks[0].at))).await, "72000");
+    assert_eq!(state_of(&db, &format!("SELECT * FROM {}", as_of(&marks[0].at))).await, "72000");
     await_no_files(&cluster).await;
     assert_eq!(db.value(&format!("SELECT count(*) FROM other FOR SYSTEM_TIME AS OF '{}'", marks[0].at)).await, "10");
     let after = mark(&db).await;
@@ -64,5 +64,28 @@ async fn a_purge_takes_one_tables_past_and_leaves_the_others() {
     await_retirement(&cluster, &db).await;
     assert_marks(&db, &[after]).await;
     db.run("SELECT ledgerline.purge_history('public.payment')").await;
-    assert_eq!(db.error("UNDROP TABLE payment").await, "72000");
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "72000");
+}
+
+#[tokio::test]
+async fn an_idle_snapshot_that_crowds_the_segments_is_read_as_history_and_stops_no_writer() {
+    let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
+    cluster.try_up(&["--segment-memory", "64MiB"]).await.unwrap();
+    let [db, reader, writer] =
+        [cluster.connect().await, cluster.connect_at("h1").await, cluster.connect_at("h2").await];
+    db.run("CREATE TABLE feed (id int, day int) DISTRIBUTED BY (id) PARTITION BY RANGE (day) (START (0) END (400) EVERY (1))").await;
+    db.run("CREATE TABLE other AS SELECT generate_series(1, 1000) id").await;
+    reader.run("CREATE TEMP TABLE own AS SELECT 1 AS one").await;
+    reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other").await;
+    writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE unfinished (a int)").await;
+    db.run("DELETE FROM other WHERE id > 10").await;
+    // Each round leaves 400 obsolete files, and there is room for 42,000.
+    for _ in 0..115 {
+        db.run("INSERT INTO feed SELECT 1, generate_series(0, 399)").await;
+        db.run("DELETE FROM feed").await;
+    }
+    assert_eq!(reader.value("SELECT count(*) FROM other, own").await, "1000");
+    assert_eq!(state_of(&reader, "DELETE FROM other").await, "40001");
+    assert_eq!(state_of(&writer, "COMMIT").await, "40001");
+    cluster.status().await.assert_within_memory_caps();
 }

@@ -27,6 +27,10 @@ async fn with_payments(hosts: u16) -> (Cluster, Session) {
     (cluster, db)
 }
 
+async fn state_of(db: &Session, failing: &str) -> String {
+    db.error(failing).await[..5].to_owned()
+}
+
 async fn now(db: &Session) -> String {
     db.value("SELECT clock_timestamp()").await
 }

@@ -52,7 +52,7 @@ async fn the_past_has_the_definitions_of_its_time() {
     assert_eq!(db.value("SELECT * FROM total").await, total);
     assert_eq!(db.rows("SELECT tablename FROM pg_tables WHERE schemaname = 'public'").await, ["payment"]);
     for write in ["DELETE FROM payment", "CREATE TABLE t (a int)", "SELECT * FROM payment FOR UPDATE"] {
-        assert_eq!(db.error(write).await, "25006", "{write}");
+        assert_eq!(state_of(&db, write).await, "25006", "{write}");
     }
     db.run("RESET ledgerline.as_of").await;
     assert_eq!(db.value("SELECT count(*) FROM renamed").await, "0");
@@ -68,21 +68,21 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
     db.run("DROP TABLE refund, payment").await;
     await_retirement(&cluster, &db).await;
     assert_eq!(db.rows("SELECT tablename FROM gp_dropped_tables ORDER BY 1").await, ["payment", "refund"]);
-    assert_eq!(db.error("UNDROP TABLE refund").await, "42P01");
+    assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "42P01");
     db.run("CREATE TABLE payment (a int)").await;
-    assert_eq!(db.error("UNDROP TABLE payment").await, "42P07");
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42P07");
     db.run("ALTER TABLE payment RENAME TO other; BEGIN; UNDROP TABLE payment; ROLLBACK; UNDROP TABLE payment").await;
     assert_eq!(digest(&db, "payment").await, marks[1].digest);
     assert_marks(&db, &marks).await;
-    assert_eq!(db.error("INSERT INTO payment VALUES (1)").await, "23505");
+    assert_eq!(state_of(&db, "INSERT INTO payment VALUES (1)").await, "23505");
 
     db.run("DELETE FROM payment WHERE id = 50").await;
-    assert_eq!(db.error("UNDROP TABLE refund").await, "23503");
+    assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "23503");
     db.run("INSERT INTO payment VALUES (50); UNDROP TABLE refund").await;
     assert_eq!(db.value("SELECT count(*) FROM early").await, "50");
     assert_eq!(db.value("INSERT INTO refund (day, payment) VALUES (1, 1) RETURNING id > 100").await, "t");
-    assert_eq!(db.error("DELETE FROM payment WHERE id = 50").await, "23503");
-    assert_eq!(db.error("UNDROP TABLE refund").await, "42P01");
+    assert_eq!(state_of(&db, "DELETE FROM payment WHERE id = 50").await, "23503");
+    assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "42P01");
 }
 
 async fn make_history_of_notes(db: &Session) -> [Mark; 2] {
@@ -117,7 +117,7 @@ async fn a_clone_shares_files_on_both_copies_and_then_goes_its_own_way() {
     assert_eq!(digest(&db, "twin").await, first.digest);
     db.run("UPDATE twin SET amount = 2").await;
     assert_eq!(digest(&db, "earlier").await, first.digest);
-    assert_eq!(db.error("INSERT INTO twin VALUES (1)").await, "23505");
+    assert_eq!(state_of(&db, "INSERT INTO twin VALUES (1)").await, "23505");
 }
 
 #[tokio::test]
@@ -129,17 +129,17 @@ async fn history_obeys_the_grants_of_today() {
     db.run("REVOKE SELECT ON payment FROM revoked; GRANT SELECT ON payment TO granted; TRUNCATE payment").await;
     let is_denied_to = async |role: &str| {
         db.run(&format!("SET ROLE {role}")).await;
-        assert_eq!(db.error(&format!("SELECT * FROM {}", as_of(&then.at))).await, "42501");
-        assert_eq!(db.error(&format!("CREATE TABLE leak CLONE {}", as_of(&then.at))).await, "42501");
+        assert_eq!(state_of(&db, &format!("SELECT * FROM {}", as_of(&then.at))).await, "42501");
+        assert_eq!(state_of(&db, &format!("CREATE TABLE leak CLONE {}", as_of(&then.at))).await, "42501");
         db.run(&format!("SET ledgerline.as_of = '{}'", then.at)).await;
-        assert_eq!(db.error("SELECT * FROM payment").await, "42501");
+        assert_eq!(state_of(&db, "SELECT * FROM payment").await, "42501");
         db.run("RESET ledgerline.as_of; RESET ROLE").await;
     };
     is_denied_to("revoked").await;
     db.run("SET ROLE granted").await;
     assert_marks(&db, std::slice::from_ref(&then)).await;
     for call in ["keep_snapshot('s')", "purge_history('payment')", "keep_history('1 day')"] {
-        assert_eq!(db.error(&format!("SELECT ledgerline.{call}")).await, "42501", "{call}");
+        assert_eq!(state_of(&db, &format!("SELECT ledgerline.{call}")).await, "42501", "{call}");
     }
     // The right was given for the table as it is, and so may have been given because a column had gone.
     db.run("RESET ROLE; ALTER TABLE payment DROP note").await;
@@ -147,7 +147,7 @@ async fn history_obeys_the_grants_of_today() {
     db.run("DROP TABLE payment").await;
     is_denied_to("revoked").await;
     db.run("SET ROLE granted").await;
-    assert_eq!(db.error("UNDROP TABLE payment").await, "42501");
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42501");
 }
 
 #[tokio::test]
@@ -185,7 +185,7 @@ async fn bad_moments_and_misplaced_clauses_are_refused() {
         ("DELETE FROM payment; SELECT ledgerline.keep_snapshot('late')", "25001"),
         ("SELECT ledgerline.keep_snapshot('early'); DELETE FROM payment", "25001"),
     ] {
-        assert_eq!(db.error(sql).await, state, "{sql}");
+        assert_eq!(state_of(&db, sql).await, state, "{sql}");
     }
     assert_eq!(db.rows("SELECT name FROM gp_snapshots").await, ["taken"]);
     assert_eq!(db.value("SELECT count(*) FROM payment FOR SYSTEM_TIME AS OF now()").await, "40000");
