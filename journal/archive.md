@@ -58,15 +58,10 @@ A large cluster should instead restore each such segment onto one, and redistrib
 
 **Folders go through `object_store`**, with its flushes on, on a runtime of their own. A request that is given up on keeps its place among eight, so a hung folder costs eight threads and no more.
 
-## How undo will sit on it
+## How undo was to sit on it
 
-`Archive::files_at` lists a storage's files and deletes at any commit, and `Archive::snapshot` gives the catalog. Undo runs the same rounds into a second, local sink.
-Each copy keeps the manifests in its folder, and keeps an obsolete file by a hard link where the archive would copy it. The coordinators keep the records. History then takes disk and no memory, and the horizon moves as now.
-
-- `AS OF` is `files_at`, handed to a scan as a listing.
-- A clone and UNDROP are a restore of one table in which `download` is a hard link under a new id. New ids keep the rule of pruning true.
-- A named snapshot is a base with a lease that never expires. Pruning must then keep the files of several bases, where now it keeps those of one and all that is later.
-- A short disk raises the floor.
+The plan was to run the same rounds into a second, local sink, with bases and increments in each copy's folder. [Undo](undo.md) was built as a log that runs backwards instead, and that page says why.
+What it kept of the plan is that a clone is a restore whose `download` is a hard link under a new id, which keeps the rule of pruning true.
 
 ## How a follower will sit on it
 

@@ -87,6 +87,23 @@ const SOURCES: &[MetricGroup] = &[
             ("archive_failing", "is_failing::int", "Whether the last attempt to write to it failed."),
         ],
     },
+    MetricGroup {
+        labels: &[],
+        from: "gp_stat_history",
+        metrics: &[
+            ("history_bytes", "disk_bytes", "What history takes on all the disks."),
+            (
+                "history_oldest_timestamp_seconds",
+                "extract(epoch FROM oldest)",
+                "The oldest unnamed moment that is kept.",
+            ),
+            (
+                "history_shed_timestamp_seconds",
+                "extract(epoch FROM last_shed)",
+                "When some was last given up for room.",
+            ),
+        ],
+    },
 ];
 
 const DURATION: &str = "ledgerline_queries_duration_seconds";

@@ -172,8 +172,8 @@ impl HeartbeatDriver {
         self.detector.lock().is_crowded(state)
     }
 
-    pub fn shed_floor(&self, state: &ClusterState) -> Option<model::CommitNumber> {
-        self.detector.lock().shed_floor(state)
+    pub fn shed_floors(&self, state: &ClusterState) -> (Option<model::CommitNumber>, Option<model::CommitNumber>) {
+        self.detector.lock().shed_floors(state)
     }
 
     pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {

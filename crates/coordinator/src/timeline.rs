@@ -154,25 +154,31 @@ impl Leader {
 
     async fn expire_history(self: &Arc<Self>) -> Infallible {
         let mut looked_at: Option<Instant> = None;
+        let mut last_shed = None;
         loop {
             sleep(CHECK_INTERVAL).await;
             let state = &self.applied().state;
             let Some(timeline) = state.timeline().filter(|timeline| !timeline.keep.is_zero()) else { continue };
-            let shed = self.heartbeats.shed_floor(state).filter(|shed| *shed > timeline.floor);
-            if shed.is_none() && looked_at.is_some_and(|at| at.elapsed() < timeline.keep / FLOOR_STEPS) {
+            let (by_one, by_both) = self.heartbeats.shed_floors(state);
+            let has_shed = by_one > last_shed;
+            last_shed = last_shed.max(by_one);
+            let is_pressed = has_shed || by_both > Some(timeline.floor);
+            if !is_pressed && looked_at.is_some_and(|at| at.elapsed() < timeline.keep / FLOOR_STEPS) {
                 continue;
             }
             looked_at = Some(Instant::now());
             let oldest = micros(SystemTime::now()).saturating_sub(timeline.keep.as_micros() as i64);
-            if shed.is_none() && oldest < timeline.since {
+            if !is_pressed && oldest < timeline.since {
                 continue;
             }
-            let (floor, since) = self.find_floor(timeline, oldest, shed.unwrap_or_default()).await;
-            if floor > timeline.floor {
-                shed.inspect(|_| {
-                    tracing::warn!("a disk is short of room, so history before commit {floor} is given up")
-                });
-                let change = TimelineChange::Expire { floor, since, shed_at: shed.map(|_| SystemTime::now()) };
+            // While one copy of a segment has it, the other may yet take it back.
+            let (floor, since) =
+                self.find_floor(timeline, oldest, by_both.unwrap_or_default().max(timeline.floor)).await;
+            if has_shed {
+                tracing::warn!("a disk is short of room, and a copy has given up its oldest history");
+            }
+            if has_shed || floor > timeline.floor {
+                let change = TimelineChange::Expire { floor, since, shed_at: has_shed.then(SystemTime::now) };
                 let _tried_again_later = self.change_timeline(change).await;
             }
         }

@@ -428,7 +428,9 @@ impl Settings {
 pub(crate) fn is_for_superusers(name: &str) -> bool {
     // It chooses what the names in another role's SECURITY DEFINER function mean.
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
-        || definition(name).is_some_and(|definition| definition.name.starts_with("ledgerline."))
+        || definition(name).is_some_and(|definition| {
+            definition.name.starts_with("ledgerline.") && definition.name != "ledgerline.as_of"
+        })
 }
 
 pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {

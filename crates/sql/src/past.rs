@@ -40,7 +40,7 @@ pub fn moment_of(text: &str, context: &expr::Context) -> Result<Moment> {
         expr::coerce(Expr::Literal(Value::Text(text.to_owned()), Type::Text), Type::TimestampTz, Coercion::Explicit);
     match time.and_then(|time| expr::evaluate_constant(&time, context)) {
         Ok(Value::Int(time)) => Ok(Moment::Time(time as i64)),
-        Err(error) if !error.state.is_caused_by_data() => Err(error),
+        Err(error) if !error.state.is_caused_by_data() && error.state != SqlState::FEATURE_NOT_SUPPORTED => Err(error),
         _ => Ok(Moment::Named(text.to_owned())),
     }
 }

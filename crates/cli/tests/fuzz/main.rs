@@ -40,6 +40,7 @@ mod scope;
 mod syntax;
 mod tables;
 mod tally;
+mod undo;
 mod volatile;
 mod window;
 mod write;

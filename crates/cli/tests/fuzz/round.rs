@@ -162,6 +162,7 @@ impl Round {
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
         round.constrain(&mut tally).await;
+        let beginning = crate::undo::Mark::of(&mut round.ours, &round.tables).await;
         let probes = Dice::new(seed.rotate_left(8), &[]);
         let (unordered, ordered) = statements();
         for number in 0..unordered + ordered {
@@ -191,6 +192,8 @@ impl Round {
                 break;
             }
         }
+        let undone = beginning.check(&mut round.ours, &round.tables, &mut tally).await;
+        tally.findings.extend(undone.err().map(|how| round.report(seed, "", "-- Reading the past", &how)));
         if round.is_ordered {
             round.try_dump(cluster, &mut tally).await;
         }

@@ -335,9 +335,16 @@ impl FailureDetector {
         untidy
     }
 
-    /// The latest commit before which some member has given up history for lack of room.
-    pub fn shed_floor(&self, state: &ClusterState) -> Option<CommitNumber> {
-        self.reports_of_members(state).filter_map(|report| report.shed_floor).max()
+    /// The latest commit before which some member has given up history for lack of room, and the latest before which
+    /// both members of some segment have.
+    pub fn shed_floors(&self, state: &ClusterState) -> (Option<CommitNumber>, Option<CommitNumber>) {
+        let of_both = |segment| {
+            let membership = state.membership(segment);
+            let of_one = |member: Option<crate::Member>| self.last_report(segment, member?.place)?.shed_floor;
+            of_one(membership.primary).min(of_one(membership.mirror))
+        };
+        let of_any = self.reports_of_members(state).filter_map(|report| report.shed_floor).max();
+        (of_any, state.layout().segment_ids().filter_map(of_both).max())
     }
 
     /// Whether old snapshots are in some member's way.

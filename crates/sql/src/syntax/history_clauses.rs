@@ -95,7 +95,8 @@ fn skip_name(reader: &mut Reader) -> Result<()> {
 fn skip_brackets(reader: &mut Reader) -> Result<()> {
     let mut depth = isize::from(reader.eat("("));
     while depth > 0 {
-        depth += reader.next()?.nesting();
+        depth += reader.text.tokens.get(reader.position).ok_or_else(|| reader.unexpected())?.nesting();
+        reader.position += 1;
     }
     Ok(())
 }

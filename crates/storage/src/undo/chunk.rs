@@ -207,6 +207,28 @@ impl Chunk {
         self.is_damaged.load(Relaxed)
     }
 
+    /// Whether it has all that the unnamed snapshots from `floor` on need of its range.
+    pub(super) fn is_complete_from(&self, floor: CommitNumber) -> bool {
+        !self.is_damaged() && self.footer.retention.floor <= floor
+    }
+
+    /// Checks the whole index, and gives `visit` each frame.
+    pub(super) fn verify(&self, mut visit: impl FnMut(Frame) -> Result<()>) -> Result<()> {
+        self.frames()?.try_for_each(|frame| visit(frame?))?;
+        self.noting_damage(|| {
+            require(read_footer(&self.path_of(INDEX))? == self.footer)?;
+            let index = File::open(self.path_of(INDEX))?;
+            (0..self.footer.sections).try_for_each(|position| self.section(&index, position).map(drop))
+        })
+    }
+
+    /// A storage, and the offset of its first frame.
+    fn section(&self, index: &File, position: u64) -> io::Result<(StorageId, u64)> {
+        let place = self.footer.frame_bytes + position * SECTION_BYTES;
+        let [storage, offset, expected] = read_words(|bytes| index.read_exact_at(bytes, place))?;
+        require(checksum(&to_bytes(&[storage, offset])) == expected).map(|()| (StorageId(storage), offset))
+    }
+
     pub fn is_obsolete(&self) -> bool {
         self.is_obsolete.load(Relaxed)
     }
@@ -227,10 +249,8 @@ impl Chunk {
             let mut start = self.footer.frame_bytes;
             while !unknown.is_empty() {
                 let middle = unknown.start.midpoint(unknown.end - 1);
-                let place = self.footer.frame_bytes + middle * SECTION_BYTES;
-                let [found, offset, expected] = read_words(|bytes| index.read_exact_at(bytes, place))?;
-                require(checksum(&to_bytes(&[found, offset])) == expected)?;
-                if found < storage.0 {
+                let (found, offset) = self.section(index, middle)?;
+                if found < storage {
                     unknown.start = middle + 1;
                 } else {
                     unknown.end = middle;

@@ -63,6 +63,8 @@ pub struct UndoLog {
     orders: Mutex<Option<Orders>>,
     /// The unnamed snapshots before this commit have been given up for lack of room.
     shed_floor: AtomicU64,
+    /// How much that has freed.
+    shed_bytes: AtomicU64,
     /// Held while chunks are replaced.
     pruning: Mutex<()>,
     last_written: Mutex<Option<Instant>>,
@@ -100,6 +102,7 @@ impl UndoLog {
             last_found: 0.into(),
             orders: Mutex::default(),
             shed_floor: 0.into(),
+            shed_bytes: 0.into(),
             pruning: Mutex::default(),
             last_written: Mutex::default(),
             last_wait_for_room: Mutex::default(),

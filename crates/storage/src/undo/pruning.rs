@@ -37,14 +37,14 @@ fn weight(chunk: &Chunk) -> u64 {
     chunk.footer.frame_bytes + chunk.footer.files * WEIGHT_OF_A_LINK
 }
 
-fn is_worth_merging(chunks: &[Arc<Chunk>]) -> bool {
+fn is_worth_merging(chunks: &[Arc<Chunk>], floor: CommitNumber) -> bool {
     let total: u64 = chunks.iter().map(|chunk| weight(chunk)).sum();
     let heaviest = chunks.iter().map(|chunk| weight(chunk)).max().unwrap_or(0);
     let (after, through) = span_of(chunks);
     total <= MAX_MERGED_WEIGHT
         && heaviest <= LIGHT_WEIGHT.max(2 * (total - heaviest))
         && first_gap(chunks.iter().map(|chunk| chunk.id), after, through).is_none()
-        && chunks.iter().all(|chunk| !chunk.is_damaged() && !chunk.is_partial())
+        && chunks.iter().all(|chunk| chunk.is_complete_from(floor) && !chunk.is_partial())
 }
 
 fn span_of(chunks: &[Arc<Chunk>]) -> (CommitNumber, CommitNumber) {
@@ -80,11 +80,12 @@ impl UndoLog {
     /// Uses the disk, perhaps for seconds.
     pub(crate) fn tidy(&self, disk: &Disk) -> Result<()> {
         self.shed_until(disk, || !self.is_short_of_room());
+        self.forget_shortage();
         self.prune(disk)?;
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
         let chunks = self.known_chunks(&orders);
-        let due = chunks.windows(MERGED_AT_ONCE).find(|chunks| is_worth_merging(chunks));
+        let due = chunks.windows(MERGED_AT_ONCE).find(|chunks| is_worth_merging(chunks, orders.retention.floor));
         due.map_or(Ok(()), |chunks| self.rewrite(chunks, &orders.retention, disk))
     }
 
@@ -107,8 +108,22 @@ impl UndoLog {
     }
 
     pub(super) fn is_short_of_room(&self) -> bool {
-        let is_short = |(free, capacity): (u64, u64)| free < MIN_MARGIN_BYTES.max(capacity / 50).min(capacity / 4);
-        disk::free_and_total_bytes(&self.folder).is_ok_and(is_short)
+        self.free_and_margin().is_some_and(|(free, margin)| free < margin)
+    }
+
+    fn free_and_margin(&self) -> Option<(u64, u64)> {
+        let (free, capacity) = disk::free_and_total_bytes(&self.folder).ok()?;
+        Some((free, MIN_MARGIN_BYTES.max(capacity / 50).min(capacity / 4)))
+    }
+
+    /// A disk may be full by accident. Once there is ample room again, what was shed is fetched from the other copy,
+    /// unless that has shed it too.
+    fn forget_shortage(&self) {
+        let is_ample = |(free, margin): (u64, u64)| free >= 2 * margin + self.shed_bytes.load(Relaxed);
+        if self.shed_floor().is_none() || self.free_and_margin().is_some_and(is_ample) {
+            self.shed_bytes.store(0, Relaxed);
+            self.shed_floor.store(0, Relaxed);
+        }
     }
 
     fn shed_until(&self, disk: &Disk, has_room: impl Fn() -> bool) {
@@ -120,9 +135,11 @@ impl UndoLog {
             }
             tracing::warn!("the disk is short of room, so the history before commit {floor} is given up");
             self.shed_floor.fetch_max(floor.0, Relaxed);
+            let before = self.usage().bytes;
             if let Err(error) = self.prune(disk) {
                 tracing::warn!(%error, "could not prune history");
             }
+            self.shed_bytes.fetch_add(before.saturating_sub(self.usage().bytes), Relaxed);
         }
     }
 
@@ -135,11 +152,15 @@ impl UndoLog {
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
         let retention = &orders.retention;
-        let sound: Vec<_> =
-            self.chunks().iter().filter(|it| !it.is_damaged() && !it.is_partial()).map(|it| it.id).collect();
+        let sound: Vec<_> = self
+            .chunks()
+            .iter()
+            .filter(|it| it.is_complete_from(retention.floor) && !it.is_partial())
+            .map(|it| it.id)
+            .collect();
         let is_needless = |chunk: &Arc<Chunk>| {
             let is_replaced = || first_gap(sound.iter().copied(), chunk.id.after, chunk.id.through).is_none();
-            chunk.id.through <= retention.oldest() || (chunk.is_damaged() && is_replaced())
+            chunk.id.through <= retention.oldest() || (!chunk.is_complete_from(retention.floor) && is_replaced())
         };
         let (needless, kept): (Vec<_>, Vec<_>) = self.known_chunks(&orders).into_iter().partition(is_needless);
         if !needless.is_empty() {

@@ -12,7 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use model::{CommitNumber, Result, SqlError, SqlState};
 
-use super::chunk::{DraftFolder, INDEX};
+use super::chunk::{DraftFolder, Frame, INDEX};
 use super::{Chunk, ChunkId, UndoLog, first_gap};
 use crate::{Draft, FileRecord, Store, files};
 
@@ -52,14 +52,11 @@ impl UndoLog {
         for id in self.offered() {
             let Some(chunk) = self.chunks().iter().find(|chunk| chunk.id == id).map(Arc::downgrade) else { continue };
             let mut records = Vec::new();
-            let read = chunk.upgrade().map_or(Ok(()), |chunk| {
-                chunk.frames()?.try_for_each(|frame| {
-                    frame?
-                        .data_files()
-                        .map(|files| records.extend(files.iter().map(|it| (it.id, it.length, it.checksum))))
-                })
-            });
-            match read {
+            let note_files = |frame: Frame| {
+                records.extend(frame.data_files()?.iter().map(|file| (file.id, file.length, file.checksum)));
+                Ok(())
+            };
+            match chunk.upgrade().map_or(Ok(()), |chunk| chunk.verify(note_files)) {
                 Err(error) if error.state == SqlState::DATA_CORRUPTED => continue,
                 outcome => outcome?,
             }
@@ -86,10 +83,11 @@ impl Store {
     pub fn gap_in_history(&self, after: CommitNumber) -> Option<CommitNumber> {
         let log = self.files().undo_log();
         let retired_through = self.with_manifest(|manifest, _| manifest.retired_through)?;
-        let oldest = log.orders().map_or(CommitNumber(0), |orders| orders.retention.oldest());
+        let bounds = log.orders().map(|orders| (orders.retention.oldest(), orders.retention.floor));
+        let (oldest, floor) = bounds.unwrap_or((CommitNumber(0), retired_through));
         let chunks = log.chunks();
-        let sound = chunks.iter().filter(|chunk| !chunk.is_damaged()).map(|chunk| chunk.id);
-        first_gap(sound, oldest.max(after), retired_through)
+        let complete = chunks.iter().filter(|chunk| chunk.is_complete_from(floor)).map(|chunk| chunk.id);
+        first_gap(complete, oldest.max(after), retired_through)
     }
 
     /// Whether an index is missing that another copy may have.
@@ -110,10 +108,15 @@ impl Store {
         let folder = DraftFolder::new(&log.folder, log.new_id(theirs.after, theirs.through))?;
         fs::rename(index.path(), folder.index())?;
         let chunk = folder.publish(true, self.files().disk())?;
-        let checked = chunk.frames().and_then(|mut frames| frames.try_for_each(|frame| frame.map(drop)));
-        if checked.is_err() || chunk.is_damaged() {
+        if chunk.verify(|_| Ok(())).is_err() {
             chunk.discard();
             return Err(SqlError::corrupted(format!("history {} is damaged on the other copy", theirs.name())));
+        }
+        let is_complete = log.orders().is_none_or(|orders| chunk.is_complete_from(orders.retention.floor));
+        // The other copy has shed some of it too, so it serves only where this one has nothing.
+        if !is_complete && first_gap(log.offered(), theirs.after, theirs.through).is_none() {
+            chunk.discard();
+            return Ok(());
         }
         log.replace(&[], Some(chunk));
         Ok(())

@@ -66,7 +66,8 @@ async fn damaged_history_is_fetched_from_the_other_copy() {
     for file in &damaged {
         let mut bytes = fs::read(file).unwrap();
         let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
+        // Several of these names may be of one file.
+        bytes[middle..middle + 6].copy_from_slice(b"damage");
         fs::write(file, bytes).unwrap();
     }
     let damaged: Vec<_> = damaged.into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect();

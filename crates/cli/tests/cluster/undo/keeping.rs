@@ -70,22 +70,26 @@ async fn a_purge_takes_one_tables_past_and_leaves_the_others() {
 #[tokio::test]
 async fn an_idle_snapshot_that_crowds_the_segments_is_read_as_history_and_stops_no_writer() {
     let cluster = Cluster::reserve(LEDGERLINE, 3, 1).await;
-    cluster.try_up(&["--segment-memory", "64MiB"]).await.unwrap();
+    cluster.try_up(&["--segment-memory", "128MiB"]).await.unwrap();
     let [db, reader, writer] =
         [cluster.connect().await, cluster.connect_at("h1").await, cluster.connect_at("h2").await];
     db.run("CREATE TABLE feed (id int, day int) DISTRIBUTED BY (id) PARTITION BY RANGE (day) (START (0) END (400) EVERY (1))").await;
     db.run("CREATE TABLE other AS SELECT generate_series(1, 1000) id").await;
     reader.run("CREATE TEMP TABLE own AS SELECT 1 AS one").await;
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other").await;
+    let finisher = cluster.connect().await;
+    finisher.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE late (a int)").await;
     writer.run("BEGIN ISOLATION LEVEL REPEATABLE READ; CREATE TABLE unfinished (a int)").await;
     db.run("DELETE FROM other WHERE id > 10").await;
-    // Each round leaves 400 obsolete files, and there is room for 42,000.
-    for _ in 0..115 {
+    // Each round leaves 400 obsolete files on one segment. Writes would stop at 85,000, and 14,000 are a crowd.
+    for _ in 0..40 {
         db.run("INSERT INTO feed SELECT 1, generate_series(0, 399)").await;
         db.run("DELETE FROM feed").await;
     }
+    eventually("the snapshots are released", async || writer.try_rows("SELECT 1").await.err()).await;
+    await_retirement(&cluster, &db).await;
     assert_eq!(reader.value("SELECT count(*) FROM other, own").await, "1000");
     assert_eq!(state_of(&reader, "DELETE FROM other").await, "40001");
-    assert_eq!(state_of(&writer, "COMMIT").await, "40001");
+    assert_eq!(state_of(&finisher, "COMMIT").await, "40001");
     cluster.status().await.assert_within_memory_caps();
 }

@@ -71,7 +71,8 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
     assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "42P01");
     db.run("CREATE TABLE payment (a int)").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42P07");
-    db.run("ALTER TABLE payment RENAME TO other; BEGIN; UNDROP TABLE payment; ROLLBACK; UNDROP TABLE payment").await;
+    db.run("ALTER TABLE payment RENAME TO other").await;
+    db.run("BEGIN; UNDROP TABLE payment; ROLLBACK; UNDROP TABLE payment").await;
     assert_eq!(digest(&db, "payment").await, marks[1].digest);
     assert_marks(&db, &marks).await;
     assert_eq!(state_of(&db, "INSERT INTO payment VALUES (1)").await, "23505");

@@ -1,0 +1,41 @@
+//! After a round's writes, its tables must still read as they did at its beginning, and so must their clones.
+
+use testbed::{Reply, Wire, difference};
+
+use crate::query::digest;
+use crate::tables::{Relation, Table};
+use crate::tally::Tally;
+
+pub struct Mark {
+    time: String,
+    /// One for each table.
+    digests: Vec<Vec<Reply>>,
+}
+
+impl Mark {
+    pub async fn of(ours: &mut Wire, tables: &[Table]) -> Mark {
+        let mut digests = Vec::new();
+        for table in tables {
+            digests.push(ours.query(&digest(&table.relation)).await);
+        }
+        let now = std::time::UNIX_EPOCH.elapsed().expect("it is later than 1970");
+        Mark { time: format!("timestamptz 'epoch' + interval '{} microseconds'", now.as_micros()), digests }
+    }
+
+    pub async fn check(&self, ours: &mut Wire, tables: &[Table], tally: &mut Tally) -> Result<(), String> {
+        for (table, expected) in tables.iter().zip(&self.digests) {
+            let past = format!("{} FOR SYSTEM_TIME AS OF {}", table.relation.sql, self.time);
+            let prepare = format!("CREATE TABLE twin CLONE {past}; COMMIT; DROP TABLE twin; COMMIT; UNDROP TABLE twin");
+            ours.query(&prepare).await;
+            for from in [past, "twin".to_owned()] {
+                let sql = digest(&Relation { sql: from, ..table.relation.clone() });
+                if let Some(how) = difference(&sql, expected, &ours.query(&sql).await) {
+                    return Err(format!("{prepare}; {sql}\n{how}"));
+                }
+            }
+            ours.query("DROP TABLE twin").await;
+            tally.count("tables read, cloned and brought back as they began");
+        }
+        Ok(())
+    }
+}
