@@ -180,6 +180,9 @@ def summary(figures):
 def run(args, folder, seed, plan):
     rig, random = Rig(args.ledgerline, folder, patience=TIMEOUT, has_load_folder=needs_load_folder(plan)), Random(seed)
     office, rounds, outages = Office(rig), [], []
+    # History grows by design, for a week, and would hide a leak.
+    with psycopg.connect(rig.dsn, autocommit=True) as connection:
+        connection.execute("SELECT ledgerline.keep_history('0')")
     for host in HOSTS:
         rig.back_up(host)
     # The close's clients do not try again when a disk is full.

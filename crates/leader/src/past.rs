@@ -85,7 +85,7 @@ impl LeaderHandle {
             return Err(too_old());
         }
         let (then, bytes) = self.catalog_at(commit, timeline, now).await?;
-        let purged = timeline.purged.iter().filter(|(_, floor)| commit < **floor && !is_named);
+        let purged = timeline.purged.iter().filter(|(_, purge)| commit < purge.floor && !is_named);
         let past = Past {
             commit,
             catalog: then.with_rights_of(now.catalog()),

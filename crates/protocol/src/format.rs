@@ -14,6 +14,7 @@ use model::{
 };
 use roaring::RoaringBitmap;
 
+use crate::Purge;
 use crate::dials::{FailedDial, Peer};
 use crate::layout::{Plan, PlannedMove, VersionedLayout};
 use crate::lineage::Lineage;
@@ -281,7 +282,7 @@ model::formats! {
         3 => tail: Stretch,
         4 => staged: Option<StorageId>,
         5 => snapshots: imbl::OrdMap<String, NamedSnapshot>,
-        6 => purged: imbl::OrdMap<StorageId, CommitNumber>,
+        6 => purged: imbl::OrdMap<StorageId, Purge>,
         7 => dropped: Vector<DroppedObject>,
         8 => shed_at: Option<SystemTime>,
         9 => since: i64,
@@ -305,6 +306,7 @@ model::formats! {
         5 => bytes: u64,
     }
 
+    struct Purge { 0 => floor: CommitNumber, 1 => was_dropped: bool }
     struct PageContents { 0 => stretch: Stretch, 1 => catalog: Catalog }
     struct NamedSnapshot { 0 => page: Page, 1 => owner: model::RoleId, 2 => made_at: SystemTime }
 

@@ -54,7 +54,7 @@ pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
 pub use retention::{HistoryOrder, Retention};
-pub use state::timeline::{DroppedObject, NamedSnapshot, Page, PageContents, Stretch, Timeline, TimelineChange};
+pub use state::timeline::{DroppedObject, NamedSnapshot, Page, PageContents, Purge, Stretch, Timeline, TimelineChange};
 pub use state::timeline::{micros, no_such_snapshot};
 pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};

@@ -7,7 +7,7 @@
 //! Invariant: a file is removed only if the manifest does not name it and its transaction was known to have ended at a
 //! moment when the manifest held every commit, so that nothing can name it later.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::fs::File;
 use std::io::{Read, Seek, SeekFrom};
 use std::os::unix::fs::MetadataExt;
@@ -87,7 +87,7 @@ struct State {
     open: OpenTransactions,
     sweep: u64,
     /// How far the horizon may move once the undo log has what that passes, and the storages that go then.
-    retirable: Option<(CommitNumber, HashSet<StorageId>)>,
+    retirable: Option<(CommitNumber, HashMap<StorageId, CommitNumber>)>,
     /// Counts the manifests that have been adopted.
     adoptions: u64,
     is_crowded: bool,
@@ -588,7 +588,11 @@ impl Store {
         self.files.undo_log().follow(heartbeat, order, state.sweep, is_at_end);
         if let Some(live) = live {
             state.sweep = live.sweep;
-            state.retirable = Some((heartbeat.horizon, state.storages_outside(live).collect()));
+            let (_, known) = state.retirable.take().unwrap_or_default();
+            let passed_by =
+                |storage| known.get(&storage).map_or(heartbeat.horizon, |known| heartbeat.horizon.min(*known));
+            let dropped = state.storages_outside(live).map(|storage| (storage, passed_by(storage))).collect();
+            state.retirable = Some((heartbeat.horizon, dropped));
         } else if is_at_end && order.sweep == state.sweep {
             let (horizon, _) = state.retirable.get_or_insert_default();
             *horizon = heartbeat.horizon.max(*horizon);
@@ -599,7 +603,7 @@ impl Store {
     fn retire(&self) -> Result<()> {
         let state = self.state.lock();
         let manifest = &state.logged.manifest;
-        let is_due = |(horizon, dropped): &(_, HashSet<_>)| *horizon > manifest.horizon || !dropped.is_empty();
+        let is_due = |(horizon, dropped): &(_, HashMap<_, _>)| *horizon > manifest.horizon || !dropped.is_empty();
         let is_known = self.files.undo_log().sweep() == Some(state.sweep);
         let Some((horizon, dropped)) = state.retirable.clone().filter(|it| is_known && is_due(it)) else {
             return Ok(());
@@ -619,8 +623,11 @@ impl Store {
             state.logged.manifest.retired_through = Some(horizon);
             state.append(Record::Retired(horizon));
         }
-        state.retirable.iter_mut().for_each(|(_, dropped)| dropped.retain(|it| !retirement.dropped.contains(it)));
-        state.reclaim(horizon, retirement.dropped.into_iter().collect());
+        state
+            .retirable
+            .iter_mut()
+            .for_each(|(_, dropped)| dropped.retain(|it, _| !retirement.dropped.contains_key(it)));
+        state.reclaim(horizon, retirement.dropped.into_keys().collect());
         Ok(())
     }
 

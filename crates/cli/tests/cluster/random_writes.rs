@@ -380,8 +380,11 @@ async fn random_changes_match_a_model_through_patches_sorts_and_faults() {
 
     // Nothing keeps a file, such as the base of a patch, once its rows have gone.
     session.run("DELETE FROM t").await;
+    session.run("SELECT ledgerline.keep_history('0')").await;
     for copy in cluster.status().await.select(|process| matches!(process.role, Role::Primary | Role::Mirror)).0 {
-        let is_empty = async || fs::read_dir(copy.dir.join("files")).ok()?.next().is_none().then_some(());
-        eventually("every data file is removed", is_empty).await;
+        for folder in ["files", "history"] {
+            let is_empty = async || fs::read_dir(copy.dir.join(folder)).ok()?.next().is_none().then_some(());
+            eventually("every data file is removed", is_empty).await;
+        }
     }
 }

@@ -8,11 +8,15 @@ use testbed::{Cluster, Wire, eventually};
 
 use crate::{LEDGERLINE, python};
 
+fn is_in_history(file: &Path) -> bool {
+    file.ancestors().nth(2).is_some_and(|folder| folder.ends_with("history")) && !file.ends_with("index")
+}
+
 /// The number and total size of the column files under a folder.
 fn column_files(folder: &Path) -> (usize, u64) {
     let measure = |entry: std::fs::DirEntry| match entry.metadata() {
         Ok(found) if found.is_dir() => column_files(&entry.path()),
-        Ok(found) if folder.ends_with("files") => (1, found.len()),
+        Ok(found) if folder.ends_with("files") || is_in_history(&entry.path()) => (1, found.len()),
         _ => (0, 0),
     };
     let entries = std::fs::read_dir(folder).into_iter().flatten().flatten();
@@ -23,6 +27,7 @@ fn column_files(folder: &Path) -> (usize, u64) {
 async fn deleted_rows_and_dropped_columns_and_tables_give_their_disk_back() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
     let (session, bytes) = (cluster.connect().await, || column_files(&cluster.dir()).1);
+    session.run("SELECT ledgerline.keep_history('0')").await;
     session
         .run("CREATE TABLE t AS SELECT n, md5(n::text) AS a, md5(n || 'b') AS b FROM generate_series(1, 200000) n")
         .await;

@@ -272,7 +272,7 @@ impl ClusterState {
                     .chain(self.timeline().into_iter().flat_map(Timeline::storages))
                     .collect(),
                 snapshots: self.timeline().map(Timeline::named_commits).unwrap_or_default(),
-                purged: self.timeline().into_iter().flat_map(|timeline| timeline.purged.clone()).collect(),
+                purged: self.timeline().map(Timeline::purges_for_copies).unwrap_or_default(),
             }
         });
         Heartbeat {
@@ -475,6 +475,7 @@ impl ClusterState {
     }
 
     fn tidy(&mut self, horizon: CommitNumber, settled: CommitNumber, except: &RoaringBitmap) {
+        let horizon = self.horizon_at_next_snapshot(horizon);
         self.horizon = self.horizon.max(self.held_horizon(horizon.min(self.commit)));
         while self.dropped.front().is_some_and(|(commit, _)| *commit <= self.horizon) {
             self.dropped.pop_front();

@@ -144,6 +144,7 @@ impl ClusterState {
                 restore.announced = Some((txn, step));
             }
             (RestoreChange::Cancel, Some(_)) => {
+                self.discard_history_of(self.staged_ids());
                 self.restore = None;
                 self.sweep += 1;
             }

@@ -43,8 +43,7 @@ pub struct Timeline {
     /// The storage to which a page is being written.
     pub(crate) staged: Option<StorageId>,
     pub snapshots: OrdMap<String, NamedSnapshot>,
-    /// The oldest unnamed snapshot that is kept of each storage that has been purged.
-    pub purged: OrdMap<StorageId, CommitNumber>,
+    pub purged: OrdMap<StorageId, Purge>,
     /// Oldest first.
     pub dropped: Vector<DroppedObject>,
     /// When history was last given up for lack of room.
@@ -87,6 +86,15 @@ pub struct NamedSnapshot {
     pub page: Page,
     pub owner: RoleId,
     pub made_at: SystemTime,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Purge {
+    /// The storage's oldest unnamed snapshot that is kept.
+    pub floor: CommitNumber,
+    /// Whether no table had the storage by then. The copies do not know just when it was dropped, so they are told to
+    /// keep no unnamed snapshot of it at all.
+    pub(crate) was_dropped: bool,
 }
 
 /// Something that has left the catalog, with the owner and the grants that it had last.
@@ -245,6 +253,11 @@ impl Timeline {
         commits
     }
 
+    pub(super) fn purges_for_copies(&self) -> Vec<(StorageId, CommitNumber)> {
+        let floor = |purge: &Purge| if purge.was_dropped { CommitNumber(u64::MAX) } else { purge.floor };
+        self.purged.iter().map(|(storage, purge)| (*storage, floor(purge))).collect()
+    }
+
     /// Returns whether the copies must be told of more than the floor.
     fn raise_floor(&mut self, floor: CommitNumber) -> bool {
         self.floor = self.floor.max(floor);
@@ -260,8 +273,8 @@ impl Timeline {
         if start.0 <= self.floor {
             self.since = self.since.max(start.1);
         }
-        if self.purged.values().any(|own| *own <= self.floor) {
-            self.purged = self.purged.clone().into_iter().filter(|(_, own)| *own > self.floor).collect();
+        if self.purged.values().any(|purge| purge.floor <= self.floor) {
+            self.purged = self.purged.clone().into_iter().filter(|(_, purge)| purge.floor > self.floor).collect();
         }
         let oldest = self.snapshots.values().map(|snapshot| snapshot.page.through).fold(self.floor, Ord::min);
         while self.dropped.front().is_some_and(|dropped| dropped.commit <= oldest) {
@@ -313,6 +326,24 @@ impl ClusterState {
     /// There is none until the first commit at cluster version 4.
     pub fn timeline(&self) -> Option<&Timeline> {
         self.timeline.as_ref()
+    }
+
+    /// Lowers a horizon so that it stops at a named snapshot before it passes that. The copies then see that a storage
+    /// was dropped before the snapshot, and do not keep it for the snapshot's sake.
+    pub(super) fn horizon_at_next_snapshot(&self, horizon: CommitNumber) -> CommitNumber {
+        let Some((first_drop, _)) = self.dropped.front() else { return horizon };
+        let named = self.timeline().into_iter().flat_map(Timeline::named_commits);
+        named.filter(|named| named >= first_drop).fold(horizon, Ord::min)
+    }
+
+    /// Keeps no history of storages that no table ever had. If they are too many to list, they expire as others do.
+    pub(super) fn discard_history_of(&mut self, storages: std::ops::Range<u64>) {
+        let purge = Purge { floor: self.commit, was_dropped: true };
+        if let Some(timeline) = &mut self.timeline
+            && (storages.end - storages.start) as usize + timeline.purged.len() <= MAX_PURGED / 2
+        {
+            timeline.purged.extend(storages.map(|storage| (StorageId(storage), purge)));
+        }
     }
 
     pub(super) fn history_order(&self) -> Option<HistoryOrder> {
@@ -369,9 +400,13 @@ impl ClusterState {
             }
             TimelineChange::DropSnapshot(name) => must_sweep = timeline.snapshots.remove(&name).is_some(),
             TimelineChange::Purge { storages, floor } => {
+                let live = super::storages_of(&self.catalog);
                 for storage in storages {
-                    let own = timeline.purged.entry(storage).or_default();
-                    *own = floor.min(self.commit).max(*own);
+                    let purge = timeline.purged.entry(storage).or_default();
+                    purge.floor = floor.min(self.commit).max(purge.floor);
+                    let is_dropped_later =
+                        || self.dropped.iter().rev().take_while(|it| it.0 > floor).any(|it| it.1 == storage);
+                    purge.was_dropped = !live.contains(&storage) && !is_dropped_later();
                 }
                 if timeline.purged.len() > MAX_PURGED {
                     let problem = format!("the history of at most {MAX_PURGED} partitions can be purged at a time");

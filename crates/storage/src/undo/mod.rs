@@ -24,6 +24,7 @@ mod reading;
 mod repair;
 mod retiring;
 
+use std::collections::BTreeMap;
 use std::fs;
 use std::io::{self, ErrorKind};
 use std::path::{Path, PathBuf};
@@ -31,7 +32,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::Instant;
 
-use model::CommitNumber;
+use model::{CommitNumber, StorageId};
 use parking_lot::Mutex;
 use protocol::Retention;
 
@@ -168,6 +169,12 @@ impl UndoLog {
         }
         Err(ErrorKind::NotFound.into())
     }
+}
+
+/// Notes that a chunk lacks something which a storage's snapshots before `until` need.
+fn note_left_out(floors: &mut BTreeMap<StorageId, CommitNumber>, storage: StorageId, until: CommitNumber) {
+    let floor = floors.entry(storage).or_default();
+    *floor = until.max(*floor);
 }
 
 /// The first commit in `after + 1..=through` that none of these chunks covers. They must be sorted.

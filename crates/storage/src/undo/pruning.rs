@@ -16,7 +16,7 @@ use model::{CommitNumber, Result, SqlState};
 use protocol::Retention;
 
 use super::chunk::ChunkWriter;
-use super::{Chunk, Orders, UndoLog, first_gap};
+use super::{Chunk, Orders, UndoLog, first_gap, note_left_out};
 use crate::{Disk, disk};
 
 const MERGED_AT_ONCE: usize = 8;
@@ -186,12 +186,14 @@ impl UndoLog {
         let (after, through) = span_of(chunks);
         let mut writer = ChunkWriter::new(&self.folder, self.new_id(after, through))?;
         let mut purged = BTreeMap::new();
-        let mut note_purge = |storage, floor: CommitNumber| {
-            purged.entry(storage).and_modify(|known| *known = floor.max(*known)).or_insert(floor);
-        };
         let mut inputs = Vec::new();
         for chunk in chunks {
-            chunk.footer.retention.purged.iter().for_each(|(storage, floor)| note_purge(*storage, *floor));
+            chunk
+                .footer
+                .retention
+                .purged
+                .iter()
+                .for_each(|(storage, floor)| note_left_out(&mut purged, *storage, *floor));
             let mut frames = chunk.frames()?;
             inputs.push((frames.next().transpose()?, frames, chunk));
         }
@@ -202,7 +204,7 @@ impl UndoLog {
             if retention.keeps_any(frame.storage, frame.snapshots.clone()) {
                 writer.push(&frame, |id, path| fs::hard_link(chunk.path_of(id), path))?;
             } else {
-                note_purge(frame.storage, frame.snapshots.end);
+                note_left_out(&mut purged, frame.storage, frame.snapshots.end);
             }
         }
         let floors = chunks.iter().map(|chunk| chunk.footer.retention.floor);

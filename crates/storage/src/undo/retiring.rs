@@ -5,7 +5,7 @@
 //!
 //! Invariant: the manifest forgets nothing that a named snapshot needs until that is flushed in a chunk.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
@@ -15,7 +15,7 @@ use model::{CommitNumber, Result, SqlState, StorageId};
 use protocol::{Heartbeat, HistoryOrder, Retention};
 
 use super::chunk::{ChunkWriter, Frame};
-use super::{Orders, Undo, UndoLog};
+use super::{Orders, Undo, UndoLog, note_left_out};
 use crate::Files;
 use crate::manifest::{Entry, Manifest};
 
@@ -28,17 +28,18 @@ pub(crate) struct Retirement {
     after: CommitNumber,
     old_horizon: CommitNumber,
     pub horizon: CommitNumber,
-    pub dropped: HashSet<StorageId>,
+    /// Each with the first horizon that was known to have passed its drop.
+    pub dropped: HashMap<StorageId, CommitNumber>,
     entries: Vec<(StorageId, Entry)>,
 }
 
 impl Retirement {
-    pub fn of(manifest: &Manifest, horizon: CommitNumber, dropped: HashSet<StorageId>) -> Retirement {
+    pub fn of(manifest: &Manifest, horizon: CommitNumber, dropped: HashMap<StorageId, CommitNumber>) -> Retirement {
         let old_horizon = manifest.horizon;
         let horizon = horizon.max(old_horizon);
         let mut entries = Vec::new();
         for storage in manifest.storages().filter(|storage| !storage.is_temporary()) {
-            let is_dropped = dropped.contains(&storage);
+            let is_dropped = dropped.contains_key(&storage);
             let is_changed = |entry: &&Entry| {
                 is_dropped
                     || entry.removed.is_some_and(|removed| removed <= horizon)
@@ -57,9 +58,11 @@ impl Retirement {
 
     fn write(&self, log: &UndoLog, retention: &Retention, files: &Files) -> Result<()> {
         let mut writer = ChunkWriter::new(&log.folder, log.new_id(self.after, self.horizon))?;
+        let mut left_out = BTreeMap::new();
         for (storage, entry) in &self.entries {
             let mut push = |until, undo: &dyn Fn() -> Result<Undo>| {
                 if !retention.keeps_any(*storage, entry.added..until) {
+                    note_left_out(&mut left_out, *storage, until);
                     return Ok(());
                 }
                 writer.push(&Frame::new(*storage, entry.added..until, &undo()?)?, |id, path| files.link(id, path))
@@ -70,15 +73,16 @@ impl Retirement {
                     push(*commit, &|| Ok(Undo::Rows { file: entry.file.id, rows: rows.clone() }))?;
                 }
             }
-            if let Some(until) = removed.or(self.dropped.contains(storage).then_some(self.horizon)) {
+            if let Some(until) = removed.or(self.dropped.get(storage).copied()) {
                 push(until, &|| {
                     let deleted = entry.deleted_at(CommitNumber(until.0 - 1)).load()?.unwrap_or_default();
                     Ok(Undo::File { record: entry.file.clone(), deleted: RowSet::new(Arc::unwrap_or_clone(deleted)) })
                 })?;
             }
         }
-        let purged = retention.purged.iter().copied().filter(|(_, floor)| *floor > self.after).collect();
-        let complete_for = Retention { floor: retention.floor.min(self.horizon), purged, ..retention.clone() };
+        let floor = retention.floor.min(self.horizon);
+        let purged = left_out.into_iter().filter(|(_, own)| *own > floor).collect();
+        let complete_for = Retention { floor, snapshots: retention.snapshots.clone(), purged };
         log.replace(&[], Some(writer.finish(complete_for, files.disk())?));
         Ok(())
     }

@@ -197,7 +197,9 @@ async fn a_damaged_or_unfinished_archive_is_refused_by_name_and_leaves_the_clust
     let session = target.connect().await;
     assert!(session.error(EVENTS_DIGEST).await.starts_with("42P01"));
     let copies = target.status().await.select(|process| process.segment.is_some()).0;
-    let are_empty = || copies.iter().all(|copy| files_in(copy.dir.join("files")).is_empty());
+    let has_none =
+        |dir: &std::path::Path| files_in(dir.join("files")).is_empty() && crate::undo::files_in_history(dir).is_empty();
+    let are_empty = || copies.iter().all(|copy| has_none(&copy.dir));
     eventually("the staged files are deleted", async || are_empty().then_some(())).await;
     succeeds(&target, &restore).await;
     assert_eq!(session.value("SELECT count(*) FROM events").await, "40000");

@@ -93,3 +93,22 @@ async fn an_idle_snapshot_that_crowds_the_segments_is_read_as_history_and_stops_
     assert_eq!(state_of(&finisher, "COMMIT").await, "40001");
     cluster.status().await.assert_within_memory_caps();
 }
+
+#[tokio::test]
+async fn a_snapshot_does_not_keep_a_table_that_was_dropped_just_before_it() {
+    let (cluster, db) = with_payments(3).await;
+    db.run("DROP TABLE payment").await;
+    db.run("SELECT ledgerline.keep_snapshot('after')").await;
+    await_retirement(&cluster, &db).await;
+    db.run("SELECT ledgerline.keep_history('0')").await;
+    await_no_files(&cluster).await;
+}
+
+#[tokio::test]
+async fn a_table_that_is_purged_as_it_is_dropped_leaves_no_file() {
+    let (cluster, db) = with_payments(3).await;
+    db.run("DROP TABLE payment").await;
+    db.run("SELECT ledgerline.purge_history('payment')").await;
+    await_retirement(&cluster, &db).await;
+    await_no_files(&cluster).await;
+}

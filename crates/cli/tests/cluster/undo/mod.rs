@@ -83,7 +83,7 @@ async fn copies(cluster: &Cluster) -> Vec<PathBuf> {
 }
 
 /// The data files in a copy's undo log.
-fn files_in_history(copy: &Path) -> Vec<PathBuf> {
+pub fn files_in_history(copy: &Path) -> Vec<PathBuf> {
     let files = entries(&copy.join("history")).into_iter().flat_map(|chunk| entries(&chunk));
     files.filter(|file| !file.ends_with("index") && !file.ends_with("partial")).collect()
 }
