@@ -144,6 +144,7 @@ model::formats! {
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
         #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
         #[advisory(V4)] 86 => is_crowded: bool,
+        #[skippable(V4)] 60 => is_disk_busy: bool,
     }
 
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
