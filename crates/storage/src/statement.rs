@@ -17,10 +17,10 @@ use roaring::RoaringBitmap;
 use crate::compaction::Goal;
 use crate::conflicts::{self, Move};
 use crate::manifest::{Listing, Manifest};
+use crate::past::PastFile;
 use crate::permutation::PermutationBuilder;
 use crate::superseded::{Superseded, all_rows};
 use crate::transaction::{Crowd, Transaction};
-use crate::undo::PastFile;
 use crate::write_set::{Successor, TableWrites};
 use crate::{Draft, FileId, FileRecord, Store};
 

@@ -32,10 +32,10 @@ use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
 use crate::recovery::Found;
+use crate::retiring::Retirement;
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
-use crate::undo::Retirement;
 use crate::{
     Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, WriteSetPart,
     conflicts, permutation, quarantine,

@@ -28,10 +28,10 @@ use protocol::Retention;
 
 use crate::{Disk, FileId, FileRecord};
 
-pub(super) const INDEX: &str = "index";
+pub(crate) const INDEX: &str = "index";
 const PARTIAL: &str = "partial";
 /// The extension of a folder that is being made or removed.
-pub(super) const UNFINISHED: &str = "tmp";
+pub(crate) const UNFINISHED: &str = "tmp";
 const WORD_BYTES: u64 = 8;
 /// The storage, the two ends of the range of snapshots, the length, and two checksums in one word.
 const FRAME_HEADER_BYTES: u64 = 5 * WORD_BYTES;
@@ -49,7 +49,7 @@ pub(crate) enum Undo {
     Rows { file: FileId, rows: Arc<RowSet> },
 }
 
-pub(super) struct Frame {
+pub(crate) struct Frame {
     pub storage: StorageId,
     /// The snapshots that need it.
     pub snapshots: Range<CommitNumber>,
@@ -77,14 +77,14 @@ pub struct ChunkId {
 
 pub struct Chunk {
     pub(crate) id: ChunkId,
-    pub(super) footer: Footer,
+    pub(crate) footer: Footer,
     folder: PathBuf,
     is_partial: AtomicBool,
     is_damaged: AtomicBool,
     /// The data files that failed their checksums.
-    pub(super) damaged_files: Mutex<HashSet<FileId>>,
+    pub(crate) damaged_files: Mutex<HashSet<FileId>>,
     /// The retention under which it was last found to hold nothing needless.
-    pub(super) checked_for: Mutex<Option<u64>>,
+    pub(crate) checked_for: Mutex<Option<u64>>,
     /// Its folder then goes when the last reader has finished.
     is_obsolete: AtomicBool,
 }
@@ -116,11 +116,11 @@ impl Frame {
 }
 
 impl ChunkId {
-    pub(super) fn name(self) -> String {
+    pub(crate) fn name(self) -> String {
         format!("{}-{}-{}", self.after, self.through, self.serial)
     }
 
-    pub(super) fn from_name(name: &str) -> Option<ChunkId> {
+    pub(crate) fn from_name(name: &str) -> Option<ChunkId> {
         let parts: Vec<u64> = name.split('-').map(|part| part.parse().ok()).collect::<Option<_>>()?;
         let [after, through, serial] = parts[..] else { return None };
         Some(ChunkId { after: CommitNumber(after), through: CommitNumber(through), serial })
@@ -162,7 +162,7 @@ fn read_footer(index: &Path) -> io::Result<Footer> {
 
 impl Chunk {
     /// One whose footer is damaged opens all the same, so that it is kept until another replaces it.
-    pub(super) fn open(folder: PathBuf, id: ChunkId) -> io::Result<Arc<Chunk>> {
+    pub(crate) fn open(folder: PathBuf, id: ChunkId) -> io::Result<Arc<Chunk>> {
         let footer = match read_footer(&folder.join(INDEX)) {
             Err(error) if is_damage(&error) => None,
             footer => Some(footer?),
@@ -179,23 +179,23 @@ impl Chunk {
         }))
     }
 
-    pub(super) fn path_of(&self, name: impl ToString) -> PathBuf {
+    pub(crate) fn path_of(&self, name: impl ToString) -> PathBuf {
         self.folder.join(name.to_string())
     }
 
-    pub(super) fn bytes(&self) -> u64 {
+    pub(crate) fn bytes(&self) -> u64 {
         self.footer.frame_bytes + self.footer.file_bytes
     }
 
-    pub(super) fn is_partial(&self) -> bool {
+    pub(crate) fn is_partial(&self) -> bool {
         self.is_partial.load(Relaxed)
     }
 
-    pub(super) fn note_partial(&self) {
+    pub(crate) fn note_partial(&self) {
         self.is_partial.store(true, Relaxed);
     }
 
-    pub(super) fn note_whole(&self, disk: &Disk) -> io::Result<()> {
+    pub(crate) fn note_whole(&self, disk: &Disk) -> io::Result<()> {
         // Otherwise a power cut could remove the mark and also lose the files that have just come.
         disk.flush_folder(&self.folder)?;
         fs::remove_file(self.path_of(PARTIAL)).or_else(|error| ignore(ErrorKind::NotFound, error))?;
@@ -203,17 +203,17 @@ impl Chunk {
         Ok(())
     }
 
-    pub(super) fn is_damaged(&self) -> bool {
+    pub(crate) fn is_damaged(&self) -> bool {
         self.is_damaged.load(Relaxed)
     }
 
     /// Whether it has all that the unnamed snapshots from `floor` on need of its range.
-    pub(super) fn is_complete_from(&self, floor: CommitNumber) -> bool {
+    pub(crate) fn is_complete_from(&self, floor: CommitNumber) -> bool {
         !self.is_damaged() && self.footer.retention.floor <= floor
     }
 
     /// Checks the whole index, and gives `visit` each frame.
-    pub(super) fn verify(&self, mut visit: impl FnMut(Frame) -> Result<()>) -> Result<()> {
+    pub(crate) fn verify(&self, mut visit: impl FnMut(Frame) -> Result<()>) -> Result<()> {
         self.frames()?.try_for_each(|frame| visit(frame?))?;
         self.noting_damage(|| {
             require(read_footer(&self.path_of(INDEX))? == self.footer)?;
@@ -233,17 +233,17 @@ impl Chunk {
         self.is_obsolete.load(Relaxed)
     }
 
-    pub(super) fn discard(&self) {
+    pub(crate) fn discard(&self) {
         self.is_obsolete.store(true, Relaxed);
     }
 
     /// Reads all the frames.
-    pub(super) fn frames(&self) -> Result<Frames<'_>> {
+    pub(crate) fn frames(&self) -> Result<Frames<'_>> {
         self.frames_at(|_| Ok(0))
     }
 
     /// Reads the frames from the first of a storage, or of a later one.
-    pub(super) fn frames_from(&self, storage: StorageId) -> Result<Frames<'_>> {
+    pub(crate) fn frames_from(&self, storage: StorageId) -> Result<Frames<'_>> {
         self.frames_at(|index| {
             let mut unknown = 0..self.footer.sections;
             let mut start = self.footer.frame_bytes;
@@ -294,7 +294,7 @@ impl Drop for Chunk {
     }
 }
 
-pub(super) struct Frames<'a> {
+pub(crate) struct Frames<'a> {
     chunk: &'a Chunk,
     input: BufReader<File>,
     offset: u64,
@@ -329,7 +329,7 @@ fn ignore(kind: ErrorKind, error: io::Error) -> io::Result<()> {
 }
 
 /// A chunk's folder before it has its name. It is removed if it is dropped unpublished.
-pub(super) struct DraftFolder {
+pub(crate) struct DraftFolder {
     id: ChunkId,
     path: PathBuf,
 }
@@ -366,7 +366,7 @@ impl Drop for DraftFolder {
     }
 }
 
-pub(super) struct ChunkWriter {
+pub(crate) struct ChunkWriter {
     folder: DraftFolder,
     output: BufWriter<File>,
     footer: Footer,

@@ -10,19 +10,16 @@
 //! | Module | Does |
 //! |---|---|
 //! | `chunk` | the format |
-//! | `retiring` | writes chunks, and then moves the copy's horizon |
-//! | `reading` | lists a storage's files at an old commit |
+//! | [`crate::retiring`] | writes chunks, and then moves the copy's horizon |
+//! | [`crate::past`] | lists a storage's files at an old commit |
 //! | `pruning` | merges chunks, drops what is no longer kept, and gives way when the disk runs short |
-//! | `repair` | finds what is missing or damaged, and takes it from another copy |
+//! | [`crate::undo_repair`] | finds what is missing or damaged, and takes it from another copy |
 //!
 //! Invariant: a snapshot is read only if chunks that are complete for it cover every later commit that was retired. So
 //! whatever is pruned, lost or not yet fetched makes an error, and never a wrong answer.
 
-mod chunk;
+pub(crate) mod chunk;
 mod pruning;
-mod reading;
-mod repair;
-mod retiring;
 
 use std::collections::BTreeMap;
 use std::fs;
@@ -38,40 +35,38 @@ use protocol::Retention;
 
 pub use self::chunk::{Chunk, ChunkId};
 pub(crate) use self::chunk::{Footer, Undo};
-pub(crate) use self::reading::PastFile;
-pub(crate) use self::retiring::Retirement;
 use crate::{Disk, FileId};
 
 const FOLDER: &str = "history";
 
 /// What the leader last said is kept.
 #[derive(Clone, Default)]
-struct Orders {
+pub(crate) struct Orders {
     /// Names the lists of `retention`.
-    sweep: u64,
+    pub(crate) sweep: u64,
     /// Every named snapshot below this is in `retention`.
-    horizon: CommitNumber,
-    retention: Arc<Retention>,
+    pub(crate) horizon: CommitNumber,
+    pub(crate) retention: Arc<Retention>,
 }
 
 pub struct UndoLog {
-    folder: PathBuf,
+    pub(crate) folder: PathBuf,
     /// Sorted. The lock is never held across the disk.
     chunks: Mutex<Arc<Vec<Arc<Chunk>>>>,
     next_serial: AtomicU64,
     /// The position of the chunk in which a file was last found.
     last_found: AtomicUsize,
-    orders: Mutex<Option<Orders>>,
+    pub(crate) orders: Mutex<Option<Orders>>,
     /// The unnamed snapshots before this commit have been given up for lack of room.
-    shed_floor: AtomicU64,
+    pub(crate) shed_floor: AtomicU64,
     /// How much that has freed.
     shed_bytes: AtomicU64,
     /// Held while chunks are replaced.
     pruning: Mutex<()>,
-    last_written: Mutex<Option<Instant>>,
+    pub(crate) last_written: Mutex<Option<Instant>>,
     last_wait_for_room: Mutex<Option<Instant>>,
     /// Whether the other copies have said that they cannot supply what this one lacks.
-    is_beyond_repair: AtomicBool,
+    pub(crate) is_beyond_repair: AtomicBool,
 }
 
 /// What a copy's history takes on its disk.
@@ -128,7 +123,7 @@ impl UndoLog {
     }
 
     /// The leader's orders, less what has been shed.
-    fn orders(&self) -> Option<Orders> {
+    pub(crate) fn orders(&self) -> Option<Orders> {
         let mut orders = self.orders.lock().clone()?;
         if let Some(shed) = self.shed_floor() {
             Arc::make_mut(&mut orders.retention).floor = shed;
@@ -136,15 +131,15 @@ impl UndoLog {
         Some(orders)
     }
 
-    fn chunks(&self) -> Arc<Vec<Arc<Chunk>>> {
+    pub(crate) fn chunks(&self) -> Arc<Vec<Arc<Chunk>>> {
         self.chunks.lock().clone()
     }
 
-    fn new_id(&self, after: CommitNumber, through: CommitNumber) -> ChunkId {
+    pub(crate) fn new_id(&self, after: CommitNumber, through: CommitNumber) -> ChunkId {
         ChunkId { after, through, serial: self.next_serial.fetch_add(1, Relaxed) }
     }
 
-    fn replace(&self, old: &[Arc<Chunk>], new: Option<Arc<Chunk>>) {
+    pub(crate) fn replace(&self, old: &[Arc<Chunk>], new: Option<Arc<Chunk>>) {
         let mut current = self.chunks.lock();
         let is_kept = |chunk: &&Arc<Chunk>| old.iter().all(|old| old.id != chunk.id);
         let mut chunks: Vec<_> = current.iter().filter(is_kept).cloned().chain(new).collect();
@@ -172,13 +167,13 @@ impl UndoLog {
 }
 
 /// Notes that a chunk lacks something which a storage's snapshots before `until` need.
-fn note_left_out(floors: &mut BTreeMap<StorageId, CommitNumber>, storage: StorageId, until: CommitNumber) {
+pub(crate) fn note_left_out(floors: &mut BTreeMap<StorageId, CommitNumber>, storage: StorageId, until: CommitNumber) {
     let floor = floors.entry(storage).or_default();
     *floor = until.max(*floor);
 }
 
 /// The first commit in `after + 1..=through` that none of these chunks covers. They must be sorted.
-fn first_gap(
+pub(crate) fn first_gap(
     chunks: impl IntoIterator<Item = ChunkId>,
     after: CommitNumber,
     through: CommitNumber,

@@ -107,7 +107,7 @@ impl UndoLog {
         check()
     }
 
-    pub(super) fn is_short_of_room(&self) -> bool {
+    pub(crate) fn is_short_of_room(&self) -> bool {
         self.free_and_margin().is_some_and(|(free, margin)| free < margin)
     }
 

@@ -14,10 +14,10 @@ use columnar::RowSet;
 use model::{CommitNumber, Result, SqlState, StorageId};
 use protocol::{Heartbeat, HistoryOrder, Retention};
 
-use super::chunk::{ChunkWriter, Frame};
-use super::{Orders, Undo, UndoLog, note_left_out};
 use crate::Files;
 use crate::manifest::{Entry, Manifest};
+use crate::undo::chunk::{ChunkWriter, Frame};
+use crate::undo::{Orders, Undo, UndoLog, note_left_out};
 
 /// A chunk costs three flushes, so a busy copy writes one only this often.
 const MIN_CHUNK_INTERVAL: Duration = Duration::from_secs(3);

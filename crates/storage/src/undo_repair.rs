@@ -12,8 +12,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use bytes::Bytes;
 use model::{CommitNumber, Result, SqlError, SqlState};
 
-use super::chunk::{DraftFolder, Frame, INDEX};
-use super::{Chunk, ChunkId, UndoLog, first_gap};
+use crate::undo::chunk::{DraftFolder, Frame, INDEX};
+use crate::undo::{Chunk, ChunkId, UndoLog, first_gap};
 use crate::{Draft, FileRecord, Store, files};
 
 impl UndoLog {

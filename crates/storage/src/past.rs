@@ -9,7 +9,7 @@ use columnar::{Deleted, RowSet};
 use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, StorageId};
 
-use super::{Chunk, Undo, first_gap};
+use crate::undo::{Chunk, Undo, first_gap};
 use crate::{FileId, FileRecord, Store};
 
 /// The deletes that are to be undone in a file are merged when there are this many.
