@@ -29,6 +29,7 @@ mod earlier_writes;
 mod effects;
 mod environment;
 mod external;
+mod feed;
 mod foreign_key_hints;
 mod foreign_keys;
 mod in_memory;
@@ -45,6 +46,7 @@ mod partition_command;
 mod partitions;
 mod past;
 mod prepared_literals;
+mod program_builder;
 mod query;
 mod recorder;
 mod refusal;
@@ -76,6 +78,7 @@ pub use invocation::{CallResult, Callee, Invocation};
 pub use orphans::Orphans;
 pub use past::moment_of;
 pub use prepared_literals::read_literals;
+pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
     ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, TableClone,
