@@ -22,6 +22,7 @@ pub mod numeric;
 pub mod oids;
 mod released_rules;
 mod rules;
+pub mod scattering;
 pub mod scram;
 mod snapshot;
 pub mod statistics;
@@ -41,7 +42,7 @@ pub use notice::{Notice, Severity};
 pub use numeric::Numeric;
 pub use oids::Element;
 pub use rules::{Rule, RuleSet, Rules};
-pub use snapshot::{OwnWrites, SegmentStamp, Since};
+pub use snapshot::{OwnWrites, PastReads, SegmentStamp, Since};
 pub use types::{Layout, Registry, RowShape, Type};
 pub use value::{Interval, Value};
 

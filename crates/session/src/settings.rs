@@ -112,6 +112,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
     setting("ledgerline.bloom_filters", "on", Kind::Bool),
+    setting("ledgerline.as_of", "", Kind::Text),
     setting("ledgerline.broadcast", "on", Kind::Bool),
     setting("ledgerline.cascades", "on", Kind::Bool),
     setting("ledgerline.decimal_floats", "on", Kind::Bool),
@@ -127,7 +128,9 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_probes", "off", Kind::Bool),
     setting("ledgerline.force_replanning", "off", Kind::Bool),
     setting("ledgerline.force_resumption", "off", Kind::Bool),
+    setting("ledgerline.batch_inserts", "on", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
+    setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.hot_keys", "on", Kind::Bool),
     setting("ledgerline.large_blocks", "on", Kind::Bool),
@@ -372,6 +375,7 @@ impl Settings {
             force_motions: self.is_on("ledgerline.force_motions"),
             exaggeration: self.text("ledgerline.exaggeration").parse().expect("it was checked when set"),
             grid_width: self.text("ledgerline.grid_width").parse().ok().filter(|width| *width > 0),
+            host_size: self.text("ledgerline.grid_host_size").parse().ok().filter(|size| *size > 0),
             force_probes: self.is_on("ledgerline.force_probes"),
             force_replanning: self.is_on("ledgerline.force_replanning"),
             checkpointing: Some(planner::Checkpointing {
@@ -433,7 +437,9 @@ impl Settings {
 pub(crate) fn is_for_superusers(name: &str) -> bool {
     // It chooses what the names in another role's SECURITY DEFINER function mean.
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
-        || definition(name).is_some_and(|definition| definition.name.starts_with("ledgerline."))
+        || definition(name).is_some_and(|definition| {
+            definition.name.starts_with("ledgerline.") && definition.name != "ledgerline.as_of"
+        })
 }
 
 pub(crate) fn check_allowed(name: &str, is_superuser: bool) -> Result<()> {

@@ -61,6 +61,8 @@ pub(crate) enum Command {
         name: String,
         owner: RoleName,
     },
+    CloneTable(Box<CloneTable>),
+    Undrop(Name),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),
@@ -220,6 +222,14 @@ pub(crate) enum OptionValue {
     One(String),
     Names(Vec<String>),
     Star,
+}
+
+pub(crate) struct CloneTable {
+    pub name: Name,
+    pub is_temporary: bool,
+    pub if_not_exists: bool,
+    pub source: Name,
+    pub moment: Option<crate::ast::Expr>,
 }
 
 pub(crate) struct CreateTable {
@@ -495,6 +505,8 @@ pub struct Parsed {
     pub(crate) prepared_in: Option<Arc<expr::Context>>,
     /// Set if no more of its rows will be read.
     pub(crate) most_rows: Option<u64>,
+    /// Set if it stands for so many statements: see [`crate::feed`].
+    pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
 }
@@ -507,6 +519,7 @@ impl Parsed {
             results: Vec::new(),
             prepared_in: None,
             most_rows: None,
+            feed_rows: None,
             is_read_on_demand: false,
         }
     }
@@ -532,6 +545,12 @@ impl Parsed {
                 | Command::CreateTable(CreateTable { content: TableContent::Query { .. }, .. })
         );
         Self { variables: takes_variables.then_some(variables), ..self.clone() }
+    }
+
+    /// Makes it stand for so many statements, whose parameters it is given one after another.
+    #[must_use]
+    pub fn as_feed(&self, rows: usize) -> Self {
+        Self { feed_rows: Some(rows), ..self.clone() }
     }
 
     /// A query then makes no call for the rows beyond these, as under a LIMIT.

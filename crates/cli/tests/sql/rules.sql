@@ -22,6 +22,8 @@ CREATE TABLE months (id int, day date) PARTITION BY RANGE (day) DISTRIBUTED BY (
 CREATE TABLE january PARTITION OF months FOR VALUES FROM ('2024-01-01') TO ('2024-02-01');
 CREATE TABLE other_months PARTITION OF months DEFAULT;
 INSERT INTO months SELECT n, date '2024-01-01' + n FROM generate_series(0, 99) n;
+CREATE FUNCTION halved(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n > 1 THEN RETURN n / 2; END IF; RETURN n; END';
+CREATE FUNCTION reported(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE DEBUG 'called'; RETURN n; END $$;
 ANALYZE;
 
 -- Simplification of expressions.
@@ -63,6 +65,10 @@ SELECT count(*) FROM fact WHERE extract(month FROM at) = 3;
 SELECT round((a / 8::float8)::numeric, 2), round((a / 2::float8)::numeric) FROM tiny;
 -- does not fire: rounded_float_cast
 SELECT round((a * 7.5::float8)::numeric, -1), trunc((a / 8::float8)::numeric, 2) FROM tiny;
+-- fires: compiled_functions
+SELECT halved(a) FROM tiny;
+-- does not fire: compiled_functions
+SELECT reported(a), halved(6) FROM tiny;
 
 -- Rewrites of the logical plan.
 
@@ -258,7 +264,56 @@ SET ledgerline.exaggeration = 5;
 SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
 SET ledgerline.exaggeration = 5;
 -- does not fire: table_broadcast
-SELECT max(k + low) FROM fact LEFT JOIN dim ON tag = name;
+SELECT max(k + low) FROM fact LEFT JOIN dim ON tag IS NOT DISTINCT FROM name;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(low), max(k + low) FROM fact LEFT JOIN dim ON sparse * 1000000007::bigint = dim.id * 2000000014::bigint;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(b.tag), max(b.tag), sum(l.g * b.k) FROM long l LEFT JOIN fact b ON md5(l.id::text) = md5(b.sparse::text) AND l.id % 100 = b.id % 100;
+SET ledgerline.exaggeration = 5;
+-- fires: hashed_table_broadcast
+SELECT count(*), count(b.id), sum(b.id) FROM long l LEFT JOIN fact b ON md5(l.id::text)::uuid = md5(b.k::text)::uuid;
+SET ledgerline.exaggeration = 5;
+-- does not fire: hashed_table_broadcast
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+-- These texts are too long to be packed.
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast_fallback
+SELECT count(*), count(body), max(body || tag) FROM fact LEFT JOIN notes ON notes.id = 5 * fact.sparse;
+-- The groups rely on the rows being back where they lay.
+SET ledgerline.exaggeration = 5;
+-- fires: table_broadcast_fallback
+SELECT count(*), sum(n) FROM (SELECT long.id, count(nullif(body, long.id::text)) AS n FROM long LEFT JOIN notes ON topic = long.id * 2 GROUP BY 1) groups;
+SET ledgerline.exaggeration = 5;
+SET ledgerline.grid_width = 2;
+-- fires: table_broadcast_fallback
+SELECT count(*), sum(x.k), count(y.k) FROM (SELECT fact.*, body FROM fact LEFT JOIN notes ON notes.id = fact.k) x LEFT JOIN fact y ON y.id = x.id AND y.tag < x.body;
+SET ledgerline.exaggeration = 5;
+-- does not fire: table_broadcast_fallback
+SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
+-- fires: nullable_key_colocation
+SELECT count(*), sum(f.k), sum(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.id = f.id;
+-- fires: nullable_key_colocation
+SELECT count(*), count(f.k), count(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.topic = f.id;
+-- Here the rows without a match must meet the NULLs of the third table.
+SET ledgerline.broadcast = off;
+-- does not fire: nullable_key_colocation
+SELECT count(*), count(o.b) FROM dim l LEFT JOIN dim f ON f.id = l.id AND f.grp > 1 LEFT JOIN tiny o ON o.a IS NOT DISTINCT FROM f.id;
+-- does not fire: nullable_key_colocation
+SELECT count(*), sum(n.topic) FROM long l LEFT JOIN fact f ON coalesce(f.id, 5) = l.id LEFT JOIN notes n ON n.id = coalesce(f.id, 5);
+SET ledgerline.broadcast = off;
+-- fires: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 = 0 THEN 6 ELSE n.id + 1 END;
+SET ledgerline.broadcast = off;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 < 5 THEN n.id % 50 ELSE n.id + 1 END;
+-- A row without a match would be output by every segment.
+SET ledgerline.broadcast = off;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(l.g + n.id) FROM long l LEFT JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 = 0 THEN 6 ELSE n.id + 1 END AND n.id < l.g;
 -- fires: round_robin_join
 SELECT max(x.a * y.a) FROM everywhere x, everywhere y;
 -- does not fire: round_robin_join
@@ -570,6 +625,18 @@ SELECT mode() WITHIN GROUP (ORDER BY day) FROM fact;
 SELECT max(ids), sum(tags) FROM (SELECT k, count(DISTINCT id) AS ids, count(DISTINCT tag) AS tags FROM fact GROUP BY k) groups;
 -- does not fire: hash_distinct_aggregation
 SELECT d, string_agg(DISTINCT tag, ',' ORDER BY tag) FROM fact GROUP BY d;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: host_routing
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
+SET ledgerline.grid_width = 2;
+SET ledgerline.grid_host_size = 2;
+-- fires: host_routing
+SELECT count(*), sum(n) FROM (SELECT row_number() OVER (PARTITION BY id % 70001 ORDER BY id) * g AS n FROM long) numbered;
+-- In so small a cluster a second leg is not worth its cost.
+SET ledgerline.grid_host_size = 2;
+-- does not fire: host_routing
+SELECT max(k + low) FROM fact JOIN dim ON d = dim.id;
 SET ledgerline.grid_width = 2;
 -- fires: motion_collectors
 SELECT sum(DISTINCT k) FROM fact;
