@@ -43,6 +43,7 @@ mod sketch;
 mod strings;
 mod time_order;
 mod waiting;
+mod write_options;
 mod writer;
 mod zone;
 
@@ -57,4 +58,5 @@ pub use scan::{
 };
 pub use sketch::Sketch;
 pub use time_order::TimeSorter;
-pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES, WriteOptions};
+pub use write_options::WriteOptions;
+pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES};

@@ -27,6 +27,7 @@ use crate::sketch::{Sketch, SketchBuilder};
 use crate::strings::Strings;
 use crate::time_order::{BlockOrder, Place};
 use crate::waiting::Waiting;
+use crate::write_options::WriteOptions;
 use crate::zone::Zone;
 
 /// A file is full at this size, if it has [`FILE_ROWS`].
@@ -53,16 +54,6 @@ const STRIPE_BYTES: usize = 16 << 20;
 const UNBORROWED_STRIPE_BYTES: usize = 1 << 20;
 /// A writer borrows what it holds beyond this, besides its chunks and its key indexes.
 const UNBORROWED_BYTES: usize = 4 << 20;
-
-/// How a file is to be written.
-#[derive(Clone, Debug, Default)]
-pub struct WriteOptions {
-    pub encodings: Encodings,
-    /// The columns that have an index in the catalog, and so always get a key index.
-    pub indexed: Vec<ColumnNumber>,
-    /// Whether the rows may be stored in [another order](crate::time_order) than they are given in.
-    pub may_reorder: bool,
-}
 
 /// How much a writer lets gather before it encodes.
 #[derive(Clone, Copy, PartialEq)]

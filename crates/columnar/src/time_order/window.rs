@@ -18,7 +18,7 @@ use super::time_column;
 use crate::borrowing::borrow_spare;
 use crate::encoding::{LARGE_BLOCK_BYTES, encode_integers, fill_nulls};
 use crate::waiting::Waiting;
-use crate::writer::WriteOptions;
+use crate::write_options::WriteOptions;
 use crate::zone::{Coverage, Zone, bounds, order_keys};
 
 const WINDOW_BYTES: usize = 32 << 20;

@@ -15,7 +15,7 @@ use model::{Result, SqlError, Type, Value};
 use plan::logical::ScanColumn;
 use rand::{Rng, SeedableRng};
 
-use crate::table::{Query, Row, column, compare, drain, rows_of, write};
+use crate::table::{Query, Row, column, compare, drain, rows_of, write_with};
 
 const TYPES: [Type; 3] = [Type::Int8; 3];
 const ROWS: usize = 600_000;
