@@ -46,6 +46,12 @@ pub enum Rule {
     SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
+    /// Joins each row to only its nearest matches, instead of making every earlier pair and keeping the last.
+    AsOfJoin,
+    /// Computes an aggregate of all earlier rows once, as a running total, instead of for each row that asks.
+    RunningAggregate,
+    /// Asks only the latest row of each key whether any is later.
+    ExistsToExtreme,
     /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
     LateralFlattening,
     /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.

@@ -6,12 +6,12 @@
 mod checkpoint;
 mod columns;
 mod copy;
-mod disjunction;
 mod finite_recursion;
 mod format;
 mod grid;
 mod location;
 pub mod logical;
+pub mod lookup;
 mod order;
 pub mod partitions;
 pub mod physical;
@@ -25,7 +25,6 @@ pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
     RejectPolicy,
 };
-pub use disjunction::keys_of_arms;
 pub use grid::{Grid, MotionPeers};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};

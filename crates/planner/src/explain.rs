@@ -8,6 +8,8 @@ use std::time::Duration;
 
 use expr::{Aggregate, AggregateFunction, Column, Expr, SortKey};
 use itertools::Itertools;
+use model::Rule;
+use plan::lookup::Sides;
 use plan::physical::{
     FilterBasis, Gang, HotKeys, Join, JoinKind, Motion, Node, NodeId, Operator, Ranges, Routing, Scan,
 };
@@ -120,6 +122,8 @@ impl Writer<'_> {
         }
         let mut heading = heading(&node.operator, gang, self.planned.plan.grid);
         let mut details = if self.shown.expressions { self.details(&node.operator) } else { Vec::new() };
+        details
+            .extend(self.pairs_tried(node).filter(|_| self.shown.expressions).map(|text| ("Pairs", text.to_owned())));
         if self.shown.costs {
             heading += &format!("  (rows={:.0})", node.estimated_rows);
         }
@@ -189,6 +193,22 @@ impl Writer<'_> {
             }
             Operator::Motion(motion) => self.motion(motion),
             _ => Vec::new(),
+        }
+    }
+
+    /// Which pairs of rows a join without keys tests.
+    fn pairs_tried(&self, node: &Node) -> Option<&'static str> {
+        let Operator::Join(Join { keys, residual: Some(residual), .. }) = &node.operator else { return None };
+        let build = node.inputs[1].column_ids();
+        let sides = Sides(&|id| build.contains(&id));
+        let may_use = |rule| !self.planned.disabled.contains(rule);
+        match () {
+            () if !keys.is_empty() || !sides.are_both_in(residual) => None,
+            () if may_use(Rule::DisjunctiveJoin) && sides.keys_of_arms(residual).is_some() => {
+                Some("looked up by each alternative")
+            }
+            () if may_use(Rule::BandJoin) && sides.band(residual).is_some() => Some("looked up by range"),
+            () => Some("every pair of rows is compared"),
         }
     }
 

@@ -6,6 +6,7 @@
 //!    [`recursion_limits`] ends a recursion when its readers have enough, [`volatile`] fixes the rows of each volatile call,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. The other passes [`rewrite`] the plan in ways that are always good, such as sinking predicates.
+//!    [`as_of`] keeps a join that wants only the nearest row from making every pair.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
@@ -22,6 +23,7 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod as_of;
 mod capped_broadcast;
 mod census;
 mod checkpoints;
@@ -109,13 +111,17 @@ pub fn rewritten(query: Query, context: &Context, options: Options) -> Result<Re
 }
 
 pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Planned> {
-    let Rewritten { root, outputs, mut columns } = query;
+    let Rewritten { mut root, outputs, mut columns } = query;
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
+    if as_of::rewrite_joins(&mut root, &mut columns, environment) {
+        root = passes::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context)?;
+    }
     let census = Census::of(&root);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
     let (plan, trace) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;
-    Ok(Planned { plan, columns, fired: environment.rules().fired(), trace, revisions: Vec::new() })
+    let rules = environment.rules();
+    Ok(Planned { plan, columns, fired: rules.fired(), disabled: rules.disabled(), trace, revisions: Vec::new() })
 }

@@ -13,6 +13,8 @@ pub struct Planned {
     pub columns: Columns,
     /// The rules that made this plan what it is.
     pub fired: RuleSet,
+    /// The rules that neither it nor its operators may use.
+    pub disabled: RuleSet,
     pub trace: Trace,
     /// The earlier plans of the statement that were given up for this one, oldest first.
     pub revisions: Vec<Revision>,

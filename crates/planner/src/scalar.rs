@@ -4,6 +4,8 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
+use plan::logical::{JoinKind, Logical, ScanColumn};
+use plan::{Window, WindowFunction};
 
 pub type ColumnSet = BTreeSet<ColumnId>;
 
@@ -134,4 +136,53 @@ pub fn tells_equal_values_apart(predicate: &Expr) -> bool {
         Expr::Column(column) => !equal_means_same(column.ty),
         _ => predicate.children().into_iter().any(tells_apart),
     }
+}
+
+/// Whether NOT NULL constraints show that an expression over a plan's rows has a value.
+pub fn is_never_null(expr: &Expr, plan: &Logical) -> bool {
+    let column = match expr {
+        Expr::Column(column) => column,
+        Expr::Literal(value, _) => return !value.is_null(),
+        Expr::Cast { input, .. } => return is_never_null(input, plan),
+        _ => return false,
+    };
+    match plan {
+        Logical::Scan(scan) => scan.columns.iter().any(|(scanned, source)| {
+            scanned == column && !matches!(source, ScanColumn::Stored(stored) if !stored.not_null)
+        }),
+        Logical::Project { input, exprs } => {
+            exprs.iter().any(|(output, expr)| output == column && is_never_null(expr, input))
+        }
+        Logical::Series { series, .. } if series.column == *column => true,
+        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
+            is_never_null(expr, left) || is_never_null(expr, right)
+        }
+        Logical::Join { kind: JoinKind::Full, .. } => false,
+        Logical::Join { left: input, .. }
+        | Logical::With { body: input, .. }
+        | Logical::Aggregate { input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Series { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Limit { input, .. } => is_never_null(expr, input),
+        _ => false,
+    }
+}
+
+pub fn is_rank(function: &WindowFunction) -> bool {
+    matches!(function, WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank)
+}
+
+/// The bound that a filter puts on a window's only call, if that is a rank.
+pub fn last_wanted_rank(window: &Window, filter: &Expr) -> Option<i64> {
+    let [(rank, call)] = window.calls.as_slice() else { return None };
+    if !is_rank(&call.function) || window.exprs().into_iter().any(Expr::is_volatile) {
+        return None;
+    }
+    filter.clone().into_conjuncts().iter().filter_map(as_bound).find_map(|(subject, op, value)| {
+        let is_bound =
+            widened_column(subject) == Some(*rank) && matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Eq);
+        i64::try_from(value.as_int().filter(|_| is_bound)?).ok()
+    })
 }

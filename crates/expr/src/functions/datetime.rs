@@ -58,6 +58,11 @@ pub const FUNCTIONS: &[Overload] = &[
     function("-", &[Time, Time], Interval, |r| ok(span(r.int(0) - r.int(1)))),
     function("+", &[Interval, Interval], Interval, |r| ok(interval::add(r.interval(0), r.interval(1))?)),
     function("-", &[Interval, Interval], Interval, |r| ok(interval::add(r.interval(0), negate(r.interval(1))?)?)),
+    // The equal interval that has no months or days, and so moves every time by as much.
+    function("(in_microseconds)", &[Interval], Interval, |r| match r.interval(0).comparable().try_into() {
+        Ok(micros) => ok(span(micros)),
+        Err(_) => fail!(DATETIME_FIELD_OVERFLOW, "interval out of range"),
+    }),
     function("-", &[Interval], Interval, |r| ok(negate(r.interval(0))?)),
     function("*", &[Interval, Float8], Interval, |r| times(r.interval(0), r.float(1)))
         .kernel(|_, a| multiples(&a[0], &a[1])),

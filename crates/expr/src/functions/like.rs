@@ -42,7 +42,18 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible()
         .means(Meaning::Mismatch),
     function("like_escape", &[Text, Text], Text, with_backslashes),
+    // What every match of a pattern starts with.
+    function("(fixed_prefix)", &[Text], Text, |r| ok(r.text(0).split(['%', '_', '\\']).next())).infallible(),
+    function("(successor)", &[Text], Text, |r| ok(successor(r.text(0)))).infallible(),
 ];
+
+/// A text that is after all those that start with this one, if there is any.
+fn successor(prefix: &str) -> Option<String> {
+    let mut text = prefix.trim_end_matches(char::MAX).to_owned();
+    let last = text.pop()?;
+    text.extend((last..=char::MAX).nth(1));
+    Some(text)
+}
 
 const MAX_PLAIN_PATTERN: usize = 256;
 

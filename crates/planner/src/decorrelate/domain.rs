@@ -20,7 +20,6 @@ use plan::WindowFunction;
 use plan::logical::{CteId, JoinKind, Logical};
 
 use super::gate::rows_that_ask;
-use super::marks::is_never_null;
 use super::reuse::{Kept, can_be_copied};
 use super::turns::order_of_calls;
 use super::volatile::{is_evaluated_anew, varies_by_outer_row};
@@ -28,7 +27,7 @@ use super::{
     Decorrelator, Outer, compare, has_exactly_one_row, joins_subquery, pass_on, substitute, take_order, used_among,
 };
 use crate::rewrite::contains;
-use crate::scalar::{equal_means_same, is_swayed_by_order};
+use crate::scalar::{equal_means_same, is_never_null, is_swayed_by_order};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 
 struct Domain<'a> {

@@ -2,13 +2,16 @@
 //!
 //! A predicate rises freely through projections and inner joins. Through a grouping, window or limit only
 //! `inner = outer` can rise: the node is then computed for every value of `inner` at once, by making that one more key.
-//! Through a limit, one `inner < outer` can rise as well: see [`take_bound`].
+//! Through a limit, one `inner < outer` can rise as well: see [`take_bound`]. One that asks for the nearest rows,
+//! or for a running total, rises by way of [`crate::as_of`].
 
-use expr::{Column, CompareOp, Expr, SortKey};
+use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
 use model::Rule;
 use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
+use crate::as_of::{Correlation, Nearest, can_be_running};
+use crate::scalar::ids;
 
 /// Substituting projections into one another can double an expression at each step.
 const MAX_LIFTED_NODES: usize = 1000;
@@ -37,6 +40,12 @@ impl Lifted {
             if self.absorb(&mut conjunct, outer)? { self.predicates.push(conjunct) } else { local.push(conjunct) }
         }
         Some(Expr::all(local))
+    }
+
+    /// How its predicates depend on the outer row, if that is by keys and one bound.
+    fn correlation(&self) -> Option<Correlation> {
+        let suits = self.computed.is_empty() && !self.plan.is_volatile();
+        Correlation::of(&self.predicates, &ids(&self.plan.outputs())).filter(|_| suits)
     }
 
     fn map(self, above: impl FnOnce(Logical) -> Logical) -> Lifted {
@@ -110,19 +119,52 @@ impl Decorrelator<'_> {
                 let mut lifted = self.lift(input.take(), outer).filter(|_| is_order_local)?;
                 let may_take_bound = limit.is_some() && self.rules.is_enabled(Rule::LimitBeforeInequality);
                 let bound = if may_take_bound { take_bound(&mut lifted, &mut order, outer) } else { None };
-                let (mut lifted, keys) = self.keyed(lifted, outer)?;
+                let wanted = Nearest { order: &order, offset, count: limit.unwrap_or(0), with_ties: false };
+                let mut lifted = match lifted.correlation() {
+                    Some(it)
+                        if wanted.count > 0
+                            && it.finds(&wanted, &lifted.plan)
+                            && self.rules.try_fire(Rule::AsOfJoin) =>
+                    {
+                        let (plan, predicates) = it.nearest_rows(lifted.plan, &wanted, self.columns);
+                        Lifted { plan, predicates, ..lifted }
+                    }
+                    _ => {
+                        let (lifted, keys) = self.keyed(lifted, outer)?;
+                        lifted.map(|input| self.limit_each(input, &keys, order, offset, limit))
+                    }
+                };
                 if bound.is_some() {
                     self.rules.record(Rule::LimitBeforeInequality);
                 }
                 lifted.predicates.extend(bound);
-                Some(lifted.map(|input| self.limit_each(input, &keys, order, offset, limit)))
+                Some(lifted)
             }
             _ => None,
         }
     }
 
+    /// Lifts the input of aggregates without keys, and computes them. An outer row that selects nothing finds no match.
+    pub(super) fn lift_totals(
+        &mut self,
+        plan: Logical,
+        totals: Vec<(Column, Aggregate)>,
+        outer: &Outer,
+    ) -> Option<Lifted> {
+        let lifted = self.lift(plan, outer)?;
+        if let Some(correlation) = lifted.correlation()
+            && totals.iter().all(|(_, total)| can_be_running(total))
+            && self.rules.try_fire(Rule::RunningAggregate)
+        {
+            let (plan, predicates) = correlation.running_totals(lifted.plan, totals, self.columns);
+            return Some(Lifted { plan, predicates, ..lifted });
+        }
+        let (lifted, keys) = self.keyed(lifted, outer)?;
+        Some(lifted.map(|plan| plan.aggregate(keys, totals)))
+    }
+
     /// Lifts, provided that each outer row selects one value of some columns, which are returned.
-    pub(super) fn lift_equalities(&mut self, plan: Logical, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
+    fn lift_equalities(&mut self, plan: Logical, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
         let lifted = self.lift(plan, outer)?;
         self.keyed(lifted, outer)
     }

@@ -8,10 +8,10 @@
 use expr::{Aggregate, AggregateFunction, Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Rule, Type};
-use plan::logical::{JoinKind, Logical, ScanColumn};
+use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, compare, used_among, uses_any};
-use crate::scalar::{any, columns_of, rename};
+use crate::scalar::{any, columns_of, is_never_null, rename};
 
 /// `sought op candidate`, where only the candidate comes from the subquery.
 struct Test {
@@ -167,37 +167,5 @@ fn find_uses(predicate: &Expr, is_negated: bool, uses: &mut Vec<(ColumnId, Optio
         Expr::Not(inner) => find_uses(inner, !is_negated, uses),
         Expr::And(parts) | Expr::Or(parts) => parts.iter().for_each(|part| find_uses(part, is_negated, uses)),
         other => uses.extend(other.columns().into_iter().map(|id| (id, None))),
-    }
-}
-
-/// Whether NOT NULL constraints show that an expression over a plan's rows has a value.
-pub(super) fn is_never_null(expr: &Expr, plan: &Logical) -> bool {
-    let column = match expr {
-        Expr::Column(column) => column,
-        Expr::Literal(value, _) => return !value.is_null(),
-        Expr::Cast { input, .. } => return is_never_null(input, plan),
-        _ => return false,
-    };
-    match plan {
-        Logical::Scan(scan) => scan.columns.iter().any(|(scanned, source)| {
-            scanned == column && !matches!(source, ScanColumn::Stored(stored) if !stored.not_null)
-        }),
-        Logical::Project { input, exprs } => {
-            exprs.iter().any(|(output, expr)| output == column && is_never_null(expr, input))
-        }
-        Logical::Series { series, .. } if series.column == *column => true,
-        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
-            is_never_null(expr, left) || is_never_null(expr, right)
-        }
-        Logical::Join { kind: JoinKind::Full, .. } => false,
-        Logical::Join { left: input, .. }
-        | Logical::With { body: input, .. }
-        | Logical::Aggregate { input, .. }
-        | Logical::Filter { input, .. }
-        | Logical::Series { input, .. }
-        | Logical::Window { input, .. }
-        | Logical::Sort { input, .. }
-        | Logical::Limit { input, .. } => is_never_null(expr, input),
-        _ => false,
     }
 }

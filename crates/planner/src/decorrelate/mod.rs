@@ -47,7 +47,6 @@ use plan::{Columns, Frame, Window, WindowCall, WindowFunction};
 pub use gate::can_fail;
 use gate::node_can_fail;
 use lift::Lifted;
-pub use reuse::is_repeatable;
 use samples::Partners;
 pub use turns::Turns;
 use volatile::{is_evaluated_anew, joins_effect, joins_sequence_read, varies_by_outer_row};
@@ -308,17 +307,17 @@ impl Decorrelator<'_> {
             Logical::Sort { input, .. } | Logical::Limit { input, offset: 0, limit: None } => {
                 self.lateral(left, *input, outer)?
             }
-            Logical::Aggregate { input, keys, mut aggregates } if keys.is_empty() => {
+            Logical::Aggregate { input, keys, aggregates } if keys.is_empty() => {
                 let is_local =
                     !aggregates.iter().flat_map(|(_, aggregate)| aggregate.exprs()).any(|expr| outer.is_used_by(expr));
                 let may_lift = is_local && !is_volatile && rules.is_enabled(Rule::PredicateLifting);
-                match may_lift.then(|| self.lift_equalities(Logical::clone(&input), outer)).flatten() {
-                    Some((Lifted { mut plan, predicates, .. }, keys)) => {
+                let mut totals = aggregates.clone();
+                let counts = self.counts_of_empty_groups(&mut totals);
+                match may_lift.then(|| self.lift_totals(Logical::clone(&input), totals, outer)).flatten() {
+                    Some(Lifted { mut plan, predicates, .. }) => {
                         rules.record(Rule::PredicateLifting);
                         self.rewrite(&mut plan)?;
-                        let counts = self.counts_of_empty_groups(&mut aggregates);
-                        left.join(JoinKind::Left, plan.aggregate(keys, aggregates), Expr::all(predicates))
-                            .extend(counts)
+                        left.join(JoinKind::Left, plan, Expr::all(predicates)).extend(counts)
                     }
                     None => self.join_by_domain(
                         left,

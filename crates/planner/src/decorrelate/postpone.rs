@@ -13,9 +13,9 @@ use model::{Rule, Rules};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical};
 
-use super::reuse::{Kept, is_repeatable};
+use super::reuse::Kept;
 use super::{Turns, pass_on};
-use crate::rewrite::{contains, prune_with_subqueries};
+use crate::rewrite::{contains, is_repeatable, prune_with_subqueries};
 use crate::scalar::{ColumnSet, columns_of, ids, rename};
 use crate::subquery_joins::is_subquery;
 

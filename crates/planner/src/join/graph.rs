@@ -11,8 +11,10 @@ use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Rule, Rules};
 use plan::logical::JoinKind;
+use plan::lookup::Sides;
 
 use super::flatten::{Flat, Leaf, Projections};
+use super::limits::Limit;
 use super::{Set, is_within, members};
 use crate::estimate::{ColumnProfile, Profile};
 use crate::feedback::{HotValues, ResultId};
@@ -61,6 +63,9 @@ pub struct Condition {
     pub owner: Option<usize>,
     pub equality: Option<Equality>,
     pub selectivity: f64,
+    /// For a condition on two relations: the limits that it implies, and whether its arms can be looked up.
+    pub limits: Vec<Limit>,
+    pub has_arms: bool,
 }
 
 pub struct Equality {
@@ -287,7 +292,12 @@ impl Graph {
             attachment.matched = attachment.matched.min(covered);
         }
         let selectivity = self.profile.selectivity(&expr);
-        self.conditions.push(Condition { expr, relations, owner, equality, selectivity });
+        let named = self.relations_of(&expr);
+        let is_of_first = |id| self.homes.get(&id) == Some(&(named & named.wrapping_neg()));
+        let sides = Some(Sides(&is_of_first)).filter(|_| named.count_ones() == 2 && equality.is_none());
+        let has_arms = sides.is_some_and(|sides| sides.keys_of_arms(&expr).is_some());
+        let limits = sides.into_iter().flat_map(|sides| sides.limits(&expr)).map(|it| Limit::new(it, self)).collect();
+        self.conditions.push(Condition { expr, relations, owner, equality, selectivity, limits, has_arms });
     }
 
     fn connect(&mut self, set: Set) {

@@ -12,6 +12,7 @@ mod early_aggregation;
 mod enumerate;
 mod flatten;
 mod graph;
+mod limits;
 mod packing;
 mod placement;
 mod search;

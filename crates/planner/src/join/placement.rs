@@ -277,14 +277,11 @@ impl Placer {
         offer(Placement { keys: even.map_or(all, |key| key..key + 1).take(MAX_KEYS).collect(), ..both });
     }
 
-    /// The fraction of the pairs with equal keys that are tried. A join on one key or another looks its matches up.
-    pub fn fraction_of_pairs_tried(&self, graph: &Graph, split: &Split) -> f64 {
-        if !split.keys().is_empty() || !self.is_enabled(Rule::DisjunctiveJoin) {
-            return 1.0;
-        }
-        let is_over = |side: usize| move |expr: &Expr| is_within(graph.relations_of(expr), split.sets[side]);
-        let has_keys = |it: &&&Condition| plan::keys_of_arms(&it.expr, is_over(LEFT), is_over(RIGHT)).is_some();
-        split.residual.iter().find(has_keys).map_or(1.0, |condition| condition.selectivity)
+    /// The fraction of the pairs with equal keys that are tried. The matches of a band or a disjunction are looked up.
+    pub fn fraction_of_pairs_tried(&self, split: &Split, rows: [f64; 2]) -> f64 {
+        let disjunctions = split.residual.iter().filter(|it| it.has_arms && self.is_enabled(Rule::DisjunctiveJoin));
+        let band = split.band(rows).filter(|_| self.is_enabled(Rule::BandJoin));
+        disjunctions.map(|condition| condition.selectivity).product::<f64>() * band.map_or(1.0, |band| band.selectivity)
     }
 
     /// Whether the probe rows that match nothing may be dropped early.

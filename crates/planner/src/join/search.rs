@@ -201,10 +201,10 @@ impl<'a> Search<'a> {
         let rows = self.estimate(&split);
         let input_rows = split.sets.map(|set| self.entry(set).rows);
         let pairs = match split.kind {
-            JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
+            JoinKind::Inner => rows / split.residual_selectivity(input_rows).max(1e-15),
             _ => split.size(input_rows).pairs,
         };
-        let pairs = pairs * self.placer.fraction_of_pairs_tried(self.graph, &split);
+        let pairs = pairs * self.placer.fraction_of_pairs_tried(&split, input_rows);
         let filtering = [LEFT, RIGHT].map(|build| match fixed {
             Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
             _ => self.placer.filtering(&split, build, input_rows[build]),

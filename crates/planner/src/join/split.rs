@@ -61,6 +61,14 @@ pub struct Size {
     pub matched: f64,
 }
 
+/// A lower and an upper limit on one value, which are far from independent.
+#[derive(Clone, Copy)]
+pub struct Band {
+    /// Positions in the residual.
+    conditions: [usize; 2],
+    pub selectivity: f64,
+}
+
 /// How unevenly the values of some keys are spread over one side's rows.
 #[derive(Clone, Copy)]
 pub struct Skew {
@@ -158,13 +166,30 @@ impl<'a> Split<'a> {
         if needs_a_match(self, side) && !key.nulls_equal && nulls >= DROPPED_NULLS { nulls } else { 0.0 }
     }
 
-    pub fn residual_selectivity(&self) -> f64 {
-        self.residual.iter().map(|condition| condition.selectivity).product()
+    /// For sides with so many rows.
+    pub fn residual_selectivity(&self, rows: [f64; 2]) -> f64 {
+        let band = self.band(rows);
+        let others =
+            self.residual.iter().enumerate().filter(|(at, _)| band.is_none_or(|it| !it.conditions.contains(at)));
+        others.map(|(_, condition)| condition.selectivity).product::<f64>() * band.map_or(1.0, |band| band.selectivity)
+    }
+
+    /// The two limits among the residual that best enclose a value, if there are any.
+    pub fn band(&self, rows: [f64; 2]) -> Option<Band> {
+        let limits =
+            self.residual.iter().enumerate().flat_map(|(at, it)| it.limits.iter().map(move |limit| (at, limit)));
+        let from = |side: usize| limits.clone().filter(move |(_, it)| is_within(it.lower_relation, self.sets[side]));
+        let pairs = from(LEFT).cartesian_product(from(RIGHT)).filter(|((_, a), (_, b))| a.kinship(b) > 0);
+        let ((first, a), (second, b)) = pairs.max_by_key(|((_, a), (_, b))| a.kinship(b))?;
+        let alone = |at: usize| self.residual[at].selectivity;
+        let independent = if first == second { alone(first) } else { alone(first) * alone(second) };
+        let selectivity = a.share_enclosed(b, rows, rows[LEFT] * rows[RIGHT] * self.key_selectivity());
+        Some(Band { conditions: [first, second], selectivity: selectivity.min(independent) })
     }
 
     pub fn size(&self, rows: [f64; 2]) -> Size {
         let key_selectivity = self.key_selectivity();
-        let residual = self.residual_selectivity();
+        let residual = self.residual_selectivity(rows);
         let pairs = rows[LEFT] * rows[RIGHT] * key_selectivity;
         let matched_by = |side: usize| {
             let keys = combinations(self.keys().iter().map(|key| &key.operands[side].profile), rows[side]);

@@ -18,7 +18,7 @@ use crate::estimate::combinations;
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::rewrite::is_cheap_to_repeat;
-use crate::scalar::{as_bound, widened_column};
+use crate::scalar::{is_rank, last_wanted_rank};
 
 /// So few rows on a site are sorted in the cache.
 const MIN_TOP_N_ROWS: f64 = 10_000.0;
@@ -159,22 +159,5 @@ fn partition_top_n_for(window: &Window, last_rank: Option<i64>) -> Option<Partit
         sort_key: window.order_by.first()?.clone(),
         partition_by: window.partition_by.clone(),
         is_dense: window.calls[0].1.function == WindowFunction::DenseRank,
-    })
-}
-
-fn is_rank(function: &WindowFunction) -> bool {
-    matches!(function, WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank)
-}
-
-/// The bound that a filter puts on a window's only call, if that is a rank.
-fn last_wanted_rank(window: &Window, filter: &Expr) -> Option<i64> {
-    let [(rank, call)] = window.calls.as_slice() else { return None };
-    if !is_rank(&call.function) || window.exprs().into_iter().any(Expr::is_volatile) {
-        return None;
-    }
-    filter.clone().into_conjuncts().iter().filter_map(as_bound).find_map(|(subject, op, value)| {
-        let is_bound =
-            widened_column(subject) == Some(*rank) && matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Eq);
-        i64::try_from(value.as_int().filter(|_| is_bound)?).ok()
     })
 }

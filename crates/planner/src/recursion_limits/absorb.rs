@@ -16,8 +16,7 @@ use plan::{Columns, Window, WindowFunction};
 
 use super::rounds::{MAX_EXPRESSION, has_one_row_a_round, is_plainly_endless, never_repeats};
 use super::{MAX_COPIED_NODES, case, compare, is_recursion};
-use crate::decorrelate::is_repeatable;
-use crate::rewrite::contains;
+use crate::rewrite::{contains, is_repeatable};
 use crate::scalar::{only_if, rename, size, substitute};
 use crate::subquery_joins::is_subquery;
 

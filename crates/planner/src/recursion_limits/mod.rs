@@ -27,8 +27,8 @@ use plan::{Columns, Frame, FrameBound, FrameUnits, RowOrder, RowOrders, Window, 
 
 use self::absorb::{absorbed, looks_up, numbers_rows};
 use self::rounds::{always_rises, has_one_row_a_round, is_plainly_endless, keeps_growing};
-use crate::decorrelate::{can_fail, is_repeatable};
-use crate::rewrite::contains;
+use crate::decorrelate::can_fail;
+use crate::rewrite::{contains, is_repeatable};
 use crate::scalar::{ColumnSet, any, as_bound, ids, rename};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 

@@ -17,8 +17,8 @@ use model::{Result, SqlError};
 use plan::logical::{CteId, JoinKind, Logical};
 use plan::{Columns, RowOrder, Window};
 
-use crate::decorrelate::{can_fail, is_repeatable};
-use crate::rewrite::{contains, writes};
+use crate::decorrelate::can_fail;
+use crate::rewrite::{contains, is_repeatable, writes};
 use crate::scalar::{ColumnSet, ids, rejects_nulls, rename, size, substitute, tells_equal_values_apart};
 use crate::subquery_joins::{correlated_columns, is_subquery};
 

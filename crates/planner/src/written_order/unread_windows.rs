@@ -11,8 +11,7 @@ use model::{Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, JoinKind, Logical};
 
-use crate::decorrelate::is_repeatable;
-use crate::rewrite::{contains, writes};
+use crate::rewrite::{contains, is_repeatable, writes};
 use crate::scalar::{ColumnSet, ids};
 
 pub fn drop_unread_windows(root: &mut Logical, wanted: &ColumnSet, columns: &mut Columns) {

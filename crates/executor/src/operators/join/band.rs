@@ -5,89 +5,266 @@
 //! then one stretch of it: from the first whose highest ceiling reaches the probe value, to the last whose floor is
 //! reached. Where intervals do not nest, that is exactly the matches, and a join on ranges alone is not quadratic.
 //!
+//! One long interval would put all that it covers into every stretch. So a group is divided into *layers*, by how many
+//! places later a row is in the order of ceilings than in that of floors, and each layer has a stretch of its own.
+//!
+//! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank among the build side's.
+//!
 //! Invariant: it only ever leaves out rows for which the residual is not true. The residual still has the last word,
 //! so strict comparisons, NULLs and a side that cannot be computed need no care here.
 
 use std::ops::Range;
+use std::sync::Arc;
 
-use arrow::array::Array;
-use expr::{ColumnId, CompareOp, Context, Evaluator, Expr};
+use arrow::array::{Array, BinaryArray};
+use arrow::buffer::BooleanBuffer;
+use expr::{ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Result};
+use plan::lookup::{self, Sides};
 
-use super::keys::{is_integer, widened};
+use crate::operators::rowwise::usual_batches;
+use crate::rowset::key::{Key, KeyValues};
 use crate::rowset::{CACHED_ROWS, prefetch};
 
 /// A group of up to this many members is not searched: all are tested.
 const FEW: usize = 8;
+/// The rows of each layer are displaced up to 2 to this power times as far as those of the one before.
+const LAYER_BITS: u32 = 3;
 
-/// The two sides of a comparison, each over its own side's payload.
-struct Limit {
-    probe: Evaluator,
-    build: Evaluator,
+pub const FLOOR: usize = 0;
+pub const CEILING: usize = 1;
+
+/// One side of a comparison, over its own side's payload.
+pub struct End {
+    value: Evaluator,
+    unless: Option<Evaluator>,
+    /// What stands for no limit: the least number at a lower end, and the greatest at an upper one.
+    pub unlimited: i64,
 }
 
-pub struct Band {
-    floor: Option<Limit>,
-    ceiling: Option<Limit>,
+pub struct Limit {
+    pub probe: End,
+    pub build: End,
+    is_ranked: bool,
 }
 
-/// Beside each of a table's members: its floor, and the highest ceiling of its group up to it.
-pub type Bounds = Vec<(i64, i64)>;
+/// A [`FLOOR`] and a [`CEILING`].
+pub struct Band(pub [Option<Limit>; 2]);
+
+/// The distinct values of a build side in their order, for a limit whose values are too wide to be numbers.
+type Scale = Option<BinaryArray>;
+
+/// The floor and the ceiling of each build row.
+pub struct Measures {
+    limits: [Vec<i64>; 2],
+    scales: Arc<[Scale; 2]>,
+}
+
+pub struct Bounds {
+    /// Beside each of a table's members: its floor, and the highest ceiling of its group's layer up to it.
+    entries: Vec<(i64, i64)>,
+    /// Beside each member, unless all are in the first.
+    layers: Vec<u8>,
+    /// One bit for each layer that some group has.
+    used_layers: u32,
+    scales: Arc<[Scale; 2]>,
+}
+
+/// For each probe row: the highest floor that it reaches, and the ceiling below which it has passed all.
+pub struct Positions([Vec<i64>; 2]);
 
 impl Band {
-    /// `None` if no conjunct compares integers of one side with integers of the other.
+    /// `None` if the residual limits no value of one side by a value of the other.
     pub fn of(residual: &Expr, probe: &[ColumnId], build: &[ColumnId], context: &Context) -> Result<Option<Band>> {
-        let is_over = |expr: &Expr, side: &[ColumnId]| {
-            let columns = expr.columns();
-            !columns.is_empty() && columns.iter().all(|id| side.contains(id)) && !expr.is_volatile()
+        let Some(band) = Sides(&|id| build.contains(&id)).band(residual) else { return Ok(None) };
+        let end = |lookup::End { value, unless }, side, unlimited| -> Result<End> {
+            let unless = (!unless.is_empty()).then(|| Evaluator::new(&Expr::Or(unless), side, context));
+            Ok(End { value: Evaluator::new(&value, side, context)?, unless: unless.transpose()?, unlimited })
         };
-        let mut band = Band { floor: None, ceiling: None };
-        for conjunct in residual.clone().into_conjuncts() {
-            let (lower, upper) = match &conjunct {
-                Expr::Compare(CompareOp::Lt | CompareOp::LtEq, lower, upper)
-                | Expr::Compare(CompareOp::Gt | CompareOp::GtEq, upper, lower) => (&**lower, &**upper),
-                _ => continue,
+        let limit = |of_probe: lookup::End, of_build, unlimited: i64| -> Result<Limit> {
+            Ok(Limit {
+                is_ranked: of_probe.value.ty().layout().width().is_none_or(|bytes| bytes > size_of::<i64>()),
+                probe: end(of_probe, probe, !unlimited)?,
+                build: end(of_build, build, unlimited)?,
+            })
+        };
+        let floor = band.floor.map(|it| limit(it.upper, it.lower, i64::MIN)).transpose()?;
+        let ceiling = band.ceiling.map(|it| limit(it.lower, it.upper, i64::MAX)).transpose()?;
+        Ok(Some(Band([floor, ceiling])))
+    }
+
+    /// About what it takes to measure a payload of this size, and to arrange its rows in so many ways.
+    pub fn bytes_for(&self, rows: usize, payload_bytes: usize, arrangements: usize) -> usize {
+        let ranked = self.0.iter().flatten().filter(|limit| limit.is_ranked).count();
+        (24 + 17 * arrangements) * rows + ranked * (payload_bytes + 24 * rows)
+    }
+
+    /// `None` if an expression fails, perhaps on a row that the residual would never have been asked about.
+    pub fn measure(&self, payload: &Batch) -> Option<Measures> {
+        let mut limits = [Vec::new(), Vec::new()];
+        let mut scales = [None, None];
+        for (which, unlimited) in [(FLOOR, i64::MIN), (CEILING, i64::MAX)] {
+            let Some(limit) = &self.0[which] else {
+                limits[which] = vec![unlimited; payload.rows()];
+                continue;
             };
-            for (limit, of_probe, of_build) in [(&mut band.floor, upper, lower), (&mut band.ceiling, lower, upper)] {
-                if is_integer(lower.ty().layout()) && is_over(of_probe, probe) && is_over(of_build, build) {
-                    let probe = Evaluator::new(of_probe, probe, context)?;
-                    let build = Evaluator::new(of_build, build, context)?;
-                    limit.get_or_insert(Limit { probe, build });
-                }
-            }
+            let values = usual_batches(payload.clone()).map(|batch| limit.build.evaluate(&batch));
+            let values: Vec<Values> = values.collect::<Option<_>>()?;
+            scales[which] = limit.is_ranked.then(|| scale_of(&values));
+            limits[which] = values.iter().flat_map(|values| values.numbers(&scales[which], unlimited)).collect();
         }
-        Ok((band.floor.is_some() || band.ceiling.is_some()).then_some(band))
+        Some(Measures { limits, scales: Arc::new(scales) })
+    }
+
+    /// It too is `None` if an expression fails.
+    pub fn locate(&self, payload: &Batch, bounds: &Bounds) -> Option<Positions> {
+        let numbers = |which: usize, unlimited| match &self.0[which] {
+            Some(limit) => Some(limit.probe.evaluate(payload)?.numbers(&bounds.scales[which], unlimited)),
+            None => Some(vec![unlimited; payload.rows()]),
+        };
+        Some(Positions([numbers(FLOOR, i64::MAX)?, numbers(CEILING, i64::MIN)?]))
+    }
+}
+
+/// What an [`End`] gives for a batch.
+pub struct Values {
+    pub key: Key,
+    pub is_unlimited: Option<BooleanBuffer>,
+}
+
+impl End {
+    pub fn evaluate(&self, payload: &Batch) -> Option<Values> {
+        let mut key = Key::new(&self.value.evaluate(payload).ok()?).ok()?;
+        if let KeyValues::KeyWords(words) = &key.values
+            && let [high, low] = &words[..]
+        {
+            let bytes = |(high, low): (&i64, &i64)| [*high, *low].map(|word| (word ^ i64::MIN).to_be_bytes()).concat();
+            key.values = KeyValues::Bytes(BinaryArray::from_iter_values(high.iter().zip(low).map(bytes)));
+        }
+        let is_unlimited = self.unless.as_ref().map(|unless| unless.select(payload)).transpose().ok()?;
+        Some(Values { key, is_unlimited })
+    }
+}
+
+impl Values {
+    /// A NULL gets the opposite of `unlimited`, which all but nothing satisfies.
+    fn numbers(&self, scale: &Scale, unlimited: i64) -> Vec<i64> {
+        let mut numbers = match (&self.key.values, scale) {
+            (KeyValues::KeyWords(words), _) => words[0].to_vec(),
+            (KeyValues::Bytes(values), Some(scale)) => {
+                (0..values.len()).map(|row| rank(scale, values.value(row))).collect()
+            }
+            (KeyValues::Bytes(_), None) => unreachable!("a wide value has a scale"),
+        };
+        model::masks::fill_nulls(&mut numbers, self.key.nulls.as_ref(), !unlimited);
+        self.is_unlimited.iter().flat_map(BooleanBuffer::set_indices).for_each(|row| numbers[row] = unlimited);
+        numbers
+    }
+}
+
+fn scale_of(batches: &[Values]) -> BinaryArray {
+    let mut distinct = Vec::new();
+    for batch in batches {
+        if let KeyValues::Bytes(values) = &batch.key.values {
+            distinct.extend((0..values.len()).map(|row| values.value(row)));
+        }
+    }
+    distinct.sort_unstable();
+    distinct.dedup();
+    BinaryArray::from_iter_values(distinct)
+}
+
+/// Odd for a value that is on the scale, and even for one that falls between two.
+fn rank(scale: &BinaryArray, value: &[u8]) -> i64 {
+    let mut range = 0..scale.len();
+    while !range.is_empty() {
+        let middle = range.start.midpoint(range.end);
+        match scale.value(middle).cmp(value) {
+            std::cmp::Ordering::Less => range.start = middle + 1,
+            std::cmp::Ordering::Equal => return 2 * middle as i64 + 1,
+            std::cmp::Ordering::Greater => range.end = middle,
+        }
+    }
+    2 * range.start as i64
+}
+
+impl Measures {
+    pub fn scale_bytes(&self) -> usize {
+        self.scales.iter().flatten().map(Array::get_buffer_memory_size).sum()
     }
 
     /// Sorts each group's members, and returns their bounds.
-    pub fn arrange(&self, payload: &Batch, starts: &[u32], members: &mut [u32]) -> Option<Bounds> {
-        let floors = values(self.floor.as_ref().map(|limit| &limit.build), payload, i64::MIN, i64::MAX)?;
-        let ceilings = values(self.ceiling.as_ref().map(|limit| &limit.build), payload, i64::MAX, i64::MIN)?;
-        let limits = |row: &u32| (floors[*row as usize], ceilings[*row as usize]);
-        let mut bounds = Vec::with_capacity(members.len());
+    pub fn arrange(&self, starts: &[u32], members: &mut [u32]) -> Bounds {
+        let limits = |row: &u32| (self.limits[FLOOR][*row as usize], self.limits[CEILING][*row as usize]);
+        let entries = Vec::with_capacity(members.len());
+        let mut bounds = Bounds { entries, layers: Vec::new(), used_layers: 1, scales: self.scales.clone() };
         for ends in starts.windows(2).filter(|ends| ends[0] < ends[1]) {
-            let group = &mut members[ends[0] as usize..ends[1] as usize];
+            let span = ends[0] as usize..ends[1] as usize;
+            let member_count = members.len();
+            let group = &mut members[span.clone()];
             group.sort_unstable_by_key(limits);
+            let layers = into_layers(group, &self.limits[CEILING]);
             let mut highest = i64::MIN;
-            bounds.extend(group.iter().map(limits).map(|(floor, ceiling)| {
-                highest = highest.max(ceiling);
-                (floor, highest)
-            }));
+            for (place, (floor, ceiling)) in group.iter().map(limits).enumerate() {
+                let starts_layer = place > 0 && layers.get(place) != layers.get(place - 1);
+                highest = if starts_layer { ceiling } else { highest.max(ceiling) };
+                bounds.entries.push((floor, highest));
+            }
+            if !layers.is_empty() {
+                bounds.layers.resize(member_count, 0);
+                bounds.layers[span].copy_from_slice(&layers);
+                layers.iter().for_each(|layer| bounds.used_layers |= 1 << layer);
+            }
         }
-        Some(bounds)
+        bounds
+    }
+}
+
+/// Reorders a group that is sorted by floor so that each layer is together, and still sorted. Returns each member's
+/// layer, or nothing if one will do.
+fn into_layers(group: &mut [u32], ceilings: &[i64]) -> Vec<u8> {
+    if group.len() <= 2 * FEW || group.is_sorted_by_key(|row| ceilings[*row as usize]) {
+        return Vec::new();
+    }
+    let mut by_ceiling: Vec<u32> = (0..group.len() as u32).collect();
+    by_ceiling.sort_by_key(|place| ceilings[group[*place as usize] as usize]);
+    let mut layered: Vec<(u8, u32)> = group.iter().map(|row| (0, *row)).collect();
+    for (later, place) in (0u32..).zip(by_ceiling) {
+        layered[place as usize].0 = (later.saturating_sub(place).max(1).ilog2() / LAYER_BITS) as u8;
+    }
+    layered.sort_by_key(|(layer, _)| *layer);
+    group.iter_mut().zip(&layered).for_each(|(member, (_, row))| *member = *row);
+    layered.into_iter().map(|(layer, _)| layer).collect()
+}
+
+impl Bounds {
+    pub fn bytes(&self) -> usize {
+        size_of_val(self.entries.as_slice()) + self.layers.len()
     }
 
-    /// Shortens each probe row's stretch of the members.
-    pub fn narrow(&self, payload: &Batch, bounds: &Bounds, spans: &mut [(u32, Range<usize>)]) -> Option<()> {
-        let reaches = values(self.floor.as_ref().map(|limit| &limit.probe), payload, i64::MAX, i64::MIN)?;
-        let passes = values(self.ceiling.as_ref().map(|limit| &limit.probe), payload, i64::MIN, i64::MAX)?;
+    pub fn layers(&self) -> impl Iterator<Item = u8> + use<> {
+        let used = self.used_layers;
+        (0..u32::BITS as u8).filter(move |layer| used & 1 << layer != 0)
+    }
+
+    /// Shortens each probe row's group to its members in one layer.
+    pub fn keep_layer(&self, layer: u8, spans: &mut [(u32, Range<usize>)]) {
+        for (_, span) in spans.iter_mut().filter(|_| !self.layers.is_empty()) {
+            let layers = &self.layers[span.clone()];
+            let before = |layer: u8| span.start + layers.partition_point(|other| *other < layer);
+            *span = before(layer)..before(layer + 1);
+        }
+    }
+
+    /// Shortens each probe row's stretch of a layer.
+    pub fn narrow(&self, Positions([reaches, passes]): &Positions, spans: &mut [(u32, Range<usize>)]) {
         for spans in spans.chunks_mut(CACHED_ROWS) {
             for (_, span) in &*spans {
                 // So many bounds lie in up to three cache lines.
-                [0, FEW / 2, FEW - 1].into_iter().for_each(|entry| prefetch(bounds, span.start + entry));
+                [0, FEW / 2, FEW - 1].into_iter().for_each(|entry| prefetch(&self.entries, span.start + entry));
             }
             for (row, span) in spans {
-                let onward = &bounds[span.start..];
+                let onward = &self.entries[span.start..];
                 let passed = passes[*row as usize];
                 let reached = reaches[*row as usize];
                 let first = count_leading(onward, span.len(), |&(_, highest)| highest < passed);
@@ -95,7 +272,6 @@ impl Band {
                 *span = span.start + first..span.start + end.max(first);
             }
         }
-        Some(())
     }
 }
 
@@ -110,13 +286,4 @@ fn count_leading<T>(entries: &[T], count: usize, is_before: impl Fn(&T) -> bool)
         }
         _ => entries[..count].partition_point(is_before),
     }
-}
-
-/// `None` if the expression fails, perhaps on a row that the residual would never have been asked about.
-fn values(side: Option<&Evaluator>, payload: &Batch, unlimited: i64, for_null: i64) -> Option<Vec<i64>> {
-    let Some(side) = side else { return Some(vec![unlimited; payload.rows()]) };
-    let array = side.evaluate(payload).ok()?;
-    let mut values = widened(&array);
-    array.nulls().into_iter().for_each(|nulls| (!nulls.inner()).set_indices().for_each(|row| values[row] = for_null));
-    Some(values)
 }

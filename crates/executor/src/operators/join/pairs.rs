@@ -61,8 +61,8 @@ impl Candidates {
 /// The members of large groups that had no match when this worker last looked. Without it, a right semi or anti
 /// join with a residual would try every pair of a hot key, long after the first few had settled nearly all.
 pub struct Unmatched {
-    /// By the address of the group's members, which the table keeps in one place.
-    groups: HashMap<usize, Vec<u32>>,
+    /// By the place of the group's members, which the table never moves.
+    groups: HashMap<(usize, usize), Vec<u32>>,
     held: Reservation,
 }
 
@@ -75,12 +75,17 @@ impl Unmatched {
         Self { groups: HashMap::new(), held: memory.reservation() }
     }
 
+    /// The most members of a group that can still be without a match.
+    pub fn count(&self, members: &[u32]) -> usize {
+        self.groups.get(&place_of(members)).map_or(members.len(), Vec::len)
+    }
+
     /// `None` if the group is not tracked, because it is small or because there is no memory for it.
     pub fn take(&mut self, members: &[u32], matched: &[AtomicBool]) -> Option<Vec<u32>> {
         if members.len() < Self::LARGE_GROUP {
             return None;
         }
-        let mut open = self.groups.remove(&members.as_ptr().addr()).or_else(|| {
+        let mut open = self.groups.remove(&place_of(members)).or_else(|| {
             let bytes = self.held.size() + size_of_val(members) + Self::ENTRY_BYTES;
             let is_granted = self.held.try_resize(bytes) || bytes <= CHUNK_BYTES && self.held.require(bytes).is_ok();
             is_granted.then(|| members.to_vec())
@@ -90,6 +95,10 @@ impl Unmatched {
     }
 
     pub fn put_back(&mut self, members: &[u32], open: Option<Vec<u32>>) {
-        self.groups.extend(open.map(|open| (members.as_ptr().addr(), open)));
+        self.groups.extend(open.map(|open| (place_of(members), open)));
     }
+}
+
+fn place_of(members: &[u32]) -> (usize, usize) {
+    (members.as_ptr().addr(), members.len())
 }

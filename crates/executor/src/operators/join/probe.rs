@@ -18,7 +18,8 @@ use model::copying::take;
 use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
-use super::disjunction::without_repeats;
+use super::band::Bounds;
+use super::disjunction::{Tried, without_repeats};
 use super::keys::NONE;
 use super::pairs::{Candidates, Pairs, Unmatched};
 use super::spec::{JoinOutput, JoinSpec};
@@ -30,6 +31,8 @@ use crate::stream::Output;
 
 /// The loop for each row is no worse once groups are larger than this.
 const LOCKSTEP_ROUNDS: usize = 4;
+/// A span is tried whole if it is so many times shorter than its group's list of unmatched rows.
+const SHORT_SPAN: usize = 4;
 
 /// One worker's.
 pub struct Prober<'a> {
@@ -39,8 +42,7 @@ pub struct Prober<'a> {
     /// For each row of the last batch, if the kind of join needs to know.
     matched: Vec<bool>,
     unmatched: Unmatched,
-    /// While a disjunction's arms are tried: the groups of the batch's rows in those that have been.
-    earlier_arms: Vec<Vec<u32>>,
+    tried: Tried,
 }
 
 impl<'a> Prober<'a> {
@@ -51,7 +53,7 @@ impl<'a> Prober<'a> {
             codes: Vec::new(),
             matched: Vec::new(),
             unmatched: Unmatched::new(memory),
-            earlier_arms: Vec::new(),
+            tried: Tried::default(),
         }
     }
 
@@ -77,16 +79,19 @@ impl<'a> Prober<'a> {
             }
             _ if let (Some(disjunction), Some(indexes)) = (&self.spec.disjunction, &self.table.arms)
                 && let Some(arms) =
-                    disjunction.find(indexes, &Batch::new(self.payload(batch).to_vec(), batch.rows())) =>
+                    disjunction.find(indexes, &Batch::new(self.payload(batch).to_vec(), batch.rows()), &groups) =>
             {
                 self.spec.rules.record(Rule::DisjunctiveJoin);
-                for (groups, index) in arms.into_iter().zip(indexes) {
-                    self.expand(batch, &groups, &index.starts, &index.members, output).await?;
-                    self.earlier_arms.push(groups);
+                self.tried.groups = groups;
+                for (groups, arm) in arms.into_iter().zip(&indexes.arms) {
+                    self.expand(batch, &groups, (&arm.starts, &arm.members), arm.bounds.as_ref(), output).await?;
+                    self.tried.arms.push(groups);
                 }
-                self.earlier_arms.clear();
+                self.tried = Tried::default();
             }
-            Members::Many { starts, rows } => self.expand(batch, &groups, starts, rows, output).await?,
+            Members::Many { starts, rows } => {
+                self.expand(batch, &groups, (starts, rows), self.table.bounds.as_ref(), output).await?;
+            }
             members if is_last_chunk && earlier.is_none() && self.can_pad_in_place(batch) => {
                 members.pick_one(&mut groups);
                 output.emit(self.pad_in_place(batch, groups)?).await;
@@ -129,8 +134,8 @@ impl<'a> Prober<'a> {
         &mut self,
         batch: &Batch,
         groups: &[u32],
-        starts: &[u32],
-        members: &[u32],
+        (starts, members): (&[u32], &[u32]),
+        bounds: Option<&Bounds>,
         output: &Output,
     ) -> Result<()> {
         let span = |group: u32| starts[group as usize] as usize..starts[group as usize + 1] as usize;
@@ -152,21 +157,49 @@ impl<'a> Prober<'a> {
             let may_match = condition.may_match(&Batch::new(self.payload(batch).to_vec(), batch.rows()));
             spans.retain(|(row, _)| may_match.value(*row as usize));
         }
-        if let (Some(band), Some(bounds)) = (&self.spec.band, &self.table.bounds) {
-            self.spec.rules.record(Rule::BandJoin);
-            band.narrow(&Batch::new(self.payload(batch).to_vec(), batch.rows()), bounds, &mut spans);
+        let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
+        let band = self.spec.band.as_ref().zip(bounds);
+        let Some((bounds, positions)) = band.and_then(|(band, it)| Some((it, band.locate(&payload, it)?))) else {
+            return self.pair(batch, spans, None, members, output).await;
+        };
+        self.spec.rules.record(Rule::BandJoin);
+        for layer in bounds.layers() {
+            let mut spans = spans.clone();
+            bounds.keep_layer(layer, &mut spans);
+            let whole = self.settles_build_rows().then(|| spans.clone());
+            bounds.narrow(&positions, &mut spans);
+            self.pair(batch, spans, whole.as_deref(), members, output).await?;
         }
+        Ok(())
+    }
+
+    /// Whether a build row's first match settles it.
+    fn settles_build_rows(&self) -> bool {
+        matches!(self.spec.kind, JoinKind::RightSemi | JoinKind::RightAnti)
+    }
+
+    /// Pairs each row with a span of the members. `whole` has the spans as they were before a band narrowed them.
+    async fn pair(
+        &mut self,
+        batch: &Batch,
+        mut spans: Vec<(u32, Range<usize>)>,
+        whole: Option<&[(u32, Range<usize>)]>,
+        members: &[u32],
+        output: &Output,
+    ) -> Result<()> {
         let widest_probe_row = self.payload(batch).iter().map(|column| widest_value(column)).sum();
         let mut candidates = Candidates::default();
-        if matches!(self.spec.kind, JoinKind::RightSemi | JoinKind::RightAnti) {
-            // A build row's first match settles it, so each probe row meets only those that have none yet.
-            for (row, span) in spans {
-                let open = self.unmatched.take(&members[span.clone()], &self.table.matched);
+        if self.settles_build_rows() {
+            // Each probe row meets only those that have no match yet, unless its own span is far shorter.
+            for ((row, span), (_, group)) in spans.iter().zip(whole.unwrap_or(&spans)) {
+                let group = &members[group.clone()];
+                let is_shorter = span.len() * SHORT_SPAN < self.unmatched.count(group);
+                let open = if is_shorter { None } else { self.unmatched.take(group, &self.table.matched) };
                 let mut rest = open.as_deref().unwrap_or(&members[span.clone()]);
-                while let Some(pairs) = candidates.fill(row, &mut rest) {
+                while let Some(pairs) = candidates.fill(*row, &mut rest) {
                     self.offer(batch, pairs, widest_probe_row, output).await?;
                 }
-                self.unmatched.put_back(&members[span], open);
+                self.unmatched.put_back(group, open);
             }
             return self.offer(batch, candidates.take(), widest_probe_row, output).await;
         }
@@ -208,7 +241,7 @@ impl<'a> Prober<'a> {
     async fn offer(&mut self, batch: &Batch, pairs: Pairs, widest_probe_row: usize, output: &Output) -> Result<()> {
         let table = self.table;
         let pairs = match &table.arms {
-            Some(indexes) if !self.earlier_arms.is_empty() => without_repeats(pairs, indexes, &self.earlier_arms),
+            Some(indexes) if !self.tried.groups.is_empty() => without_repeats(pairs, indexes, &self.tried),
             _ => pairs,
         };
         let payload = self.payload(batch);

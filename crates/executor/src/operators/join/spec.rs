@@ -24,9 +24,8 @@ pub struct JoinSpec {
     pub nulls_equal: Vec<bool>,
     /// With the columns that it reads, which are all that is gathered for a pair until it is known to match.
     pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
-    /// The part of the residual that can be looked up.
+    /// The parts of the residual that can be looked up.
     pub band: Option<Band>,
-    /// The same for a join without keys, which then has no band.
     pub disjunction: Option<Disjunction>,
     /// The parts of the residual that read only the probe side, and only the build side.
     pub probe_condition: Option<OneSidedCondition>,
@@ -84,15 +83,10 @@ impl JoinSpec {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
             Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
         };
-        let disjunction = match &join.residual {
-            Some(residual) if join.keys.is_empty() && context.rules.is_enabled(Rule::DisjunctiveJoin) => {
-                Disjunction::of(residual, &ids(&probe), &ids(&build), context)?
-            }
-            _ => None,
-        };
-        // These two keep track of whole groups instead.
-        let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
-        let banded = banded.filter(|_| disjunction.is_none() && context.rules.is_enabled(Rule::BandJoin));
+        let residual_for = |rule| join.residual.as_ref().filter(|_| context.rules.is_enabled(rule));
+        let disjunction = residual_for(Rule::DisjunctiveJoin)
+            .map_or(Ok(None), |residual| Disjunction::of(residual, &ids(&probe), &ids(&build), context))?;
+        let banded = residual_for(Rule::BandJoin);
         let build_keys: Vec<_> = join.keys.iter().map(|key| &key.build).collect();
         let probe_keys: Vec<_> = join.keys.iter().map(|key| &key.probe).collect();
         let build_side = Side::new(&node.inputs[1], &build, &build_keys, placement_keys, context)?;

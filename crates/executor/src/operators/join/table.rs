@@ -15,7 +15,7 @@ use model::{Batch, Result, Rule};
 
 use super::band::Bounds;
 use super::columns::{BuildColumn, Collecting};
-use super::disjunction::ArmIndex;
+use super::disjunction::{ArmIndexes, Disjunction};
 use super::index::Index;
 use super::key_set::KeySet;
 use super::keys::{self, Coding, Extent, NONE};
@@ -51,10 +51,10 @@ pub struct Table {
     coding: Coding,
     index: Index,
     pub members: Members,
-    /// Present if the join has a band, and there was memory for it.
+    /// Present if the join has a band, and its limits could be computed.
     pub bounds: Option<Bounds>,
     /// Present if the join has a disjunction, and its keys could be computed.
-    pub arms: Option<Vec<ArmIndex>>,
+    pub arms: Option<ArmIndexes>,
     /// The build side's payload.
     pub columns: Vec<BuildColumn>,
     /// Kept only to confirm hashed matches.
@@ -123,7 +123,10 @@ impl BuildRows {
         let index = index + spec.disjunction.as_ref().map_or(0, |disjunction| disjunction.bytes_for(self.rows));
         // Before there is an index, each column in turn is held twice while its pieces are joined.
         let columns = || self.columns.iter().map(Collecting::bytes);
-        columns().sum::<usize>() + columns().fold(index, usize::max)
+        let payload = columns().sum::<usize>();
+        let arrangements = 1 + spec.disjunction.as_ref().map_or(0, Disjunction::arms);
+        let band = spec.band.as_ref().map_or(0, |band| band.bytes_for(self.rows, payload, arrangements));
+        payload + columns().fold(index + band, usize::max)
     }
 
     /// Whether a table of these rows would be a hash table, whose entries lie in no useful order.
@@ -182,19 +185,21 @@ impl BuildRows {
         if let (Some(condition), Members::Many { starts, rows: members }) = (&spec.build_condition, &mut members) {
             condition.thin_groups(&Batch::new(payload.clone(), rows), starts, members);
         }
-        let bytes = held.size();
-        let bounds = match (&spec.band, &mut members) {
-            // The bounds, and as much again while they are made.
-            (Some(band), Members::Many { starts, rows: members }) if held.try_resize(bytes + 32 * rows) => {
-                band.arrange(&Batch::new(payload.clone(), rows), &starts[..starts.len() - 1], members)
+        let mut bounds = None;
+        let mut arms: Option<ArmIndexes> = None;
+        let mut residual_bytes = 0;
+        if let Members::Many { starts, rows: members } = &mut members {
+            let payload = Batch::new(payload.clone(), rows);
+            let starts = &starts[..starts.len() - 1];
+            if let Some(disjunction) = &spec.disjunction {
+                arms = disjunction.index(&payload, starts, members, !spec.nulls_equal.is_empty());
+                residual_bytes += if arms.is_some() { disjunction.bytes_for(rows) } else { 0 };
             }
-            _ => None,
-        };
-        let disjunction = spec.disjunction.as_ref().filter(|_| rows > 1);
-        let mut arms = disjunction.and_then(|disjunction| disjunction.index(&Batch::new(payload.clone(), rows)));
-        if let Some(condition) = &spec.build_condition {
-            for arm in arms.iter_mut().flatten() {
-                condition.thin_groups(&Batch::new(payload.clone(), rows), &mut arm.starts, &mut arm.members);
+            if let Some(measures) = spec.band.as_ref().and_then(|band| band.measure(&payload)) {
+                residual_bytes += measures.scale_bytes() + bounds.insert(measures.arrange(starts, members)).bytes();
+                for arm in arms.iter_mut().flat_map(|indexes| &mut indexes.arms) {
+                    residual_bytes += arm.bounds.insert(measures.arrange(&arm.starts, &mut arm.members)).bytes();
+                }
             }
         }
         let is_read_often = spec.probes_per_row >= OFTEN;
@@ -223,8 +228,6 @@ impl BuildRows {
         let is_payload = |key: &ArrayRef| columns.iter().filter_map(BuildColumn::plain).any(|it| Arc::ptr_eq(it, key));
         let key_bytes: usize = keys.iter().filter(|key| !is_payload(key)).map(|key| key.get_buffer_memory_size()).sum();
         let column_bytes: usize = columns.iter().map(BuildColumn::held_bytes).sum();
-        let arms_bytes = disjunction.map_or(0, |disjunction| disjunction.bytes_for(rows));
-        let residual_bytes = bounds.as_deref().map_or(0, size_of_val) + arms_bytes;
         held.require(key_bytes + column_bytes + index.bytes() + members.bytes() + matched.len() + residual_bytes)?;
         let widest_row = columns.iter().map(BuildColumn::widest_value).sum();
         Ok(Table { coding, index, members, bounds, arms, columns, keys, rows, widest_row, matched, _held: held })

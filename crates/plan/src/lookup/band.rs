@@ -1,0 +1,216 @@
+//! Finds the range in which a join's condition puts the values of one side, given those of the other.
+
+use expr::{CompareOp, Expr};
+use model::{Type, Value};
+
+use super::{Side, Sides, is_null};
+
+/// One side of a [`Limit`].
+#[derive(Clone, Debug, PartialEq)]
+pub struct End {
+    pub value: Expr,
+    /// The limit does not apply to a row for which any of these is true, as `until IS NULL` is of an open period.
+    pub unless: Vec<Expr>,
+}
+
+/// Says that `lower <= upper`, where the two read different sides and have one type.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Limit {
+    pub lower: End,
+    pub upper: End,
+}
+
+/// At least one of the two is present.
+pub struct Band {
+    /// Its lower end is of the build side.
+    pub floor: Option<Limit>,
+    /// Its upper end is of the build side.
+    pub ceiling: Option<Limit>,
+}
+
+impl Limit {
+    pub(super) fn new(lower: &Expr, upper: &Expr) -> Limit {
+        let [lower, upper] = [lower, upper].map(|value| End { value: expr::as_join_key(value), unless: Vec::new() });
+        Limit { lower, upper }
+    }
+
+    /// For values that may differ in type.
+    pub(super) fn between(lower: Expr, upper: Expr) -> Option<Limit> {
+        let Expr::Compare(_, lower, upper) = expr::compare(CompareOp::LtEq, lower, upper).ok()? else { return None };
+        Some(Limit::new(&lower, &upper))
+    }
+
+    /// How well it and a limit in the other direction bound one quantity. It is best if they share an end.
+    pub fn kinship(&self, other: &Limit) -> u8 {
+        let are_alike = |a: &End, b: &End| a.value.columns() == b.value.columns();
+        let shares_end = are_alike(&self.lower, &other.upper) || are_alike(&self.upper, &other.lower);
+        2 * u8::from(shares_end) + u8::from(self.lower.value.ty() == other.lower.value.ty())
+    }
+}
+
+impl Sides<'_> {
+    pub fn band(self, condition: &Expr) -> Option<Band> {
+        let (floors, ceilings): (Vec<_>, Vec<_>) =
+            self.limits(condition).into_iter().partition(|limit| self.of(&limit.lower.value) == Some(Side::Build));
+        let pairs = floors.iter().flat_map(|floor| ceilings.iter().map(move |ceiling| (floor, ceiling)));
+        let (floor, ceiling) = match pairs.rev().max_by_key(|(floor, ceiling)| floor.kinship(ceiling)) {
+            Some((floor, ceiling)) => (Some(floor), Some(ceiling)),
+            None => (floors.first(), ceilings.first()),
+        };
+        floor.or(ceiling).map(|_| Band { floor: floor.cloned(), ceiling: ceiling.cloned() })
+    }
+
+    /// The limits that hold for each pair of rows for which the condition does.
+    pub fn limits(self, condition: &Expr) -> Vec<Limit> {
+        let mut limits = Vec::new();
+        for conjunct in self.joining_conjuncts(condition) {
+            limits.extend(overlap(&conjunct).unwrap_or_else(|| self.limits_of_all(&self.arms(&conjunct))));
+        }
+        limits.retain(|limit| self.are_opposite(&limit.lower.value, &limit.upper.value));
+        limits
+    }
+
+    /// An arm that does not imply a limit must be an exception to it, which one side can tell alone.
+    fn limits_of_all(self, arms: &[Vec<Expr>]) -> Vec<Limit> {
+        let limits_of = |arm: &Vec<Expr>| arm.iter().flat_map(|part| self.stated_by(part)).collect::<Vec<_>>();
+        let stated: Vec<_> = arms.iter().map(limits_of).collect();
+        let with_exceptions = |stated_limit: &Limit| {
+            let Limit { lower, upper } = stated_limit;
+            let is_equality = |part: &Expr| match part {
+                Expr::Compare(CompareOp::Eq, a, b) => [Limit::new(a, b), Limit::new(b, a)].contains(stated_limit),
+                _ => false,
+            };
+            let mut limit = stated_limit.clone();
+            for (arm, own) in arms.iter().zip(&stated) {
+                if !own.contains(stated_limit) && !arm.iter().any(is_equality) {
+                    let exception = |end: &End| self.conditions_on(self.of(&end.value)?, arm);
+                    match exception(upper) {
+                        Some(condition) => limit.upper.unless.push(condition),
+                        None => limit.lower.unless.push(exception(lower)?),
+                    }
+                }
+            }
+            Some(limit)
+        };
+        stated.iter().flatten().filter_map(with_exceptions).collect()
+    }
+
+    fn stated_by(self, condition: &Expr) -> Vec<Limit> {
+        match condition {
+            _ if !self.are_both_in(condition) => Vec::new(),
+            Expr::Compare(CompareOp::Lt | CompareOp::LtEq, lower, upper)
+            | Expr::Compare(CompareOp::Gt | CompareOp::GtEq, upper, lower) => {
+                let mut limits = self.limits_of_difference(lower, upper);
+                for low in self.operands_of("greatest", lower) {
+                    for high in self.operands_of("least", upper) {
+                        if self.are_opposite(low, high) {
+                            let mut limit = Limit::new(low, high);
+                            // These two functions pass over a NULL.
+                            limit.lower.unless.extend((*low != **lower).then(|| is_null(low)));
+                            limit.upper.unless.extend((*high != **upper).then(|| is_null(high)));
+                            limits.push(limit);
+                        }
+                    }
+                }
+                limits
+            }
+            _ => prefix_of(condition).and_then(|(text, prefix)| starting_with(text, &prefix)).unwrap_or_default(),
+        }
+    }
+
+    /// The arguments of a call of this function that reads both sides. Anything else stands for itself.
+    fn operands_of<'e>(self, function: &str, expr: &'e Expr) -> &'e [Expr] {
+        match expr {
+            Expr::Call { name, args, ty }
+                if name == function && self.are_both_in(expr) && args.iter().all(|arg| arg.ty() == *ty) =>
+            {
+                args
+            }
+            _ => std::slice::from_ref(expr),
+        }
+    }
+}
+
+/// A text, and what the condition says that it starts with.
+fn prefix_of(condition: &Expr) -> Option<(&Expr, Expr)> {
+    fn beginning_of(part: &Expr) -> Option<&Expr> {
+        let Expr::Call { name, args, .. } = part else { return None };
+        match (name.as_str(), &args[..]) {
+            ("left", [text, _]) | ("substr" | "substring", [text, Expr::Literal(Value::Int(1), _), _]) => Some(text),
+            _ => None,
+        }
+    }
+    let (text, prefix) = match condition {
+        Expr::Call { name, args, .. } => match (name.as_str(), &args[..]) {
+            ("~~" | "like", [text, pattern]) if !starts_with_wildcard(pattern) => {
+                (text, expr::call("(fixed_prefix)", vec![pattern.clone()]).ok()?)
+            }
+            ("starts_with" | "^@", [text, prefix]) => (text, prefix.clone()),
+            _ => return None,
+        },
+        Expr::Compare(CompareOp::Eq, a, b) => {
+            [(a, b), (b, a)].into_iter().find_map(|(part, prefix)| Some((beginning_of(part)?, Expr::clone(prefix))))?
+        }
+        _ => return None,
+    };
+    // The blanks that pad a `char(n)` count for LIKE, and not in its order.
+    let is_plain = |it: &Expr| matches!(it.ty(), Type::Text | Type::Varchar(_));
+    (is_plain(text) && is_plain(&prefix)).then_some((text, prefix))
+}
+
+fn starts_with_wildcard(pattern: &Expr) -> bool {
+    match pattern {
+        Expr::Literal(Value::Text(text), _) => text.starts_with(['%', '_']),
+        Expr::Call { name, args, .. } if name == "||" || name == "concat" => starts_with_wildcard(&args[0]),
+        _ => false,
+    }
+}
+
+fn starting_with(text: &Expr, prefix: &Expr) -> Option<Vec<Limit>> {
+    let successor = expr::call("(successor)", vec![prefix.clone()]).ok()?;
+    let mut ceiling = Limit::new(text, &successor);
+    ceiling.upper.unless.push(is_null(&successor));
+    Some(vec![Limit::new(prefix, text), ceiling])
+}
+
+/// OVERLAPS is a CASE on the starts of two periods. In each branch the later start is before some period's end, so that
+/// neither period starts after the other has ended.
+fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
+    use CompareOp::{Eq, Gt, Lt};
+    let Expr::Case { branches, otherwise } = condition else { return None };
+    let [(Expr::Compare(Gt, a, b), if_later), (second, if_earlier), (third, _)] = &branches[..] else { return None };
+    let compares = |test: &Expr, op| *test == Expr::Compare(op, a.clone(), b.clone());
+    let starts_within = |test: &Expr, own: &[Expr], other: &[Expr]| {
+        let Expr::Or(arms) = test else { return false };
+        let is_of = |end: &Expr, ends: &[Expr]| arguments_of("greatest", end) == Some(ends);
+        let is_own = |it: &Expr| is_of(it, own) || arguments_of("least", it) == Some(own);
+        arms.iter().all(|arm| matches!(arm, Expr::Compare(Lt, early, late) if is_own(early) && is_of(late, other)))
+    };
+    let ends = [arguments_of("least", a)?, arguments_of("least", b)?];
+    let is_overlap = compares(second, Lt)
+        && compares(third, Eq)
+        && matches!(**otherwise, Expr::Literal(Value::Null, _))
+        && [a, b].iter().all(|start| !matches!(***start, Expr::Case { .. }))
+        && starts_within(if_later, ends[0], ends[1])
+        && starts_within(if_earlier, ends[1], ends[0]);
+    let limit = |(own, other): (&[Expr], &[Expr])| {
+        Limit::between(expr::call("least", own.to_vec()).ok()?, expr::call("greatest", other.to_vec()).ok()?)
+    };
+    is_overlap.then(|| [(ends[0], ends[1]), (ends[1], ends[0])].into_iter().map(limit).collect())?
+}
+
+/// The arguments of a call of this function, if the expression is that call wherever it is not NULL. A date may have
+/// been made a timestamp.
+fn arguments_of<'e>(function: &str, expr: &'e Expr) -> Option<&'e [Expr]> {
+    match expr {
+        Expr::Call { name, args, .. } if name == function => Some(args),
+        Expr::Cast { input, to: Type::Timestamp | Type::TimestampTz, .. } if input.ty() == Type::Date => {
+            arguments_of(function, input)
+        }
+        Expr::Case { branches, otherwise } => match (&branches[..], &**otherwise) {
+            ([(_, known)], Expr::Literal(Value::Null, _)) => arguments_of(function, known),
+            _ => None,
+        },
+        _ => None,
+    }
+}
