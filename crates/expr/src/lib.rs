@@ -40,6 +40,7 @@ mod periods;
 mod properties;
 mod record;
 mod reg;
+mod row_lists;
 mod simplify;
 mod sleep;
 mod spaces;

@@ -9,7 +9,7 @@ use crate::context::Clock;
 use crate::eval::constant_value;
 use crate::functions::{Meaning, resolved};
 use crate::typing::bare_operand;
-use crate::{CompareOp, Context, Expr, is_lossless_cast, periods};
+use crate::{CompareOp, Context, Expr, is_lossless_cast, periods, row_lists};
 
 /// A longer constant is cheaper to compute on each segment than to send there.
 const MAX_FOLDED_BYTES: usize = 64 << 10;
@@ -177,6 +177,8 @@ fn negate(expr: Expr) -> Expr {
 
 fn simplify_connective(parts: Vec<Expr>, decisive: bool, clock: &Clock) -> Expr {
     let rules = &clock.rules;
+    let lookups = rules.is_enabled(Rule::EqualitiesToList).then(|| row_lists::as_lookups(&parts, !decisive, clock));
+    let parts = lookups.flatten().inspect(|_| rules.record(Rule::EqualitiesToList)).unwrap_or(parts);
     let decider =
         parts.iter().position(|part| matches!(part, Expr::Literal(Value::Bool(value), _) if *value == decisive));
     let fails_first = parts[..decider.unwrap_or(0)].iter().any(|part| has_failing_constant(part, clock));

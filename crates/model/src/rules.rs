@@ -32,6 +32,8 @@ pub enum Rule {
     BooleanSimplification,
     /// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`.
     CommonConjunctFactoring,
+    /// Turns a long OR of equalities with constants, or a long IN list of rows, into lists that can be hashed.
+    EqualitiesToList,
     /// Tests a value in its own type instead of casting it first, when the cast loses nothing.
     CastUnwrapping,
     /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
@@ -60,6 +62,8 @@ pub enum Rule {
     AnyToExtremes,
     /// Leaves out the search for NULLs of an IN or ANY whose result is never NULL, or is read as if it were false.
     TwoValuedIn,
+    /// Searches for the NULLs of an IN of several columns by a hash join for each set of columns that are not NULL.
+    RowInByNullPatterns,
     /// Copies a small plan that decorrelation reads twice, instead of storing its rows.
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
@@ -92,6 +96,10 @@ pub enum Rule {
     CtePredicatePushdown,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
+    /// Makes a join key of `a = b OR (a IS NULL AND b IS NULL)`.
+    NullSafeEquality,
+    /// Turns a join on `= ANY` of an array into a hash join with the array's elements.
+    ArrayJoin,
     /// Turns INTERSECT or EXCEPT of stored columns into a semi join or an anti join.
     SetOperationToJoin,
     /// Turns a left join that keeps only unmatched rows into an anti join.
@@ -162,6 +170,8 @@ pub enum Rule {
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
     CheapSideBuild,
+    /// Builds on the side of a recursion's join that never changes, so that one table serves all rounds.
+    RecursionKeepsTable,
     /// Moves a WITH query into the probe side that alone reads it, so that it can be skipped with that side.
     CteSinking,
 

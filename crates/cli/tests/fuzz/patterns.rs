@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(40) {
+        let body = match dice.below(46) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -257,6 +257,8 @@ impl Scope<'_> {
                     key()
                 )
             }
+            39..=41 => self.nearest_row(&outer, &few),
+            42..=44 => self.join_in_disguise(&outer, &few),
             _ => {
                 let lookup = format!("{} = {other_id}", dice.pick(&outer.columns[1..3]).sql);
                 format!("{id}, {} FROM {from} {join} {} ON {lookup}{filter}", other.columns[1].sql, other.sql)
@@ -265,6 +267,56 @@ impl Scope<'_> {
         let columns = ["c1", "c2"].map(|name| Column::computed(name.to_owned(), Integer)).to_vec();
         let sql = format!("SELECT * FROM (SELECT {body}) pattern (c1, c2)");
         Relation { sql, columns, rows: (3.0 * outer.rows).max(other.rows) }
+    }
+
+    /// The select list and the rest of a query that asks for a nearest row, a running total or the last row.
+    fn nearest_row(&self, outer: &Relation, inner: &Relation) -> String {
+        let dice = self.dice;
+        let (from, id, inner_id) = (&outer.sql, &outer.columns[0].sql, &inner.columns[0].sql);
+        let [a, b, c] = [(); 3].map(|()| dice.pick(&outer.columns[..3]).sql);
+        let [x, y, z] = [(); 3].map(|()| dice.pick(&inner.columns[..3]).sql);
+        let (op, direction) = dice.pick(&[("<", "DESC"), ("<=", "DESC"), (">", ""), (">=", ""), ("<", "")]);
+        let bound = if dice.chance(70) { format!("{x} {op} {a}") } else { format!("({x}, {y}) {op} ({a}, {b})") };
+        let on = format!("{bound} {}", dice.clause(60, || format!("AND {z} = {c}")));
+        let order = format!("ORDER BY {x} {direction}, {y} {direction}, {inner_id}");
+        let (inner, join) = (&inner.sql, dice.pick(&["JOIN", "LEFT JOIN"]));
+        let total = dice.pick(&["count(*)".to_owned(), format!("sum({y} % 9)"), format!("max({x})")]);
+        let rank = format!("{}() OVER (PARTITION BY {id} {order})", dice.pick(&["rank", "dense_rank"]));
+        dice.pick(&[
+            format!("{id}, (SELECT {inner_id} FROM {inner} WHERE {on} {order} LIMIT 1 OFFSET {}) FROM {from}", dice.below(2)),
+            format!("{id}, (SELECT {total} FROM {inner} WHERE {on})::bigint FROM {from}"),
+            format!("{b}, ({total})::bigint FROM {from} {join} {inner} ON {on} GROUP BY 1"),
+            format!("{id}, {b} FROM {from} WHERE {} EXISTS (SELECT FROM {inner} WHERE {on})", dice.pick(&["", "NOT"])),
+            format!("{id}, {x} FROM {from} LEFT JOIN {inner} ON {on} WHERE {y} IS NULL"),
+            format!("i, j FROM (SELECT {id} AS i, {inner_id} AS j, {rank} AS n FROM {from} {join} {inner} ON {on}) ranked WHERE n <= 2"),
+        ])
+    }
+
+    /// The same for a condition that can be looked up, though it is neither an equality nor a plain range.
+    fn join_in_disguise(&self, outer: &Relation, inner: &Relation) -> String {
+        let dice = self.dice;
+        let (from, id, inner_id) = (&outer.sql, &outer.columns[0].sql, &inner.columns[0].sql);
+        let [a, b] = [(); 2].map(|()| dice.pick(&outer.columns[..3]).sql);
+        let [x, y] = [(); 2].map(|()| dice.pick(&inner.columns[..3]).sql);
+        let rows: Vec<_> = (0..20).map(|_| format!("({}, {})", dice.below(9), dice.below(9))).collect();
+        let inner = &inner.sql;
+        let on = match dice.below(12) {
+            0 | 1 => return format!("{id}, (({a}, {b}) IN ({}))::int FROM {from}", rows.join(", ")),
+            2 | 3 => return format!("{id}, (({a}, {b}) IN (SELECT {x}, {y} FROM {inner}))::int FROM {from}"),
+            4 | 5 => format!("{a} = {x} OR {a} IS NULL AND {x} IS NULL"),
+            6 | 7 => {
+                dice.pick(&[format!("{a} = ANY (ARRAY[{x}, {y}] || 1)"), format!("{x} = ANY (ARRAY[{a}, {b}] || 1)")])
+            }
+            _ => dice.pick(&[
+                format!("{a} >= {x} AND ({a} < {y} OR {y} IS NULL)"),
+                format!("abs({a} % 99 - {x} % 99) <= {}", dice.below(3)),
+                format!("{a}::text LIKE {x}::text || '%'"),
+                format!("({x} IS NULL OR {x} = {a}) AND coalesce({y}, {b}) = {b}"),
+                format!("CASE WHEN {a} > 3 THEN {a} = {x} ELSE {b} = {y} END"),
+                format!("{a} % 2 = {x} % 2 AND ({b} = {y} OR {id} = {inner_id})"),
+            ]),
+        };
+        format!("{b}, count({inner_id}) FROM {from} {} {inner} ON {on} GROUP BY 1", dice.pick(&["JOIN", "LEFT JOIN"]))
     }
 
     fn small_table(&self, most_rows: f64) -> Relation {

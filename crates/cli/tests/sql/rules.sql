@@ -678,3 +678,38 @@ SELECT substring(name FROM 'n?(?:na)?'), substring(name FROM '\w+?') FROM dim;
 SELECT name IN ('name 1', 'name 2', NULL) FROM dim;
 -- does not fire: hashed_in_list
 SELECT id IN (1, 2) FROM dim;
+
+-- Joins that would otherwise be quadratic.
+
+-- fires: as_of_join
+SELECT sum((SELECT low FROM dim WHERE grp = fact.d AND low <= fact.k ORDER BY low DESC LIMIT 1)) FROM fact;
+-- does not fire: as_of_join
+SELECT sum((SELECT low FROM dim WHERE grp = tiny.a AND low <= tiny.b ORDER BY name LIMIT 1)) FROM tiny;
+-- fires: running_aggregate
+SELECT sum((SELECT sum(high) FROM dim WHERE low <= fact.k)) FROM fact;
+-- does not fire: running_aggregate
+SELECT sum((SELECT sum(high + tiny.a) FROM dim WHERE low <= tiny.a)) FROM tiny;
+-- fires: exists_to_extreme
+SELECT count(*) FROM fact WHERE NOT EXISTS (SELECT FROM fact later WHERE later.d = fact.d AND later.at > fact.at);
+-- does not fire: exists_to_extreme
+SELECT count(*) FROM fact WHERE NOT EXISTS (SELECT FROM fact later WHERE later.id = fact.k AND later.at > fact.at);
+-- fires: null_safe_equality
+SELECT count(*) FROM tiny x JOIN tiny y ON x.a = y.b OR x.a IS NULL AND y.b IS NULL;
+-- does not fire: null_safe_equality
+SELECT count(*) FROM tiny x JOIN tiny y ON x.a = y.b OR x.a IS NULL AND y.a IS NULL;
+-- fires: array_join
+SELECT count(*) FROM tiny JOIN dim ON a = ANY (array_append(ARRAY[low], high));
+-- does not fire: array_join
+SELECT count(*) FROM tiny JOIN dim ON a < ANY (array_append(ARRAY[low], high));
+-- fires: row_in_by_null_patterns
+SELECT count(*) FROM tiny WHERE (a, b) NOT IN (SELECT id, grp FROM dim);
+-- does not fire: row_in_by_null_patterns
+SELECT count(*) FROM tiny WHERE (a, b) IN (SELECT id, grp FROM dim);
+-- fires: equalities_to_list
+SELECT count(*) FROM dim WHERE (id, grp) IN ((0, 0), (1, 1), (2, 2), (3, 0), (4, 1), (5, 2), (6, 0), (7, 1), (8, 2), (9, 0), (10, 1), (11, 2), (12, 0), (13, 1), (14, 2), (15, 0));
+-- does not fire: equalities_to_list
+SELECT count(*) FROM dim WHERE (id, grp) IN ((1, 1), (2, 2));
+-- fires: recursion_keeps_table
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT id FROM t JOIN fact ON id = n + 1 WHERE n < 9) SELECT sum(n) FROM t;
+-- does not fire: recursion_keeps_table
+WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < 9) SELECT sum(n) FROM t;

@@ -278,6 +278,7 @@ pub fn next_runs<'a>(runs: &mut VecDeque<NarrowRun<'a>>) -> Option<Vec<NarrowRun
 }
 
 /// The rows of one partition.
+#[derive(Clone)]
 pub struct PartitionRows {
     partition: usize,
     rows: u64,

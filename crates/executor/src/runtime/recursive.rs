@@ -68,7 +68,13 @@ impl Step {
     }
 
     async fn start(&mut self, run: &Arc<Run>, last_round: &Arc<Spool>) -> Result<Rows> {
-        run.prepared.lock().extend(self.constant.clone());
+        for (id, prepared) in &self.constant {
+            let fresh = match prepared {
+                Prepared::Join(built) => built.for_another_probe()?.map(|built| Prepared::Join(Arc::new(built))),
+                _ => None,
+            };
+            run.prepared.lock().insert(*id, fresh.unwrap_or_else(|| prepared.clone()));
+        }
         run.offer(self.cte, last_round, &self.plan);
         for phase in phases::before(&self.plan, self.gang) {
             let (Sink::Build(node) | Sink::Breaker(node, _) | Sink::Spool(node)) = phase.sink else { continue };
@@ -78,10 +84,10 @@ impl Step {
             let input = phase.input;
             run.run_phases(vec![phase]).await?;
             if let Some(Prepared::Join(built)) = run.prepared.lock().get(&node.id)
-                && built.is_reusable()
                 && self.is_constant(input)
+                && let Some(kept) = built.for_another_probe()?
             {
-                self.constant.insert(node.id, Prepared::Join(built.clone()));
+                self.constant.insert(node.id, Prepared::Join(Arc::new(kept)));
                 self.settled.insert(node.id);
                 input.visit(&mut |below| self.settled.extend([below.id]));
             }

@@ -59,6 +59,13 @@ pub const FUNCTIONS: &[Overload] = &[
     making(function("array_replace", &[ANY_ARRAY, ANY, ANY], ANY, |r| replace(r, &single(r, 2)?)))
         .keeps_lower_bound()
         .sees_nulls(),
+    making(function("(distinct_elements)", &[ANY_ARRAY], ANY, distinct_elements)).ignores_subscripts(),
+    // The same for two rows just when their fields are equal.
+    writer("(row_key)", &[ANY], Bytea, |r, out| {
+        (0..r.count()).try_for_each(|at| append(out, &key_of(r, at)?)).and(WRITTEN)
+    })
+    .variadic()
+    .infallible(),
     making(function("trim_array", &[ANY_ARRAY, Int4], ANY, trim)),
     function("array_position", &[ANY_ARRAY, ANY, Int4], Int4, position).optional(1).sees_nulls(),
     function("array_positions", &[ANY_ARRAY, ANY], Type::INT4_ARRAY, |r| match r.cell(0) {
@@ -191,6 +198,14 @@ fn replace(r: Row, replacement: &[u8]) -> Result<Cell<'static>> {
     let sought = key_of(r, 1)?;
     let pairs = elements(r, 0).zip(elements(r, 0).keys());
     joined(pairs.map(|(element, key)| if *key == sought { replacement } else { element }))
+}
+
+fn distinct_elements(r: Row) -> Result<Cell<'static>> {
+    memory::make_room(r.bytes(0).len() + size_of::<(Cow<[u8]>, &[u8])>() * elements(r, 0).count())?;
+    let mut keyed: Vec<_> = elements(r, 0).keys().zip(elements(r, 0)).collect();
+    keyed.sort_unstable();
+    keyed.dedup_by(|a, b| a.0 == b.0);
+    joined(keyed.into_iter().map(|(_, element)| element))
 }
 
 fn positions(r: Row) -> Result<impl Iterator<Item = i64>> {

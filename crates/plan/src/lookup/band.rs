@@ -1,7 +1,7 @@
 //! Finds the range in which a join's condition puts the values of one side, given those of the other.
 
 use expr::{CompareOp, Expr};
-use model::{Type, Value};
+use model::{Layout, Type, Value};
 
 use super::{Side, Sides, is_null};
 
@@ -9,8 +9,16 @@ use super::{Side, Sides, is_null};
 #[derive(Clone, Debug, PartialEq)]
 pub struct End {
     pub value: Expr,
+    /// Both ends have one or neither has. It decides where the values are equal, unless it is NULL at either end.
+    pub tie_breaker: Option<TieBreaker>,
     /// The limit does not apply to a row for which any of these is true, as `until IS NULL` is of an open period.
     pub unless: Vec<Expr>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct TieBreaker {
+    pub value: Expr,
+    pub descending: bool,
 }
 
 /// Says that `lower <= upper`, where the two read different sides and have one type.
@@ -30,7 +38,8 @@ pub struct Band {
 
 impl Limit {
     pub(super) fn new(lower: &Expr, upper: &Expr) -> Limit {
-        let [lower, upper] = [lower, upper].map(|value| End { value: expr::as_join_key(value), unless: Vec::new() });
+        let [lower, upper] =
+            [lower, upper].map(|value| End { value: expr::as_join_key(value), tie_breaker: None, unless: Vec::new() });
         Limit { lower, upper }
     }
 
@@ -38,6 +47,10 @@ impl Limit {
     pub(super) fn between(lower: Expr, upper: Expr) -> Option<Limit> {
         let Expr::Compare(_, lower, upper) = expr::compare(CompareOp::LtEq, lower, upper).ok()? else { return None };
         Some(Limit::new(&lower, &upper))
+    }
+
+    fn values(&self) -> usize {
+        1 + usize::from(self.lower.tie_breaker.is_some())
     }
 
     /// How well it and a limit in the other direction bound one quantity. It is best if they share an end.
@@ -53,7 +66,10 @@ impl Sides<'_> {
         let (floors, ceilings): (Vec<_>, Vec<_>) =
             self.limits(condition).into_iter().partition(|limit| self.of(&limit.lower.value) == Some(Side::Build));
         let pairs = floors.iter().flat_map(|floor| ceilings.iter().map(move |ceiling| (floor, ceiling)));
-        let (floor, ceiling) = match pairs.rev().max_by_key(|(floor, ceiling)| floor.kinship(ceiling)) {
+        let (floor, ceiling) = match pairs
+            .rev()
+            .max_by_key(|(floor, ceiling)| (floor.kinship(ceiling), floor.values() + ceiling.values()))
+        {
             Some((floor, ceiling)) => (Some(floor), Some(ceiling)),
             None => (floors.first(), ceilings.first()),
         };
@@ -80,7 +96,14 @@ impl Sides<'_> {
                 Expr::Compare(CompareOp::Eq, a, b) => [Limit::new(a, b), Limit::new(b, a)].contains(stated_limit),
                 _ => false,
             };
+            let is_strict = |part: &Expr| match part {
+                Expr::Compare(CompareOp::Lt, a, b) | Expr::Compare(CompareOp::Gt, b, a) => {
+                    Limit::new(a, b) == *stated_limit
+                }
+                _ => false,
+            };
             let mut limit = stated_limit.clone();
+            let mut tied = Vec::new();
             for (arm, own) in arms.iter().zip(&stated) {
                 if !own.contains(stated_limit) && !arm.iter().any(is_equality) {
                     let exception = |end: &End| self.conditions_on(self.of(&end.value)?, arm);
@@ -88,7 +111,26 @@ impl Sides<'_> {
                         Some(condition) => limit.upper.unless.push(condition),
                         None => limit.lower.unless.push(exception(lower)?),
                     }
+                } else if !arm.iter().any(is_strict) {
+                    tied.push((arm, own));
                 }
+            }
+            let decides_ties = |second: &&Limit| {
+                let ends = [&second.lower, &second.upper];
+                let tests = |part: &Expr, end: &End| matches!(part, Expr::IsNull(it) if is_null_with(&end.value, it));
+                let is_unknown = |arm: &[Expr]| arm.iter().any(|part| ends.iter().any(|end| tests(part, end)));
+                *second != stated_limit
+                    && tied.iter().all(|(arm, own)| own.contains(second) || is_unknown(arm))
+                    && ends.iter().all(|end| end.unless.is_empty())
+                    && [lower, ends[0]]
+                        .iter()
+                        .all(|end| !matches!(end.value.ty().layout(), Layout::Bytes | Layout::Numeric))
+            };
+            if let Some(second) = tied.iter().flat_map(|(_, own)| *own).find(decides_ties).filter(|_| arms.len() > 1) {
+                let descending = self.of(&second.lower.value) != self.of(&lower.value);
+                let ends = if descending { [&second.upper, &second.lower] } else { [&second.lower, &second.upper] };
+                [limit.lower.tie_breaker, limit.upper.tie_breaker] =
+                    ends.map(|end| Some(TieBreaker { value: end.value.clone(), descending }));
             }
             Some(limit)
         };
@@ -129,6 +171,11 @@ impl Sides<'_> {
             _ => std::slice::from_ref(expr),
         }
     }
+}
+
+/// Whether a value is NULL wherever another is.
+fn is_null_with(value: &Expr, other: &Expr) -> bool {
+    value == other || other.as_column().is_some_and(|column| value.is_null_when(&|id| id == column.id))
 }
 
 /// A text, and what the condition says that it starts with.

@@ -14,7 +14,7 @@ mod disjunction;
 
 use expr::{ColumnId, Expr};
 
-pub use band::{Band, End, Limit};
+pub use band::{Band, End, Limit, TieBreaker};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {
@@ -37,7 +37,8 @@ impl Sides<'_> {
         self.of(expr).is_none() && !expr.columns().is_empty()
     }
 
-    fn are_opposite(self, a: &Expr, b: &Expr) -> bool {
+    /// Whether each reads one side, and not the same.
+    pub fn are_opposite(self, a: &Expr, b: &Expr) -> bool {
         self.of(a).zip(self.of(b)).is_some_and(|(a, b)| a != b)
     }
 

@@ -8,7 +8,7 @@ use std::collections::HashMap;
 
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
-use model::{Rule, Type};
+use model::Rule;
 use plan::logical::{JoinKind, Logical, ScanColumn};
 use plan::{Columns, Window, WindowFunction};
 
@@ -16,8 +16,10 @@ use super::correlation::{Comparison, Correlation, uncast};
 use super::steps::{Nearest, can_be_running};
 use crate::Environment;
 use crate::estimate::{ColumnProfile, Origin};
-use crate::rewrite::{is_repeatable, writes};
-use crate::scalar::{ColumnSet, columns_of, ids, is_never_null, last_wanted_rank, rename, size, substitute};
+use crate::rewrite::{may_read_twice, writes};
+use crate::scalar::{
+    ColumnSet, columns_of, ids, is_never_null, last_wanted_rank, rejects_nulls, rename, size, substitute,
+};
 
 /// With no more rows than this for any key, making every pair is as quick.
 const FEW_ROWS: f64 = 32.0;
@@ -119,26 +121,36 @@ impl<'a> Rewriter<'a> {
         })?;
         let conjuncts = condition.clone().into_conjuncts();
         let is_bounded = self.correlation(&conjuncts, right).is_some() || self.two_bounds(&conjuncts, right).is_some();
-        (is_bounded && !predicate.is_volatile() && is_repeatable(right)).then_some(())?;
+        let has_id = is_never_null(tested.children()[0], right);
+        (is_bounded && !predicate.is_volatile() && (has_id || may_read_twice(left) && may_read_twice(right)))
+            .then_some(())?;
         self.try_fire(Rule::ExistsToExtreme)?;
-        let mut join = if is_never_null(tested.children()[0], right) {
-            let nulls = outputs.into_iter().map(|column| (column, Expr::null(column.ty))).collect();
-            let mut join = left.take().join(JoinKind::Anti, right.take(), condition.clone());
-            self.nothing_between(&mut join).or_else(|| self.existence(&mut join));
-            join.extend(nulls)
-        } else {
-            let [found, matched] = ["found", "matched"].map(|name| self.columns.add(name, Type::Bool));
-            let (copy, renamed) = right.duplicate(self.columns);
-            let mut on_copy = condition.clone();
-            rename(&mut on_copy, &renamed);
-            let mut marked = left.take().join(JoinKind::Mark { mark: found, test: Expr::TRUE }, copy, on_copy);
-            self.existence(&mut marked);
-            let without_id = right.take().filter(tested).extend(vec![(matched, Expr::TRUE)]);
-            let is_kept = Expr::Or(vec![Expr::Not(Box::new(found.into())), matched.into()]);
-            marked.join(JoinKind::Left, without_id, condition.clone()).filter(is_kept)
+        let without_id =
+            (!has_id).then(|| left.clone().join(JoinKind::Inner, right.clone().filter(tested), condition.clone()));
+        let unmatched = self.padded(left.take(), right.take(), condition.clone());
+        **input = match without_id {
+            Some(without_id) => self.united(unmatched, without_id),
+            None => unmatched,
         };
-        std::mem::swap(&mut **input, &mut join);
         Some(())
+    }
+
+    /// The rows of a left join that have no match.
+    fn padded(&mut self, left: Logical, right: Logical, condition: Expr) -> Logical {
+        let nulls = right.outputs().into_iter().map(|column| (column, Expr::null(column.ty))).collect();
+        let mut join = left.join(JoinKind::Anti, right, condition);
+        self.nothing_between(&mut join).or_else(|| self.existence(&mut join));
+        join.extend(nulls)
+    }
+
+    /// The two have the same columns, and may share parts.
+    fn united(&mut self, first: Logical, second: Logical) -> Logical {
+        let columns = first.outputs();
+        let inputs = [first, second].map(|input| {
+            let (copy, renamed) = input.duplicate(self.columns);
+            (copy, columns.iter().map(|column| renamed[&column.id]).collect())
+        });
+        Logical::UnionAll { columns, inputs: inputs.into() }
     }
 
     /// A correlation, and a second bound on its first value from the other direction.
@@ -163,6 +175,18 @@ impl<'a> Rewriter<'a> {
         let near = &correlation.bound.columns() - &inner;
         (!is_one_relation(&(&(&second.columns() - &inner) | &near), left) && !condition.can_fail()).then_some(())?;
         self.try_fire(Rule::AsOfJoin)?;
+        // The band can be closed only in an inner join. A row that is padded has nothing between.
+        if let Logical::Join { kind: kind @ JoinKind::Left, left: kept, right: padding, condition: on } = &mut **left
+            && rejects_nulls(condition, &ids(&padding.outputs()))
+            && may_read_twice(kept)
+            && may_read_twice(padding)
+        {
+            let unmatched = self.padded(Logical::clone(kept), Logical::clone(padding), on.clone());
+            *kind = JoinKind::Inner;
+            self.nothing_between(node);
+            *node = self.united(node.take(), unmatched);
+            return Some(());
+        }
         let equals = equal_columns(left, &near);
         correlation.others.iter_mut().for_each(|conjunct| rename(conjunct, &equals));
 

@@ -133,15 +133,23 @@ impl Correlation {
     /// The condition that the bound holds for the first values, and not for the second.
     fn between(&self, first: &[Expr], beyond: &[Expr]) -> Vec<Expr> {
         let mut conjuncts = [self.others.clone(), self.with_values(&self.bound, first).into_conjuncts()].concat();
-        let part = &self.parts[0];
-        let mut op = part.op.negated().expect("a bound has an opposite");
-        if self.parts.len() > 1 {
-            op = if part.is_upper_bound() { CompareOp::GtEq } else { CompareOp::LtEq };
-            let holds = Expr::Coalesce(vec![self.with_values(&self.bound, beyond), Expr::FALSE]);
-            conjuncts.push(Expr::Not(Box::new(holds)));
+        let is_null = |value: &Expr| Expr::IsNull(Box::new(value.clone()));
+        // Spelled so that a band can be found in it: from the last part to the first, the ways in which each fails.
+        let mut failures: Vec<Expr> = Vec::new();
+        for (position, part) in self.parts.iter().enumerate().rev() {
+            let inner = self.with_values(&part.inner, beyond);
+            let test = |op| compare(op, inner.clone(), part.outer.clone());
+            let mut own = vec![is_null(&beyond[position])];
+            own.extend((position > 0).then(|| is_null(&expr::as_join_key(&part.outer))));
+            if failures.is_empty() {
+                own.insert(0, test(part.op.negated().expect("a bound has an opposite")));
+            } else {
+                own.insert(0, test(if part.is_upper_bound() { CompareOp::Gt } else { CompareOp::Lt }));
+                own.push(Expr::And(vec![test(CompareOp::Eq), Expr::Or(failures)]));
+            }
+            failures = own;
         }
-        let is_beyond = compare(op, self.with_values(&part.inner, beyond), part.outer.clone());
-        conjuncts.push(Expr::Or(vec![is_beyond, Expr::IsNull(Box::new(beyond[0].clone()))]));
+        conjuncts.push(Expr::Or(failures));
         conjuncts
     }
 

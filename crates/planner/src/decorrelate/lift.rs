@@ -213,13 +213,10 @@ fn take_bound(lifted: &mut Lifted, order: &mut Vec<SortKey>, outer: &Outer) -> O
             uses_any(inner, &inner_columns) && !outer.is_used_by(inner) && !uses_any(other, &inner_columns);
         is_separate.then(|| SortKey { expr: Expr::clone(inner), descending, nulls_first: false })
     };
-    let (position, key) =
-        lifted.predicates.iter().enumerate().find_map(|(position, predicate)| Some((position, as_key(predicate)?)))?;
-    match order.first_mut() {
-        None => order.push(key),
-        // A NULL matches no outer row, so it does not matter where the query wanted those.
-        Some(first) if first.expr == key.expr && first.descending == key.descending => *first = key,
-        Some(_) => return None,
-    }
+    // A NULL matches no outer row, so it does not matter where the query wanted those.
+    let suits = |key: &SortKey| order.first().is_none_or(|it| it.expr == key.expr && it.descending == key.descending);
+    let mut keys = lifted.predicates.iter().enumerate().filter_map(|(at, predicate)| Some((at, as_key(predicate)?)));
+    let (position, key) = keys.find(|(_, key)| suits(key))?;
+    order.splice(..order.len().min(1), [key]);
     Some(lifted.predicates.remove(position))
 }

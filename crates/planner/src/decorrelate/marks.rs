@@ -13,6 +13,9 @@ use plan::logical::{JoinKind, Logical};
 use super::{Decorrelator, compare, used_among, uses_any};
 use crate::scalar::{any, columns_of, is_never_null, rename};
 
+/// Each field that may be NULL doubles the joins, so those after this many are only tested.
+const MAX_NULL_PATTERN_FIELDS: usize = 3;
+
 /// `sought op candidate`, where only the candidate comes from the subquery.
 struct Test {
     op: CompareOp,
@@ -33,6 +36,10 @@ impl Test {
 
 fn is_null(expr: Expr) -> Expr {
     Expr::IsNull(Box::new(expr::as_join_key(&expr)))
+}
+
+fn maybe_null(expr: &Expr, plan: &Logical) -> Expr {
+    if is_never_null(expr, plan) { Expr::FALSE } else { is_null(expr.clone()) }
 }
 
 fn and(condition: Expr, more: Expr) -> Expr {
@@ -85,9 +92,14 @@ impl Decorrelator<'_> {
         }
 
         let kept = self.make_copyable(&mut right)?;
-        let doubts = match tests {
-            Some(tests) => self.doubts(&left, &right, &condition, &test, tests),
-            None => vec![(right.clone(), is_null(test.clone()))],
+        let doubts = match tests.as_deref() {
+            Some([only]) => vec![self.doubt(&left, &right, &condition, only)],
+            Some(tests)
+                if tests.iter().all(|it| it.op == CompareOp::Eq) && self.rules.try_fire(Rule::RowInByNullPatterns) =>
+            {
+                self.doubts_of_rows(&left, &right, &condition, tests)
+            }
+            _ => vec![(right.clone(), is_null(test.clone()))],
         };
         let found = self.columns.add("found", Type::Bool);
         let mut plan = exists(left, right, and(condition.clone(), test), found);
@@ -107,35 +119,45 @@ impl Decorrelator<'_> {
         Ok(kept.around(plan.extend(vec![(mark, value)])))
     }
 
-    /// Rows, each set with a condition, of which one matches just when some comparison is NULL or true.
-    fn doubts(
+    /// Rows, and a condition, of which one matches if some comparison is NULL, and none if all are false.
+    fn doubt(&mut self, left: &Logical, right: &Logical, condition: &Expr, test: &Test) -> (Logical, Expr) {
+        let has_null = self.columns.add("has_null", Type::Bool);
+        let flagged = right.clone().extend(vec![(has_null, maybe_null(&test.candidate, right))]);
+        let keys = [used_among([condition], &right.outputs()), vec![has_null]].concat();
+        (flagged.aggregate(keys, Vec::new()), Expr::Or(vec![maybe_null(&test.sought, left), has_null.into()]))
+    }
+
+    /// The same for several equalities. Two rows are in doubt if some fields are NULL on either side, and the others are
+    /// equal. So each choice of those fields has a join, whose keys are the others.
+    fn doubts_of_rows(
         &mut self,
         left: &Logical,
         right: &Logical,
         condition: &Expr,
-        test: &Expr,
-        tests: Vec<Test>,
+        tests: &[Test],
     ) -> Vec<(Logical, Expr)> {
-        let maybe_null = |expr: &Expr, plan| (!is_never_null(expr, plan)).then(|| is_null(expr.clone()));
-        let sought_null = any(tests.iter().filter_map(|test| maybe_null(&test.sought, left)).collect());
-        let candidate_null = any(tests.iter().filter_map(|test| maybe_null(&test.candidate, right)).collect());
-        let has_null = self.columns.add("has_null", Type::Bool);
-        let flagged = right.clone().extend(vec![(has_null, candidate_null.clone())]);
-        if tests.len() == 1 {
-            let keys = [used_among([condition], &right.outputs()), vec![has_null]].concat();
-            return vec![(flagged.aggregate(keys, Vec::new()), Expr::Or(vec![sought_null, has_null.into()]))];
-        }
-        // Rows with a NULL field can still differ in another, so they must be compared. But only those need be.
+        let is_certain = |test: &Test| is_never_null(&test.sought, left) && is_never_null(&test.candidate, right);
+        let mut nullable = tests.iter().positions(|test| !is_certain(test)).collect_vec();
+        let unkeyed = nullable.split_off(nullable.len().min(MAX_NULL_PATTERN_FIELDS));
         let mut doubts = Vec::new();
-        if candidate_null != Expr::FALSE {
-            doubts.push((right.clone().filter(candidate_null), is_null(test.clone())));
-        }
-        if sought_null != Expr::FALSE {
-            // As a join key, this is NULL for a whole row, which therefore meets no candidate.
-            let key =
-                Expr::Case { branches: vec![(sought_null, Expr::FALSE)], otherwise: Box::new(Expr::null(Type::Bool)) };
-            doubts
-                .push((flagged, Expr::And(vec![compare(CompareOp::Eq, key, has_null.into()), is_null(test.clone())])));
+        for skipped in nullable.into_iter().powerset().filter(|it| !(it.is_empty() && unkeyed.is_empty())) {
+            let mut fields = Vec::new();
+            let mut reasons = Vec::new();
+            for (position, Test { sought, candidate, .. }) in tests.iter().enumerate() {
+                let is_skipped = skipped.contains(&position);
+                let value = if is_skipped { maybe_null(candidate, right) } else { expr::as_join_key(candidate) };
+                let field = self.columns.add(if is_skipped { "has_null" } else { "candidate" }, value.ty());
+                let is_equal = || compare(CompareOp::Eq, sought.clone(), field.into());
+                reasons.push(match () {
+                    () if is_skipped => Expr::Or(vec![maybe_null(sought, left), field.into()]),
+                    () if unkeyed.contains(&position) => Expr::Coalesce(vec![is_equal(), Expr::TRUE]),
+                    () => is_equal(),
+                });
+                fields.push((field, value));
+            }
+            let mut keys = used_among([condition], &right.outputs());
+            keys.extend(fields.iter().map(|(field, _)| *field));
+            doubts.push((right.clone().extend(fields).aggregate(keys, Vec::new()), Expr::all(reasons)));
         }
         doubts
     }

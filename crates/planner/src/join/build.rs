@@ -148,6 +148,8 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
             let joined = Path { join_choice, ..joined };
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
+            let is_kept = search.placer.kept_side(search.graph, &split) == Some(build);
+            let joined = if is_kept { joined.made_by(Rule::RecursionKeepsTable) } else { joined };
             let joined = if swaps { joined.made_by(Rule::CheapSideBuild) } else { joined };
             let path = match conjunction(&split.filters) {
                 Some(predicate) => planner.filter(joined, &predicate, size.rows / size.joined),

@@ -45,6 +45,8 @@ pub struct Relation {
     pub paths: Vec<Path>,
     pub attachment: Option<Attachment>,
     pub neighbours: Set,
+    /// Whether it differs between the rounds of a recursion.
+    pub changes: bool,
 }
 
 pub struct Attachment {
@@ -182,6 +184,7 @@ impl Graph {
         let index = self.relations.len();
         let outputs = leaf.node.outputs();
         let id = ResultId::of(&leaf.node);
+        let changes = planner.is_in_recursion() && planner.changes(&leaf.node);
         let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
         let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
         let attachment = leaf.attachment.map(|(kind, left)| self.attach(index, kind, left, conditions));
@@ -197,7 +200,15 @@ impl Graph {
         let stored_rows = profile.columns.values().map(|column| column.origin.stored_rows).fold(1.0, f64::max);
         self.profile.rows = self.profile.rows.max(profile.rows);
         self.profile.columns.append(&mut profile.columns);
-        self.relations.push(Relation { id, rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
+        self.relations.push(Relation {
+            id,
+            rows: profile.rows,
+            stored_rows,
+            paths,
+            attachment,
+            neighbours: 0,
+            changes,
+        });
         Ok(())
     }
 

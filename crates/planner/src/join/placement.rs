@@ -11,9 +11,9 @@ use plan::physical::FilterBasis;
 use tinyvec::ArrayVec;
 
 use super::graph::{Condition, Graph};
-use super::is_within;
 use super::packing::{self, PackedSize};
 use super::split::{Key, LEFT, RIGHT, Split};
+use super::{is_within, members};
 use crate::Options;
 use crate::cost::{self, Volume};
 use crate::locus::{Locus, MAX_KEYS, Sites};
@@ -282,6 +282,18 @@ impl Placer {
         let disjunctions = split.residual.iter().filter(|it| it.has_arms && self.is_enabled(Rule::DisjunctiveJoin));
         let band = split.band(rows).filter(|_| self.is_enabled(Rule::BandJoin));
         disjunctions.map(|condition| condition.selectivity).product::<f64>() * band.map_or(1.0, |band| band.selectivity)
+    }
+
+    /// In a recursion's step, the side whose table can be built once and kept for all rounds. The planner cannot tell how
+    /// many there will be, and each would otherwise read that side whole.
+    pub fn kept_side(&self, graph: &Graph, split: &Split) -> Option<usize> {
+        let changes = split.sets.map(|set| members(set).any(|member| graph.relations[member].changes));
+        let side = match changes {
+            [true, false] if *split.kind != JoinKind::Full => RIGHT,
+            [false, true] if *split.kind == JoinKind::Inner => LEFT,
+            _ => return None,
+        };
+        self.is_enabled(Rule::RecursionKeepsTable).then_some(side)
     }
 
     /// Whether the probe rows that match nothing may be dropped early.

@@ -316,9 +316,10 @@ impl Memo<'_> {
         // The columns of partial groups are not those by which the size was judged.
         work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
         self.placer.placements(split, loci, &work, placements);
+        let kept_side = self.placer.kept_side(graph, split);
         for placement in placements.iter() {
             let is_allowed = |build: &&usize| {
-                placement.packed_side().is_none_or(|side| side == **build)
+                placement.packed_side().or(kept_side).is_none_or(|side| side == **build)
                     && self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build))
             };
             // A broadcast that passes its cap loses its run-time filters.

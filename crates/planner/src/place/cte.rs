@@ -177,7 +177,8 @@ impl Planner<'_> {
         Ok(Choices::only(profile, Path { input_columns: vec![seed_columns, step_columns], ..path }))
     }
 
-    fn changes(&self, node: &Logical) -> bool {
+    /// Whether its rows may differ from one round of a recursion to the next.
+    pub fn changes(&self, node: &Logical) -> bool {
         contains(node, &|node| matches!(node, Logical::CteScan { cte, .. } if self.changing.contains(cte)))
     }
 

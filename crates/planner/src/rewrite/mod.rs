@@ -6,6 +6,7 @@
 mod aggregates;
 mod ctes;
 mod dependent_keys;
+mod equalities;
 mod first_elements;
 mod implied;
 mod outer_joins;
@@ -27,11 +28,12 @@ pub use aggregates::{
 };
 pub use ctes::inline as inline_ctes;
 pub use dependent_keys::eliminate as eliminate_dependent_keys;
+pub use equalities::reveal as reveal_equalities;
 pub use first_elements::shorten_arrays;
 pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
-pub use repeatable::is_repeatable;
+pub use repeatable::{is_repeatable, may_read_twice};
 pub use set_operations::as_joins as set_operations_as_joins;
 pub use sum_offsets::factor as factor_sum_offsets;
 pub use sums::without_zeros as sums_without_zeros;

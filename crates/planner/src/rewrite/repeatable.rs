@@ -2,7 +2,7 @@
 
 use expr::{Aggregate, AggregateFunction, Column};
 use model::Type;
-use plan::logical::Logical;
+use plan::logical::{Logical, ScanColumn};
 
 use super::contains;
 use crate::scalar::equal_means_same;
@@ -46,4 +46,13 @@ fn may_vary(node: &Logical) -> bool {
         | Logical::With { .. }
         | Logical::CteScan { .. } => false,
     }
+}
+
+/// Whether a copy of a plan can stand anywhere beside it. It must not name rows to be deleted, or read a recursion's round.
+pub fn may_read_twice(plan: &Logical) -> bool {
+    let is_bound_to_its_place = |node: &Logical| match node {
+        Logical::Scan(scan) => scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId),
+        _ => matches!(node, Logical::CteScan { .. }),
+    };
+    is_repeatable(plan) && !contains(plan, &is_bound_to_its_place)
 }

@@ -8,7 +8,7 @@
 //! One long interval would put all that it covers into every stretch. So a group is divided into *layers*, by how many
 //! places later a row is in the order of ceilings than in that of floors, and each layer has a stretch of its own.
 //!
-//! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank among the build side's.
+//! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank on a [`Scale`].
 //!
 //! Invariant: it only ever leaves out rows for which the residual is not true. The residual still has the last word,
 //! so strict comparisons, NULLs and a side that cannot be computed need no care here.
@@ -16,12 +16,13 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{Array, BinaryArray};
+use arrow::array::{Array, BinaryBuilder};
 use arrow::buffer::BooleanBuffer;
 use expr::{ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Result};
 use plan::lookup::{self, Sides};
 
+use super::scale::Scale;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::key::{Key, KeyValues};
 use crate::rowset::{CACHED_ROWS, prefetch};
@@ -37,9 +38,9 @@ pub const CEILING: usize = 1;
 /// One side of a comparison, over its own side's payload.
 pub struct End {
     value: Evaluator,
+    tie_breaker: Option<(Evaluator, bool)>,
     unless: Option<Evaluator>,
-    /// What stands for no limit: the least number at a lower end, and the greatest at an upper one.
-    pub unlimited: i64,
+    is_upper: bool,
 }
 
 pub struct Limit {
@@ -51,13 +52,10 @@ pub struct Limit {
 /// A [`FLOOR`] and a [`CEILING`].
 pub struct Band(pub [Option<Limit>; 2]);
 
-/// The distinct values of a build side in their order, for a limit whose values are too wide to be numbers.
-type Scale = Option<BinaryArray>;
-
 /// The floor and the ceiling of each build row.
 pub struct Measures {
     limits: [Vec<i64>; 2],
-    scales: Arc<[Scale; 2]>,
+    scales: Arc<[Option<Scale>; 2]>,
 }
 
 pub struct Bounds {
@@ -67,7 +65,7 @@ pub struct Bounds {
     layers: Vec<u8>,
     /// One bit for each layer that some group has.
     used_layers: u32,
-    scales: Arc<[Scale; 2]>,
+    scales: Arc<[Option<Scale>; 2]>,
 }
 
 /// For each probe row: the highest floor that it reaches, and the ceiling below which it has passed all.
@@ -77,26 +75,34 @@ impl Band {
     /// `None` if the residual limits no value of one side by a value of the other.
     pub fn of(residual: &Expr, probe: &[ColumnId], build: &[ColumnId], context: &Context) -> Result<Option<Band>> {
         let Some(band) = Sides(&|id| build.contains(&id)).band(residual) else { return Ok(None) };
-        let end = |lookup::End { value, unless }, side, unlimited| -> Result<End> {
-            let unless = (!unless.is_empty()).then(|| Evaluator::new(&Expr::Or(unless), side, context));
-            Ok(End { value: Evaluator::new(&value, side, context)?, unless: unless.transpose()?, unlimited })
-        };
-        let limit = |of_probe: lookup::End, of_build, unlimited: i64| -> Result<Limit> {
-            Ok(Limit {
-                is_ranked: of_probe.value.ty().layout().width().is_none_or(|bytes| bytes > size_of::<i64>()),
-                probe: end(of_probe, probe, !unlimited)?,
-                build: end(of_build, build, unlimited)?,
+        let end = |lookup::End { value, tie_breaker, unless }, side, is_upper| -> Result<End> {
+            let compile = |expr: &Expr| Evaluator::new(expr, side, context);
+            Ok(End {
+                value: compile(&value)?,
+                tie_breaker: tie_breaker
+                    .map(|it| compile(&it.value).map(|value| (value, it.descending)))
+                    .transpose()?,
+                unless: (!unless.is_empty()).then(|| compile(&Expr::Or(unless))).transpose()?,
+                is_upper,
             })
         };
-        let floor = band.floor.map(|it| limit(it.upper, it.lower, i64::MIN)).transpose()?;
-        let ceiling = band.ceiling.map(|it| limit(it.lower, it.upper, i64::MAX)).transpose()?;
+        let limit = |of_probe: lookup::End, of_build, is_floor: bool| -> Result<Limit> {
+            let is_wide = of_probe.value.ty().layout().width().is_none_or(|bytes| bytes > size_of::<i64>());
+            Ok(Limit {
+                is_ranked: is_wide || of_probe.tie_breaker.is_some(),
+                probe: end(of_probe, probe, is_floor)?,
+                build: end(of_build, build, !is_floor)?,
+            })
+        };
+        let floor = band.floor.map(|it| limit(it.upper, it.lower, true)).transpose()?;
+        let ceiling = band.ceiling.map(|it| limit(it.lower, it.upper, false)).transpose()?;
         Ok(Some(Band([floor, ceiling])))
     }
 
     /// About what it takes to measure a payload of this size, and to arrange its rows in so many ways.
     pub fn bytes_for(&self, rows: usize, payload_bytes: usize, arrangements: usize) -> usize {
         let ranked = self.0.iter().flatten().filter(|limit| limit.is_ranked).count();
-        (24 + 17 * arrangements) * rows + ranked * (payload_bytes + 24 * rows)
+        (24 + 17 * arrangements) * rows + ranked * (payload_bytes + 48 * rows)
     }
 
     /// `None` if an expression fails, perhaps on a row that the residual would never have been asked about.
@@ -110,8 +116,17 @@ impl Band {
             };
             let values = usual_batches(payload.clone()).map(|batch| limit.build.evaluate(&batch));
             let values: Vec<Values> = values.collect::<Option<_>>()?;
-            scales[which] = limit.is_ranked.then(|| scale_of(&values));
-            limits[which] = values.iter().flat_map(|values| values.numbers(&scales[which], unlimited)).collect();
+            let strings = values.iter().filter_map(|values| match &values.key.values {
+                KeyValues::Bytes(strings) => Some(strings),
+                KeyValues::KeyWords(_) => None,
+            });
+            let strings: Vec<_> = strings.flat_map(|it| (0..it.len()).map(move |row| it.value(row))).collect();
+            let ranked = limit.is_ranked.then(|| Scale::of(&strings));
+            let (scale, ranks) = ranked.unzip();
+            let mut ranks = ranks.into_iter().flatten();
+            let numbers = |values: &Values| values.numbers(|_| ranks.next().expect("each has a rank"), unlimited);
+            limits[which] = values.iter().flat_map(numbers).collect();
+            scales[which] = scale;
         }
         Some(Measures { limits, scales: Arc::new(scales) })
     }
@@ -119,7 +134,10 @@ impl Band {
     /// It too is `None` if an expression fails.
     pub fn locate(&self, payload: &Batch, bounds: &Bounds) -> Option<Positions> {
         let numbers = |which: usize, unlimited| match &self.0[which] {
-            Some(limit) => Some(limit.probe.evaluate(payload)?.numbers(&bounds.scales[which], unlimited)),
+            Some(limit) => {
+                let rank = |value: &[u8]| bounds.scales[which].as_ref().expect("a wide value has a scale").rank(value);
+                Some(limit.probe.evaluate(payload)?.numbers(rank, unlimited))
+            }
             None => Some(vec![unlimited; payload.rows()]),
         };
         Some(Positions([numbers(FLOOR, i64::MAX)?, numbers(CEILING, i64::MIN)?]))
@@ -134,12 +152,29 @@ pub struct Values {
 
 impl End {
     pub fn evaluate(&self, payload: &Batch) -> Option<Values> {
-        let mut key = Key::new(&self.value.evaluate(payload).ok()?).ok()?;
-        if let KeyValues::KeyWords(words) = &key.values
-            && let [high, low] = &words[..]
-        {
-            let bytes = |(high, low): (&i64, &i64)| [*high, *low].map(|word| (word ^ i64::MIN).to_be_bytes()).concat();
-            key.values = KeyValues::Bytes(BinaryArray::from_iter_values(high.iter().zip(low).map(bytes)));
+        let key_of = |value: &Evaluator| Key::new(&value.evaluate(payload).ok()?).ok();
+        let mut key = key_of(&self.value)?;
+        if self.tie_breaker.is_some() || matches!(&key.values, KeyValues::KeyWords(words) if words.len() > 1) {
+            let tie_breaker = match &self.tie_breaker {
+                Some((value, descending)) => Some((key_of(value)?, *descending)),
+                None => None,
+            };
+            let mut strings = BinaryBuilder::new();
+            let mut bytes = Vec::new();
+            for row in 0..payload.rows() {
+                bytes.clear();
+                write_ordered(&key, row, &mut bytes);
+                if let Some((second, descending)) = &tie_breaker {
+                    // A zero ends a text. A NULL limits nothing within its ties.
+                    bytes.extend([0, if second.is_null(row) { 2 * u8::from(self.is_upper) } else { 1 }]);
+                    let start = bytes.len();
+                    write_ordered(second, row, &mut bytes);
+                    bytes.push(0);
+                    bytes[start..].iter_mut().for_each(|byte| *byte = if *descending { !*byte } else { *byte });
+                }
+                strings.append_value(&bytes);
+            }
+            key.values = KeyValues::Bytes(strings.finish());
         }
         let is_unlimited = self.unless.as_ref().map(|unless| unless.select(payload)).transpose().ok()?;
         Some(Values { key, is_unlimited })
@@ -148,13 +183,10 @@ impl End {
 
 impl Values {
     /// A NULL gets the opposite of `unlimited`, which all but nothing satisfies.
-    fn numbers(&self, scale: &Scale, unlimited: i64) -> Vec<i64> {
-        let mut numbers = match (&self.key.values, scale) {
-            (KeyValues::KeyWords(words), _) => words[0].to_vec(),
-            (KeyValues::Bytes(values), Some(scale)) => {
-                (0..values.len()).map(|row| rank(scale, values.value(row))).collect()
-            }
-            (KeyValues::Bytes(_), None) => unreachable!("a wide value has a scale"),
+    fn numbers(&self, mut rank: impl FnMut(&[u8]) -> i64, unlimited: i64) -> Vec<i64> {
+        let mut numbers = match &self.key.values {
+            KeyValues::KeyWords(words) => words[0].to_vec(),
+            KeyValues::Bytes(values) => (0..values.len()).map(|row| rank(values.value(row))).collect(),
         };
         model::masks::fill_nulls(&mut numbers, self.key.nulls.as_ref(), !unlimited);
         self.is_unlimited.iter().flat_map(BooleanBuffer::set_indices).for_each(|row| numbers[row] = unlimited);
@@ -162,35 +194,17 @@ impl Values {
     }
 }
 
-fn scale_of(batches: &[Values]) -> BinaryArray {
-    let mut distinct = Vec::new();
-    for batch in batches {
-        if let KeyValues::Bytes(values) = &batch.key.values {
-            distinct.extend((0..values.len()).map(|row| values.value(row)));
-        }
+/// Appends bytes that compare as the values do.
+pub fn write_ordered(key: &Key, row: usize, bytes: &mut Vec<u8>) {
+    match &key.values {
+        KeyValues::KeyWords(words) => words.iter().for_each(|word| bytes.extend((word[row] ^ i64::MIN).to_be_bytes())),
+        KeyValues::Bytes(strings) => bytes.extend(strings.value(row)),
     }
-    distinct.sort_unstable();
-    distinct.dedup();
-    BinaryArray::from_iter_values(distinct)
-}
-
-/// Odd for a value that is on the scale, and even for one that falls between two.
-fn rank(scale: &BinaryArray, value: &[u8]) -> i64 {
-    let mut range = 0..scale.len();
-    while !range.is_empty() {
-        let middle = range.start.midpoint(range.end);
-        match scale.value(middle).cmp(value) {
-            std::cmp::Ordering::Less => range.start = middle + 1,
-            std::cmp::Ordering::Equal => return 2 * middle as i64 + 1,
-            std::cmp::Ordering::Greater => range.end = middle,
-        }
-    }
-    2 * range.start as i64
 }
 
 impl Measures {
     pub fn scale_bytes(&self) -> usize {
-        self.scales.iter().flatten().map(Array::get_buffer_memory_size).sum()
+        self.scales.iter().flatten().map(Scale::bytes).sum()
     }
 
     /// Sorts each group's members, and returns their bounds.

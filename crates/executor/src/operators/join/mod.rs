@@ -27,8 +27,10 @@ mod pairs;
 mod partitions;
 mod prefilter;
 mod probe;
+mod scale;
 mod spec;
 mod spill;
+mod sweep;
 mod table;
 
 use std::sync::Arc;
@@ -73,6 +75,18 @@ impl Built {
     /// Whether probing leaves this build side unchanged, so that it can be probed again.
     pub fn is_reusable(&self) -> bool {
         self.spilled.is_none() && !self.spec.tracks_build_rows()
+    }
+
+    /// The same build side for another probe side, if probing leaves it unchanged. It must not have been probed itself.
+    pub fn for_another_probe(&self) -> Result<Option<Built>> {
+        if self.spec.tracks_build_rows() {
+            return Ok(None);
+        }
+        let again = |Spilled { resident, partitions }: &Spilled| -> Result<Spilled> {
+            Ok(Spilled { resident: *resident, partitions: Arc::new(partitions.for_another_probe(&self.memory)?) })
+        };
+        let spilled = self.spilled.as_ref().map(again).transpose()?;
+        Ok(Some(Built { spec: self.spec.clone(), memory: self.memory.clone(), table: self.table.clone(), spilled }))
     }
 
     /// Whether the whole probe side will be stored in partitions before any of it is joined.

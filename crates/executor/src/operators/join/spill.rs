@@ -3,22 +3,25 @@
 //! Both sides are split into partitions by a hash of their keys. A partition whose build side still does not fit is
 //! split again by a new hash. Where that would not help, because one key is larger than memory or there are no keys,
 //! or would not pay, because the probe side is small, the build side is taken a chunk at a time and the probe side
-//! is read once for each chunk. Which probe rows have matched so far then goes to disk as well.
+//! is read once for each chunk. Which probe rows have matched so far then goes to disk as well. If the join has a
+//! band, both sides are [sorted](super::sweep) first, and each chunk reads only a part of the probe side.
 //!
 //! Invariant: a split is tried only if the one before made the partition smaller, so every join ends.
 
 use std::iter::Peekable;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
-use arrow::array::{AsArray, BooleanArray};
+use arrow::array::{AsArray, BooleanArray, BooleanBufferBuilder};
 use memory::{Account, Reservation, SpillFile, SpillWriter};
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
+use super::band::Band;
 use super::partitions::{Partitions, Splitter, fan_out};
 use super::probe::{Prober, emit_build_rows};
 use super::spec::JoinSpec;
-use super::table::BuildRows;
+use super::sweep::{Extent, Locator, SortedSide};
+use super::table::{BuildRows, Table};
 use crate::rowset::partition_store::PartitionRows;
 use crate::rowset::spool::compact;
 use crate::stream::Output;
@@ -36,6 +39,8 @@ pub struct PartitionedJoin {
     next: Mutex<usize>,
     /// The size of the partition that was split into these.
     parent_bytes: u64,
+    /// The build side's partitions, if they are kept for more than one probe side.
+    kept: OnceLock<Arc<[PartitionRows]>>,
 }
 
 struct Partition {
@@ -49,7 +54,16 @@ impl PartitionedJoin {
     /// The probe side is empty at first.
     pub fn new(build: Arc<Partitions>, memory: &Account) -> Self {
         let probe = Partitions::new(build.count(), build.depth, memory);
-        Self { build, probe, next: Mutex::new(0), parent_bytes: u64::MAX }
+        Self { build, probe, next: Mutex::new(0), parent_bytes: u64::MAX, kept: OnceLock::new() }
+    }
+
+    /// The same build side, with an empty probe side. No partition of this one may have been joined.
+    pub fn for_another_probe(&self, memory: &Account) -> Result<Self> {
+        let kept = match self.kept.get() {
+            Some(kept) => kept.clone(),
+            None => (0..self.build.count()).map(|partition| self.build.store.take(partition)).collect::<Result<_>>()?,
+        };
+        Ok(Self { kept: self.kept.get_or_init(|| kept).clone().into(), ..Self::new(self.build.clone(), memory) })
     }
 
     fn claim(&self) -> Result<Option<Partition>> {
@@ -57,7 +71,7 @@ impl PartitionedJoin {
         if *next == self.build.count() {
             return Ok(None);
         }
-        let build = self.build.store.take(*next)?;
+        let build = self.kept.get().map_or_else(|| self.build.store.take(*next), |kept| Ok(kept[*next].clone()))?;
         let probe = self.probe.store.take(*next)?;
         *next += 1;
         Ok(Some(Partition { build, probe, depth: self.build.depth + 1, parent_bytes: self.parent_bytes }))
@@ -109,9 +123,15 @@ impl Joiner<'_> {
         loop {
             let (rows, held) = self.load(&mut build).await?;
             let is_last = build.peek().is_none();
-            if std::mem::take(&mut is_first) && !is_last && self.should_split(&partition, rows.rows()) {
-                drop((rows, held));
-                return self.split(&partition).await.map(Some);
+            if std::mem::take(&mut is_first) && !is_last && has_many_chunks(&partition, rows.rows()) {
+                if self.can_split(&partition) {
+                    drop((rows, held));
+                    return self.split(&partition).await.map(Some);
+                }
+                if let Some(band) = &self.spec.band {
+                    drop((rows, held, build));
+                    return self.sweep(&partition, band).await.map(|()| None);
+                }
             }
             let table = rows.into_table(self.spec, held)?;
             let mut prober = Prober::new(self.spec, &table, self.memory);
@@ -157,13 +177,51 @@ impl Joiner<'_> {
         Ok((rows, held))
     }
 
-    fn should_split(&self, partition: &Partition, chunk_rows: usize) -> bool {
-        let build = partition.build.flat_bytes();
-        let probe = partition.probe.flat_bytes();
-        let chunks = partition.build.rows().div_ceil(chunk_rows.max(1) as u64);
-        let can_help = !self.spec.nulls_equal.is_empty() && build + probe < partition.parent_bytes / 10 * 9;
-        // A split writes and reads both sides once more. Chunks read the probe side once more for each.
-        can_help && chunks.saturating_sub(1).saturating_mul(probe) > 2 * (build + probe)
+    fn can_split(&self, partition: &Partition) -> bool {
+        let bytes = partition.build.flat_bytes() + partition.probe.flat_bytes();
+        !self.spec.nulls_equal.is_empty() && bytes < partition.parent_bytes / 10 * 9
+    }
+
+    /// Joins each chunk of the sorted build side with the stripes of the probe side that it meets.
+    async fn sweep(&self, partition: &Partition, band: &Band) -> Result<()> {
+        let locator = Locator::of_build_side(self.spec, band);
+        let build = locator.sort(&partition.build, self.memory, self.output).await?.batches();
+        let mut build = build.peekable();
+        let mut probe =
+            Locator::of_probe_side(self.spec, band).sort(&partition.probe, self.memory, self.output).await?;
+        while build.peek().is_some() {
+            let (rows, held) = self.load(&mut build).await?;
+            let mut extent = Extent::default();
+            rows.batches().iter().for_each(|batch| locator.include(batch, &mut extent));
+            let table = rows.into_table(self.spec, held)?;
+            for stripe in 0..probe.stripes.len() {
+                if probe.stripes[stripe].extent.meets(&extent) {
+                    self.probe_stripe(&table, &mut probe, stripe, false).await?;
+                }
+            }
+            emit_build_rows(self.spec, &table, self.output).await?;
+        }
+        if self.spec.tracks_probe_rows() {
+            let nothing = BuildRows::new(self.spec).into_table(self.spec, self.memory.reservation())?;
+            for stripe in 0..probe.stripes.len() {
+                self.probe_stripe(&nothing, &mut probe, stripe, true).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn probe_stripe(&self, table: &Table, probe: &mut SortedSide, stripe: usize, is_last: bool) -> Result<()> {
+        let mut prober = Prober::new(self.spec, table, self.memory);
+        let earlier = probe.marks_of(stripe)?;
+        let mut marks = BooleanBufferBuilder::new(0);
+        for batch in probe.batches_of(stripe) {
+            let batch = batch?;
+            let before = earlier.as_ref().map(|earlier| earlier.slice(marks.len(), batch.rows()));
+            prober.probe(&batch, before.as_ref(), is_last, self.output).await?;
+            marks.append_buffer(&prober.matched());
+            self.output.still_working().await;
+        }
+        if is_last || marks.is_empty() { Ok(()) } else { probe.set_marks(stripe, marks.finish()) }
     }
 
     async fn split(&self, partition: &Partition) -> Result<PartitionedJoin> {
@@ -185,4 +243,11 @@ impl Joiner<'_> {
         }
         Ok(split)
     }
+}
+
+/// A split or a sort writes and reads both sides once more. Chunks read the probe side once more for each.
+fn has_many_chunks(partition: &Partition, chunk_rows: usize) -> bool {
+    let probe = partition.probe.flat_bytes();
+    let chunks = partition.build.rows().div_ceil(chunk_rows.max(1) as u64);
+    chunks.saturating_sub(1).saturating_mul(probe) > 2 * (partition.build.flat_bytes() + probe)
 }

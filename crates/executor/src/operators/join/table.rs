@@ -111,6 +111,10 @@ impl BuildRows {
         self.rows
     }
 
+    pub fn batches(&self) -> &[Batch] {
+        &self.batches
+    }
+
     pub fn into_batches(self) -> Vec<Batch> {
         self.batches
     }

@@ -1,0 +1,8 @@
+-- The latest rate at or before each row.
+-- rows: 100000
+CREATE TEMP TABLE s AS SELECT i AS id, CASE WHEN i % 10 < 3 THEN 1 ELSE i % 2003 END AS shipper, TIMESTAMP '2024-01-01' + i * INTERVAL '1 min' AS at FROM generate_series(1, $rows) i;
+CREATE TEMP TABLE r AS SELECT 1 AS shipper, TIMESTAMP '2024-01-01' + i * INTERVAL '5 min' AS at, CASE WHEN i < $rows / 5 THEN TIMESTAMP '2024-01-01' + (i + 1) * INTERVAL '5 min' END AS until, i % 97 AS rate FROM generate_series(0, $rows / 5) i;
+-- case: as-of-rate = 1440544
+SELECT sum((SELECT rate FROM r WHERE r.shipper = s.shipper AND r.at <= s.at ORDER BY r.at DESC LIMIT 1)) FROM s;
+-- rewritten
+SELECT sum(rate) FROM s JOIN r ON r.shipper = s.shipper AND s.at >= r.at AND s.at < coalesce(until, '9999-12-31');
