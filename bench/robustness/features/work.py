@@ -81,6 +81,8 @@ FIGURES = {
     "view": "sum(amount) FROM feature_view",
     "turns": "sum(amount) FROM feature_turns",
     "turns taken twice": "count(*) - count(DISTINCT turn) FROM feature_turns",
+    "turns miscounted": """sum((SELECT count(*) FROM feature_turns e WHERE e.turn <= t.turn)) - count(*) * (count(*) + 1) / 2
+        FROM (SELECT DISTINCT turn FROM feature_turns) t""",
     **volatile.FIGURES,
 }
 # Marks come as runs of numbers that have equally many lines.

@@ -383,6 +383,13 @@ pub enum JoinKind {
     Mark(Column),
 }
 
+impl Join {
+    /// One that shares nothing with other sites.
+    pub fn new(kind: JoinKind, keys: Vec<JoinKey>, residual: Option<Expr>) -> Join {
+        Join { kind, keys, residual, runtime_filters: Vec::new(), emptiness_exchange: None, table_broadcast: None }
+    }
+}
+
 impl JoinKind {
     pub fn keeps_unmatched_probe_rows(&self) -> bool {
         matches!(self, JoinKind::Left | JoinKind::Full | JoinKind::Single | JoinKind::LeftAnti | JoinKind::Mark(_))

@@ -45,7 +45,7 @@ impl Sides<'_> {
             };
             let mut limit = if is_at_most { Limit::between(ends.0, ends.1) } else { Limit::between(ends.1, ends.0) }?;
             let lower = &limit.lower.value;
-            if matches!(lower.ty(), Type::Float4 | Type::Float8 | Type::Numeric) {
+            if matches!(lower.ty(), Type::Float4 | Type::Float8) {
                 let nan = Expr::Literal(Value::Text("NaN".into()), Type::Unknown);
                 limit.lower.unless.push(expr::compare(CompareOp::Eq, lower.clone(), nan).ok()?);
             }

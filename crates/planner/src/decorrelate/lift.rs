@@ -11,7 +11,7 @@ use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
 use crate::as_of::{Correlation, Nearest, can_be_running};
-use crate::scalar::ids;
+use crate::scalar::{ids, uncast};
 
 /// Substituting projections into one another can double an expression at each step.
 const MAX_LIFTED_NODES: usize = 1000;
@@ -214,7 +214,9 @@ fn take_bound(lifted: &mut Lifted, order: &mut Vec<SortKey>, outer: &Outer) -> O
         is_separate.then(|| SortKey { expr: Expr::clone(inner), descending, nulls_first: false })
     };
     // A NULL matches no outer row, so it does not matter where the query wanted those.
-    let suits = |key: &SortKey| order.first().is_none_or(|it| it.expr == key.expr && it.descending == key.descending);
+    let suits = |key: &SortKey| {
+        order.first().is_none_or(|it| uncast(&it.expr) == uncast(&key.expr) && it.descending == key.descending)
+    };
     let mut keys = lifted.predicates.iter().enumerate().filter_map(|(at, predicate)| Some((at, as_key(predicate)?)));
     let (position, key) = keys.find(|(_, key)| suits(key))?;
     order.splice(..order.len().min(1), [key]);

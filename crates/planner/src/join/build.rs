@@ -249,14 +249,7 @@ fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Joi
         build: key.operands[build].expr.clone(),
         nulls_equal: key.nulls_equal,
     });
-    Join {
-        kind,
-        keys: keys.collect(),
-        residual: conjunction(&split.residual),
-        runtime_filters,
-        emptiness_exchange: None,
-        table_broadcast: None,
-    }
+    Join { runtime_filters, ..Join::new(kind, keys.collect(), conjunction(&split.residual)) }
 }
 
 fn conjunction(conditions: &[&Condition]) -> Option<Expr> {

@@ -258,9 +258,9 @@ fn a_recursion_gets_its_other_inputs_once() {
                   ->  Recursive Union cte0
                         ->  Values (1 row)
                         ->  Hash Join
-                              Hash Cond: l.origin_id = r.id
-                              ->  CTE Scan on cte2
+                              Hash Cond: r.id = l.origin_id
                               ->  CTE Scan on cte0
+                              ->  CTE Scan on cte2
     ");
 }
 

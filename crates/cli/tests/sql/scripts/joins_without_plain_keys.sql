@@ -178,3 +178,10 @@ SELECT count(*) = 6000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE b.id
 SELECT sum((SELECT count(*) FROM big b WHERE b.k = a.k AND b.id <= a.id)) = (SELECT sum(n * (n + 1) / 2) FROM (SELECT count(*) AS n FROM big GROUP BY k) q) FROM big a;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0::bigint AS total UNION ALL SELECT big.id, total + big.k FROM t JOIN big ON big.id = t.id * 2 + 1) SELECT * FROM t;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0 AS n UNION ALL SELECT big.lo, n + 1 FROM t LEFT JOIN big ON big.id = t.id + 19 WHERE n < 9) SELECT * FROM t;
+-- expect: true
+SELECT (count(*), count(a.id), count(b.id)) = (60001, 60000, 60000)
+FROM big a FULL JOIN big b ON a.id * 0 = b.id * 0 AND (a.lo = b.lo OR a.code = b.code AND a.id <> 77);
+-- expect: true
+SELECT count(*) = 20000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE CASE WHEN b.id % 3 = 0 THEN a.id = b.id ELSE a.code = b.code AND b.id % 3 = 1 END);
+-- expect: true
+SELECT count(*) = 60000 + 59999 FROM big a JOIN big b ON a.id = b.lo OR b.lo IS NULL;

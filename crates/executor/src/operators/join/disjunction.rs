@@ -13,7 +13,7 @@ use arrow::array::{ArrayRef, Int32Array};
 use expr::{ColumnId, Context, Evaluator, Expr};
 use model::batch::comparable;
 use model::{Batch, Result};
-use plan::lookup::Sides;
+use plan::lookup::{Side, Sides};
 use plan::physical::JoinKey;
 
 use super::band::Bounds;
@@ -80,6 +80,12 @@ impl Disjunction {
 
     pub fn arms(&self) -> usize {
         self.arms.len()
+    }
+
+    /// Whether no key fails for any of these rows of one side.
+    pub fn can_compute(&self, payload: &Batch, side: Side) -> bool {
+        let mut keys = self.arms.iter().flat_map(|arm| if side == Side::Probe { &arm.probe } else { &arm.build });
+        keys.all(|key| key.evaluate(payload).is_ok())
     }
 
     /// What the indexes of so many rows take, with the codes of one arm while they are made.

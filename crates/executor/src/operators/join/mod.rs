@@ -13,6 +13,7 @@ mod agreement;
 mod band;
 mod barrier;
 mod build;
+mod by_arms;
 mod columns;
 mod disjunction;
 mod filters;

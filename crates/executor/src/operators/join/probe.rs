@@ -78,8 +78,7 @@ impl<'a> Prober<'a> {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
             }
             _ if let (Some(disjunction), Some(indexes)) = (&self.spec.disjunction, &self.table.arms)
-                && let Some(arms) =
-                    disjunction.find(indexes, &Batch::new(self.payload(batch).to_vec(), batch.rows()), &groups) =>
+                && let Some(arms) = disjunction.find(indexes, &self.spec.probe.payload_of(batch), &groups) =>
             {
                 self.spec.rules.record(Rule::DisjunctiveJoin);
                 self.tried.groups = groups;
@@ -154,10 +153,10 @@ impl<'a> Prober<'a> {
         if let Some(condition) = &self.spec.probe_condition
             && spans.iter().any(|(_, span)| span.len() > 1)
         {
-            let may_match = condition.may_match(&Batch::new(self.payload(batch).to_vec(), batch.rows()));
+            let may_match = condition.may_match(&self.spec.probe.payload_of(batch));
             spans.retain(|(row, _)| may_match.value(*row as usize));
         }
-        let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
+        let payload = self.spec.probe.payload_of(batch);
         let band = self.spec.band.as_ref().zip(bounds);
         let Some((bounds, positions)) = band.and_then(|(band, it)| Some((it, band.locate(&payload, it)?))) else {
             return self.pair(batch, spans, None, members, output).await;
@@ -324,7 +323,7 @@ impl<'a> Prober<'a> {
     /// The probe rows that are output by themselves, now that it is known which have matched.
     fn verdicts(&self, batch: &Batch) -> Result<Batch> {
         let matched = self.matched();
-        let payload = Batch::new(self.payload(batch).to_vec(), batch.rows());
+        let payload = self.spec.probe.payload_of(batch);
         let kept = match self.spec.kind {
             JoinKind::Mark(_) => payload,
             JoinKind::LeftSemi => keep(payload, matched.clone())?,

@@ -10,6 +10,7 @@ use model::{Batch, Layout, Result, Rule, Rules, Type};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
+use super::by_arms::ArrangedJoin;
 use super::disjunction::Disjunction;
 use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
@@ -27,6 +28,8 @@ pub struct JoinSpec {
     /// The parts of the residual that can be looked up.
     pub band: Option<Band>,
     pub disjunction: Option<Disjunction>,
+    /// Present with a disjunction, unless the join must see all of a probe row's matches together.
+    pub by_arms: Option<ArrangedJoin>,
     /// The parts of the residual that read only the probe side, and only the build side.
     pub probe_condition: Option<OneSidedCondition>,
     pub build_condition: Option<OneSidedCondition>,
@@ -90,7 +93,11 @@ impl JoinSpec {
         let build_keys: Vec<_> = join.keys.iter().map(|key| &key.build).collect();
         let probe_keys: Vec<_> = join.keys.iter().map(|key| &key.probe).collect();
         let build_side = Side::new(&node.inputs[1], &build, &build_keys, placement_keys, context)?;
+        let probe_side = Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?;
+        let by_arms = (disjunction.is_some() && join.kind != JoinKind::Single)
+            .then(|| ArrangedJoin::new(node, join, [(&probe, &probe_side), (&build, &build_side)], context));
         Ok(Self {
+            by_arms,
             is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
@@ -100,7 +107,7 @@ impl JoinSpec {
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
-            probe: Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?,
+            probe: probe_side,
             build: build_side,
             nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
             residual: join.residual.as_ref().map(compile).transpose()?,
@@ -174,6 +181,11 @@ impl Side {
 
     pub fn payload_columns(&self) -> usize {
         self.payload.len()
+    }
+
+    /// The payload of an arranged batch.
+    pub fn payload_of(&self, batch: &Batch) -> Batch {
+        Batch::new(batch.columns()[..self.payload.len()].to_vec(), batch.rows())
     }
 
     pub fn key_layouts(&self) -> impl Iterator<Item = Layout> {

@@ -4,7 +4,8 @@
 //! split again by a new hash. Where that would not help, because one key is larger than memory or there are no keys,
 //! or would not pay, because the probe side is small, the build side is taken a chunk at a time and the probe side
 //! is read once for each chunk. Which probe rows have matched so far then goes to disk as well. If the join has a
-//! band, both sides are [sorted](super::sweep) first, and each chunk reads only a part of the probe side.
+//! band, both sides are [sorted](super::sweep) first, and each chunk reads only a part of the probe side. A
+//! disjunction is joined [arm by arm](super::by_arms).
 //!
 //! Invariant: a split is tried only if the one before made the partition smaller, so every join ends.
 
@@ -15,6 +16,7 @@ use arrow::array::{AsArray, BooleanArray, BooleanBufferBuilder};
 use memory::{Account, Reservation, SpillFile, SpillWriter};
 use model::{Batch, Result};
 use parking_lot::Mutex;
+use plan::lookup::Side;
 
 use super::band::Band;
 use super::partitions::{Partitions, Splitter, fan_out};
@@ -29,7 +31,7 @@ use crate::stream::Output;
 /// A chunk of the build side is at least this large, whether or not the broker has it to lend.
 pub const CHUNK_BYTES: usize = 256 << 10;
 /// About what a table of narrow rows takes for each of their bytes.
-const TABLE_BYTES_PER_FLAT_BYTE: usize = 3;
+pub const TABLE_BYTES_PER_FLAT_BYTE: usize = 3;
 
 /// Both sides of a join, split alike. Workers take the partitions one at a time.
 pub struct PartitionedJoin {
@@ -128,6 +130,13 @@ impl Joiner<'_> {
                     drop((rows, held));
                     return self.split(&partition).await.map(Some);
                 }
+                if let Some(by_arms) = &self.spec.by_arms
+                    && self.can_compute_arms(&partition).await?
+                {
+                    drop((rows, held, build));
+                    let sides = [&partition.probe, &partition.build];
+                    return by_arms.join(self.spec, sides, self.memory, self.output).await.map(|()| None);
+                }
                 if let Some(band) = &self.spec.band {
                     drop((rows, held, build));
                     return self.sweep(&partition, band).await.map(|()| None);
@@ -180,6 +189,21 @@ impl Joiner<'_> {
     fn can_split(&self, partition: &Partition) -> bool {
         let bytes = partition.build.flat_bytes() + partition.probe.flat_bytes();
         !self.spec.nulls_equal.is_empty() && bytes < partition.parent_bytes / 10 * 9
+    }
+
+    async fn can_compute_arms(&self, partition: &Partition) -> Result<bool> {
+        let sides =
+            [(Side::Probe, &self.spec.probe, &partition.probe), (Side::Build, &self.spec.build, &partition.build)];
+        for (which, side, rows) in sides {
+            for batch in rows.batches() {
+                let payload = side.payload_of(&batch?);
+                if !self.spec.disjunction.as_ref().is_some_and(|it| it.can_compute(&payload, which)) {
+                    return Ok(false);
+                }
+                self.output.still_working().await;
+            }
+        }
+        Ok(true)
     }
 
     /// Joins each chunk of the sorted build side with the stripes of the probe side that it meets.

@@ -74,7 +74,7 @@ impl<'a> Locator<'a> {
 
     /// An end that cannot be computed limits nothing.
     fn positions(&self, batch: &Batch, end: Option<&End>, unlimited: u8) -> BinaryArray {
-        let payload = Batch::new(batch.columns()[..self.side.payload_columns()].to_vec(), batch.rows());
+        let payload = self.side.payload_of(batch);
         let values = end.and_then(|end| end.evaluate(&payload));
         let mut positions = BinaryBuilder::new();
         let mut position = Vec::new();
