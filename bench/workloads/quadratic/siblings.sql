@@ -98,3 +98,24 @@ SELECT count(s.id) FROM w, unnest(ids[1:2]) u LEFT JOIN s ON s.id = u;
 SELECT count(*) FROM s WHERE (a, kg) NOT IN ($pairs);
 -- rewritten
 SELECT count(*) FROM s WHERE (a, kg) NOT IN (VALUES $pairs);
+-- case: any-beside-a-hot-key
+SELECT count(*) FROM s JOIN (SELECT shipper, ARRAY[id, id + 1] AS ids FROM s OFFSET 0) t ON s.shipper = t.shipper AND s.id = ANY (ids);
+-- rewritten
+SELECT count(*) FROM s JOIN (SELECT shipper, unnest(ARRAY[id, id + 1]) AS id FROM s) t USING (shipper, id);
+-- case: open-start
+SELECT count(*) FROM s JOIN s t ON coalesce(t.a, s.id) <= s.id AND s.id <= t.id;
+-- rewritten
+SELECT count(*) FROM s JOIN s t ON coalesce(t.a, 0) <= s.id AND s.id <= t.id;
+-- case: not-exists-in-on
+SELECT sum(rate) FROM s LEFT JOIN r ON r.shipper = s.shipper AND r.at <= s.at AND NOT EXISTS (SELECT FROM r n WHERE n.shipper = r.shipper AND n.at > r.at AND n.at <= s.at);
+-- rewritten
+SELECT sum(rate) FROM s JOIN r ON r.shipper = s.shipper AND s.at >= r.at AND s.at < coalesce(until, 'infinity');
+-- case: first-of-an-array
+SELECT sum(rate) FROM (SELECT (array_agg(rate ORDER BY r.at DESC))[1] AS rate FROM s JOIN r ON r.shipper = s.shipper AND r.at <= s.at GROUP BY s.id) q;
+-- case: least-difference
+SELECT sum((SELECT rate FROM r WHERE r.shipper = s.shipper AND r.at <= s.at ORDER BY s.at - r.at LIMIT 1)) FROM s;
+-- case: two-outer-joins
+SELECT sum(r.rate) FROM s LEFT JOIN r ON r.shipper = s.shipper AND r.at <= s.at LEFT JOIN r n ON n.shipper = s.shipper AND n.at > r.at AND n.at <= s.at WHERE n.id IS NULL;
+-- case: union-and-window
+SELECT sum(nullif(latest % 100, 99)) FROM (SELECT side, max(tagged) OVER (PARTITION BY shipper ORDER BY at, side ROWS UNBOUNDED PRECEDING) AS latest
+    FROM (SELECT shipper, at, 0 AS side, id * 100::bigint + rate AS tagged FROM r UNION ALL SELECT shipper, at, 1, NULL FROM s) u) q WHERE side = 1;

@@ -6,7 +6,7 @@
 //!    [`recursion_limits`] ends a recursion when its readers have enough, [`volatile`] fixes the rows of each volatile call,
 //!    [`written_order`] gives the order of a subquery to whatever reads it, and [`decorrelate`] removes the dependence of subqueries on the rows around them.
 //! 2. The other passes [`rewrite`] the plan in ways that are always good, such as sinking predicates.
-//!    [`as_of`] keeps a join that wants only the nearest row from making every pair.
+//!    [`as_of`] keeps a join that wants only the nearest row from making every pair, and [`array_join`] one on `= ANY`.
 //! 3. [`place`] finds, from the leaves up, the cheapest [`path`]s for each node, each with the [`locus`] of its
 //!    rows, and adds a motion wherever a locus does not serve. [`join`] does so for a whole tree of joins at once.
 //!    Both go by [`estimate`] and [`cost`].
@@ -23,6 +23,7 @@
 //! As layers, `join` imports `place`, `place` and `decorrelate` import `rewrite`, and none imports one above it.
 
 mod actuals;
+mod array_join;
 mod as_of;
 mod capped_broadcast;
 mod census;
@@ -49,6 +50,7 @@ mod path;
 mod place;
 mod planned;
 mod recursion_limits;
+mod repetition;
 mod rewrite;
 mod runtime_filter;
 mod scalar;
@@ -114,7 +116,8 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
     let Rewritten { mut root, outputs, mut columns } = query;
     let any_segment = environment.any_segment.0 % segments_with_every_copy(&root, environment.segments);
     let environment = &Environment { any_segment: SegmentId(any_segment), ..*environment };
-    if as_of::rewrite_joins(&mut root, &mut columns, environment) {
+    let has_array_joins = array_join::rewrite_joins(&mut root, &mut columns, environment);
+    if as_of::rewrite_joins(&mut root, &mut columns, environment) || has_array_joins {
         root = passes::rewrite(root, &scalar::ids(&outputs), &mut columns, environment.context)?;
     }
     let census = Census::of(&root);

@@ -74,7 +74,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     inline_ctes, None => *root = rewrite::inline_ctes(root.take(), cx.columns, cx.rules);
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
-    reveal_equalities, None => rewrite::reveal_equalities(root, cx.columns, cx.rules);
+    reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);
     eliminate_dependent_keys, None => rewrite::eliminate_dependent_keys(root, cx.outputs, cx.rules);
     stream_to_limits, None => volatile::stream_to_limits(root);

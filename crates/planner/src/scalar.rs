@@ -5,6 +5,7 @@ use std::collections::{BTreeSet, HashMap};
 use expr::{Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
 use plan::logical::{JoinKind, Logical, ScanColumn};
+use plan::lookup::Sides;
 use plan::{Window, WindowFunction};
 
 pub type ColumnSet = BTreeSet<ColumnId>;
@@ -185,4 +186,10 @@ pub fn last_wanted_rank(window: &Window, filter: &Expr) -> Option<i64> {
             widened_column(subject) == Some(*rank) && matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Eq);
         i64::try_from(value.as_int().filter(|_| is_bound)?).ok()
     })
+}
+
+/// The operands of an equality between the two sides of a join.
+pub fn equated<'e>(condition: &'e Expr, sides: Sides) -> Option<[&'e Expr; 2]> {
+    let Expr::Compare(CompareOp::Eq | CompareOp::NotDistinct, a, b) = condition else { return None };
+    sides.are_opposite(a, b).then_some([a, b])
 }

@@ -82,7 +82,7 @@ SELECT a, x FROM tiny, LATERAL (SELECT low AS x FROM dim WHERE grp = b UNION ALL
 SELECT a, (SELECT count(*) FROM dim WHERE grp = b), EXISTS (SELECT FROM dim WHERE low < a) FROM tiny;
 -- An inequality cannot rise through a grouping.
 -- does not fire: predicate_lifting
-SELECT a, (SELECT count(*) FROM dim WHERE grp < b) FROM tiny;
+SELECT a, (SELECT count(*) FROM dim WHERE grp + b < 4) FROM tiny;
 -- fires: any_to_extremes
 SELECT a, a > ALL (SELECT b FROM tiny), a <> ANY (SELECT grp FROM dim) FROM tiny;
 -- does not fire: any_to_extremes

@@ -107,7 +107,11 @@ impl Sides<'_> {
             for (arm, own) in arms.iter().zip(&stated) {
                 if !own.contains(stated_limit) && !arm.iter().any(is_equality) {
                     let exception = |end: &End| self.conditions_on(self.of(&end.value)?, arm);
-                    match exception(upper) {
+                    // Either side's will do, but a test for NULL is likely to be the rarer.
+                    let is_open = |end: &End| {
+                        arm.iter().any(|it| matches!(it, Expr::IsNull(_)) && self.of(it) == self.of(&end.value))
+                    };
+                    match exception(upper).filter(|_| is_open(upper) || !is_open(lower)) {
                         Some(condition) => limit.upper.unless.push(condition),
                         None => limit.lower.unless.push(exception(lower)?),
                     }

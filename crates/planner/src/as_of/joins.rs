@@ -9,20 +9,18 @@ use std::collections::HashMap;
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::Rule;
-use plan::logical::{JoinKind, Logical, ScanColumn};
+use plan::logical::{JoinKind, Logical};
 use plan::{Columns, Window, WindowFunction};
 
-use super::correlation::{Comparison, Correlation, uncast};
+use super::correlation::{Comparison, Correlation};
 use super::steps::{Nearest, can_be_running};
 use crate::Environment;
-use crate::estimate::{ColumnProfile, Origin};
+use crate::repetition::has_few_rows_for_each;
 use crate::rewrite::{may_read_twice, writes};
 use crate::scalar::{
     ColumnSet, columns_of, ids, is_never_null, last_wanted_rank, rejects_nulls, rename, size, substitute,
 };
 
-/// With no more rows than this for any key, making every pair is as quick.
-const FEW_ROWS: f64 = 32.0;
 /// Substituting projections into one another can double an expression at each step.
 const MAX_EXPANDED_NODES: usize = 1000;
 
@@ -67,33 +65,7 @@ impl<'a> Rewriter<'a> {
     fn correlation(&self, conjuncts: &[Expr], inner: &Logical) -> Option<Correlation> {
         let correlation = Correlation::of(conjuncts, &ids(&inner.outputs()))?;
         let suits = !correlation.can_fail() && !inner.is_volatile() && !writes(inner);
-        (suits && !self.has_few_rows_for_each(&correlation.keys, inner)).then_some(correlation)
-    }
-
-    fn has_few_rows_for_each(&self, keys: &[Expr], plan: &Logical) -> bool {
-        let known = keys.iter().filter_map(|key| self.stored_profile(uncast(key).as_column()?, plan)).collect_vec();
-        let rows = known.iter().map(|key| key.origin.rows).reduce(f64::max);
-        let most = rows.map(|rows| known.iter().map(ColumnProfile::largest_share).product::<f64>() * rows);
-        plan.has_at_most_one_row()
-            || self.environment.options.exaggeration == 0 && most.is_some_and(|most| most <= FEW_ROWS)
-    }
-
-    /// The statistics of the stored column whose values this one has.
-    fn stored_profile(&self, column: Column, plan: &Logical) -> Option<ColumnProfile> {
-        match plan {
-            Logical::Scan(scan) => {
-                let (_, ScanColumn::Stored(stored)) = scan.columns.iter().find(|(own, _)| *own == column)? else {
-                    return None;
-                };
-                let table = self.environment.statistics.get(&scan.table.id)?;
-                let origin = Origin::new(column.id, table.rows);
-                Some(ColumnProfile::stored(table.columns.get(&stored.number)?, column.ty, origin))
-            }
-            Logical::Project { input, exprs } => {
-                self.stored_profile(exprs.iter().find(|(own, _)| *own == column)?.1.as_column()?, input)
-            }
-            _ => plan.inputs().into_iter().find_map(|input| self.stored_profile(column, input)),
-        }
+        (suits && !has_few_rows_for_each(&correlation.keys, inner, self.environment)).then_some(correlation)
     }
 
     /// Whether any row is later depends only on the latest.
@@ -317,7 +289,7 @@ impl<'a> Rewriter<'a> {
                     let equalities = correlation.others.iter().filter_map(|it| Comparison::of(it, &own));
                     let outer_keys = equalities.map(|equality| equality.outer).collect_vec();
                     if columns_of(&tested).is_disjoint(&own)
-                        && !self.has_few_rows_for_each(&outer_keys, outer)
+                        && !has_few_rows_for_each(&outer_keys, outer, self.environment)
                         && let Some(needed) =
                             change(self, BoundJoin { inner, condition, correlation, is_left_join, read: &read })
                     {

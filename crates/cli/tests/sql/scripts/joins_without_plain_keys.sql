@@ -185,3 +185,5 @@ FROM big a FULL JOIN big b ON a.id * 0 = b.id * 0 AND (a.lo = b.lo OR a.code = b
 SELECT count(*) = 20000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE CASE WHEN b.id % 3 = 0 THEN a.id = b.id ELSE a.code = b.code AND b.id % 3 = 1 END);
 -- expect: true
 SELECT count(*) = 60000 + 59999 FROM big a JOIN big b ON a.id = b.lo OR b.lo IS NULL;
+SELECT count(*), sum(s.id * r.id) FROM s JOIN r ON coalesce(r.t, s.t) <= s.t AND s.t <= coalesce(r.t + v, s.t);
+SELECT count(*), sum(s.id * r.id) FROM s LEFT JOIN r ON s.k = r.k AND r.t = ANY (ARRAY[s.t, s.u] || s.t);

@@ -4,8 +4,6 @@
 //! leaves out those of earlier arms. And the rows of a side whose fate the join must tell pass through a mark join for
 //! each arm in turn, until they have a match or there is no arm left.
 
-use std::sync::Arc;
-
 use arrow::array::{Array, AsArray};
 use arrow::buffer::BooleanBuffer;
 use expr::{Column, ColumnId, CompareOp, Context, Expr};
