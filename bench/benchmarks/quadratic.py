@@ -64,7 +64,7 @@ def measure(cluster: servers.Cluster, session: psycopg.Connection, sql: str, run
         before = cluster_seconds(cluster)
         try:
             values.add(session.execute(sql.encode()).fetchall()[0][0])
-        except psycopg.errors.QueryCanceled:
+        except (psycopg.errors.QueryCanceled, psycopg.errors.DiskFull):
             return float("inf"), None
         times.append(cluster_seconds(cluster) - before)
     assert len(values) == 1, f"{sql} gave {values}"
