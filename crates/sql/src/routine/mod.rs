@@ -1,12 +1,15 @@
 //! Calls of the functions and procedures that users define.
 //!
 //! `lookup` finds which one a call means. A function that is a single query is then [inlined](inline), so it runs on the
-//! segments like the rest of the plan. Any other is [interpreted](interpreted) on the coordinator.
+//! segments like the rest of the plan. So does one that can be [compiled](compiled). Any other is
+//! [interpreted](interpreted) on the coordinator.
 
 mod borrowed;
+mod compiled;
 mod earlier_effects;
 mod inline;
 mod interpreted;
+mod joined_queries;
 mod lookup;
 mod once;
 mod volatility;
