@@ -32,6 +32,8 @@ pub enum Rule {
     BooleanSimplification,
     /// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`.
     CommonConjunctFactoring,
+    /// Turns a long OR of equalities with constants, or a long IN list of rows, into lists that can be hashed.
+    EqualitiesToList,
     /// Tests a value in its own type instead of casting it first, when the cast loses nothing.
     CastUnwrapping,
     /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
@@ -48,6 +50,12 @@ pub enum Rule {
     SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
+    /// Joins each row to only its nearest matches, instead of making every earlier pair and keeping the last.
+    AsOfJoin,
+    /// Computes an aggregate of all earlier rows once, as a running total, instead of for each row that asks.
+    RunningAggregate,
+    /// Asks only the latest row of each key whether any is later.
+    ExistsToExtreme,
     /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
     LateralFlattening,
     /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
@@ -56,6 +64,8 @@ pub enum Rule {
     AnyToExtremes,
     /// Leaves out the search for NULLs of an IN or ANY whose result is never NULL, or is read as if it were false.
     TwoValuedIn,
+    /// Searches for the NULLs of an IN of several columns by a hash join for each set of columns that are not NULL.
+    RowInByNullPatterns,
     /// Copies a small plan that decorrelation reads twice, instead of storing its rows.
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
@@ -88,6 +98,10 @@ pub enum Rule {
     CtePredicatePushdown,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
+    /// Makes a join key of `a = b OR (a IS NULL AND b IS NULL)`.
+    NullSafeEquality,
+    /// Turns a join on `= ANY` of an array into a hash join with the array's elements.
+    ArrayJoin,
     /// Turns INTERSECT or EXCEPT of stored columns into a semi join or an anti join.
     SetOperationToJoin,
     /// Turns a left join that keeps only unmatched rows into an anti join.
@@ -166,6 +180,8 @@ pub enum Rule {
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
     CheapSideBuild,
+    /// Builds on the side of a recursion's join that never changes, so that one table serves all rounds.
+    RecursionKeepsTable,
     /// Moves a WITH query into the probe side that alone reads it, so that it can be skipped with that side.
     CteSinking,
 

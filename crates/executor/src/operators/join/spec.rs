@@ -10,6 +10,7 @@ use model::{Batch, Layout, Result, Rule, Rules, Type};
 use plan::physical::{Join, JoinKind, Node};
 
 use super::band::Band;
+use super::by_arms::ArrangedJoin;
 use super::disjunction::Disjunction;
 use super::one_sided::OneSidedCondition;
 use crate::rowset::columns::{ids, position};
@@ -24,10 +25,11 @@ pub struct JoinSpec {
     pub nulls_equal: Vec<bool>,
     /// With the columns that it reads, which are all that is gathered for a pair until it is known to match.
     pub residual: Option<(Evaluator, Vec<JoinOutput>)>,
-    /// The part of the residual that can be looked up.
+    /// The parts of the residual that can be looked up.
     pub band: Option<Band>,
-    /// The same for a join without keys, which then has no band.
     pub disjunction: Option<Disjunction>,
+    /// Present with a disjunction, unless the join must see all of a probe row's matches together.
+    pub by_arms: Option<ArrangedJoin>,
     /// The parts of the residual that read only the probe side, and only the build side.
     pub probe_condition: Option<OneSidedCondition>,
     pub build_condition: Option<OneSidedCondition>,
@@ -86,19 +88,18 @@ impl JoinSpec {
             let sources = residual_columns.iter().map(|id| source(*id)).collect::<Result<_>>()?;
             Ok((Evaluator::new(residual, &residual_columns, context)?, sources))
         };
-        let disjunction = match &join.residual {
-            Some(residual) if join.keys.is_empty() && context.rules.is_enabled(Rule::DisjunctiveJoin) => {
-                Disjunction::of(residual, &ids(&probe), &ids(&build), context)?
-            }
-            _ => None,
-        };
-        // These two keep track of whole groups instead.
-        let banded = join.residual.as_ref().filter(|_| !matches!(join.kind, JoinKind::RightSemi | JoinKind::RightAnti));
-        let banded = banded.filter(|_| disjunction.is_none() && context.rules.is_enabled(Rule::BandJoin));
+        let residual_for = |rule| join.residual.as_ref().filter(|_| context.rules.is_enabled(rule));
+        let disjunction = residual_for(Rule::DisjunctiveJoin)
+            .map_or(Ok(None), |residual| Disjunction::of(residual, &ids(&probe), &ids(&build), context))?;
+        let banded = residual_for(Rule::BandJoin);
         let build_keys: Vec<_> = join.keys.iter().map(|key| &key.build).collect();
         let probe_keys: Vec<_> = join.keys.iter().map(|key| &key.probe).collect();
         let build_side = Side::new(&node.inputs[1], &build, &build_keys, placement_keys, context)?;
+        let probe_side = Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?;
+        let by_arms = (disjunction.is_some() && join.kind != JoinKind::Single)
+            .then(|| ArrangedJoin::new(node, join, [(&probe, &probe_side), (&build, &build_side)], context));
         Ok(Self {
+            by_arms,
             is_varied: build_side.layouts.iter().map(|_| false.into()).collect(),
             rules: context.rules.clone(),
             band: banded.map_or(Ok(None), |residual| Band::of(residual, &ids(&probe), &ids(&build), context))?,
@@ -108,7 +109,7 @@ impl JoinSpec {
             kind: join.kind.clone(),
             build_payload: ids(&build),
             probes_per_row: node.inputs[0].estimated_rows / node.inputs[1].estimated_rows.max(1.0),
-            probe: Side::new(&node.inputs[0], &probe, &probe_keys, placement_keys, context)?,
+            probe: probe_side,
             build: build_side,
             nulls_equal: join.keys.iter().map(|key| key.nulls_equal).collect(),
             residual: join.residual.as_ref().map(compile).transpose()?,
@@ -184,6 +185,11 @@ impl Side {
 
     pub fn payload_columns(&self) -> usize {
         self.payload.len()
+    }
+
+    /// The payload of an arranged batch.
+    pub fn payload_of(&self, batch: &Batch) -> Batch {
+        Batch::new(batch.columns()[..self.payload.len()].to_vec(), batch.rows())
     }
 
     pub fn key_layouts(&self) -> impl Iterator<Item = Layout> {
