@@ -42,6 +42,7 @@ pub mod program;
 mod properties;
 mod record;
 mod reg;
+mod row_lists;
 mod simplify;
 mod sleep;
 mod spaces;

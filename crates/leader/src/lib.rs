@@ -18,6 +18,7 @@
 //! | `requests` | each request, and the leader's answer to it |
 //! | `server`, `lease_table` | the leader's side of all links, and of one |
 //! | `row_counts` | how many rows commits have changed, which tells every coordinator when statistics are stale |
+//! | `past` | the commit and the catalog of an old moment |
 //! | `sequences` | the counts of sequences |
 //!
 //! To ask something new of the leader, add a request to `requests` and to `format`, and a method to the handle.
@@ -30,6 +31,7 @@ mod lease_table;
 mod leases;
 mod link;
 mod locator;
+mod past;
 mod requests;
 mod row_counts;
 mod sequences;
@@ -38,7 +40,7 @@ mod transaction;
 
 pub use coordinator::{Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route};
 pub use exports::Export;
-pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
+pub use handle::{Admitted, LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};

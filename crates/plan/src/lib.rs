@@ -6,13 +6,13 @@
 mod checkpoint;
 mod columns;
 mod copy;
-mod disjunction;
 mod finite_recursion;
 mod format;
 mod grid;
 mod host_routing;
 mod location;
 pub mod logical;
+pub mod lookup;
 mod order;
 pub mod partitions;
 pub mod physical;
@@ -26,7 +26,6 @@ pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,
     RejectPolicy,
 };
-pub use disjunction::keys_of_arms;
 pub use grid::{Grid, MotionPeers};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};

@@ -11,9 +11,11 @@ use expr::{Column, ColumnId, CompareOp, Expr};
 use itertools::Itertools;
 use model::{Result, Rule, Rules};
 use plan::logical::JoinKind;
+use plan::lookup::Sides;
 use plan::physical::{HotKeys, Operator};
 
 use super::flatten::{Flat, Leaf, Projections};
+use super::limits::Limit;
 use super::split::Split;
 use super::{Set, is_within, members};
 use crate::cost::{self, Volume};
@@ -58,6 +60,8 @@ pub struct Relation {
     pub paths: Vec<Path>,
     pub attachment: Option<Attachment>,
     pub neighbours: Set,
+    /// Whether it differs between the rounds of a recursion.
+    pub changes: bool,
 }
 
 pub struct Attachment {
@@ -76,6 +80,9 @@ pub struct Condition {
     pub owner: Option<usize>,
     pub equality: Option<Equality>,
     pub selectivity: f64,
+    /// For a condition on two relations: the limits that it implies, and whether its arms can be looked up.
+    pub limits: Vec<Limit>,
+    pub has_arms: bool,
 }
 
 pub struct Equality {
@@ -236,6 +243,7 @@ impl Graph {
         let index = self.relations.len();
         let outputs = leaf.node.outputs();
         let id = ResultId::of(&leaf.node);
+        let changes = planner.is_in_recursion() && planner.changes(&leaf.node);
         let Choices { mut profile, mut paths } = planner.plan(leaf.node)?;
         let own = conditions.iter().filter(|(_, owner)| *owner == Some(index)).map(|(condition, _)| condition);
         let attachment = leaf.attachment.map(|(kind, left)| self.attach(index, kind, left, conditions));
@@ -251,7 +259,15 @@ impl Graph {
         let stored_rows = profile.columns.values().map(|column| column.origin.stored_rows).fold(1.0, f64::max);
         self.profile.rows = self.profile.rows.max(profile.rows);
         self.profile.columns.append(&mut profile.columns);
-        self.relations.push(Relation { id, rows: profile.rows, stored_rows, paths, attachment, neighbours: 0 });
+        self.relations.push(Relation {
+            id,
+            rows: profile.rows,
+            stored_rows,
+            paths,
+            attachment,
+            neighbours: 0,
+            changes,
+        });
         Ok(())
     }
 
@@ -346,7 +362,12 @@ impl Graph {
             attachment.matched = attachment.matched.min(covered);
         }
         let selectivity = self.profile.selectivity(&expr);
-        self.conditions.push(Condition { expr, relations, owner, equality, selectivity });
+        let named = self.relations_of(&expr);
+        let is_of_first = |id| self.homes.get(&id) == Some(&(named & named.wrapping_neg()));
+        let sides = Some(Sides(&is_of_first)).filter(|_| named.count_ones() == 2 && equality.is_none());
+        let has_arms = sides.is_some_and(|sides| sides.keys_of_arms(&expr).is_some());
+        let limits = sides.into_iter().flat_map(|sides| sides.limits(&expr)).map(|it| Limit::new(it, self)).collect();
+        self.conditions.push(Condition { expr, relations, owner, equality, selectivity, limits, has_arms });
     }
 
     fn connect(&mut self, set: Set) {

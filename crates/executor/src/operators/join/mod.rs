@@ -13,6 +13,7 @@ mod agreement;
 mod band;
 mod barrier;
 mod build;
+mod by_arms;
 mod columns;
 mod disjunction;
 mod filters;
@@ -28,8 +29,10 @@ mod partitions;
 mod perfect_hash;
 mod prefilter;
 mod probe;
+mod scale;
 mod spec;
 mod spill;
+mod sweep;
 mod table;
 
 use std::sync::Arc;
@@ -75,6 +78,18 @@ impl Built {
     /// Whether probing leaves this build side unchanged, so that it can be probed again.
     pub fn is_reusable(&self) -> bool {
         self.spilled.is_none() && !self.spec.tracks_build_rows()
+    }
+
+    /// The same build side for another probe side, if probing leaves it unchanged. It must not have been probed itself.
+    pub fn for_another_probe(&self) -> Result<Option<Built>> {
+        if self.spec.tracks_build_rows() {
+            return Ok(None);
+        }
+        let again = |Spilled { resident, partitions }: &Spilled| -> Result<Spilled> {
+            Ok(Spilled { resident: *resident, partitions: Arc::new(partitions.for_another_probe(&self.memory)?) })
+        };
+        let spilled = self.spilled.as_ref().map(again).transpose()?;
+        Ok(Some(Built { spec: self.spec.clone(), memory: self.memory.clone(), table: self.table.clone(), spilled }))
     }
 
     /// Whether the whole probe side will be stored in partitions before any of it is joined.
