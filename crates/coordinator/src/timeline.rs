@@ -64,7 +64,20 @@ impl Leader {
         self.write_page(Some((name, owner, made_at))).await
     }
 
-    pub async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
+    /// If history has been off, it is on again by the time that this returns.
+    pub async fn request_of_timeline(self: &Arc<Self>, change: TimelineChange) -> Result<()> {
+        let is_keep = matches!(change, TimelineChange::Keep(_));
+        self.change_timeline(change).await?;
+        if is_keep {
+            let _one_at_a_time = self.writing_page.lock().await;
+            if self.applied().state.timeline().is_some_and(Timeline::needs_page) {
+                self.write_page(None).await?;
+            }
+        }
+        Ok(())
+    }
+
+    async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
         self.require_current_log().await?;
         match self.log.propose(self.term(), vec![Command::Timeline(change)]).await.as_deref() {
             Some([Ok(_)]) => Ok(()),

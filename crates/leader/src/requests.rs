@@ -319,7 +319,7 @@ requests! {
     }
 
     "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
-        server.leader.change_timeline(change).await
+        server.leader.request_of_timeline(change).await
     }
 
     /// As with [`Commit`], only the inner result is the outcome.

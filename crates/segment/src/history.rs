@@ -29,6 +29,8 @@ const RETRY_INTERVAL: Duration = Duration::from_secs(30);
 const LIST_TIMEOUT: Duration = Duration::from_secs(5);
 /// How long a read of the past waits for a copy that is still fetching its history.
 const INDEX_TIMEOUT: Duration = Duration::from_secs(20);
+/// A copy that does not answer may have what is lacking. But one that is lost for good must not keep this one suspect.
+const SILENCE_TIMEOUT: Duration = Duration::from_secs(300);
 /// A chunk may be rewritten while it is fetched, so one failure says little.
 const MAX_FAILURES: u32 = 5;
 
@@ -147,28 +149,34 @@ pub async fn prune(server: &Server) -> Infallible {
 pub async fn repair(server: &Server) -> Infallible {
     let log = server.store.files().undo_log();
     let mut failures = 0;
+    let mut silent_since = None;
     let mut retry_at = Instant::now();
     loop {
         sleep(CHECK_INTERVAL).await;
         let is_whole = || server.store.gap_in_history(CommitNumber(0)).is_none() && log.partial_chunks().is_empty();
         if is_whole() {
             log.note_beyond_repair(false);
+            silent_since = None;
             continue;
         }
         let is_due = server.store.lacks_history() || Instant::now() >= retry_at;
         if !is_due || server.replica.borrow().needs_manifest(server.store.applied()) {
             continue;
         }
-        let outcome = async { fetch_indexes(server).await.and(fetch_files(server).await) }.await;
-        failures = match outcome {
-            Ok(Attempt::Done) if is_whole() => 0,
-            Ok(Attempt::Done) => failures + 1,
-            Ok(Attempt::PutOff) => continue,
-            Err(error) => {
-                tracing::debug!(%error, "could not fetch history");
-                failures + u32::from(have_all_answered(server).await)
-            }
-        };
+        let indexes = fetch_indexes(server).await;
+        let files = fetch_files(server).await;
+        if is_whole() || (indexes.is_ok() && matches!(files, Ok(Attempt::PutOff))) {
+            failures = 0;
+            silent_since = None;
+            continue;
+        }
+        if let Err(error) = indexes.and(files) {
+            tracing::debug!(%error, "could not fetch history");
+        }
+        if have_all_answered(server).await || silent_since.get_or_insert_with(Instant::now).elapsed() > SILENCE_TIMEOUT
+        {
+            failures += 1;
+        }
         if failures >= MAX_FAILURES {
             tracing::warn!("some history is lost: no other copy can supply it, or there is no room for it");
             log.note_beyond_repair(true);
@@ -180,7 +188,7 @@ pub async fn repair(server: &Server) -> Infallible {
 
 enum Attempt {
     Done,
-    /// Some copy that may have what is lacking has not answered, or the leader wants no backfill yet.
+    /// The files of tables are still missing, or the leader wants no backfill yet.
     PutOff,
 }
 
@@ -252,8 +260,7 @@ async fn fetch_files(server: &Server) -> Result<Attempt> {
         }
         chunks.retain(|chunk| !chunk.is_obsolete());
     }
-    let is_awaited = server.store.gap_in_history(CommitNumber(0)).is_some() && !have_all_answered(server).await;
-    outcome.map(|()| if is_awaited { Attempt::PutOff } else { Attempt::Done })
+    outcome.map(|()| Attempt::Done)
 }
 
 async fn fetch_file(server: &Server, chunk: &Arc<Chunk>, file: &Arc<FileRecord>) -> Result<()> {

@@ -19,9 +19,6 @@ use crate::manifest::{Entry, Manifest};
 use crate::undo::chunk::{ChunkWriter, Frame};
 use crate::undo::{Orders, Undo, UndoLog, note_left_out};
 
-/// A chunk costs three flushes, so a busy copy writes one only this often.
-const MIN_CHUNK_INTERVAL: Duration = Duration::from_secs(3);
-
 /// What the manifest would forget if its horizon moved.
 pub(crate) struct Retirement {
     /// The manifest's [`Manifest::retired_through`] and horizon before the move.
@@ -113,12 +110,12 @@ impl UndoLog {
     }
 
     /// Writes what is to be kept of a retirement. Returns whether the manifest may now forget it.
-    pub(crate) fn keep(&self, retirement: &mut Retirement, files: &Files) -> Result<bool> {
+    pub(crate) fn keep(&self, retirement: &mut Retirement, files: &Files, interval: Duration) -> Result<bool> {
         let Some(Orders { retention, horizon: known, .. }) = self.orders() else { return Ok(false) };
         if retirement.is_empty() || retirement.horizon <= retirement.after.max(retention.oldest()) {
             return Ok(true);
         }
-        let is_early = self.last_written.lock().is_some_and(|at| at.elapsed() < MIN_CHUNK_INTERVAL);
+        let is_early = self.last_written.lock().is_some_and(|at| at.elapsed() < interval);
         if known < retirement.horizon || (is_early && !self.is_short_of_room()) {
             return Ok(false);
         }
@@ -128,6 +125,11 @@ impl UndoLog {
             Err(error) if error.state == SqlState::DISK_FULL => {
                 self.shed_floor.fetch_max(retirement.horizon.0, Relaxed);
                 Ok(!retention.names_any(CommitNumber(0)..retirement.horizon))
+            }
+            // The disk's own watch reports a failing disk, and the horizon waits meanwhile.
+            Err(error) if error.state == SqlState::IO_ERROR => {
+                tracing::warn!(%error, "could not write history");
+                Ok(false)
             }
             outcome => outcome.map(|()| true),
         }

@@ -35,6 +35,8 @@ pub struct Settings {
     pub short_tail_bytes: u64,
     /// A part of a long write set ends with the item that takes it past this.
     pub part_bytes: usize,
+    /// A chunk of the undo log costs three flushes, so a busy copy writes one only this often.
+    pub chunk_interval: std::time::Duration,
 }
 
 impl Default for Settings {
@@ -44,6 +46,7 @@ impl Default for Settings {
             inline_budget_bytes: 8 << 20,
             short_tail_bytes: 4 << 20,
             part_bytes: 512 << 10,
+            chunk_interval: std::time::Duration::from_secs(3),
         }
     }
 }

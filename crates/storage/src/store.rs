@@ -63,6 +63,7 @@ pub struct Store {
     manifest_bytes_read: AtomicU64,
     inline_budget_bytes: usize,
     part_bytes: usize,
+    chunk_interval: Duration,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
     saved_scrub: Mutex<ScrubState>,
@@ -171,6 +172,7 @@ impl Store {
             manifest_bytes_read: AtomicU64::new(0),
             inline_budget_bytes: settings.inline_budget_bytes,
             part_bytes: settings.part_bytes,
+            chunk_interval: settings.chunk_interval,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
             has_quarantine: AtomicBool::new(quarantine::is_in_use(folder)?),
@@ -611,7 +613,7 @@ impl Store {
         let mut retirement = Retirement::of(manifest, horizon, dropped);
         let adoptions = state.adoptions;
         drop(state);
-        if !self.files.undo_log().keep(&mut retirement, &self.files)? {
+        if !self.files.undo_log().keep(&mut retirement, &self.files, self.chunk_interval)? {
             return Ok(());
         }
         let state = &mut *self.state.lock();

@@ -22,8 +22,9 @@ const DEFAULT_KEEP: Duration = Duration::from_secs(7 * 24 * 3600);
 const BYTES_PER_TIME: usize = 9;
 /// A page is due at this size of the tail, which is 32 hours of a commit each second.
 const PAGE_BYTES: usize = 1 << 20;
-/// A tail that cannot be written is given up at this size, and the timeline has a gap.
-const MAX_TAIL_BYTES: usize = 4 << 20;
+/// A tail that cannot be written is given up at this size, and the timeline has a gap. The most DDL that one
+/// transaction may add must fit.
+const MAX_TAIL_BYTES: usize = 10 << 20;
 /// Room for some hundreds of millions of commits.
 const MAX_PAGES: usize = 4096;
 const MAX_SNAPSHOTS: usize = 1000;
@@ -303,7 +304,7 @@ impl Timeline {
     }
 
     fn seal(&mut self, page: Page, name: Option<(String, RoleId, SystemTime)>) -> Result<(), Rejection> {
-        require(self.staged == Some(page.storage) && self.tail.after <= page.through)?;
+        require(self.staged == Some(page.storage))?;
         if let Some((name, owner, made_at)) = name {
             self.check_may_name(&name).map_err(Rejection::Failed)?;
             self.snapshots.insert(name, NamedSnapshot { page, owner, made_at });

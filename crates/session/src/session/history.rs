@@ -26,8 +26,11 @@ impl Session {
     /// Fails unless the setting may have this value. A text such as `now` means from here on what it means now.
     pub(super) async fn check_as_of(&mut self, text: &str) -> Result<()> {
         self.as_of = None;
+        if text.is_empty() {
+            return Ok(());
+        }
         let view = self.open_transaction().latest_view().await?;
-        if text.is_empty() { Ok(()) } else { self.view_as_of(text, view).await.map(drop) }
+        self.view_as_of(text, view).await.map(drop)
     }
 
     /// The same view, but of the moment that `ledgerline.as_of` names.

@@ -398,9 +398,10 @@ impl ChunkWriter {
         for file in frame.data_files()?.into_iter().filter(|file| self.linked.insert(file.id)) {
             self.footer.files += 1;
             self.footer.file_bytes += file.length;
-            if let Err(error) = link(file.id, &self.folder.path.join(file.id.to_string())) {
-                ignore(ErrorKind::NotFound, error)?;
-                self.is_partial = true;
+            match link(file.id, &self.folder.path.join(file.id.to_string())) {
+                Err(error) if error.kind() == ErrorKind::StorageFull => return Err(error.into()),
+                // Whatever else keeps it from being linked, it can be fetched from the other copy.
+                linked => self.is_partial |= linked.is_err(),
             }
         }
         Ok(())

@@ -36,6 +36,7 @@ pub struct Report {
 pub struct Promises {
     pub durable: CommitNumber,
     pub flushed: BTreeMap<TxnId, Arc<WriteSet>>,
+    pub has_whole_history: bool,
 }
 
 impl Process {
@@ -53,12 +54,12 @@ impl Process {
         if bug == Some(Bug::DiscardBeforeApplying) || bug == Some(Bug::DiscardWhileBehind) && is_behind {
             (&*self.store).discard_ended(&heartbeat.open);
         }
-        self.replica.follow(heartbeat, &mut &*self.store)?;
+        let is_at_end = self.replica.follow(heartbeat, &mut &*self.store)?;
         self.store.set_tenure(self.replica.tenure());
         if self.replica.needs_manifest(self.store.applied()) {
             self.store.discard_ended_work(&heartbeat.open);
         }
-        self.store.reclaim(heartbeat.horizon, None);
+        self.store.follow_horizon(heartbeat, is_at_end);
         Ok(Report {
             by: self.replica.me(),
             applied: self.store.applied(),
@@ -120,6 +121,8 @@ impl Process {
     pub fn assert_keeps(&self, promises: &Promises, fate: impl Fn(&WriteSet) -> Fate) {
         let store = &*self.store;
         assert!(store.applied() >= promises.durable, "a copy went back before a commit that it had called durable");
+        let has_gap = store.gap_in_history(CommitNumber(0)).is_some();
+        assert!(!(promises.has_whole_history && has_gap), "a copy lost history that it had kept");
         for file in store.files_that_are(Condition::Unverified) {
             assert!(store.files().verify(&file), "a copy has lost a file's bytes, and kept its name");
         }

@@ -137,14 +137,17 @@ impl Medium for SimulatedDisk {
         let is_it = |path: &PathBuf| path.metadata().is_ok_and(|named| named.ino() == inode);
         let log = Some(self.folder().join("log")).filter(is_it).map(|path| (path, Bug::SkipFlushOfLog));
         let checkpoint = || Some((self.folder().join("log.new"), Bug::SkipFlushOfCheckpoint)).filter(|it| is_it(&it.0));
-        let draft = || {
-            let mut drafts = fs::read_dir(self.folder().join("incoming")).unwrap().map(Result::unwrap);
-            (
-                drafts.find(|draft| draft.ino() == inode).expect("a store has no other files").path(),
-                Bug::SkipFlushOfDataFile,
-            )
+        let find_in = |folder: PathBuf| {
+            let mut files = fs::read_dir(folder).unwrap().map(Result::unwrap);
+            files.find(|file| file.ino() == inode).map(|file| file.path())
         };
-        let (path, undoing) = log.or_else(checkpoint).unwrap_or_else(draft);
+        let draft = || Some((find_in(self.folder().join("incoming"))?, Bug::SkipFlushOfDataFile));
+        let index = || {
+            let mut chunks = fs::read_dir(self.folder().join("history")).unwrap().map(|chunk| chunk.unwrap().path());
+            Some((chunks.find_map(find_in)?, Bug::SkipFlushOfHistory))
+        };
+        let (path, undoing) =
+            log.or_else(checkpoint).or_else(draft).or_else(index).expect("a store has no other files");
         if self.begin_flush(state, Some(undoing))? {
             let known = state.file(inode, &path);
             known.flushed = known.bytes();
@@ -154,10 +157,16 @@ impl Medium for SimulatedDisk {
 
     fn flush_folder(&self, folder: &Path) -> io::Result<()> {
         let state = &mut *self.state.lock();
-        let undoing = [(FOLDER, Bug::SkipFlushOfLogsName), ("segment/files", Bug::SkipFlushOfDataFilesName)];
+        let undoing = [
+            (FOLDER, Bug::SkipFlushOfLogsName),
+            ("segment/files", Bug::SkipFlushOfDataFilesName),
+            ("segment/history", Bug::SkipFlushOfHistorysNames),
+        ];
         let undoing = undoing.into_iter().find(|(end, _)| folder.ends_with(end)).map(|(_, bug)| bug);
         if self.begin_flush(state, undoing)? {
             let names = state.names_in(folder);
+            // A chunk's folder keeps what was flushed in it when it loses its extension.
+            state.flushed_names.insert(folder.with_extension(""), names.clone());
             state.flushed_names.insert(folder.to_owned(), names);
         }
         Ok(())

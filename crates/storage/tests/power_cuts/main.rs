@@ -13,6 +13,7 @@
 mod clients;
 mod copy;
 mod disk;
+mod history;
 mod rows;
 mod staged;
 mod world;
@@ -30,6 +31,8 @@ pub enum Bug {
     SkipFlushOfDataFile,
     SkipFlushOfDataFilesName,
     SkipFlushesAtStart,
+    SkipFlushOfHistory,
+    SkipFlushOfHistorysNames,
     AnswerBeforeTheFlush,
     DiscardBeforeApplying,
     DiscardWhileBehind,
@@ -77,6 +80,26 @@ fn the_promises_hold_when_write_sets_go_in_parts() {
         world.run()
     };
     assert_promises_hold(100, simulate, &["commits in parts"]);
+}
+
+fn simulate_with_history(seed: u64, bug: Option<Bug>) -> Tally {
+    let mut world = World::new(seed, bug);
+    world.history_floor = Some(model::CommitNumber(0));
+    world.expires_history = seed % 2 == 1;
+    world.run()
+}
+
+#[test]
+fn every_old_snapshot_reads_right_or_is_known_to_be_lacking() {
+    let wanted = ["reads of the undo log", "merges of history", "chunks fetched"];
+    assert_promises_hold(200, |seed| simulate_with_history(seed, None), &wanted);
+}
+
+#[test]
+fn leaving_out_a_flush_of_history_is_caught() {
+    for bug in [Bug::SkipFlushOfHistory, Bug::SkipFlushOfHistorysNames] {
+        assert_some_seed_fails(3000, "lost history", |seed| simulate_with_history(seed, Some(bug)));
+    }
 }
 
 #[test]

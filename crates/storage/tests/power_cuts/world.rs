@@ -71,6 +71,9 @@ pub struct World {
     pub part_bytes: usize,
     /// Whether most of a member's attempts to fetch a manifest come to nothing, until the faults end.
     pub has_slow_manifests: bool,
+    /// Set if the copies keep history.
+    pub history_floor: Option<CommitNumber>,
+    pub expires_history: bool,
     /// Whether a disk went back while no other was sure to have every commit.
     may_lack_commits: bool,
     chance_of_fault: f64,
@@ -90,6 +93,8 @@ impl World {
             short_tail_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
             part_bytes: Settings::default().part_bytes,
             has_slow_manifests: false,
+            history_floor: None,
+            expires_history: false,
             may_lack_commits: false,
             chance_of_fault: *[0.01, 0.02, 0.04].choose(&mut random).unwrap(),
             random,
@@ -193,6 +198,7 @@ impl World {
     }
 
     fn kill(&mut self, host: usize, cuts_power: bool) {
+        self.promise_history(host);
         self.hosts[host].process = None;
         if cuts_power {
             let (image, torn) = self.hosts[host].disk.after_power_cut(&mut self.random);
@@ -228,7 +234,13 @@ impl World {
         let me = Member { place, incarnation: Incarnation(self.random.random()) };
         let disk = self.hosts[host].disk.clone();
         let World { inline_budget_bytes, short_tail_bytes, part_bytes, .. } = *self;
-        let settings = Settings { medium: disk.clone(), inline_budget_bytes, short_tail_bytes, part_bytes };
+        let settings = Settings {
+            medium: disk.clone(),
+            inline_budget_bytes,
+            short_tail_bytes,
+            part_bytes,
+            chunk_interval: Default::default(),
+        };
         let process = match Process::start(me, &disk, settings) {
             Err(error) if error.state == model::SqlState::DISK_FULL => return,
             started => started.unwrap(),
@@ -257,7 +269,8 @@ impl World {
     pub fn send_heartbeat(&mut self, host: usize, chance_of_delay: f64) {
         let sequences = self.transactions.iter().map(|open| open.id().sequence).collect();
         let open = OpenTransactions { term: self.term, next: self.next_sequence, sequences };
-        let heartbeat = self.state.heartbeat(SEGMENT, open, None, self.hosts[host].declined);
+        let mut heartbeat = self.state.heartbeat(SEGMENT, open, None, self.hosts[host].declined);
+        heartbeat.history = self.history_floor.map(|floor| protocol::HistoryOrder { sweep: 0, floor });
         if self.random.random_bool(chance_of_delay) {
             self.late_calls.push((host, Call::Heartbeat(heartbeat.into())));
         } else {
@@ -294,11 +307,15 @@ impl World {
     }
 
     pub fn write_log(&mut self, host: usize, most_jobs: usize) {
+        self.promise_history(host);
         self.hosts[host].process.take_if(|process| !process.write_log(most_jobs));
     }
 
     /// What a segment's background tasks do.
     fn keep_up(&mut self, host: usize) {
+        if self.history_floor.is_some() && self.hosts[host].process.is_some() {
+            self.keep_up_history(host);
+        }
         let Some(process) = &self.hosts[host].process else { return };
         process.store.tidy().unwrap();
         let missing = process.missing_files();
@@ -336,9 +353,12 @@ impl World {
         if !process.may_run(&stamp) {
             return false;
         }
-        let statement = Statement::begin(&process.store, stamp).unwrap();
+        let statement = Statement::begin(&process.store, stamp.clone()).unwrap();
         rows::assert_sees(&statement, &self.history[snapshot.0 as usize]).unwrap();
         self.count("reads");
+        for _ in 0..if self.history_floor.is_some() { 5 } else { 0 } {
+            self.read_the_past(host, stamp.clone());
+        }
         true
     }
 
@@ -387,6 +407,9 @@ impl World {
         let settled = durable(membership.primary).min(durable(membership.mirror));
         let horizon = self.transactions.iter().map(Transaction::snapshot).min().unwrap_or(self.state.commit());
         self.state.apply(self.term, &Command::Tidy { horizon, settled, except: RoaringBitmap::new() }).unwrap();
+        if self.expires_history {
+            self.history_floor = Some(CommitNumber(self.state.horizon().0 / 3));
+        }
     }
 
     /// Two members must come to hold every commit, and nothing else. If a commit is on no disk, every copy must refuse.

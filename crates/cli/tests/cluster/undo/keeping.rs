@@ -112,3 +112,18 @@ async fn a_table_that_is_purged_as_it_is_dropped_leaves_no_file() {
     await_retirement(&cluster, &db).await;
     await_no_files(&cluster).await;
 }
+
+#[tokio::test]
+async fn snapshots_work_while_history_is_off_and_history_does_as_soon_as_it_is_on() {
+    let (cluster, db) = with_payments(3).await;
+    db.run("SELECT ledgerline.keep_history('0')").await;
+    db.run("SELECT ledgerline.keep_snapshot('s')").await;
+    let named = mark(&db).await;
+    db.run("ALTER TABLE payment ADD extra int; DELETE FROM payment WHERE id > 5").await;
+    db.run("SELECT ledgerline.keep_history('1 day')").await;
+    db.run("DROP TABLE payment").await;
+    await_retirement(&cluster, &db).await;
+    assert_eq!(digest(&db, &as_of("s")).await, named.digest);
+    db.run("UNDROP TABLE payment").await;
+    assert_eq!(db.value("SELECT count(*) FROM payment").await, "5");
+}
