@@ -58,6 +58,10 @@ impl Retirement {
         let mut left_out = BTreeMap::new();
         for (storage, entry) in &self.entries {
             let mut push = |until, undo: &dyn Fn() -> Result<Undo>| {
+                // A commit may add a file and delete from it too, which no snapshot has to undo.
+                if until <= entry.added {
+                    return Ok(());
+                }
                 if !retention.keeps_any(*storage, entry.added..until) {
                     note_left_out(&mut left_out, *storage, until);
                     return Ok(());
