@@ -57,5 +57,6 @@ A writer needs the manifest's entries to find its conflicts, so it fails with 40
 ## What went wrong
 
 - A dropped storage's range first ended where its chunk did. So a snapshot that was named a second after a DROP kept the dropped table for ever, and a purge just after a DROP left its files. The horizon now stops at each named snapshot that follows a drop, and the purge of a dropped storage has no end.
+- A patch adds a file and deletes from it in one commit, which no snapshot has to undo. A chunk took that empty range for something that it had left out, and refused moments that it had. The simulation of power cuts found it in its first run.
 - The scrub read a chunk's frames but not its table of storages, where damage would have waited for a reader.
 

@@ -37,6 +37,8 @@ pub struct Settings {
     pub part_bytes: usize,
     /// A chunk of the undo log costs three flushes, so a busy copy writes one only this often.
     pub chunk_interval: std::time::Duration,
+    /// So many chunks are merged at a time.
+    pub merged_chunks: usize,
 }
 
 impl Default for Settings {
@@ -47,6 +49,7 @@ impl Default for Settings {
             short_tail_bytes: 4 << 20,
             part_bytes: 512 << 10,
             chunk_interval: std::time::Duration::from_secs(3),
+            merged_chunks: 8,
         }
     }
 }

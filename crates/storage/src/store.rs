@@ -64,6 +64,7 @@ pub struct Store {
     inline_budget_bytes: usize,
     part_bytes: usize,
     chunk_interval: Duration,
+    merged_chunks: usize,
     scrub: Mutex<ScrubState>,
     /// The scrub's state as it is on the disk.
     saved_scrub: Mutex<ScrubState>,
@@ -173,6 +174,7 @@ impl Store {
             inline_budget_bytes: settings.inline_budget_bytes,
             part_bytes: settings.part_bytes,
             chunk_interval: settings.chunk_interval,
+            merged_chunks: settings.merged_chunks,
             saved_scrub: Mutex::new(scrub.clone()),
             scrub: Mutex::new(scrub),
             has_quarantine: AtomicBool::new(quarantine::is_in_use(folder)?),
@@ -663,7 +665,7 @@ impl Store {
 
     /// Shrinks the undo log. It may use the disk for seconds.
     pub fn tidy_history(&self) -> Result<()> {
-        self.files.undo_log().tidy(self.files.disk())
+        self.files.undo_log().tidy(self.files.disk(), self.merged_chunks)
     }
 
     fn remove_garbage(&self) {

@@ -19,7 +19,6 @@ use super::chunk::ChunkWriter;
 use super::{Chunk, Orders, UndoLog, first_gap, note_left_out};
 use crate::{Disk, disk};
 
-const MERGED_AT_ONCE: usize = 8;
 /// A link costs about as much to make as so many bytes of the index do to write.
 const WEIGHT_OF_A_LINK: u64 = 4 << 10;
 const MAX_MERGED_WEIGHT: u64 = 64 << 20;
@@ -78,14 +77,14 @@ fn has_needless_frames(chunk: &Chunk, retention: &Retention) -> Result<bool> {
 
 impl UndoLog {
     /// Uses the disk, perhaps for seconds.
-    pub(crate) fn tidy(&self, disk: &Disk) -> Result<()> {
+    pub(crate) fn tidy(&self, disk: &Disk, merged_chunks: usize) -> Result<()> {
         self.shed_until(disk, || !self.is_short_of_room());
         self.forget_shortage();
         self.prune(disk)?;
         let _one_at_a_time = self.pruning.lock();
         let Some(orders) = self.orders() else { return Ok(()) };
         let chunks = self.known_chunks(&orders);
-        let due = chunks.windows(MERGED_AT_ONCE).find(|chunks| is_worth_merging(chunks, orders.retention.floor));
+        let due = chunks.windows(merged_chunks).find(|chunks| is_worth_merging(chunks, orders.retention.floor));
         due.map_or(Ok(()), |chunks| self.rewrite(chunks, &orders.retention, disk))
     }
 

@@ -27,7 +27,7 @@ impl World {
         let log = store.files().undo_log();
         let chunks_before = log.usage().chunks;
         // A flush may find the disk full, and then all of this is tried again later.
-        if store.tidy_history().is_ok() && log.usage().chunks + 7 == chunks_before {
+        if store.tidy_history().is_ok() && log.usage().chunks < chunks_before && !self.expires_history {
             self.count("merges of history");
         }
         for theirs in peers.iter().map(|peer| peer.files().undo_log()) {

@@ -240,6 +240,7 @@ impl World {
             short_tail_bytes,
             part_bytes,
             chunk_interval: Default::default(),
+            merged_chunks: 2,
         };
         let process = match Process::start(me, &disk, settings) {
             Err(error) if error.state == model::SqlState::DISK_FULL => return,
