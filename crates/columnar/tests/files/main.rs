@@ -10,3 +10,4 @@ mod scans;
 mod statistics;
 mod table;
 mod text;
+mod time_order;

@@ -39,6 +39,13 @@ impl Copies {
             repairs: 0.into(),
         })
     }
+
+    /// In how many separate stretches of the file the reads lie.
+    pub fn stretches_read(&self) -> usize {
+        let mut reads = self.reads.lock().clone();
+        reads.sort_by_key(|read| read.start);
+        reads.chunk_by(|a, b| a.end >= b.start).count()
+    }
 }
 
 impl FileBytes for Copies {
@@ -96,7 +103,12 @@ pub fn write(types: &[Type], rows: &[Row]) -> (VisibleFile, Arc<Copies>) {
 }
 
 pub fn write_with(types: &[Type], rows: &[Row], encodings: Encodings) -> (VisibleFile, Arc<Copies>) {
-    write_batches_with(types, batches_of(types, rows), &WriteOptions { encodings, indexed: Vec::new() }, &account())
+    write_batches_with(
+        types,
+        batches_of(types, rows),
+        &WriteOptions { encodings, ..WriteOptions::default() },
+        &account(),
+    )
 }
 
 pub fn batches_of(types: &[Type], rows: &[Row]) -> Vec<Batch> {
