@@ -6,6 +6,9 @@ use crate::query::digest;
 use crate::tables::{Relation, Table};
 use crate::tally::Tally;
 
+/// A digest is of the values' texts, and the round changes the time zone.
+const SAME_ZONE: &str = "SET TimeZone = 'UTC'";
+
 pub struct Mark {
     time: String,
     /// One for each table.
@@ -14,6 +17,7 @@ pub struct Mark {
 
 impl Mark {
     pub async fn of(ours: &mut Wire, tables: &[Table]) -> Mark {
+        ours.query(SAME_ZONE).await;
         let mut digests = Vec::new();
         for table in tables {
             digests.push(ours.query(&digest(&table.relation)).await);
@@ -23,6 +27,7 @@ impl Mark {
     }
 
     pub async fn check(&self, ours: &mut Wire, tables: &[Table], tally: &mut Tally) -> Result<(), String> {
+        ours.query(SAME_ZONE).await;
         for (table, expected) in tables.iter().zip(&self.digests) {
             let past = format!("{} FOR SYSTEM_TIME AS OF {}", table.relation.sql, self.time);
             let prepare = format!("CREATE TABLE twin CLONE {past}; COMMIT; DROP TABLE twin; COMMIT; UNDROP TABLE twin");
