@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
+use plan::Window;
 use plan::logical::{JoinKind, Logical, ScanColumn};
 use plan::lookup::Sides;
-use plan::Window;
 
 pub type ColumnSet = BTreeSet<ColumnId>;
 
