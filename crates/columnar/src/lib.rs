@@ -33,6 +33,7 @@ pub mod fuzzing;
 mod key_filter;
 mod mask;
 mod patch;
+mod retention;
 mod scan;
 mod scramble;
 mod sketch;
@@ -47,7 +48,8 @@ pub use footer::forget_footers_of_removed_files;
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
-    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
+    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, Sharing, TopN, Total, live_rows,
+    live_rows_as_written,
 };
 pub use sketch::Sketch;
 pub use writer::{FileWriter, WriteOptions};

@@ -35,6 +35,7 @@ model::formats! {
         3 => reencode: Option<NonZeroU32>,
         #[advisory(V2)] 42 => encodings: Option<columnar::Encodings>,
         #[since(V2)] 45 => reports_observations: bool,
+        #[advisory(V4)] 60 => force_cold_scans: bool,
     }
 
     struct JobReport {

@@ -43,6 +43,8 @@ pub struct Tuning {
     pub encodings: Option<columnar::Encodings>,
     /// For tests: whether each site samples all of its scans at the end, and reports its observations.
     pub reports_observations: bool,
+    /// For tests: see [`columnar::Sharing::is_forced`].
+    pub force_cold_scans: bool,
 }
 
 impl Tuning {

@@ -12,6 +12,7 @@ use std::sync::Arc;
 use nix::errno::Errno;
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
+use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::disk_waits::wait_for_disk;
 use crate::{DiskWork, Global, watched};
@@ -126,6 +127,12 @@ impl FileRange {
         };
         (status == 0).then(|| flags.iter().map(|flag| u64::from(flag & 1)).sum())
     }
+}
+
+/// How much this process has ever read that was not cached.
+pub fn bytes_read_from_disk() -> u64 {
+    const SECTOR_BYTES: u64 = 512;
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64 * SECTOR_BYTES)
 }
 
 /// Fills `buffer`. If that takes the disk, a worker first hands its place in the pool to another thread.

@@ -227,6 +227,10 @@ pub enum Rule {
     DictionaryFilter,
     /// Changes the order of a scan's filters by how many rows each is seen to reject.
     AdaptiveFilterOrder,
+    /// Has a scan whose order does not matter go to where another is reading from the disk, and wrap around.
+    SharedScans,
+    /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.
+    ScanEviction,
 
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.

@@ -35,17 +35,60 @@ pub struct Rounds {
     pub motion_stride: u16,
 }
 
-/// The first block that a scan has not read yet.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+/// How far a scan has got: the block that it will read next, and what it will read after that.
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub struct ScanPosition {
     /// A position in the list of the table's files.
     pub file: u32,
     pub block: u32,
     /// A digest of that list, by which the segment's other copy checks that it has the same one.
     pub listing: u64,
+    /// All that is unread, in its order. It is empty if that is simply the rest of the table.
+    pub stretches: Vec<Stretch>,
 }
 
 impl ScanPosition {
-    pub const START: Self = Self { file: 0, block: 0, listing: 0 };
-    pub const END: Self = Self { file: u32::MAX, block: 0, listing: 0 };
+    pub const START: Self = Self { file: 0, block: 0, listing: 0, stretches: Vec::new() };
+    pub const END: Self = Self { file: u32::MAX, block: 0, listing: 0, stretches: Vec::new() };
+
+    /// The position of a scan that has yet to read these stretches, of which there is at least one.
+    pub fn before(mut unread: Vec<Stretch>, listing: u64) -> Self {
+        let BlockAddress { file, block } = unread[0].start;
+        if unread.len() == 1 && unread[0].end == Stretch::WHOLE_TABLE.end {
+            unread.clear();
+        }
+        Self { file, block, listing, stretches: unread }
+    }
+
+    pub fn unread(&self) -> Vec<Stretch> {
+        let rest = Stretch { start: BlockAddress { file: self.file, block: self.block }, ..Stretch::WHOLE_TABLE };
+        if self.stretches.is_empty() { vec![rest] } else { self.stretches.clone() }
+    }
+}
+
+/// Addresses compare in stored order.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct BlockAddress {
+    /// A position in the list of the table's files.
+    pub file: u32,
+    pub block: u32,
+}
+
+/// The blocks of a table from one address up to another, which is not among them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Stretch {
+    pub start: BlockAddress,
+    pub end: BlockAddress,
+}
+
+/// The most stretches that a scan may have unread. The report of a round has a column for each.
+pub const MAX_STRETCHES: usize = 8;
+
+impl Stretch {
+    pub const WHOLE_TABLE: Self =
+        Self { start: BlockAddress { file: 0, block: 0 }, end: BlockAddress { file: u32::MAX, block: 0 } };
+
+    pub fn contains(self, address: BlockAddress) -> bool {
+        (self.start..self.end).contains(&address)
+    }
 }

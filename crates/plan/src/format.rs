@@ -15,7 +15,10 @@ use crate::physical::{
     Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableRef,
 };
 use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
-use crate::{Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Window};
+use crate::{
+    BlockAddress, Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Stretch,
+    Window,
+};
 
 model::formats! {
     enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary }
@@ -117,7 +120,9 @@ model::formats! {
     newtype NodeId(u32)
 
     struct Checkpoint { 0 => rounds: Option<Rounds>, 1 => is_detour: bool, 2 => is_complete: bool, 3 => is_forced: bool }
-    struct ScanPosition { 0 => file: u32, 1 => block: u32, 2 => listing: u64 }
+    struct ScanPosition { 0 => file: u32, 1 => block: u32, 2 => listing: u64, #[since(V4)] 3 => stretches: Vec<Stretch> }
+    struct Stretch { 0 => start: BlockAddress, 1 => end: BlockAddress }
+    struct BlockAddress { 0 => file: u32, 1 => block: u32 }
 
     struct Rounds {
         0 => scan: NodeId,

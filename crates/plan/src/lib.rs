@@ -19,7 +19,7 @@ mod properties;
 mod rewrite;
 mod window;
 
-pub use checkpoint::{Checkpoint, Rounds, ScanPosition};
+pub use checkpoint::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
 pub use columns::{Columns, Modifier};
 pub use copy::{
     Compression, CopyFormat, CopyOptions, CopyOrigin, Encoding, Export, FileVersion, LoadFile, RejectLimit, RejectLog,

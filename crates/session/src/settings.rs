@@ -119,6 +119,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.exaggeration", "0", Kind::Integer(0, u32::MAX as i64)),
     setting("ledgerline.file_rows", "4294967295", Kind::Integer(1, u32::MAX as i64)),
     setting("ledgerline.force_checkpoints", "off", Kind::Bool),
+    setting("ledgerline.force_cold_scans", "off", Kind::Bool),
     setting("ledgerline.force_encodings", "off", Kind::Bool),
     setting("ledgerline.force_mirrors", "off", Kind::Bool),
     setting("ledgerline.force_motions", "off", Kind::Bool),
@@ -416,6 +417,7 @@ impl Settings {
         executor::Tuning {
             encodings: Some(encodings).filter(|encodings| *encodings != executor::Encodings::default()),
             file_rows: self.text("ledgerline.file_rows").parse().expect("it was checked when set"),
+            force_cold_scans: self.is_on("ledgerline.force_cold_scans"),
             force_spill: self.is_on("ledgerline.force_spill"),
             motion_buffer_bytes: self.text("ledgerline.motion_buffer_bytes").parse().expect("it was checked when set"),
             reencode: self.text("ledgerline.reencode").parse().ok(),

@@ -154,7 +154,7 @@ impl ScanCursor {
                 self.columns.iter_mut().for_each(|column| column.reader.forget());
                 let stored = self.scan.stored_positions(&self.scan.files[file])?;
                 let footer = PartialFooter::load(&self.scan.files[file], &stored)?;
-                Morsel { file, footer, stored, deleted: None, blocks: Vec::new() }
+                Morsel { file, footer, stored, deleted: None, blocks: Vec::new(), visit: None }
             }
         };
         let starts = &morsel.footer.block_starts;

@@ -6,12 +6,13 @@
 //! one of the [`ranges`] of a column.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
-//! A long one may be cut into [`round`]s.
+//! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
 
 mod cursor;
 mod dictionaries;
 mod filter;
 mod lookup;
+mod order;
 mod output;
 mod prune;
 mod ranges;
@@ -19,6 +20,7 @@ mod reader;
 mod round;
 mod sample;
 mod selection;
+mod sharing;
 mod top_n;
 mod totals;
 
@@ -31,6 +33,7 @@ use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
+use plan::Stretch;
 use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
 
@@ -41,6 +44,8 @@ use lookup::Lookup;
 pub use ranges::KeyRanges;
 pub(crate) use reader::BlockReader;
 pub use round::{RoundEnd, ScanRound};
+pub use sharing::Sharing;
+use sharing::{Membership, Visit, Visits, visit_around};
 pub use top_n::TopN;
 pub use totals::Total;
 
@@ -84,6 +89,7 @@ pub struct Scan {
     last_deletes: Mutex<Option<LoadedDeletes>>,
     top_n: OnceLock<Arc<TopN>>,
     totals: OnceLock<totals::Totals>,
+    membership: Membership,
 }
 
 /// The deleted rows of one file, so that they are not loaded again for each of its morsels.
@@ -118,8 +124,12 @@ struct Queue {
     round: Option<Arc<ScanRound>>,
     /// About how many blocks of that round have been handed out.
     round_blocks: usize,
+    /// The parts of the table that `files` lie in. There are none while the scan has kept to the stored order.
+    stretches: Vec<Stretch>,
+    visits: Visits,
 }
 
+#[derive(Clone)]
 struct QueuedFile {
     position: usize,
     /// The blocks that zones did not rule out and no cursor has taken, once the footer has been looked at.
@@ -139,6 +149,7 @@ struct Morsel {
     stored: Vec<Option<usize>>,
     deleted: Option<Arc<RoaringBitmap>>,
     blocks: Vec<u32>,
+    visit: Option<Arc<Visit>>,
 }
 
 impl Scan {
@@ -169,6 +180,7 @@ impl Scan {
             last_deletes: Mutex::default(),
             top_n: OnceLock::new(),
             totals: OnceLock::new(),
+            membership: Membership::default(),
         };
         scan.start()
     }
@@ -196,6 +208,7 @@ impl Scan {
             last_deletes,
             top_n,
             totals,
+            membership: Membership::default(),
         }
         .start()
     }
@@ -261,6 +274,7 @@ impl Scan {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
+        self.choose_next_visit(queue)?;
         let Some(most_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];
@@ -276,11 +290,13 @@ impl Scan {
         queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
-        let blocks: Vec<u32> = left.drain(..left.len().min(most_blocks)).collect();
+        let visit = visit_around(file, &footer, left.front().copied().unwrap_or(0));
+        let count = left.iter().take(most_blocks).take_while(|block| visit.contains(block)).count();
+        let blocks: Vec<u32> = left.drain(..count).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
-        let morsel = Morsel { file: queued.position, footer, stored, deleted, blocks };
+        let mut morsel = Morsel { file: queued.position, footer, stored, deleted, blocks, visit: None };
         if queued.rows == 0 {
             debug_assert!(
                 queued.blocks.iter().all(|left| left.is_empty()),
@@ -288,6 +304,7 @@ impl Scan {
             );
             queue.files.pop_front();
         }
+        self.add_to_visit(queue, &mut morsel);
         Ok(Some(morsel))
     }
 

@@ -17,6 +17,7 @@ use arrow::buffer::BooleanBuffer;
 use memory::Reservation;
 use model::Result;
 use parking_lot::Mutex;
+use plan::BlockAddress;
 
 use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
 use crate::footer::PartialFooter;
@@ -47,12 +48,6 @@ pub(super) struct KeyRange {
     keys: Option<RangeInclusive<i64>>,
     /// In stored order.
     blocks: VecDeque<BlockAddress>,
-}
-
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct BlockAddress {
-    file: u32,
-    block: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -162,7 +157,14 @@ impl KeyRange {
         let visible = &scan.files[file as usize];
         let stored = scan.stored_positions(visible)?;
         let footer = PartialFooter::load(visible, &stored)?;
-        Ok(Some(Morsel { file: file as usize, footer, stored, deleted: scan.deleted_in(file as usize)?, blocks }))
+        Ok(Some(Morsel {
+            file: file as usize,
+            footer,
+            stored,
+            deleted: scan.deleted_in(file as usize)?,
+            blocks,
+            visit: None,
+        }))
     }
 
     pub fn has_all_of(&self, zone: Zone) -> bool {

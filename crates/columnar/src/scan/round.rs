@@ -1,7 +1,7 @@
 //! Lets a scan stop between morsels, and another go on from there, on either copy of the segment.
 //!
-//! Invariant: a scan that has stopped has handed out exactly the blocks from its start up to its stop, bar those that
-//! cannot have a wanted row.
+//! Invariant: a scan that has stopped has handed out exactly the blocks that are unread at its start and not at its stop,
+//! bar those that cannot have a wanted row.
 
 use std::sync::{Arc, OnceLock};
 use std::time::Instant;
@@ -10,8 +10,7 @@ use model::{Result, SqlError};
 use plan::ScanPosition;
 use xxhash_rust::xxh3::Xxh3;
 
-use super::{MORSEL_BLOCKS, Queue, Scan, rows_of};
-use crate::footer::PartialFooter;
+use super::{MORSEL_BLOCKS, Queue, Scan};
 
 /// A morsel is at most this fraction of what the rest of its round is expected to read, or else one block.
 const MIN_MORSELS_TO_COME: usize = 16;
@@ -39,43 +38,34 @@ impl ScanRound {
 
     /// Where and when the scan refused its cursors more rows, if it has.
     pub fn stop(&self) -> Option<(ScanPosition, Instant)> {
-        self.stop.get().copied()
+        self.stop.get().cloned()
+    }
+}
+
+impl Queue {
+    pub(super) fn has_stopped(&self) -> bool {
+        self.round.as_ref().is_some_and(|round| round.stop.get().is_some())
     }
 }
 
 impl Scan {
     /// Restricts the scan to one round. No cursor may have started.
     pub fn keep_round(&self, round: Arc<ScanRound>) -> Result<()> {
-        let start = round.start;
-        if ![ScanPosition::START, ScanPosition::END].contains(&start) && start.listing != self.listing() {
+        let start = &round.start;
+        if ![ScanPosition::START, ScanPosition::END].contains(start) && start.listing != self.listing() {
             return Err(SqlError::interrupted("a segment's copies list the files of a table differently")
                 .retry(model::Retry::WithoutCheckpoints));
         }
+        let unread = start.unread();
         let queue = &mut *self.queue.lock();
         queue.round = Some(round);
-        while let Some(queued) = queue.files.pop_front_if(|queued| queued.position < start.file as usize) {
-            self.give_up(queue, queued.rows);
-        }
-        let is_partly_read = |position| start.block > 0 && position == start.file as usize;
-        let Some(queued) = queue.files.front_mut().filter(|queued| is_partly_read(queued.position)) else {
-            return Ok(());
-        };
-        let file = &self.files[queued.position];
-        let stored = self.stored_positions(file)?;
-        let footer = PartialFooter::load(file, &stored)?;
-        let mut blocks = self.possible_blocks(&footer, &stored);
-        blocks.retain(|block| *block >= start.block);
-        let rows_before = std::mem::replace(&mut queued.rows, rows_of(&footer, &blocks));
-        queued.blocks = Some(blocks.into());
-        let skipped = rows_before - queued.rows;
-        self.give_up(queue, skipped);
-        Ok(())
+        self.keep_stretches(queue, unread)
     }
 
     /// Returns the most blocks that the next morsel may have, or `None` if the round is over.
     pub(super) fn next_morsel_blocks(&self, queue: &mut Queue) -> Option<usize> {
-        let (Some(round), Some(queued)) = (&queue.round, queue.files.front()) else { return Some(MORSEL_BLOCKS) };
-        assert!(self.top_n.get().is_none(), "a scan in rounds reads its blocks in their stored order");
+        let Some(round) = queue.round.as_ref().filter(|_| !queue.files.is_empty()) else { return Some(MORSEL_BLOCKS) };
+        assert!(self.top_n.get().is_none(), "a scan in rounds reads no file out of its turn");
         let now = Instant::now();
         let (is_due, most_blocks) = match round.end {
             RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
@@ -90,9 +80,7 @@ impl Scan {
             queue.round_blocks += most_blocks;
             return Some(most_blocks);
         }
-        let block = queued.blocks.iter().flatten().next().copied().unwrap_or(0);
-        let position = || ScanPosition { file: queued.position as u32, block, listing: self.listing() };
-        round.stop.get_or_init(|| (position(), now));
+        round.stop.get_or_init(|| (ScanPosition::before(queue.unread(), self.listing()), now));
         None
     }
 

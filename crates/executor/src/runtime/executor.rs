@@ -134,6 +134,7 @@ impl Executor {
             loading,
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
+            unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),

@@ -111,13 +111,21 @@ pub fn around_parsers(root: &Node) -> HashSet<NodeId> {
     motions
 }
 
-/// The motions whose first rows are of no use before their last: those that fill a sink with no `LIMIT` on the way.
 pub fn unhurried_motions(root: &Node) -> HashSet<NodeId> {
-    let mut motions = HashSet::new();
+    unhurried(root, |operator| matches!(operator, Operator::Motion(_)))
+}
+
+pub fn unhurried_scans(root: &Node) -> HashSet<NodeId> {
+    unhurried(root, |operator| matches!(operator, Operator::Scan(_)))
+}
+
+/// The nodes of some kind whose first rows are of no use before their last: those that fill a sink with no `LIMIT` on the way.
+fn unhurried(root: &Node, is_of_kind: fn(&Operator) -> bool) -> HashSet<NodeId> {
+    let mut nodes = HashSet::new();
     let mut pending = vec![(root, true)];
     while let Some((node, is_hurried)) = pending.pop() {
-        if matches!(node.operator, Operator::Motion(_)) && !is_hurried {
-            motions.insert(node.id);
+        if is_of_kind(&node.operator) && !is_hurried {
+            nodes.insert(node.id);
         }
         let may_end_early = matches!(node.operator, Operator::Limit { .. } | Operator::Recursive { .. });
         for input in &node.inputs {
@@ -125,5 +133,5 @@ pub fn unhurried_motions(root: &Node) -> HashSet<NodeId> {
             pending.push((input, may_end_early || is_hurried && is_streamed));
         }
     }
-    motions
+    nodes
 }

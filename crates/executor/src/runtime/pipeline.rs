@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use columnar::ScanRequest;
+use columnar::{ScanRequest, Sharing};
 use expr::system::{Allowed, Request};
 use futures::StreamExt;
 use model::{Result, Rule, Site, SqlError};
@@ -220,6 +220,8 @@ impl Run {
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
+        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id);
+        scan.share(Sharing { is_any_order_allowed, is_forced: self.local.tuning.force_cold_scans });
         let round = self.round.lock().clone();
         if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
             scan.keep_round(round)?;

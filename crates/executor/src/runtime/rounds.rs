@@ -18,9 +18,9 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use interconnect::Leg;
 use memory::SpillFile;
-use model::{Batch, Layout, Result, Retry, Site, SqlError, Value};
+use model::{Batch, Layout, Result, Retry, Rule, Site, SqlError, Value};
 use plan::physical::{Gang, Node, NodeId, Operator};
-use plan::{Checkpoint, Rounds, ScanPosition};
+use plan::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
 
 use crate::checkpoints::{Checkpoints, is_at_end};
 use crate::operators::{join, motion};
@@ -40,7 +40,7 @@ const MAX_FORCED_ROUNDS: u16 = 5;
 const FREE_DETOUR_ROWS: u64 = 100_000;
 
 /// What a segment says at the end of a round.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 struct Report {
     position: ScanPosition,
     /// How long it would have the next round scan.
@@ -89,7 +89,7 @@ impl Run {
                 false => RoundEnd::At(Instant::now() + length),
             };
             let start = match self.local.here {
-                Site::Segment(segment) => positions[usize::from(segment.0)],
+                Site::Segment(segment) => positions[usize::from(segment.0)].clone(),
                 Site::Coordinator => ScanPosition::END,
             };
             let scan = ScanRound::new(start, end);
@@ -102,7 +102,7 @@ impl Run {
             }
             let rows = self.run_round(node, checkpoint, width).await?;
             let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width)).await?;
-            positions = reports.iter().map(|report| report.position).collect();
+            positions = reports.iter().map(|report| report.position.clone()).collect();
             length = reports.iter().map(|report| report.next_length).max().unwrap_or(length);
             self.keep(node, checkpoint, rows, positions.clone())?;
             if is_at_end(&positions) {
@@ -172,7 +172,8 @@ impl Run {
         let to_coordinator = (rounds.report, Leg::First);
         let mut held = local.meter(node).memory.reservation();
         let all = if let Site::Segment(segment) = local.here {
-            let own = vec![own.to_row(segment.0)];
+            let may_jump = local.context.rules.is_enabled(Rule::SharedScans);
+            let own = vec![own.to_row(segment.0, if may_jump { MAX_STRETCHES } else { 0 })];
             let all = motion::all_gather(local, rounds.exchange, own, &mut held, |reports, _| Ok(reports)).await?;
             if local.here == head {
                 motion::send_rows(local, to_coordinator, &[Site::Coordinator], all.as_ref()).await?;
@@ -218,15 +219,29 @@ pub fn read_checkpoint(checkpoints: &Checkpoints, node: &Node) -> Result<Rows> {
 }
 
 impl Report {
-    fn to_row(self, segment: u16) -> Batch {
-        let ScanPosition { file, block, listing } = self.position;
-        let values = [segment.into(), file.into(), block.into(), listing.into(), self.next_length.as_millis() as i128];
-        Batch::from_rows(&[Layout::I128; 5], &[values.map(Value::Int).to_vec()])
+    /// Every segment's row has the same number of columns for stretches. Those that it does not need are NULL.
+    fn to_row(&self, segment: u16, stretch_columns: usize) -> Batch {
+        let ScanPosition { file, block, listing, ref stretches } = self.position;
+        assert!(stretches.len() <= stretch_columns, "a report has room for all that is unread");
+        let fixed = [segment.into(), file.into(), block.into(), listing.into(), self.next_length.as_millis() as i128];
+        let pack = |&Stretch { start, end }: &Stretch| {
+            [start.file, start.block, end.file, end.block].into_iter().fold(0, |all, part| all << 32 | i128::from(part))
+        };
+        let mut values: Vec<_> = fixed.into_iter().chain(stretches.iter().map(pack)).map(Value::Int).collect();
+        values.resize(fixed.len() + stretch_columns, Value::Null);
+        Batch::from_rows(&vec![Layout::I128; values.len()], &[values])
     }
 
     fn from_row(row: &[Value]) -> (usize, Report) {
-        let value = |column: usize| row[column].as_int().expect("a report has no NULL");
-        let position = ScanPosition { file: value(1) as u32, block: value(2) as u32, listing: value(3) as u64 };
+        let value = |column: usize| row[column].as_int().expect("only a stretch may be NULL");
+        let address = |bits: i128| BlockAddress { file: (bits >> 32) as u32, block: bits as u32 };
+        let unpack = |bits: i128| Stretch { start: address(bits >> 64), end: address(bits) };
+        let position = ScanPosition {
+            file: value(1) as u32,
+            block: value(2) as u32,
+            listing: value(3) as u64,
+            stretches: row[5..].iter().filter_map(Value::as_int).map(unpack).collect(),
+        };
         (value(0) as usize, Report { position, next_length: Duration::from_millis(value(4) as u64) })
     }
 }

@@ -30,6 +30,8 @@ pub struct SiteContext {
     pub around_parsers: HashSet<NodeId>,
     /// The motions whose readers gain nothing by seeing some rows early.
     pub unhurried_motions: HashSet<NodeId>,
+    /// The scans that may read their tables in any order.
+    pub unhurried_scans: HashSet<NodeId>,
     /// The motions whose senders sort rows by partition as well as by receiver.
     pub partitioned_motions: HashSet<NodeId>,
     pub streams: Streams,

@@ -18,6 +18,7 @@ use crate::build::{Row, fresh_id};
 
 pub const SEGMENTS: u16 = 3;
 pub const ROOMY: Tuning = Tuning {
+    force_cold_scans: false,
     force_spill: false,
     motion_buffer_bytes: 1 << 20,
     file_rows: u32::MAX,

@@ -1,0 +1,349 @@
+//! Lets the scans of a process share their reads of the disk, while its page cache is too small for their tables.
+//!
+//! A scan goes through a file in *visits* of some blocks, of which each column has a stripe. It publishes the visits that
+//! it has open, and the blocks that it will read soon. When a visit ends, a stripe that another scan will soon read stays
+//! cached for that one. The last to read it asks [`crate::retention`] whether it should stay any longer.
+//!
+//! Before each visit, a scan whose order does not matter looks for another that is reading some of its columns from the
+//! disk. If that one is at blocks that it needs too, it [jumps](super::order) there. They then stay together, since the
+//! one in front waits for the disk and the other does not. One that falls far behind all the same jumps again.
+//!
+//! Invariant: no scan waits for another, and nothing but the page cache passes between them.
+
+use std::ops::Range;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::{Arc, OnceLock};
+
+use foldhash::HashMap;
+use memory::Global;
+use model::{ColumnNumber, Result, Rule, Rules};
+use parking_lot::Mutex;
+use plan::BlockAddress;
+
+use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, Scan};
+use crate::VisibleFile;
+use crate::footer::PartialFooter;
+use crate::retention::{Cacheable, RETENTION, Read, Stripe, tune};
+use crate::scramble::scramble;
+
+/// A visit has about so many bytes of all of a file's columns, and at most a bit of a word for each block.
+const VISIT_BYTES: u64 = 8 << 20;
+const MAX_VISIT_BLOCKS: u32 = u64::BITS;
+/// To read less costs a request all the same, and to keep it costs little. So it is left to the kernel.
+const MIN_STRIPE_BYTES: u64 = 32 << 10;
+/// A scan will read a block *soon* if it reads less than this part of the cache's budget first.
+const SOON_SHARE: f64 = 0.125;
+const MAX_UPCOMING_FILES: usize = 64;
+/// A scan leaves one with which it is sharing only for one that would save it this many times as much.
+const LOYALTY: u64 = 2;
+/// A search for a scan to join looks through all the files, so a scan of more than so many does not make one at each visit.
+const FILES_SEARCHED_FOR_EACH_VISIT: usize = 64;
+
+static SCANS: Global<Mutex<HashMap<u64, Progress>>> = Global::new(Mutex::default);
+
+/// How a scan may treat the page cache and its own order.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Sharing {
+    /// Whether its reader takes all of its rows before it outputs any.
+    pub is_any_order_allowed: bool,
+    /// For tests: it evicts all that it reads, and jumps as often as it may.
+    pub is_forced: bool,
+}
+
+/// A scan's place among those of the process.
+pub(super) struct Membership {
+    id: u64,
+    sharing: OnceLock<Sharing>,
+}
+
+/// The part of a scan's queue that concerns its visits.
+#[derive(Default)]
+pub(super) struct Visits {
+    current: Option<Arc<Visit>>,
+    begun: usize,
+}
+
+/// Some blocks of the file with this cache key.
+#[derive(Clone, PartialEq)]
+struct Blocks {
+    file: u64,
+    blocks: Range<u32>,
+}
+
+/// What a scan tells the others.
+#[derive(Default)]
+struct Progress {
+    /// Each with the bytes that it had to evict at its last visit. A scan that joins this one is spared those.
+    columns: Vec<(ColumnNumber, u64)>,
+    /// The oldest first.
+    open: Vec<Blocks>,
+    upcoming: Vec<Blocks>,
+}
+
+/// It ends when its last morsel is dropped.
+pub(super) struct Visit {
+    scan: u64,
+    file: VisibleFile,
+    footer: Arc<PartialFooter>,
+    /// Each with its position among the file's.
+    columns: Vec<(ColumnNumber, usize)>,
+    place: Blocks,
+    /// A bit for each block that has been handed out.
+    taken: AtomicU64,
+    rules: Rules,
+    is_forced: bool,
+}
+
+impl Default for Membership {
+    fn default() -> Self {
+        static NEXT_ID: AtomicU64 = AtomicU64::new(0);
+        Self { id: NEXT_ID.fetch_add(1, Relaxed), sharing: OnceLock::new() }
+    }
+}
+
+impl Drop for Membership {
+    fn drop(&mut self) {
+        memory::charge_to_process(|| SCANS.lock().remove(&self.id));
+    }
+}
+
+impl Blocks {
+    fn overlaps(&self, other: &Blocks) -> bool {
+        self.file == other.file && self.blocks.start < other.blocks.end && other.blocks.start < self.blocks.end
+    }
+}
+
+impl Progress {
+    fn will_read(&self, place: &Blocks) -> bool {
+        self.open.iter().chain(&self.upcoming).any(|blocks| blocks.overlaps(place))
+    }
+
+    fn has_column(&self, column: ColumnNumber) -> bool {
+        self.columns.iter().any(|(number, _)| *number == column)
+    }
+}
+
+/// The blocks of the visit that has this one.
+pub(super) fn visit_around(file: &VisibleFile, footer: &PartialFooter, block: u32) -> Range<u32> {
+    let fitting = (footer.blocks() as u64 * VISIT_BYTES / file.summary.bytes.max(1)).max(MORSEL_BLOCKS as u64);
+    let length = 1 << fitting.min(MAX_VISIT_BLOCKS.into()).ilog2();
+    let start = block - block % length;
+    start..(start + length).min(footer.blocks() as u32)
+}
+
+impl Scan {
+    /// No cursor may have started.
+    pub fn share(&self, sharing: Sharing) {
+        self.membership.sharing.get_or_init(|| sharing);
+    }
+
+    fn sharing(&self) -> Sharing {
+        self.membership.sharing.get().copied().unwrap_or_default()
+    }
+
+    fn stored_columns(&self) -> impl Iterator<Item = (usize, ColumnNumber)> {
+        self.columns.iter().enumerate().filter_map(|(column, (_, origin))| match origin {
+            ColumnOrigin::Stored(number, _) => Some((column, *number)),
+            _ => None,
+        })
+    }
+
+    fn place_of(&self, address: BlockAddress) -> Blocks {
+        Blocks { file: self.files[address.file as usize].bytes.cache_key(), blocks: address.block..address.block + 1 }
+    }
+
+    /// Ends the current visit if the queue has no more of it, and then goes to where another scan is reading.
+    pub(super) fn choose_next_visit(&self, queue: &mut Queue) -> Result<()> {
+        let next = queue.files.front().map(|queued| self.place_of(queued.next_block()));
+        let sharing = self.sharing();
+        let goes_on = |visit: &Arc<Visit>| next.as_ref().is_some_and(|next| visit.place.overlaps(next));
+        if queue.has_stopped() || queue.visits.current.as_ref().is_some_and(goes_on) && !sharing.is_forced {
+            return Ok(());
+        }
+        queue.visits.current = None;
+        let may_jump =
+            sharing.is_any_order_allowed && self.top_n.get().is_none() && self.rules.is_enabled(Rule::SharedScans);
+        let Some(next) = next.filter(|_| may_jump) else { return Ok(()) };
+        let is_time_to_search = queue.visits.begun % queue.files.len().div_ceil(FILES_SEARCHED_FOR_EACH_VISIT) == 0;
+        let target = match RETENTION.short_budget() {
+            _ if sharing.is_forced => Some(any_block(queue)),
+            Some(_) if is_time_to_search => memory::charge_to_process(|| self.best_to_join(queue, &next)),
+            _ => None,
+        };
+        if let Some(target) = target
+            && self.jump_to(queue, target)?
+        {
+            self.rules.record(Rule::SharedScans);
+        }
+        Ok(())
+    }
+
+    /// Returns where the scan is whose reads would save this one the most, unless they are together already.
+    fn best_to_join(&self, queue: &Queue, next: &Blocks) -> Option<BlockAddress> {
+        let scans = SCANS.lock();
+        let own = scans.get(&self.membership.id);
+        let offer = |other: &Progress| {
+            let is_shared = |number: ColumnNumber| self.stored_columns().any(|(_, own)| own == number);
+            let saved: u64 =
+                other.columns.iter().filter(|(number, _)| is_shared(*number)).map(|(_, bytes)| bytes).sum();
+            let place = other.open.first().filter(|_| saved > 0)?;
+            if other.will_read(next) || own.is_some_and(|own| own.will_read(place)) {
+                return Some((LOYALTY * saved, None));
+            }
+            // One that is about to end is not worth a jump.
+            other.upcoming.first()?;
+            let mut of_file =
+                queue.files.iter().filter(|queued| self.files[queued.position].bytes.cache_key() == place.file);
+            let needed = of_file.find(|queued| {
+                queued.blocks.as_ref().is_none_or(|blocks| blocks.iter().any(|block| place.blocks.contains(block)))
+            })?;
+            Some((saved, Some(BlockAddress { file: needed.position as u32, block: place.blocks.start })))
+        };
+        let others = scans.iter().filter(|(id, _)| **id != self.membership.id);
+        others.filter_map(|(_, other)| offer(other)).max()?.1
+    }
+
+    /// Makes a morsel, which has just left the queue, part of a visit. Its blocks must all be of one.
+    pub(super) fn add_to_visit(&self, queue: &mut Queue, morsel: &mut Morsel) {
+        let Some(&first) = morsel.blocks.first() else { return };
+        let file = &self.files[morsel.file];
+        let place = Blocks { file: file.bytes.cache_key(), blocks: visit_around(file, &morsel.footer, first) };
+        let visit = queue.visits.current.take().filter(|visit| visit.place == place).unwrap_or_else(|| {
+            let stored = |(column, number)| Some((number, morsel.stored.get(column).copied().flatten()?));
+            let visit = Arc::new(Visit {
+                scan: self.membership.id,
+                file: file.clone(),
+                footer: morsel.footer.clone(),
+                columns: self.stored_columns().filter_map(stored).collect(),
+                place,
+                taken: AtomicU64::new(0),
+                rules: self.rules.clone(),
+                is_forced: self.sharing().is_forced,
+            });
+            queue.visits.begun += 1;
+            if let Some(budget) = RETENTION.short_budget() {
+                memory::charge_to_process(|| self.publish(queue, &visit, budget));
+            }
+            visit
+        });
+        let bits = morsel.blocks.iter().map(|block| 1 << (block - visit.place.blocks.start));
+        visit.taken.fetch_or(bits.sum(), Relaxed);
+        queue.visits.current = Some(visit.clone());
+        morsel.visit = Some(visit);
+    }
+
+    fn publish(&self, queue: &Queue, visit: &Visit, budget: u64) {
+        let blocks = &visit.place.blocks;
+        let sizes = visit.columns.iter().map(|&(number, position)| (number, length_of(&visit.runs(position, blocks))));
+        let sizes: Vec<_> = sizes.collect();
+        let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
+        let starts = &visit.footer.block_starts;
+        let rows = f64::from(starts[blocks.end as usize] - starts[blocks.start as usize]);
+        let mut rows_to_go = (rows * (tune("SOON", SOON_SHARE) * budget as f64 / bytes as f64).max(2.0)) as u64;
+        let mut upcoming = Vec::new();
+        for queued in queue.files.iter().take(MAX_UPCOMING_FILES) {
+            let count = rows_to_go.div_ceil(visit.footer.block_rows(0).into()).min(u32::MAX.into()) as u32;
+            let blocks = match &queued.blocks {
+                None => 0..count,
+                Some(left) => {
+                    let last = left.iter().take(count as usize).max();
+                    queued.next_block().block..last.map_or(0, |last| last + 1)
+                }
+            };
+            upcoming.push(Blocks { file: self.files[queued.position].bytes.cache_key(), blocks });
+            rows_to_go = rows_to_go.saturating_sub(queued.rows);
+            if rows_to_go == 0 {
+                break;
+            }
+        }
+        let mut scans = SCANS.lock();
+        let progress =
+            scans.entry(self.membership.id).or_insert_with(|| Progress { columns: sizes, ..Progress::default() });
+        progress.open.push(visit.place.clone());
+        progress.upcoming = upcoming;
+    }
+}
+
+/// Some block that is queued, for tests.
+fn any_block(queue: &Queue) -> BlockAddress {
+    let dice = scramble(queue.rows as i64) as usize;
+    let queued = &queue.files[dice % queue.files.len()];
+    let next = queued.next_block();
+    BlockAddress { block: next.block + (dice >> 32) as u32 % (queued.rows / 2048 + 2) as u32, ..next }
+}
+
+fn length_of(runs: &[Range<u64>]) -> u64 {
+    runs.iter().map(|run| run.end - run.start).sum()
+}
+
+impl Visit {
+    /// Where some blocks of a column lie in the file.
+    fn runs(&self, position: usize, blocks: &Range<u32>) -> Vec<Range<u64>> {
+        let entries = &self.footer.column(position).blocks[blocks.start as usize..blocks.end as usize];
+        let mut runs = Vec::<Range<u64>>::new();
+        for extent in entries.iter().map(|entry| entry.extent).filter(|extent| extent.length > 0) {
+            match runs.last_mut().filter(|run| run.end == u64::from(extent.offset)) {
+                Some(run) => run.end = extent.end().into(),
+                None => runs.push(extent.offset.into()..extent.end().into()),
+            }
+        }
+        runs
+    }
+
+    /// Returns the columns that no other scan will soon read here.
+    fn close(&self) -> Vec<(ColumnNumber, usize)> {
+        let mut scans = SCANS.lock();
+        if let Some(own) = scans.get_mut(&self.scan)
+            && let Some(position) = own.open.iter().position(|open| *open == self.place)
+        {
+            own.open.remove(position);
+        }
+        let is_follower = |(id, other): &(&u64, &Progress)| **id != self.scan && other.will_read(&self.place);
+        let followers: Vec<_> = scans.iter().filter(is_follower).collect();
+        let is_last =
+            |(number, _): &(ColumnNumber, usize)| followers.iter().all(|(_, other)| !other.has_column(*number));
+        self.columns.iter().copied().filter(is_last).collect()
+    }
+
+    /// Evicts what was read of a column, unless it is worth keeping. Returns the bytes evicted.
+    fn release(&self, number: ColumnNumber, position: usize) -> u64 {
+        let taken = self.taken.load(Relaxed);
+        let Range { start, end } = self.place.blocks;
+        let runs = self.runs(position, &(start + taken.trailing_zeros()..start + taken.ilog2() + 1));
+        let share = taken.count_ones() as f32 / (end - start) as f32;
+        let whole = self.runs(position, &self.place.blocks);
+        let bytes = length_of(&whole);
+        if ((bytes as f32 * share) as u64) < MIN_STRIPE_BYTES && !self.is_forced {
+            return 0;
+        }
+        let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
+        let hash = scramble((scramble(self.place.file as i64) ^ (u64::from(number.0) << 32 | u64::from(start))) as i64);
+        if !self.is_forced && RETENTION.keeps(&Read { hash, bytes, share }, || stripe(whole)) {
+            return 0;
+        }
+        self.rules.record(Rule::ScanEviction);
+        stripe(runs).evict();
+        bytes
+    }
+}
+
+impl Drop for Visit {
+    fn drop(&mut self) {
+        memory::charge_to_process(|| {
+            let columns = self.close();
+            if !self.rules.is_enabled(Rule::ScanEviction) || *self.taken.get_mut() == 0 {
+                return;
+            }
+            let evicted: Vec<_> =
+                columns.iter().map(|&(number, position)| (number, self.release(number, position))).collect();
+            if let Some(own) = SCANS.lock().get_mut(&self.scan) {
+                for (number, bytes) in &mut own.columns {
+                    *bytes = evicted.iter().find(|(other, _)| other == number).map_or(*bytes, |(_, bytes)| *bytes);
+                }
+            }
+            if self.file.summary.bytes >= MIN_STRIPE_BYTES {
+                RETENTION.review_if_due(memory::bytes_read_from_disk());
+            }
+        });
+    }
+}
