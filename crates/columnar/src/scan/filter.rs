@@ -107,8 +107,11 @@ impl Filter {
         Ok(filters)
     }
 
-    /// What a run-time filter of a few keys looks up.
+    /// What a narrow range of integers, or a run-time filter of a few keys, looks up.
     pub fn key_lookup(&self) -> Option<Lookup> {
+        if let Some(ranges) = self.ranges() {
+            return Lookup::of_ranges(ranges);
+        }
         let ZoneTest::Keys { column, filter } = &self.zone_test else { return None };
         Lookup::of_members(*column, filter.listed_members()?)
     }

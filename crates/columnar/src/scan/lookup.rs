@@ -3,7 +3,7 @@
 use expr::{ColumnId, CompareOp, Expr};
 use model::{Result, Value};
 
-use super::prune::bare_column;
+use super::prune::{KeyRanges, bare_column};
 use crate::VisibleFile;
 use crate::bloom::member;
 use crate::footer::{ColumnIndex, PartialFooter};
@@ -47,6 +47,12 @@ impl Lookup {
 
     pub fn of_members(column: usize, members: &[i64]) -> Option<Lookup> {
         (members.len() <= MAX_VALUES).then(|| Lookup::Members { column, members: members.to_vec() })
+    }
+
+    /// The ranges must be of integers. An equality or a list is a look-up as it stands, and is not made one again.
+    pub fn of_ranges(ranges: &KeyRanges) -> Option<Lookup> {
+        let members: Vec<i64> = ranges.ranges.iter().flat_map(|&(low, high)| low..=high).take(MAX_VALUES + 1).collect();
+        Lookup::of_members(ranges.column, &members).filter(|_| members.len() > ranges.ranges.len())
     }
 
     pub fn all(parts: Vec<Lookup>) -> Option<Lookup> {
