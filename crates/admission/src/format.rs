@@ -4,7 +4,10 @@ use std::time::Duration;
 
 use executor::MemoryNeed;
 
-use crate::{Demand, Recall};
+use model::ColumnNumber;
+
+use crate::sharing::Period;
+use crate::{Demand, Footprint, Recall};
 
 model::formats! {
     struct Demand {
@@ -14,7 +17,11 @@ model::formats! {
         3 => blocks_others: bool,
         4 => is_probe: bool,
         #[advisory(V3)] 5 => is_memory_retry: bool,
+        #[advisory(V4)] 6 => footprint: Option<Footprint>,
     }
+
+    struct Footprint { 0 => table: u64, 1 => columns: u64, 2 => period: Option<Period> }
+    struct Period { 0 => column: ColumnNumber, 1 => first: i64, 2 => last: i64 }
 
     enum Recall { #[since(V3)] 0 => Asked, #[since(V3)] 1 => Forced }
 }

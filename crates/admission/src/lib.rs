@@ -18,6 +18,8 @@
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
 //!   never waits for much larger ones to end.
 //!
+//! While reads go to the disk, long queries that would read the same bytes start together, for the sake of [`sharing`].
+//!
 //! Misjudged queries could still come to hold all the memory, so those that wait can [`recall`] it.
 //!
 //! A query that is run again for want of memory asks for half of the pool, or more. While one such runs, the others stand aside, so
@@ -31,6 +33,7 @@
 
 mod format;
 mod recall;
+mod sharing;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -43,6 +46,7 @@ use tokio::sync::{oneshot, watch};
 
 use recall::Stays;
 pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
+pub use sharing::Footprint;
 
 /// A query is short if it costs each segment less than this, and wants little memory.
 const SHORT_WORK: Duration = Duration::from_millis(25);
@@ -78,6 +82,8 @@ pub struct Demand {
     pub is_probe: bool,
     /// Whether it is being run again because it was refused memory.
     pub is_memory_retry: bool,
+    /// What it reads. It is `None` while the page cache holds all that queries read.
+    pub footprint: Option<Footprint>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -114,6 +120,8 @@ struct Queue<T> {
     is_rarests_turn: Option<bool>,
     /// The query for which one in the long lane was last forced to stop. It may no longer be waiting.
     forced_for: Option<u64>,
+    /// The footprint of the long query that last started in its turn, until its companions have started too.
+    just_started: Option<Footprint>,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -143,6 +151,7 @@ impl<T> Queue<T> {
             load_room: 0,
             is_rarests_turn: None,
             forced_for: None,
+            just_started: None,
         }
     }
 
@@ -166,7 +175,12 @@ impl<T> Queue<T> {
     fn start_next(&mut self, now: Instant) -> Option<T> {
         self.demote(now);
         let tally = &self.tally(now);
-        let long_or_load = self.first_in(Lane::Load, tally).or_else(|| self.first_in(Lane::Long, tally));
+        let load = self.first_in(Lane::Load, tally);
+        if let Some(companion) = self.next_companion(tally).filter(|_| load.is_none()) {
+            return self.start(companion, now);
+        }
+        self.just_started = None;
+        let long_or_load = load.or_else(|| self.first_in(Lane::Long, tally));
         let short = self.first_in(Lane::Short, tally);
         self.is_rarests_turn = short.and(self.is_rarests_turn);
         let firsts = [short, long_or_load, long_or_load.and_then(|first| self.first_to_pass(first, tally))];
@@ -175,11 +189,17 @@ impl<T> Queue<T> {
             let (demand, _) = &self.waiting[place];
             self.has_memory(self.lane(demand), demand.memory.minimum, tally)
         })?;
-        let (demand, waiter) = self.waiting.remove(&place)?;
-        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
         if Some(place) == short {
             self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
+        } else if Some(place) == long_or_load && load.is_none() {
+            self.just_started = self.waiting[&place].0.footprint;
         }
+        self.start(place, now)
+    }
+
+    fn start(&mut self, place: u64, now: Instant) -> Option<T> {
+        let (demand, waiter) = self.waiting.remove(&place)?;
+        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
             "the running queries were promised more memory than a segment has"
@@ -286,7 +306,8 @@ impl<T> Queue<T> {
             Lane::Short => true,
             Lane::Load => tally.loads == 0 || tally.loads + demand.memory.minimum <= self.main_pool() / 2,
             Lane::Long => {
-                let has_place = tally.places < PLACES || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
+                let has_place = tally.places < sharing::tune("PLACES", PLACES as f64) as usize
+                    || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || has_place) && tally.loads + demand.memory.minimum <= self.main_pool()
             }
@@ -462,6 +483,7 @@ mod tests {
             blocks_others: false,
             is_probe: false,
             is_memory_retry: false,
+            footprint: None,
         }
     }
 

@@ -8,7 +8,7 @@ use std::pin::pin;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, EARLIEST_RECALL, Recall};
+use admission::{Demand, EARLIEST_RECALL, Footprint, Recall};
 use executor::{Checkpoints, GetTimeSpent, Job, JobReport, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning};
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
@@ -223,7 +223,8 @@ impl Attempt<'_> {
         }
         let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
-        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry };
+        let footprint = self.dispatcher.cache_watch.is_cache_short().then(|| Footprint::of(&planned.plan)).flatten();
+        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry, footprint };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
@@ -275,9 +276,13 @@ impl Attempt<'_> {
         let by_hubs = grid.has_relays() && recipients.len() == usize::from(grid.segments()) && !has_long_plan(job);
         let job_calls = if by_hubs { job.calls_for_hubs(recipients) } else { job.calls_for(recipients) }?;
         let record = self.record.clone();
+        let cache_watch = self.dispatcher.cache_watch.clone();
         let query = job.query;
         Ok(job_calls.send(&self.dispatcher.network).inspect_ok(move |reports| {
-            reports.iter().for_each(|(site, report)| record.add_report(query, *site, report));
+            for (site, report) in reports {
+                record.add_report(query, *site, report);
+                cache_watch.note(report);
+            }
         }))
     }
 

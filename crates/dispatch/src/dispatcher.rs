@@ -8,6 +8,7 @@ use memory::Broker;
 use model::call::Address;
 use model::config::ClusterConfig;
 
+use crate::cache_watch::CacheWatch;
 use crate::registry::QueryRegistry;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
@@ -25,6 +26,7 @@ pub struct Dispatcher {
     /// Where segments send this coordinator their rows.
     pub(crate) address: Address,
     pub(crate) sequences: Arc<SequenceServer>,
+    pub(crate) cache_watch: Arc<CacheWatch>,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -40,6 +42,7 @@ impl Dispatcher {
             config,
             network,
             address,
+            cache_watch: Arc::default(),
             probe_turns: tokio::sync::Semaphore::new(1),
         }
     }

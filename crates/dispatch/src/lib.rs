@@ -20,6 +20,7 @@
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
 mod attempt;
+mod cache_watch;
 mod copy_files;
 mod copy_values;
 mod dispatcher;

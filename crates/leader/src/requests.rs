@@ -184,6 +184,8 @@ requests! {
         let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
         let prefers_mirror = match preference {
             ReadPreference::Primary => primaries,
+            // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
+            ReadPreference::LessBusy if demand.footprint.is_some() && std::env::var("TUNE_MIRRORS").is_err() => primaries,
             ReadPreference::LessBusy => leader.choose_mirrors(&segments, demand.work),
             ReadPreference::Mirror => vec![true; segments.len()],
         };

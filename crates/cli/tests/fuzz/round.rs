@@ -649,6 +649,7 @@ fn settings(dice: &Dice, disabled: RuleSet) -> String {
         format!("ledgerline.grid_width = {}", dice.pick(&[0, 0, 2, 3])),
         format!("ledgerline.exaggeration = {}", if dice.chance(60) { dice.below(1000) } else { 0 }),
         format!("ledgerline.reencode = {}", if dice.chance(60) { 1 + dice.below(1_000_000) } else { 0 }),
+        format!("ledgerline.force_cold_scans = {}", dice.chance(40)),
         format!("TimeZone = '{}'", dice.pick(&["UTC", "UTC", "America/New_York", "Asia/Kolkata"])),
         // The tables are too small for an UPDATE to patch their files otherwise.
         format!("ledgerline.force_encodings = {}", dice.chance(65)),

@@ -26,7 +26,12 @@ async fn rounds_change_no_answer_and_are_only_for_plans_whose_attempts_must_agre
     ] {
         assert!(!runs_in_rounds(&session, sql).await, "{sql}");
         let expected = session.rows(sql).await;
-        for settings in ["", "SET ledgerline.force_spill = on", "SET ledgerline.force_motions = on"] {
+        for settings in [
+            "",
+            "SET ledgerline.force_spill = on",
+            "SET ledgerline.force_motions = on",
+            "SET ledgerline.force_cold_scans = on",
+        ] {
             session.run(&format!("SET ledgerline.force_checkpoints = on; {settings}")).await;
             assert!(runs_in_rounds(&session, sql).await, "{sql}");
             assert_eq!(session.rows(sql).await, expected, "{settings}; {sql}");

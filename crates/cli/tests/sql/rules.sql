@@ -509,6 +509,17 @@ SELECT count(*) FROM fact WHERE id % 10 = 3 AND 9 / right(tag, 1)::int = 3;
 SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
 -- does not fire: adaptive_filter_order
 SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
+SET ledgerline.force_cold_scans = on;
+-- fires: shared_scans
+SELECT g, count(*), sum(id) FROM long GROUP BY 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: shared_scans
+SELECT id FROM long WHERE id % 50000 = g;
+SET ledgerline.force_cold_scans = on;
+-- fires: scan_eviction
+SELECT sum(length(body)) FROM notes;
+-- does not fire: scan_eviction
+SELECT sum(b) FROM tiny;
 
 -- Operators.
 

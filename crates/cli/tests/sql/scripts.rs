@@ -105,6 +105,11 @@ async fn so_it_does_with_every_aggregate_checkpointed_and_interrupted() {
 }
 
 #[tokio::test]
+async fn so_it_does_with_every_scan_jumping_about_and_evicting() {
+    run_scripts(2, 1, "-c ledgerline.force_cold_scans=on -c ledgerline.file_rows=50").await;
+}
+
+#[tokio::test]
 async fn each_query_does_as_a_view_after_renames_and_when_remade_from_its_definition() {
     run_scripts_with(2, 1, "", Queries::AlsoAsViews).await;
 }

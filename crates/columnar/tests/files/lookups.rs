@@ -88,3 +88,16 @@ fn a_damaged_filter_or_dictionary_page_is_repaired_or_reported_and_hides_no_row(
         assert_eq!(query.rows(&[one]).unwrap(), keys(Type::Text, [7; 3]), "byte {byte}");
     }
 }
+
+#[test]
+fn a_narrow_range_reads_little_of_an_unordered_key() {
+    let ty = Type::Int8;
+    let written = write(&[ty], &keys(ty, 0..ROWS));
+    let middle = key(ty, 123_456).as_int().unwrap();
+    let query = Query::of(&[ty]).filter(compare(column(0, ty), CompareOp::Gt, Value::Int(middle - 2))).filter(compare(
+        column(0, ty),
+        CompareOp::LtEq,
+        Value::Int(middle + 1),
+    ));
+    assert!(share_read(&query, &written, &keys(ty, [123_456])) < 0.3);
+}

@@ -2,6 +2,7 @@
 
 mod corruption;
 mod generate;
+mod jumps;
 mod key_filters;
 mod layout;
 mod lookups;
