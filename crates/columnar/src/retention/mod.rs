@@ -40,9 +40,14 @@ const READS_BETWEEN_HALVINGS: u64 = 16;
 const REVIEWS_FOR_EACH_BUDGET: u64 = 8;
 const MIN_BYTES_BETWEEN_REVIEWS: u64 = 4 << 20;
 /// A smaller loss does not show that the cache is full.
-const TOLERATED_LOSS: f64 = 0.02;
-/// The budget's growth at the first review that finds no loss. It doubles at each further one.
-const FIRST_GROWTH: f64 = 1.0 / 32.0;
+const TOLERATED_LOSS: f64 = 0.002;
+/// What the budget gives up at a review that finds a loss. Most losses come of a spill, which soon ends.
+const DECAY: f64 = 0.005;
+/// How far the budget goes beyond what is held at the first review that finds no loss, and the factor for each further one.
+const FIRST_GROWTH: f64 = 0.002;
+const ACCELERATION: f64 = 1.25;
+/// This share of the budget may be replaced between two reviews. It is cached beside what it replaces until then.
+const TURNOVER: f64 = 1.0 / 32.0;
 
 pub(crate) static RETENTION: Global<Retention<Stripe>> = Global::new(Retention::default);
 
@@ -95,6 +100,10 @@ struct State<S> {
     /// `None` while nothing says that the cache has a limit.
     budget: Option<u64>,
     growth: f64,
+    /// What fitted at the last review.
+    most_held: u64,
+    /// The bytes of stripes that are not cached yet which may be kept before the next review.
+    room: u64,
     threshold: f32,
     /// The count of bytes from the disk at which the next review is due.
     next_review: u64,
@@ -117,6 +126,8 @@ impl<S> Default for Retention<S> {
             read_since_halving: 0,
             budget: None,
             growth: FIRST_GROWTH,
+            most_held: 0,
+            room: u64::MAX,
             threshold: 0.0,
             next_review: 0,
         };
@@ -134,12 +145,20 @@ impl<S: Cacheable> Retention<S> {
     pub fn keeps(&self, read: &Read, stripe: impl FnOnce() -> S) -> bool {
         let state = &mut *self.state.lock();
         state.frequencies.add(read.hash, read.share);
-        let is_kept = state.priority(read.hash) >= state.threshold;
+        let needed = if state.frequencies.is_kept(read.hash) { 0 } else { (read.bytes as f32 * read.share) as u64 };
+        let is_kept = state.priority(read.hash) >= state.threshold && needed <= state.room;
+        if is_kept {
+            state.room -= needed;
+        }
         state.frequencies.set_kept(read.hash, is_kept);
         if read.hash.leading_zeros() >= state.sample_bits {
             state.add_to_sample(read, is_kept, stripe);
         }
         is_kept
+    }
+
+    pub fn is_kept(&self, hash: u64) -> bool {
+        self.state.lock().frequencies.is_kept(hash)
     }
 
     /// Takes the number of bytes that the process has ever read from the disk.
@@ -216,14 +235,23 @@ impl<S: Cacheable> State<S> {
             sampled.cached_bytes = (cached > 0).then_some(cached);
             self.frequencies.set_kept(hash, cached > 0);
         }
+        let less = |bytes: u64, share: f64| (bytes as f64 * (1.0 - share)) as u64;
         if lost as f64 > tune("LOSS", TOLERATED_LOSS) * held as f64 {
-            self.budget = Some(held.max(MIN_BYTES_BETWEEN_REVIEWS));
+            let fitting = less(held, tune("TURNOVER", TURNOVER)).max(MIN_BYTES_BETWEEN_REVIEWS);
+            let before = self.budget.unwrap_or(self.most_held);
+            self.budget = Some(less(before, tune("DECAY", DECAY)).max(fitting));
             self.growth = tune("GROWTH", FIRST_GROWTH);
-        } else if let Some(budget) = &mut self.budget {
+            if tune("FIXED", 0.0) > 0.0 {
+                self.budget = Some((tune("FIXED", 0.0) * 1e6) as u64);
+            }
+        } else if let Some(budget) = self.budget.as_mut().filter(|_| tune("FIXED", 0.0) == 0.0) {
             // A budget that is not used up says nothing about a larger one.
-            *budget = (*budget).max((held as f64 * (1.0 + self.growth)) as u64);
-            self.growth = (tune("DOUBLE", 2.0) * self.growth).min(1.0);
+            if held >= less(*budget, 2.0 * tune("TURNOVER", TURNOVER)) {
+                *budget += (*budget as f64 * self.growth) as u64;
+                self.growth = (tune("ACCEL", ACCELERATION) * self.growth).min(1.0);
+            }
         }
+        self.most_held = less(held, TURNOVER);
         if tune("LOG", 0.0) > 0.0 {
             eprintln!(
                 "REVIEW {} held {} lost {} budget {:?} threshold {} sample {}",
@@ -241,6 +269,7 @@ impl<S: Cacheable> State<S> {
     /// Returns the stripes of the sample that are cached, and are now below the threshold.
     fn choose_threshold(&mut self) -> Vec<S> {
         self.threshold = 0.0;
+        self.room = u64::MAX;
         let Some(budget) = self.budget else { return Vec::new() };
         let mut ranked: Vec<(f32, u64)> = self.sample.keys().map(|&hash| (self.priority(hash), hash)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
@@ -255,6 +284,9 @@ impl<S: Cacheable> State<S> {
             return Vec::new();
         };
         self.threshold = ranked[fitting].0.next_up();
+        let cached = ranked[..fitting].iter().filter_map(|(_, hash)| self.sample[hash].cached_bytes);
+        let turnover = (budget as f64 * tune("TURNOVER", TURNOVER)) as u64;
+        self.room = (budget + turnover).saturating_sub(cached.sum::<u64>() << self.sample_bits);
         let give_up = |(_, hash): &(f32, u64)| {
             let sampled = self.sample.get_mut(hash)?;
             sampled.cached_bytes.take()?;

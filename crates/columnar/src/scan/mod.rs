@@ -3,24 +3,29 @@
 //! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
 //! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes
 //! the columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each cursor reads
-//! one of the [`ranges`] of a column.
+//! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
 //! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
 
 mod cursor;
 mod dictionaries;
+mod fetch;
 mod filter;
 mod lookup;
 mod order;
 mod output;
+mod place;
 mod prune;
 mod ranges;
+mod read_ahead;
 mod reader;
+mod requests;
 mod round;
 mod sample;
 mod selection;
 mod sharing;
+mod stripe;
 mod top_n;
 mod totals;
 
@@ -42,6 +47,7 @@ use dictionaries::Dictionaries;
 use filter::Filter;
 use lookup::Lookup;
 pub use ranges::KeyRanges;
+use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
 pub use round::{RoundEnd, ScanRound};
 pub use sharing::Sharing;
@@ -81,6 +87,7 @@ pub struct Scan {
     filters: Vec<Filter>,
     lookup: Option<Lookup>,
     dictionaries: Dictionaries,
+    read_ahead: ReadAhead,
     rules: Rules,
     memory: Account,
     queue: Mutex<Queue>,
@@ -173,6 +180,7 @@ impl Scan {
             filters,
             lookup: lookup.filter(|_| request.context.rules.is_enabled(Rule::BloomFilterPruning)),
             dictionaries: Dictionaries::new(columns.len()),
+            read_ahead: ReadAhead::new(columns.len()),
             rules: request.context.rules.clone(),
             memory: request.memory.clone(),
             queue: Mutex::default(),
@@ -192,6 +200,7 @@ impl Scan {
     ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
         let dictionaries = Dictionaries::new(columns.len());
+        let read_ahead = ReadAhead::new(columns.len());
         let memory = memory.clone();
         let (filters, lookup, rules, queue, rows_unread, last_deletes, top_n, totals) = Default::default();
         Scan {
@@ -201,6 +210,7 @@ impl Scan {
             filters,
             lookup,
             dictionaries,
+            read_ahead,
             rules,
             memory,
             queue,
@@ -274,7 +284,6 @@ impl Scan {
             queue.files.clear();
             self.give_up(queue, queue.rows);
         }
-        self.choose_next_visit(queue)?;
         let Some(most_blocks) = self.next_morsel_blocks(queue) else { return Ok(None) };
         let Some(queued) = queue.files.front_mut() else { return Ok(None) };
         let file = &self.files[queued.position];

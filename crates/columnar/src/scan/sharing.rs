@@ -313,12 +313,19 @@ impl Visit {
         let share = taken.count_ones() as f32 / (end - start) as f32;
         let whole = self.runs(position, &self.place.blocks);
         let bytes = length_of(&whole);
-        if ((bytes as f32 * share) as u64) < MIN_STRIPE_BYTES && !self.is_forced {
+        if ((bytes as f32 * share) as u64) < tune("MIN", MIN_STRIPE_BYTES as f64) as u64 && !self.is_forced {
             return 0;
         }
         let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
         let hash = scramble((scramble(self.place.file as i64) ^ (u64::from(number.0) << 32 | u64::from(start))) as i64);
+        let is_new = tune("TOUCH", 0.0) > 0.0 && RETENTION.short_budget().is_some() && !RETENTION.is_kept(hash);
         if !self.is_forced && RETENTION.keeps(&Read { hash, bytes, share }, || stripe(whole)) {
+            for run in runs
+                .iter()
+                .filter(|run| is_new && self.file.bytes.on_disk((*run).clone()).is_some_and(|it| it.is_cached()))
+            {
+                let _ = self.file.bytes.read_at(run.start, &mut vec![0; (run.end - run.start) as usize]);
+            }
             return 0;
         }
         self.rules.record(Rule::ScanEviction);
