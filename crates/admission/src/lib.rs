@@ -134,6 +134,8 @@ struct Tally {
     places: usize,
     places_by_class: [usize; CLASSES],
     has_memory_retry: bool,
+    /// What the long queries would use if they could.
+    wanted: usize,
     stays: Stays,
 }
 
@@ -219,6 +221,7 @@ impl<T> Queue<T> {
             tally.has_memory_retry |= running.demand.is_memory_retry;
             if running.lane == Lane::Long && !running.demand.is_probe {
                 tally.places += 1;
+                tally.wanted += running.demand.memory.wanted.min(self.pool);
                 tally.places_by_class[class(running.work(now))] += 1;
             }
         }
@@ -307,6 +310,7 @@ impl<T> Queue<T> {
             Lane::Load => tally.loads == 0 || tally.loads + demand.memory.minimum <= self.main_pool() / 2,
             Lane::Long => {
                 let has_place = tally.places < sharing::tune("PLACES", PLACES as f64) as usize
+                    && !self.would_spill(demand, tally)
                     || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || has_place) && tally.loads + demand.memory.minimum <= self.main_pool()

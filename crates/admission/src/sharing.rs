@@ -110,6 +110,15 @@ fn bounds(condition: &Expr, column: expr::Column) -> Option<(i64, i64)> {
 }
 
 impl<T> Queue<T> {
+    /// Whether the cache is short, and starting this query would have it or others spill more than they would in turn.
+    /// What is spilt is written and read again, and evicts tables' bytes meanwhile.
+    pub(crate) fn would_spill(&self, demand: &Demand, tally: &Tally) -> bool {
+        let wanted = demand.memory.wanted.min(self.pool);
+        demand.footprint.is_some()
+            && wanted > self.pool / 8
+            && (tally.wanted + wanted) as f64 > tune("HUNGRY", 1e9) * self.pool as f64
+    }
+
     /// The oldest waiting query that may start as a companion of the one that has just started.
     pub(crate) fn next_companion(&self, tally: &Tally) -> Option<u64> {
         let first = self.just_started.filter(|_| tally.places < tune("MAX_PLACES", MAX_PLACES as f64) as usize)?;
@@ -120,7 +129,7 @@ impl<T> Queue<T> {
         let is_companion = |&(place, demand): &(u64, &Demand)| {
             let left_free = if place == oldest { 0 } else { oldest_demand.memory.minimum };
             !demand.is_memory_retry
-                && demand.memory.wanted as f64 <= tune("WANTED", 1e9) * self.pool as f64
+                && !self.would_spill(demand, tally)
                 && demand.footprint.is_some_and(|footprint| footprint.share_in(&first) >= tune("SHARE", MIN_SHARE))
                 && self.has_memory(Lane::Long, left_free + demand.memory.minimum, tally)
         };

@@ -17,6 +17,7 @@ mod frequency;
 #[cfg(test)]
 mod tests;
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -41,8 +42,12 @@ const REVIEWS_FOR_EACH_BUDGET: u64 = 8;
 const MIN_BYTES_BETWEEN_REVIEWS: u64 = 4 << 20;
 /// A smaller loss does not show that the cache is full.
 const TOLERATED_LOSS: f64 = 0.002;
-/// What the budget gives up at a review that finds a loss. Most losses come of a spill, which soon ends.
-const DECAY: f64 = 0.005;
+/// After a loss, the budget is this share of the most that was held at the last so many reviews. Most losses come of a spill,
+/// which soon gives the room back.
+const FILL: f64 = 0.99;
+const REVIEWS_REMEMBERED: usize = 128;
+/// A budget of which less than this share is held says nothing about a larger one.
+const USED_UP: f64 = 0.85;
 /// How far the budget goes beyond what is held at the first review that finds no loss, and the factor for each further one.
 const FIRST_GROWTH: f64 = 0.002;
 const ACCELERATION: f64 = 1.25;
@@ -65,6 +70,19 @@ pub(crate) struct Stripe {
     pub runs: Arc<[Range<u64>]>,
 }
 
+impl Stripe {
+    pub fn activate(&self) {
+        const BUFFER_BYTES: usize = 64 << 10;
+        let mut buffer = vec![0; BUFFER_BYTES];
+        for run in self.runs.iter().filter(|run| self.file.on_disk((*run).clone()).is_some_and(|it| it.is_cached())) {
+            for start in run.clone().step_by(BUFFER_BYTES) {
+                // An error is left for whoever needs the bytes to find.
+                let _ = self.file.read_at(start, &mut buffer[..BUFFER_BYTES.min((run.end - start) as usize)]);
+            }
+        }
+    }
+}
+
 impl Cacheable for Stripe {
     fn cached_bytes(&self) -> Option<u64> {
         self.runs.iter().map(|run| Some(self.file.on_disk(run.clone())?.cached_bytes())).sum()
@@ -84,6 +102,14 @@ pub(crate) struct Read {
     pub share: f32,
 }
 
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum Fate {
+    Leave,
+    /// The kernel first evicts what has been read only once, so a stripe that is new to the cache is read again at once.
+    Activate,
+    Evict,
+}
+
 pub(crate) struct Retention<S> {
     state: Mutex<State<S>>,
     /// The budget while some stripes do not fit in it, and otherwise zero.
@@ -100,20 +126,53 @@ struct State<S> {
     /// `None` while nothing says that the cache has a limit.
     budget: Option<u64>,
     growth: f64,
-    /// What fitted at the last review.
-    most_held: u64,
-    /// The bytes of stripes that are not cached yet which may be kept before the next review.
-    room: u64,
-    threshold: f32,
+    /// What each of the last reviews found cached.
+    lately_held: VecDeque<u64>,
+    limits: Limits,
     /// The count of bytes from the disk at which the next review is due.
     next_review: u64,
+}
+
+/// What may be kept until the next review.
+#[derive(Clone, Copy)]
+struct Limits {
+    /// The priority above which all stripes together would fill the budget.
+    to_enter: f32,
+    /// The lowest priority of a cached stripe.
+    to_replace: f32,
+    /// The priority above which the cached stripes alone fill the budget, if they do.
+    to_stay: f32,
+    /// The bytes of the budget that are free.
+    room: u64,
+    /// The bytes that may be kept beyond that, to replace others.
+    turnover: u64,
+}
+
+impl Limits {
+    const NONE: Limits = Limits { to_enter: 0.0, to_replace: 0.0, to_stay: 0.0, room: u64::MAX, turnover: 0 };
+
+    fn admit(&mut self, priority: f32, bytes: u64) -> bool {
+        let allowance =
+            if bytes <= self.room || priority <= self.to_replace { &mut self.room } else { &mut self.turnover };
+        let is_admitted = priority > self.to_enter && bytes <= *allowance;
+        if is_admitted {
+            *allowance -= bytes;
+        }
+        is_admitted
+    }
+
+    fn halve(&mut self) {
+        for priority in [&mut self.to_enter, &mut self.to_replace, &mut self.to_stay] {
+            *priority = priority.min((*priority + HEAD_START) / 2.0);
+        }
+    }
 }
 
 struct Sampled<S> {
     stripe: S,
     bytes: u64,
-    /// `None` unless it was left in the cache. Then it is what the last review found there, if one has looked.
-    cached_bytes: Option<u64>,
+    /// What a review last found in the cache. It is zero if none has looked since the stripe was kept.
+    cached_bytes: u64,
 }
 
 impl<S> Default for Retention<S> {
@@ -126,9 +185,8 @@ impl<S> Default for Retention<S> {
             read_since_halving: 0,
             budget: None,
             growth: FIRST_GROWTH,
-            most_held: 0,
-            room: u64::MAX,
-            threshold: 0.0,
+            lately_held: VecDeque::new(),
+            limits: Limits::NONE,
             next_review: 0,
         };
         Self { state: Mutex::new(state), short_budget: AtomicU64::new(0) }
@@ -141,24 +199,34 @@ impl<S: Cacheable> Retention<S> {
         Some(self.short_budget.load(Relaxed)).filter(|budget| *budget > 0)
     }
 
-    /// Counts a read, and returns whether what it read should stay cached. If not, the caller evicts that.
-    pub fn keeps(&self, read: &Read, stripe: impl FnOnce() -> S) -> bool {
+    /// Counts a read, and says what to do with the bytes that it read.
+    pub fn judge(&self, read: &Read, stripe: impl FnOnce() -> S) -> Fate {
         let state = &mut *self.state.lock();
         state.frequencies.add(read.hash, read.share);
-        let needed = if state.frequencies.is_kept(read.hash) { 0 } else { (read.bytes as f32 * read.share) as u64 };
-        let is_kept = state.priority(read.hash) >= state.threshold && needed <= state.room;
-        if is_kept {
-            state.room -= needed;
-        }
+        let priority = state.priority(read.hash);
+        let was_kept = state.frequencies.is_kept(read.hash);
+        let is_kept = if was_kept {
+            priority > state.limits.to_stay
+        } else {
+            state.limits.admit(priority, share_of(read.bytes, read.share.into()))
+        };
         state.frequencies.set_kept(read.hash, is_kept);
         if read.hash.leading_zeros() >= state.sample_bits {
             state.add_to_sample(read, is_kept, stripe);
         }
-        is_kept
+        match is_kept {
+            false => Fate::Evict,
+            true if was_kept || state.budget.is_none() => Fate::Leave,
+            true => Fate::Activate,
+        }
     }
 
-    pub fn is_kept(&self, hash: u64) -> bool {
-        self.state.lock().frequencies.is_kept(hash)
+    /// Is told of a stripe that is about to be read. If the kernel has evicted that, it must earn its place again.
+    pub fn expect(&self, hash: u64, is_cached: impl FnOnce() -> bool) {
+        let is_kept = self.state.lock().frequencies.is_kept(hash);
+        if is_kept && !is_cached() {
+            self.state.lock().frequencies.set_kept(hash, false);
+        }
     }
 
     /// Takes the number of bytes that the process has ever read from the disk.
@@ -169,7 +237,7 @@ impl<S: Cacheable> Retention<S> {
                 return;
             }
             state.next_review = u64::MAX;
-            let kept = state.sample.iter().filter(|(_, sampled)| sampled.cached_bytes.is_some());
+            let kept = state.sample.iter().filter(|(hash, _)| state.frequencies.is_kept(**hash));
             kept.map(|(hash, sampled)| (*hash, sampled.stripe.clone())).collect()
         };
         // The kernel is asked without the lock.
@@ -177,7 +245,7 @@ impl<S: Cacheable> Retention<S> {
         let surplus = {
             let state = &mut *self.state.lock();
             let held = state.measure(found);
-            let surplus = state.choose_threshold();
+            let surplus = state.choose_limits();
             state.next_review = bytes_from_disk + (held / REVIEWS_FOR_EACH_BUDGET).max(MIN_BYTES_BETWEEN_REVIEWS);
             self.short_budget.store(state.budget.unwrap_or(0), Relaxed);
             surplus
@@ -196,14 +264,16 @@ impl<S: Cacheable> State<S> {
     fn add_to_sample(&mut self, read: &Read, is_kept: bool, stripe: impl FnOnce() -> S) {
         let sampled = self.sample.entry(read.hash).or_insert_with(|| {
             self.sample_bytes += read.bytes;
-            Sampled { stripe: stripe(), bytes: read.bytes, cached_bytes: None }
+            Sampled { stripe: stripe(), bytes: read.bytes, cached_bytes: 0 }
         });
-        sampled.cached_bytes = is_kept.then(|| sampled.cached_bytes.unwrap_or(0));
+        if !is_kept {
+            sampled.cached_bytes = 0;
+        }
         self.read_since_halving += (read.bytes as f32 * read.share) as u64;
         if self.read_since_halving > READS_BETWEEN_HALVINGS * self.sample_bytes.max(MIN_BYTES_BETWEEN_REVIEWS) {
             self.read_since_halving = 0;
             self.frequencies.halve();
-            self.threshold = self.threshold.min((self.threshold + HEAD_START) / 2.0);
+            self.limits.halve();
             self.prune_sample();
         }
         while self.sample.len() > MAX_SAMPLE {
@@ -228,30 +298,31 @@ impl<S: Cacheable> State<S> {
                 self.sample_bytes -= self.sample.remove(&hash).map_or(0, |sampled| sampled.bytes);
                 continue;
             };
-            let Some(sampled) = self.sample.get_mut(&hash) else { continue };
-            let Some(before) = sampled.cached_bytes else { continue };
+            let Some(sampled) = self.sample.get_mut(&hash).filter(|_| self.frequencies.is_kept(hash)) else { continue };
             held += cached << self.sample_bits;
-            lost += before.saturating_sub(cached) << self.sample_bits;
-            sampled.cached_bytes = (cached > 0).then_some(cached);
+            lost += sampled.cached_bytes.saturating_sub(cached) << self.sample_bits;
+            sampled.cached_bytes = cached;
             self.frequencies.set_kept(hash, cached > 0);
         }
-        let less = |bytes: u64, share: f64| (bytes as f64 * (1.0 - share)) as u64;
-        if lost as f64 > tune("LOSS", TOLERATED_LOSS) * held as f64 {
-            let fitting = less(held, tune("TURNOVER", TURNOVER)).max(MIN_BYTES_BETWEEN_REVIEWS);
-            let before = self.budget.unwrap_or(self.most_held);
-            self.budget = Some(less(before, tune("DECAY", DECAY)).max(fitting));
-            self.growth = tune("GROWTH", FIRST_GROWTH);
+        if self.lately_held.len() >= tune("WINDOW", REVIEWS_REMEMBERED as f64) as usize {
+            self.lately_held.pop_front();
+        }
+        self.lately_held.push_back(held);
+        if lost > share_of(held, tune("LOSS", TOLERATED_LOSS)) {
+            let most_held = self.lately_held.iter().copied().max().unwrap_or(held);
+            self.budget = Some(share_of(most_held, tune("FILL", FILL)).max(MIN_BYTES_BETWEEN_REVIEWS));
+            self.growth = FIRST_GROWTH;
             if tune("FIXED", 0.0) > 0.0 {
                 self.budget = Some((tune("FIXED", 0.0) * 1e6) as u64);
             }
-        } else if let Some(budget) = self.budget.as_mut().filter(|_| tune("FIXED", 0.0) == 0.0) {
-            // A budget that is not used up says nothing about a larger one.
-            if held >= less(*budget, 2.0 * tune("TURNOVER", TURNOVER)) {
-                *budget += (*budget as f64 * self.growth) as u64;
-                self.growth = (tune("ACCEL", ACCELERATION) * self.growth).min(1.0);
-            }
+        } else if let Some(budget) = self
+            .budget
+            .as_mut()
+            .filter(|budget| tune("FIXED", 0.0) == 0.0 && held >= share_of(**budget, tune("NEAR", USED_UP)))
+        {
+            *budget += share_of(*budget, self.growth);
+            self.growth = (ACCELERATION * self.growth).min(1.0);
         }
-        self.most_held = less(held, TURNOVER);
         if tune("LOG", 0.0) > 0.0 {
             eprintln!(
                 "REVIEW {} held {} lost {} budget {:?} threshold {} sample {}",
@@ -259,42 +330,62 @@ impl<S: Cacheable> State<S> {
                 held >> 20,
                 lost >> 20,
                 self.budget.map(|b| b >> 20),
-                self.threshold,
+                self.limits.to_enter,
                 self.sample_bytes >> 20
             );
         }
         held
     }
 
-    /// Returns the stripes of the sample that are cached, and are now below the threshold.
-    fn choose_threshold(&mut self) -> Vec<S> {
-        self.threshold = 0.0;
-        self.room = u64::MAX;
+    /// Sets the limits until the next review. Returns the cached stripes of the sample that no longer fit.
+    fn choose_limits(&mut self) -> Vec<S> {
+        self.limits = Limits::NONE;
         let Some(budget) = self.budget else { return Vec::new() };
         let mut ranked: Vec<(f32, u64)> = self.sample.keys().map(|&hash| (self.priority(hash), hash)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        let mut total = 0;
-        let overflows = |(_, hash): &(f32, u64)| {
-            let sampled = &self.sample[hash];
-            total += sampled.cached_bytes.filter(|cached| *cached > 0).unwrap_or(sampled.bytes) << self.sample_bits;
-            total > budget
-        };
-        let Some(fitting) = ranked.iter().position(overflows) else {
+        let mut limits =
+            Limits { room: budget, turnover: share_of(budget, tune("TURNOVER", TURNOVER)), ..Limits::NONE };
+        let mut wanted = 0;
+        let mut surplus = Vec::new();
+        for (priority, hash) in ranked {
+            let sampled = self.sample.get_mut(&hash).expect("it was ranked");
+            let is_kept = self.frequencies.is_kept(hash);
+            let bytes = if is_kept && sampled.cached_bytes > 0 { sampled.cached_bytes } else { sampled.bytes }
+                << self.sample_bits;
+            wanted += bytes;
+            if wanted > budget {
+                limits.to_enter = limits.to_enter.max(priority);
+            }
+            if !is_kept {
+                continue;
+            }
+            if limits.to_stay == 0.0 && bytes <= limits.room {
+                limits.room -= bytes;
+                limits.to_replace = priority;
+                continue;
+            }
+            limits.to_stay = limits.to_stay.max(priority);
+            // A sample would no longer stand for the other stripes if it were treated better than they are.
+            if self.sample_bits == 0 {
+                sampled.cached_bytes = 0;
+                self.frequencies.set_kept(hash, false);
+                surplus.push(sampled.stripe.clone());
+            }
+        }
+        if limits.to_stay > 0.0 {
+            limits.room = 0;
+        }
+        if wanted > budget {
+            self.limits = limits;
+        } else {
             self.budget = None;
-            return Vec::new();
-        };
-        self.threshold = ranked[fitting].0.next_up();
-        let cached = ranked[..fitting].iter().filter_map(|(_, hash)| self.sample[hash].cached_bytes);
-        let turnover = (budget as f64 * tune("TURNOVER", TURNOVER)) as u64;
-        self.room = (budget + turnover).saturating_sub(cached.sum::<u64>() << self.sample_bits);
-        let give_up = |(_, hash): &(f32, u64)| {
-            let sampled = self.sample.get_mut(hash)?;
-            sampled.cached_bytes.take()?;
-            self.frequencies.set_kept(*hash, false);
-            Some(sampled.stripe.clone())
-        };
-        ranked[fitting..].iter().filter_map(give_up).collect()
+        }
+        surplus
     }
+}
+
+fn share_of(bytes: u64, share: f64) -> u64 {
+    (bytes as f64 * share) as u64
 }
 
 pub(crate) fn tune(name: &str, default: f64) -> f64 {

@@ -1,4 +1,7 @@
-//! The policy over a model of the kernel's cache, which evicts whatever was used least recently.
+//! The policy over a model of the kernel's cache.
+//!
+//! As in Linux, what is read again moves from an inactive list to an active one. The oldest inactive stripe is evicted, and
+//! the active list gives up its oldest while it has more than its share.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -8,29 +11,63 @@ use super::*;
 
 const STRIPE_BYTES: u64 = 512 << 10;
 
+/// Stripes in the order in which they were added.
+#[derive(Default)]
+struct List {
+    clock: u64,
+    times: HashMap<u64, u64>,
+    by_time: BTreeMap<u64, u64>,
+}
+
+impl List {
+    fn add(&mut self, stripe: u64) {
+        self.clock += 1;
+        self.times.insert(stripe, self.clock);
+        self.by_time.insert(self.clock, stripe);
+    }
+
+    fn remove(&mut self, stripe: u64) -> bool {
+        self.times.remove(&stripe).and_then(|time| self.by_time.remove(&time)).is_some()
+    }
+
+    fn take_oldest(&mut self) -> u64 {
+        let (_, oldest) = self.by_time.pop_first().unwrap();
+        self.times.remove(&oldest);
+        oldest
+    }
+}
+
 #[derive(Default)]
 struct Kernel {
     capacity: usize,
-    clock: u64,
-    last_use: HashMap<u64, u64>,
-    by_last_use: BTreeMap<u64, u64>,
+    active: List,
+    inactive: List,
     misses: u64,
     evictions_asked: u64,
 }
 
 impl Kernel {
+    fn has(&self, stripe: u64) -> bool {
+        self.active.times.contains_key(&stripe) || self.inactive.times.contains_key(&stripe)
+    }
+
     fn remove(&mut self, stripe: u64) -> bool {
-        self.last_use.remove(&stripe).and_then(|time| self.by_last_use.remove(&time)).is_some()
+        self.active.remove(stripe) || self.inactive.remove(stripe)
     }
 
     fn read(&mut self, stripe: u64) {
-        self.misses += u64::from(!self.remove(stripe));
-        self.clock += 1;
-        self.last_use.insert(stripe, self.clock);
-        self.by_last_use.insert(self.clock, stripe);
-        while self.last_use.len() > self.capacity {
-            let (_, oldest) = self.by_last_use.pop_first().unwrap();
-            self.last_use.remove(&oldest);
+        if self.remove(stripe) {
+            return self.active.add(stripe);
+        }
+        self.misses += 1;
+        self.inactive.add(stripe);
+        let gigabytes = (self.capacity as u64 * STRIPE_BYTES) >> 30;
+        let active_ratio = (10 * gigabytes).isqrt().max(1) as usize;
+        while self.active.times.len() + self.inactive.times.len() > self.capacity {
+            if self.inactive.times.len() * active_ratio < self.active.times.len() {
+                self.inactive.add(self.active.take_oldest());
+            }
+            self.inactive.take_oldest();
         }
     }
 }
@@ -40,7 +77,7 @@ struct Modelled(Rc<RefCell<Kernel>>, u64);
 
 impl Cacheable for Modelled {
     fn cached_bytes(&self) -> Option<u64> {
-        Some(STRIPE_BYTES * u64::from(self.0.borrow().last_use.contains_key(&self.1)))
+        Some(STRIPE_BYTES * u64::from(self.0.borrow().has(self.1)))
     }
 
     fn evict(&self) {
@@ -65,11 +102,15 @@ impl Segment {
         let misses = || self.kernel.borrow().misses;
         let before = misses();
         for number in stripes.clone() {
+            let hash = scramble(number as i64);
+            self.retention.expect(hash, || self.kernel.borrow().has(number));
             self.kernel.borrow_mut().read(number);
             let stripe = Modelled(self.kernel.clone(), number);
-            let read = Read { hash: scramble(number as i64), bytes: STRIPE_BYTES, share: 1.0 };
-            if !self.retention.keeps(&read, || stripe.clone()) {
-                stripe.evict();
+            let read = Read { hash, bytes: STRIPE_BYTES, share: 1.0 };
+            match self.retention.judge(&read, || stripe.clone()) {
+                Fate::Leave => {}
+                Fate::Activate => self.kernel.borrow_mut().read(number),
+                Fate::Evict => stripe.evict(),
             }
             self.retention.review_if_due(misses() * STRIPE_BYTES);
         }
@@ -96,6 +137,7 @@ fn nothing_is_evicted_while_the_data_fits() {
 fn a_repeated_scan_of_five_times_the_cache_finds_most_of_the_cache_useful() {
     for capacity in [200, 20_000] {
         let cached = Segment::with_cache_of(capacity).repeat(8, 0..5 * capacity as u64);
+        println!("{cached}");
         assert!(cached > 0.14, "{cached} of 0.2, with {capacity} stripes");
     }
 }
@@ -108,7 +150,8 @@ fn a_long_scan_leaves_what_short_ones_often_read() {
         segment.repeat(10, 0..50);
         segment.scan(1000..2000);
     }
-    assert!(segment.scan(0..50) > 0.9);
+    let cached = segment.scan(0..50);
+    assert!(cached > 0.9, "{cached}");
 }
 
 #[test]

@@ -22,8 +22,8 @@ use plan::BlockAddress;
 
 use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, Scan};
 use crate::VisibleFile;
-use crate::footer::PartialFooter;
-use crate::retention::{Cacheable, RETENTION, Read, Stripe, tune};
+use crate::footer::{ColumnIndex, PartialFooter};
+use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe, tune};
 use crate::scramble::scramble;
 
 /// A visit has about so many bytes of all of a file's columns, and at most a bit of a word for each block.
@@ -232,6 +232,29 @@ impl Scan {
         morsel.visit = Some(visit);
     }
 
+    /// Must be called before some blocks of a column are requested from the disk, which would hide that they were missing.
+    pub(super) fn expect_blocks(
+        &self,
+        file: usize,
+        footer: &PartialFooter,
+        (column, index): (usize, &ColumnIndex),
+        blocks: &[u32],
+    ) {
+        let (ColumnOrigin::Stored(number, _), Some(_)) = (&self.columns[column].1, RETENTION.short_budget()) else {
+            return;
+        };
+        let file = &self.files[file];
+        let visit_of = |block: u32| visit_around(file, footer, block);
+        for blocks in blocks.chunk_by(|a, b| visit_of(*a) == visit_of(*b) && a < b) {
+            let span = blocks[0]..blocks[blocks.len() - 1] + 1;
+            let is_cached = || {
+                let stripe = Stripe { file: file.bytes.clone(), runs: runs_of(index, &span).into() };
+                stripe.cached_bytes().is_none_or(|cached| 2 * cached >= length_of(&stripe.runs))
+            };
+            RETENTION.expect(stripe_hash(file.bytes.cache_key(), *number, visit_of(span.start).start), is_cached);
+        }
+    }
+
     fn publish(&self, queue: &Queue, visit: &Visit, budget: u64) {
         let blocks = &visit.place.blocks;
         let sizes = visit.columns.iter().map(|&(number, position)| (number, length_of(&visit.runs(position, blocks))));
@@ -272,22 +295,26 @@ fn any_block(queue: &Queue) -> BlockAddress {
     BlockAddress { block: next.block + (dice >> 32) as u32 % (queued.rows / 2048 + 2) as u32, ..next }
 }
 
+/// Where some blocks of a column lie in the file.
+fn runs_of(index: &ColumnIndex, blocks: &Range<u32>) -> Vec<Range<u64>> {
+    let entries = &index.blocks[blocks.start as usize..blocks.end as usize];
+    let mut runs = Vec::<Range<u64>>::new();
+    for extent in entries.iter().map(|entry| entry.extent).filter(|extent| extent.length > 0) {
+        match runs.last_mut().filter(|run| run.end == u64::from(extent.offset)) {
+            Some(run) => run.end = extent.end().into(),
+            None => runs.push(extent.offset.into()..extent.end().into()),
+        }
+    }
+    runs
+}
+
 fn length_of(runs: &[Range<u64>]) -> u64 {
     runs.iter().map(|run| run.end - run.start).sum()
 }
 
 impl Visit {
-    /// Where some blocks of a column lie in the file.
     fn runs(&self, position: usize, blocks: &Range<u32>) -> Vec<Range<u64>> {
-        let entries = &self.footer.column(position).blocks[blocks.start as usize..blocks.end as usize];
-        let mut runs = Vec::<Range<u64>>::new();
-        for extent in entries.iter().map(|entry| entry.extent).filter(|extent| extent.length > 0) {
-            match runs.last_mut().filter(|run| run.end == u64::from(extent.offset)) {
-                Some(run) => run.end = extent.end().into(),
-                None => runs.push(extent.offset.into()..extent.end().into()),
-            }
-        }
-        runs
+        runs_of(self.footer.column(position), blocks)
     }
 
     /// Returns the columns that no other scan will soon read here.
@@ -317,21 +344,22 @@ impl Visit {
             return 0;
         }
         let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
-        let hash = scramble((scramble(self.place.file as i64) ^ (u64::from(number.0) << 32 | u64::from(start))) as i64);
-        let is_new = tune("TOUCH", 0.0) > 0.0 && RETENTION.short_budget().is_some() && !RETENTION.is_kept(hash);
-        if !self.is_forced && RETENTION.keeps(&Read { hash, bytes, share }, || stripe(whole)) {
-            for run in runs
-                .iter()
-                .filter(|run| is_new && self.file.bytes.on_disk((*run).clone()).is_some_and(|it| it.is_cached()))
-            {
-                let _ = self.file.bytes.read_at(run.start, &mut vec![0; (run.end - run.start) as usize]);
+        let read = Read { hash: stripe_hash(self.place.file, number, start), bytes, share };
+        match if self.is_forced { Fate::Evict } else { RETENTION.judge(&read, || stripe(whole)) } {
+            Fate::Leave => {}
+            Fate::Activate => stripe(runs).activate(),
+            Fate::Evict => {
+                self.rules.record(Rule::ScanEviction);
+                stripe(runs).evict();
+                return bytes;
             }
-            return 0;
         }
-        self.rules.record(Rule::ScanEviction);
-        stripe(runs).evict();
-        bytes
+        0
     }
+}
+
+fn stripe_hash(file: u64, column: ColumnNumber, first_block: u32) -> u64 {
+    scramble((scramble(file as i64) ^ (u64::from(column.0) << 32 | u64::from(first_block))) as i64)
 }
 
 impl Drop for Visit {

@@ -192,6 +192,7 @@ impl Stripe {
     fn request(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> (Arc<PendingReads>, u64) {
         let mut parts = Parts::of(&scan.files[self.file]);
         for (column, index) in columns.iter().filter_map(|&column| Some((column, self.index(column)?))) {
+            scan.expect_blocks(self.file, &self.footer, (column, index), blocks);
             parts.add_blocks(index, blocks);
             index.vocabulary.into_iter().for_each(|extent| parts.add(extent));
             // With fewer rows than pages, each row fetches its own. A dictionary that has been loaded is not read again.
