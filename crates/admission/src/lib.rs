@@ -120,8 +120,8 @@ struct Queue<T> {
     is_rarests_turn: Option<bool>,
     /// The query for which one in the long lane was last forced to stop. It may no longer be waiting.
     forced_for: Option<u64>,
-    /// The footprint of the long query that last started in its turn, until its companions have started too.
-    just_started: Option<Footprint>,
+    /// The long query that last started in its turn, until its companions have started too.
+    just_started: Option<Demand>,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -134,8 +134,8 @@ struct Tally {
     places: usize,
     places_by_class: [usize; CLASSES],
     has_memory_retry: bool,
-    /// What the long queries would use if they could.
-    wanted: usize,
+    /// How many of those in places want most of the pool, and read from the disk.
+    memory_bound: usize,
     stays: Stays,
 }
 
@@ -194,7 +194,7 @@ impl<T> Queue<T> {
         if Some(place) == short {
             self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
         } else if Some(place) == long_or_load && load.is_none() {
-            self.just_started = self.waiting[&place].0.footprint;
+            self.just_started = Some(self.waiting[&place].0);
         }
         self.start(place, now)
     }
@@ -221,7 +221,7 @@ impl<T> Queue<T> {
             tally.has_memory_retry |= running.demand.is_memory_retry;
             if running.lane == Lane::Long && !running.demand.is_probe {
                 tally.places += 1;
-                tally.wanted += running.demand.memory.wanted.min(self.pool);
+                tally.memory_bound += usize::from(self.is_memory_bound(&running.demand));
                 tally.places_by_class[class(running.work(now))] += 1;
             }
         }
@@ -309,8 +309,7 @@ impl<T> Queue<T> {
             Lane::Short => true,
             Lane::Load => tally.loads == 0 || tally.loads + demand.memory.minimum <= self.main_pool() / 2,
             Lane::Long => {
-                let has_place = tally.places < sharing::tune("PLACES", PLACES as f64) as usize
-                    && !self.would_spill(demand, tally)
+                let has_place = self.has_common_place(demand, tally)
                     || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
                 (demand.blocks_others || has_place) && tally.loads + demand.memory.minimum <= self.main_pool()

@@ -4,6 +4,9 @@
 //! turn, those that are waiting and have much the same [`Footprint`] start with it, as its *companions*. Nobody is made to
 //! wait for a companion to arrive.
 //!
+//! Queries that share nothing gain nothing by running together while the disk sets the pace, and what they spill is written,
+//! read again, and evicts tables' bytes meanwhile. So there are then fewer places, and those that want most of the pool take turns.
+//!
 //! Invariant: companions leave memory for the oldest query that waits, and they fill places like any other. So each query that
 //! starts in its turn lets only a few pass, and the oldest still has its turn.
 
@@ -14,16 +17,16 @@ use model::{ColumnNumber, Type};
 use plan::logical::ScanColumn;
 use plan::physical::{Operator, Plan, Scan};
 
-use crate::{Demand, Lane, Queue, Tally};
+use crate::{Demand, Lane, PLACES, Queue, Tally};
 
+/// It takes the place of [`PLACES`] for a query that reads from the disk.
+const PLACES_FROM_DISK: usize = 3;
+/// No companion that wants most of the pool starts while so many others that do are running.
+const MAX_MEMORY_BOUND: usize = 2;
 /// No companion starts while so many long queries are running.
 const MAX_PLACES: usize = 16;
 /// A companion has at least this share of its footprint in common with the first.
-const MIN_SHARE: f64 = 0.3;
-
-pub(crate) fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(format!("TUNE_{name}")).map_or(default, |value| value.parse().unwrap())
-}
+const MIN_SHARE: f64 = 0.5;
 
 /// Roughly what a query's largest scan reads.
 #[derive(Clone, Copy, Debug)]
@@ -110,30 +113,33 @@ fn bounds(condition: &Expr, column: expr::Column) -> Option<(i64, i64)> {
 }
 
 impl<T> Queue<T> {
-    /// Whether the cache is short, and starting this query would have it or others spill more than they would in turn.
-    /// What is spilt is written and read again, and evicts tables' bytes meanwhile.
-    pub(crate) fn would_spill(&self, demand: &Demand, tally: &Tally) -> bool {
-        let wanted = demand.memory.wanted.min(self.pool);
-        demand.footprint.is_some()
-            && wanted > self.pool / 8
-            && (tally.wanted + wanted) as f64 > tune("HUNGRY", 1e9) * self.pool as f64
+    /// Whether a query reads from the disk, and would spill beside another of its kind.
+    pub(crate) fn is_memory_bound(&self, demand: &Demand) -> bool {
+        demand.footprint.is_some() && demand.memory.wanted > self.pool / 2
+    }
+
+    /// Whether one of the places that all classes share is free for a long query.
+    pub(crate) fn has_common_place(&self, demand: &Demand, tally: &Tally) -> bool {
+        let places = if demand.footprint.is_some() { PLACES_FROM_DISK } else { PLACES };
+        tally.places < places && (tally.memory_bound == 0 || !self.is_memory_bound(demand))
     }
 
     /// The oldest waiting query that may start as a companion of the one that has just started.
     pub(crate) fn next_companion(&self, tally: &Tally) -> Option<u64> {
-        let first = self.just_started.filter(|_| tally.places < tune("MAX_PLACES", MAX_PLACES as f64) as usize)?;
-        let is_long = |demand: &Demand| !demand.is_probe && self.lane(demand) == Lane::Long;
-        let mut waiting =
-            self.waiting.iter().map(|(place, (demand, _))| (*place, demand)).filter(|(_, it)| is_long(it)).peekable();
-        let &(oldest, oldest_demand) = waiting.peek()?;
+        let first = self.just_started.filter(|_| tally.places < MAX_PLACES)?;
+        let common = first.footprint?;
+        let waiting = self.waiting.iter().map(|(place, (demand, _))| (*place, demand));
+        let mut long = waiting.filter(|(_, demand)| !demand.is_probe && self.lane(demand) == Lane::Long).peekable();
+        let &(oldest, oldest_demand) = long.peek()?;
+        let allows_memory_bound = self.is_memory_bound(&first) && tally.memory_bound < MAX_MEMORY_BOUND;
         let is_companion = |&(place, demand): &(u64, &Demand)| {
             let left_free = if place == oldest { 0 } else { oldest_demand.memory.minimum };
             !demand.is_memory_retry
-                && !self.would_spill(demand, tally)
-                && demand.footprint.is_some_and(|footprint| footprint.share_in(&first) >= tune("SHARE", MIN_SHARE))
+                && (allows_memory_bound || !self.is_memory_bound(demand))
+                && demand.footprint.is_some_and(|footprint| footprint.share_in(&common) >= MIN_SHARE)
                 && self.has_memory(Lane::Long, left_free + demand.memory.minimum, tally)
         };
-        waiting.find(is_companion).map(|(place, _)| place)
+        long.find(is_companion).map(|(place, _)| place)
     }
 }
 
@@ -141,8 +147,9 @@ impl<T> Queue<T> {
 mod tests {
     use std::time::Instant;
 
+    use executor::MemoryNeed;
+
     use super::*;
-    use crate::PLACES;
     use crate::tests::{demand, queue_of, started};
 
     fn reading(table: u64, columns: u64, first: i64, minimum: usize) -> Demand {
@@ -152,7 +159,7 @@ mod tests {
 
     #[test]
     fn those_that_would_share_start_with_the_first_though_the_places_are_full() {
-        let mut queue = queue_of(&[(demand(1, 1000), "cached"); PLACES - 1]);
+        let mut queue = queue_of(&[(demand(1, 1000), "cached"); PLACES_FROM_DISK - 1]);
         let now = Instant::now();
         started(&mut queue, now);
         queue.join(reading(1, 0b11, 0, 1), "first");
@@ -181,6 +188,25 @@ mod tests {
             };
             assert!((0..4 * MAX_PLACES).any(|_| has_started()), "one of {minimum}");
         }
+    }
+
+    #[test]
+    fn those_that_would_spill_run_together_only_as_a_pair_that_shares() {
+        let large = |table| Demand { memory: MemoryNeed { minimum: 1, wanted: 80 }, ..reading(table, 1, 0, 1) };
+        let small = reading(3, 1, 0, 1);
+        let mut queue = queue_of(&[
+            (large(1), "first"),
+            (large(2), "other"),
+            (large(1), "second"),
+            (large(1), "third"),
+            (small, "small"),
+        ]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["first", "second", "small"]);
+        queue.leave(1);
+        assert!(started(&mut queue, now).is_empty());
+        queue.leave(3);
+        assert_eq!(started(&mut queue, now), ["other"]);
     }
 
     #[test]

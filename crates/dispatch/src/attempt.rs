@@ -14,7 +14,7 @@ use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
-use model::{Batch, QueryId, Result, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -149,7 +149,7 @@ impl Attempt<'_> {
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
-        let query = self.record.start();
+        let query = self.record.start(participants.routes.iter().map(|route| &route.address));
         self.dispatcher.sequences.start_attempt(query);
         if let Some(watcher) = self.watcher.take() {
             let segments = participants.iter().map(|(segment, route)| (segment, route.address.clone())).collect();
@@ -223,7 +223,9 @@ impl Attempt<'_> {
         }
         let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
-        let footprint = self.dispatcher.cache_watch.is_cache_short().then(|| Footprint::of(&planned.plan)).flatten();
+        let may_share =
+            self.dispatcher.cache_watch.is_cache_short() && self.context.rules.is_enabled(Rule::SharedScans);
+        let footprint = may_share.then(|| Footprint::of(&planned.plan)).flatten();
         let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry, footprint };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
@@ -406,7 +408,7 @@ impl Attempt<'_> {
         Ok(())
     }
 
-    /// Resolves once the query is seen to be long by its own work. One that full links or busy processors have slowed
+    /// Resolves once the query is seen to be long by its own work. One that full links, busy disks or processors have slowed
     /// would only add to their load by starting again.
     async fn proven_misjudged(&self, query: QueryId, plan: &Plan, routes: &[Route], began: Instant) {
         // A batch's time is counted when it ends, and in a user's function that may be never.
@@ -423,7 +425,10 @@ impl Attempt<'_> {
             let questions: Vec<_> = some.iter().map(ask).collect();
             let answers = join_all(questions).await.into_iter().flatten();
             let spent = answers.fold(self.dispatcher.executor.time_spent(call), Duration::max);
-            if admission::proves_misjudged(estimate, spent, began.elapsed()) {
+            let is_proven_at = |age| admission::proves_misjudged(estimate, spent, age);
+            if is_proven_at(Duration::ZERO)
+                || is_proven_at(began.elapsed()) && !self.dispatcher.is_disk_bound(self.record).await
+            {
                 return;
             }
             tokio::time::sleep(EARLIEST_RECALL).await;

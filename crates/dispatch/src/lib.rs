@@ -23,6 +23,7 @@ mod attempt;
 mod cache_watch;
 mod copy_files;
 mod copy_values;
+mod disk_waits;
 mod dispatcher;
 mod format;
 mod on_demand;

@@ -2,13 +2,13 @@
 //!
 //! The kernel keeps what was read last. A scan that is larger than the cache then evicts everything, its own start
 //! included, and the next one finds nothing. What saves the most reads is to keep the bytes that are read most *often*.
-//! So each *stripe*, some blocks of one column, has a priority from its [`frequency`]. When a scan has finished with a
-//! stripe whose priority is below a *threshold*, it evicts that stripe, and the kernel need not evict any other.
+//! So each *stripe*, here some blocks of one column, has a priority from its [`frequency`]. A scan evicts a stripe that it has
+//! finished with unless that is among the highest, and then the kernel need not evict any other.
 //!
 //! No setting gives the size of the cache, which other processes and spill files share. It is measured. Each time that the
 //! process has read a fair amount from the disk, it *reviews* a sample of the stripes. If the kernel has taken some that
-//! were to be kept, the *budget* becomes what it has left. If not, the budget grows. The threshold is the priority down to
-//! which the stripes fit in the budget.
+//! were to be kept, the *budget* becomes the most that the process has lately held. If not, the budget grows. The sample
+//! then gives the priorities down to which stripes fit in the budget.
 //!
 //! Invariant: nothing is evicted before the kernel has itself evicted something, so data that fits stays whole.
 //! No answer depends on any of this.
@@ -304,35 +304,17 @@ impl<S: Cacheable> State<S> {
             sampled.cached_bytes = cached;
             self.frequencies.set_kept(hash, cached > 0);
         }
-        if self.lately_held.len() >= tune("WINDOW", REVIEWS_REMEMBERED as f64) as usize {
+        if self.lately_held.len() >= REVIEWS_REMEMBERED {
             self.lately_held.pop_front();
         }
         self.lately_held.push_back(held);
-        if lost > share_of(held, tune("LOSS", TOLERATED_LOSS)) {
+        if lost > share_of(held, TOLERATED_LOSS) {
             let most_held = self.lately_held.iter().copied().max().unwrap_or(held);
-            self.budget = Some(share_of(most_held, tune("FILL", FILL)).max(MIN_BYTES_BETWEEN_REVIEWS));
+            self.budget = Some(share_of(most_held, FILL).max(MIN_BYTES_BETWEEN_REVIEWS));
             self.growth = FIRST_GROWTH;
-            if tune("FIXED", 0.0) > 0.0 {
-                self.budget = Some((tune("FIXED", 0.0) * 1e6) as u64);
-            }
-        } else if let Some(budget) = self
-            .budget
-            .as_mut()
-            .filter(|budget| tune("FIXED", 0.0) == 0.0 && held >= share_of(**budget, tune("NEAR", USED_UP)))
-        {
+        } else if let Some(budget) = self.budget.as_mut().filter(|budget| held >= share_of(**budget, USED_UP)) {
             *budget += share_of(*budget, self.growth);
             self.growth = (ACCELERATION * self.growth).min(1.0);
-        }
-        if tune("LOG", 0.0) > 0.0 {
-            eprintln!(
-                "REVIEW {} held {} lost {} budget {:?} threshold {} sample {}",
-                std::process::id(),
-                held >> 20,
-                lost >> 20,
-                self.budget.map(|b| b >> 20),
-                self.limits.to_enter,
-                self.sample_bytes >> 20
-            );
         }
         held
     }
@@ -343,8 +325,7 @@ impl<S: Cacheable> State<S> {
         let Some(budget) = self.budget else { return Vec::new() };
         let mut ranked: Vec<(f32, u64)> = self.sample.keys().map(|&hash| (self.priority(hash), hash)).collect();
         ranked.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
-        let mut limits =
-            Limits { room: budget, turnover: share_of(budget, tune("TURNOVER", TURNOVER)), ..Limits::NONE };
+        let mut limits = Limits { room: budget, turnover: share_of(budget, TURNOVER), ..Limits::NONE };
         let mut wanted = 0;
         let mut surplus = Vec::new();
         for (priority, hash) in ranked {
@@ -386,8 +367,4 @@ impl<S: Cacheable> State<S> {
 
 fn share_of(bytes: u64, share: f64) -> u64 {
     (bytes as f64 * share) as u64
-}
-
-pub(crate) fn tune(name: &str, default: f64) -> f64 {
-    std::env::var(format!("TUNE_{name}")).map_or(default, |value| value.parse().unwrap())
 }

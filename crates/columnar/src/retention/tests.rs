@@ -137,8 +137,7 @@ fn nothing_is_evicted_while_the_data_fits() {
 fn a_repeated_scan_of_five_times_the_cache_finds_most_of_the_cache_useful() {
     for capacity in [200, 20_000] {
         let cached = Segment::with_cache_of(capacity).repeat(8, 0..5 * capacity as u64);
-        println!("{cached}");
-        assert!(cached > 0.14, "{cached} of 0.2, with {capacity} stripes");
+        assert!(cached > 0.16, "{cached} of 0.2, with {capacity} stripes");
     }
 }
 

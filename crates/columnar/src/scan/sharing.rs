@@ -23,7 +23,7 @@ use plan::BlockAddress;
 use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, Scan};
 use crate::VisibleFile;
 use crate::footer::{ColumnIndex, PartialFooter};
-use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe, tune};
+use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe};
 use crate::scramble::scramble;
 
 /// A visit has about so many bytes of all of a file's columns, and at most a bit of a word for each block.
@@ -262,7 +262,7 @@ impl Scan {
         let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
         let starts = &visit.footer.block_starts;
         let rows = f64::from(starts[blocks.end as usize] - starts[blocks.start as usize]);
-        let mut rows_to_go = (rows * (tune("SOON", SOON_SHARE) * budget as f64 / bytes as f64).max(2.0)) as u64;
+        let mut rows_to_go = (rows * (SOON_SHARE * budget as f64 / bytes as f64).max(2.0)) as u64;
         let mut upcoming = Vec::new();
         for queued in queue.files.iter().take(MAX_UPCOMING_FILES) {
             let count = rows_to_go.div_ceil(visit.footer.block_rows(0).into()).min(u32::MAX.into()) as u32;
@@ -340,7 +340,7 @@ impl Visit {
         let share = taken.count_ones() as f32 / (end - start) as f32;
         let whole = self.runs(position, &self.place.blocks);
         let bytes = length_of(&whole);
-        if ((bytes as f32 * share) as u64) < tune("MIN", MIN_STRIPE_BYTES as f64) as u64 && !self.is_forced {
+        if ((bytes as f32 * share) as u64) < MIN_STRIPE_BYTES && !self.is_forced {
             return 0;
         }
         let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
@@ -380,5 +380,69 @@ impl Drop for Visit {
                 RETENTION.review_if_due(memory::bytes_read_from_disk());
             }
         });
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use arrow::array::Int64Array;
+    use memory::Account;
+    use model::batch::BATCH_ROWS;
+    use model::{Batch, Type, Value};
+
+    use super::*;
+    use crate::FileWriter;
+    use crate::fuzzing::InMemory;
+
+    const BUDGET: u64 = 1 << 20;
+
+    /// Two columns of six visits.
+    fn file(key: u64) -> VisibleFile {
+        let columns = [0, 1].map(|number| (ColumnNumber(number), Type::Int8));
+        let mut writer = FileWriter::new(Vec::new(), &columns, &Account::standalone(64 << 20)).unwrap();
+        let values = Arc::new(Int64Array::from_iter_values((0..BATCH_ROWS as i64).map(|row| scramble(row) as i64 % 8)));
+        for _ in 0..6 * MAX_VISIT_BLOCKS {
+            writer.write(&Batch::new(vec![values.clone(), values.clone()], BATCH_ROWS)).unwrap();
+        }
+        let (bytes, summary) = writer.finish().unwrap();
+        VisibleFile { summary: summary.into(), bytes: Arc::new(InMemory { key, bytes }), deleted: Default::default() }
+    }
+
+    fn scan(file: &VisibleFile, columns: &[u16]) -> Arc<Scan> {
+        let column = |&number: &u16| (Type::Int8, ColumnOrigin::Stored(ColumnNumber(number), Value::Null));
+        Scan::unfiltered([file.clone()].into(), columns.iter().map(column).collect(), &Account::standalone(1 << 20))
+            .unwrap()
+    }
+
+    /// Takes morsels up to the first of a visit, and tells the others as it would if the cache were short.
+    fn reach(scan: &Scan, block: u32) -> Arc<Visit> {
+        let mut morsels = std::iter::from_fn(|| scan.take_morsel().unwrap());
+        let visit = morsels.find(|morsel| morsel.blocks[0] == block).unwrap().visit.unwrap();
+        scan.publish(&scan.queue.lock(), &visit, BUDGET);
+        visit
+    }
+
+    fn choice(scan: &Scan) -> Option<u32> {
+        let queue = &scan.queue.lock();
+        scan.best_to_join(queue, &scan.place_of(queue.files[0].next_block())).map(|address| address.block)
+    }
+
+    #[test]
+    fn a_scan_joins_one_that_reads_its_columns_and_the_last_of_them_releases_each() {
+        let file = file(u64::MAX);
+        let first = scan(&file, &[0]);
+        let ahead = reach(&first, 256);
+        assert_eq!(choice(&scan(&file, &[1])), None, "they have no column in common");
+        assert_eq!(choice(&scan(&self::file(u64::MAX - 1), &[0])), None, "it is another file");
+
+        let second = scan(&file, &[0, 1]);
+        assert_eq!(choice(&second), Some(256));
+        assert!(second.jump_to(&mut second.queue.lock(), BlockAddress { file: 0, block: 256 }).unwrap());
+        let behind = reach(&second, 256);
+        assert_eq!((choice(&first), choice(&second)), (None, None), "they are together");
+
+        assert_eq!(behind.close(), [(ColumnNumber(1), 1)], "the first is still reading the other column");
+        drop(second);
+        assert_eq!(ahead.close(), [(ColumnNumber(0), 0)]);
     }
 }
