@@ -84,6 +84,8 @@ def run_trials(args):
         folders, trials = [], []
         if args.grid_width:
             os.environ["PGOPTIONS"] = f"-c ledgerline.grid_width={args.grid_width} {os.environ.get('PGOPTIONS', '')}"
+        if args.cold_scans:
+            os.environ["PGOPTIONS"] = f"-c ledgerline.force_cold_scans=on {os.environ.get('PGOPTIONS', '')}"
         for number, plan in enumerate(plans(args)):
             folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
             folders[-1].mkdir(parents=True)
@@ -104,6 +106,7 @@ parser.add_argument("--clusters", type=int, default=10, help="to share them amon
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--only", default="", help="a pattern for the faults to deal, such as 'cut_host leader'")
 parser.add_argument("--segments-per-host", type=int, default=2)
+parser.add_argument("--cold-scans", action="store_true", help="scans jump about and evict, as when the page cache is too small")
 parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
 parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")

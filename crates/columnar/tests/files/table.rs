@@ -11,7 +11,7 @@ use ledgerline_columnar::{
 };
 use memory::Account;
 use model::catalog::TableColumn;
-use model::{Batch, ColumnNumber, Result, SegmentId, StorageId, Type, Value};
+use model::{Batch, ColumnNumber, Result, Rule, Rules, SegmentId, StorageId, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use plan::physical::TableRef;
@@ -174,7 +174,11 @@ impl Query {
             plan: &plan,
             output: &self.output.iter().map(|&position| ColumnId(position as u32)).collect::<Vec<_>>(),
             segment: SegmentId(7),
-            context: &Context::default(),
+            // Some tests empty the page cache, and others in the same process then look at what a scan has left in it.
+            context: &Context {
+                rules: Rules::without([Rule::ScanEviction].into_iter().collect()),
+                ..Context::default()
+            },
             key_filters: self.key_filters.clone(),
             memory: &self.memory,
         };
