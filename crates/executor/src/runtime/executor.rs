@@ -140,6 +140,8 @@ impl Executor {
             unhurried_motions: phases::unhurried_motions(&plan.root),
             unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
+            motions_by_host: plan.motions_by_host(),
+            seen_keys: Mutex::default(),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
             tasks: self.scheduler.admit(memory.clone()).while_wanted(interest.wanted()),
             memory,
