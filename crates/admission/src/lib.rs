@@ -134,8 +134,10 @@ struct Tally {
     places: usize,
     places_by_class: [usize; CLASSES],
     has_memory_retry: bool,
-    /// How many of those in places want most of the pool, and read from the disk.
+    /// How many of those in places want much of the pool, and read from the disk.
     memory_bound: usize,
+    /// What those in places would use if they could, each at most the pool.
+    wanted: usize,
     stays: Stays,
 }
 
@@ -221,6 +223,7 @@ impl<T> Queue<T> {
             tally.has_memory_retry |= running.demand.is_memory_retry;
             if running.lane == Lane::Long && !running.demand.is_probe {
                 tally.places += 1;
+                tally.wanted += running.demand.memory.wanted.min(self.pool);
                 tally.memory_bound += usize::from(self.is_memory_bound(&running.demand));
                 tally.places_by_class[class(running.work(now))] += 1;
             }

@@ -5,7 +5,7 @@
 //! wait for a companion to arrive.
 //!
 //! Queries that share nothing gain nothing by running together while the disk sets the pace, and what they spill is written,
-//! read again, and evicts tables' bytes meanwhile. So there are then fewer places, and those that want most of the pool take turns.
+//! read again, and evicts tables' bytes meanwhile. So there are then fewer places, and those that want much of the pool take turns.
 //!
 //! Invariant: companions leave memory for the oldest query that waits, and they fill places like any other. So each query that
 //! starts in its turn lets only a few pass, and the oldest still has its turn.
@@ -21,8 +21,6 @@ use crate::{Demand, Lane, PLACES, Queue, Tally};
 
 /// It takes the place of [`PLACES`] for a query that reads from the disk.
 const PLACES_FROM_DISK: usize = 3;
-/// No companion that wants most of the pool starts while so many others that do are running.
-const MAX_MEMORY_BOUND: usize = 2;
 /// No companion starts while so many long queries are running.
 const MAX_PLACES: usize = 16;
 /// A companion has at least this share of its footprint in common with the first.
@@ -115,7 +113,7 @@ fn bounds(condition: &Expr, column: expr::Column) -> Option<(i64, i64)> {
 impl<T> Queue<T> {
     /// Whether a query reads from the disk, and would spill beside another of its kind.
     pub(crate) fn is_memory_bound(&self, demand: &Demand) -> bool {
-        demand.footprint.is_some() && demand.memory.wanted > self.pool / 2
+        demand.footprint.is_some() && demand.memory.wanted > self.pool / 4
     }
 
     /// Whether one of the places that all classes share is free for a long query.
@@ -131,11 +129,14 @@ impl<T> Queue<T> {
         let waiting = self.waiting.iter().map(|(place, (demand, _))| (*place, demand));
         let mut long = waiting.filter(|(_, demand)| !demand.is_probe && self.lane(demand) == Lane::Long).peekable();
         let &(oldest, oldest_demand) = long.peek()?;
-        let allows_memory_bound = self.is_memory_bound(&first) && tally.memory_bound < MAX_MEMORY_BOUND;
+        // A little spill costs less than another pass.
+        let would_spill =
+            |wanted: usize| wanted > self.pool / 8 && tally.wanted + wanted.min(self.pool) > self.pool * 3 / 2;
         let is_companion = |&(place, demand): &(u64, &Demand)| {
             let left_free = if place == oldest { 0 } else { oldest_demand.memory.minimum };
             !demand.is_memory_retry
-                && (allows_memory_bound || !self.is_memory_bound(demand))
+                && (self.is_memory_bound(&first) || !self.is_memory_bound(demand))
+                && !would_spill(demand.memory.wanted)
                 && demand.footprint.is_some_and(|footprint| footprint.share_in(&common) >= MIN_SHARE)
                 && self.has_memory(Lane::Long, left_free + demand.memory.minimum, tally)
         };
@@ -192,7 +193,7 @@ mod tests {
 
     #[test]
     fn those_that_would_spill_run_together_only_as_a_pair_that_shares() {
-        let large = |table| Demand { memory: MemoryNeed { minimum: 1, wanted: 80 }, ..reading(table, 1, 0, 1) };
+        let large = |table| Demand { memory: MemoryNeed { minimum: 1, wanted: 70 }, ..reading(table, 1, 0, 1) };
         let small = reading(3, 1, 0, 1);
         let mut queue = queue_of(&[
             (large(1), "first"),

@@ -20,6 +20,7 @@ use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
 use crate::mirroring::{Assemblies, Stalls};
+use crate::old_files::OldFiles;
 use crate::orphans::Orphans;
 use crate::peers::Peers;
 use crate::probes::Probes;
@@ -65,6 +66,7 @@ pub struct Server {
     pub has_writers: AtomicBool,
     /// Some of the storages that compaction would improve. A background task refreshes the list.
     pub untidy: Mutex<Vec<StorageId>>,
+    pub old_files: OldFiles,
     pub damaged: Mutex<Vec<StorageId>>,
 }
 
@@ -109,6 +111,7 @@ impl Server {
             defers_backfill: AtomicBool::new(false),
             has_writers: AtomicBool::new(false),
             untidy,
+            old_files: OldFiles::new(config.scrub_rate(place.host)),
             damaged: Mutex::default(),
         }))
     }
@@ -132,7 +135,7 @@ impl Server {
             if replica.needs_manifest(self.store.applied()) {
                 self.store.discard_ended_work(&heartbeat.open);
             }
-            self.store.reclaim(heartbeat.horizon, heartbeat.live_storages.as_ref().filter(|_| is_at_end));
+            self.store.follow_horizon(heartbeat, is_at_end);
             if replica.membership().epoch != before {
                 tracing::info!(epoch = %replica.membership().epoch, role = role_of(replica), "a new epoch");
             }
@@ -161,7 +164,7 @@ impl Server {
             applied: self.store.applied(),
             durable: self.store.durable(),
             missing_files: files.missing,
-            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log(),
+            is_suspect: awaits_scrub || files.damaged > 0 || self.store.has_damaged_log() || self.store.lacks_history(),
             sweep: self.store.sweep(),
             disk_stall: self.store.disk_stall(),
             slow_streak: disk.slow_streak(),
@@ -178,6 +181,8 @@ impl Server {
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
+            shed_floor: self.store.files().undo_log().shed_floor(),
+            is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),
         }))
     }

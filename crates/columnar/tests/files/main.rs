@@ -11,3 +11,4 @@ mod scans;
 mod statistics;
 mod table;
 mod text;
+mod time_order;

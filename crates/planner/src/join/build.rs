@@ -149,6 +149,8 @@ fn path(planner: &mut Planner, search: &Search, candidate: &Candidate, may_trans
             let joined = Path::new(operator, sides, candidate.locus, candidate.rows * size.joined / size.rows, 0.0);
             let joined = Path { join_choice, ..joined };
             let joined = search.placer.rule_of(&split, &placement).into_iter().fold(joined, Path::made_by);
+            let is_kept = search.placer.kept_side(search.graph, &split) == Some(build);
+            let joined = if is_kept { joined.made_by(Rule::RecursionKeepsTable) } else { joined };
             let loci = inputs.map(|input| &search.candidate(input).locus);
             let relies_on_copy = placement.relies_on_nullable_copy(search.graph, &split, loci);
             let joined = if relies_on_copy { joined.made_by(Rule::NullableKeyColocation) } else { joined };
@@ -251,14 +253,7 @@ fn join(split: &Split, build: usize, runtime_filters: Vec<RuntimeFilter>) -> Joi
         build: key.operands[build].expr.clone(),
         nulls_equal: key.nulls_equal,
     });
-    Join {
-        kind,
-        keys: keys.collect(),
-        residual: conjunction(&split.residual),
-        runtime_filters,
-        emptiness_exchange: None,
-        table_broadcast: None,
-    }
+    Join { runtime_filters, ..Join::new(kind, keys.collect(), conjunction(&split.residual)) }
 }
 
 fn conjunction(conditions: &[&Condition]) -> Option<Expr> {
