@@ -17,6 +17,8 @@ use crate::{DiskWork, Global, disk_traffic, is_ready_to_read, time_waited_for_di
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
 const SAFE_HINT_BYTES: u64 = 128 << 10;
+/// Reading this many bytes again costs less than one more request does on most disks.
+const MAX_ISLAND_BYTES: u64 = 128 << 10;
 /// It has this number on every architecture, since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
@@ -66,6 +68,7 @@ impl FileRange {
     /// read would make the kernel keep them as it does those that are often used.
     pub(crate) fn load(&self) {
         note_miss();
+        self.evict_islands();
         let _ = watched(DiskWork::Read, || {
             hint_at_read(&self.file, self.bytes.clone());
             if self.count_cached_pages().is_none_or(|cached| cached < self.pages()) {
@@ -79,6 +82,19 @@ impl FileRange {
         let last = self.with_bytes(self.bytes.end - 1..self.bytes.end);
         if last.count_cached_pages() == Some(0) && last.count_resident_pages() == Some(1) {
             IS_CACHESTAT_BLIND.fetch_or(last.count_cached_pages() == Some(0), Relaxed);
+        }
+    }
+
+    /// Drops the short runs of cached pages that lie between missing ones, since the kernel would end a request at each.
+    ///
+    /// They are common. A page that two reads share counts as used twice, and outlives its neighbours.
+    fn evict_islands(&self) {
+        let is_partly_cached = self.count_cached_pages().is_none_or(|cached| (1..self.pages()).contains(&cached));
+        let Some(flags) = is_partly_cached.then(|| self.resident_pages()).flatten() else { return };
+        let first = self.bytes.start / *PAGE_BYTES;
+        for pages in islands(&flags, (MAX_ISLAND_BYTES / *PAGE_BYTES) as usize) {
+            let offset = |page: usize| (first + page as u64) * *PAGE_BYTES;
+            self.with_bytes(offset(pages.start)..offset(pages.end)).evict();
         }
     }
 
@@ -114,8 +130,13 @@ impl FileRange {
         (status == 0).then_some(counts[0])
     }
 
-    /// For older kernels and stacked file systems. It takes three calls.
+    /// For older kernels and stacked file systems.
     fn count_resident_pages(&self) -> Option<u64> {
+        Some(self.resident_pages()?.into_iter().map(u64::from).sum())
+    }
+
+    /// Whether each of its pages is cached, and has come. It takes three calls.
+    fn resident_pages(&self) -> Option<Vec<bool>> {
         let mut flags = vec![0u8; self.pages() as usize];
         let length = flags.len() * *PAGE_BYTES as usize;
         let start = (self.bytes.start - self.bytes.start % *PAGE_BYTES) as i64;
@@ -131,8 +152,16 @@ impl FileRange {
             libc::munmap(mapping, length);
             status
         };
-        (status == 0).then(|| flags.iter().map(|flag| u64::from(flag & 1)).sum())
+        (status == 0).then(|| flags.iter().map(|flag| flag & 1 == 1).collect())
     }
+}
+
+/// Returns the stretches from one missing page to another in which no more than `longest` pages on end are cached.
+fn islands(is_cached: &[bool], longest: usize) -> Vec<Range<usize>> {
+    let missing: Vec<usize> = (0..is_cached.len()).filter(|&page| !is_cached[page]).collect();
+    let near = missing.chunk_by(|page, next| next - page - 1 <= longest);
+    let spans = near.map(|pages| (pages[0]..pages[pages.len() - 1] + 1, pages.len()));
+    spans.filter(|(span, missing)| span.len() > *missing).map(|(span, _)| span).collect()
 }
 
 /// Has the kernel begin to read some bytes, at most a request's worth, and does not wait for them.
@@ -198,6 +227,12 @@ pub(crate) mod tests {
         assert_eq!(whole.cached_bytes(), part.length());
         read_exact_at(&whole.file, &mut vec![0; 1 << 19], 1 << 20).unwrap();
         assert_eq!(whole.count_resident_pages(), Some(part.pages()));
+    }
+
+    #[test]
+    fn short_runs_of_cached_pages_between_missing_ones_are_islands() {
+        let is_cached: Vec<bool> = "#..#.##.###..###.#.#".chars().map(|page| page == '#').collect();
+        assert_eq!(islands(&is_cached, 2), [1..8, 16..19]);
     }
 
     #[test]

@@ -88,8 +88,8 @@ impl Account {
     pub fn read_ahead(&self, ranges: &[FileRange]) -> PendingReads {
         charge_to_process(|| {
             let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
-            let bytes = requests.iter().map(FileRange::length).sum();
-            let rank = self.disk_use().bytes.fetch_add(bytes, Relaxed) + bytes;
+            let rank =
+                self.disk_use().rank_with(ranges.iter().map(|range| range.length() - range.cached_bytes()).sum());
             if requests.is_empty() {
                 return PendingReads { number: 0, progress: Arc::default() };
             }
@@ -104,7 +104,7 @@ impl Account {
     /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
     /// only crowd the page cache.
     pub fn should_read_further(&self) -> bool {
-        QUEUE.lock().has_room_at(self.disk_use().bytes.load(Relaxed))
+        QUEUE.lock().has_room_at(self.disk_use().rank_with(0))
     }
 }
 
@@ -191,7 +191,7 @@ impl Drop for PendingReads {
 }
 
 struct Batch {
-    /// The bytes that its query had asked for, with these.
+    /// By the bytes that its query had missed, with these.
     rank: u64,
     requests: VecDeque<FileRange>,
     progress: Arc<Progress>,

@@ -154,6 +154,9 @@ impl Executor {
         if phases::is_load(&plan.root) {
             local.tasks.mark_as_load();
         }
+        if phases::changes_rows(&plan.root) {
+            local.memory.make_reads_urgent();
+        }
         let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));

@@ -105,6 +105,13 @@ pub fn is_load(root: &Node) -> bool {
     parses && inserts
 }
 
+/// Whether the plan updates or deletes rows.
+pub fn changes_rows(root: &Node) -> bool {
+    let mut deletes = false;
+    root.visit(&mut |node| deletes |= matches!(node.operator, Operator::Delete { .. }));
+    deletes
+}
+
 /// The motion that brings a COPY's pieces to its parsers and the one that takes their rows, if that redistributes them.
 pub fn around_parsers(root: &Node) -> HashSet<NodeId> {
     let mut motions = HashSet::new();
