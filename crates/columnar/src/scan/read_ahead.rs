@@ -96,6 +96,9 @@ impl Scan {
     pub(super) fn take_with_stripes(&self, range: Option<&mut KeyRange>) -> Result<Taken> {
         let state = &mut *memory::lock_behind_reader(&self.read_ahead.state);
         let is_by_ranges = range.is_some();
+        if !is_by_ranges {
+            self.choose_next_visit(&mut self.queue.lock())?;
+        }
         let next_file = self.queue.lock().files.front().filter(|queued| !queued.is_probed).map(|it| it.position);
         let next_file = next_file.filter(|_| !is_by_ranges);
         if let Some(reads) = next_file.map(|file| self.prepare_file(state, file)).transpose()?.flatten() {
