@@ -3,7 +3,17 @@
 The cases are those of `bench/benchmarks/slow_shapes.py`, on 12 million rows. Figures are processor milliseconds, on a machine that was busy with other work, so waits are left out and differences under a fifth mean little.
 A plain C kernel takes about 5 ns a row to scatter, 5 to group and 8 to sort. So a case that must move and group every row has a floor near 200 ms, with its scan.
 
-@TABLE@
+| Case | Before | After | Its control, after | DuckDB | The change |
+| --- | ---: | ---: | ---: | ---: | --- |
+| `group_on_window_output` | 2,017 | 1,115 | 873 | 4,510 | A partial stage |
+| `descriptions_as_keys` | 5,752 | 434 | 289 | 3,843 | `descriptions_last` |
+| `one_percentile` | 1,947 | 759 | | 773 | `common_key_group_split`, with selection |
+| `two_percentiles` | 2,749 | 1,175 | | 1,433 | The same, and the shared limit |
+| `total_beside_window` | 1,904 | 1,214 | 1,777 | 5,026 | `window_merging` |
+| `order_pivot`, of `marts` | 81 | 48 | | | `conditional_aggregates` |
+| `text_extreme` | 1,196 | | 779 | 620 | None |
+| `ordered_text_key` | 1,204 | 1,070 | 428 | 5,347 | None |
+| `long_text_order` | 1,971 | 2,143 | | 2,063 | None |
 
 ## A partial stage sees for itself
 
@@ -33,13 +43,15 @@ A total over a partition is computed in any neighbouring window that has the sam
 ## Smaller changes
 
 - **Strides.** The starts of months span 45 bits of microseconds, so they were hashed. A key's field now counts in the greatest common divisor of its values. Dividing by it is a multiplication, whose result also shows a value that is no multiple.
+  The hash table's search fell from 14% to 10% of three dashboard queries, which is within the noise of their totals.
 - **CASE measures** fold only the rows that meet their condition, and give each group the ELSE once. Rewriting them as FILTERs in the planner would have added a count for each, which many groups pay for.
-- **Extremes of strings** keep fifteen bytes in one number, and allocate only for longer ones. The first version made that number inside the loop over the groups, and gained nothing that could be measured.
-- **Strings of sixteen bytes**, such as uuids, are mostly their own tags in the interner.
+- **Strings of sixteen bytes**, such as uuids, are mostly their own tags in the interner. `best_products` went from 515 to 497, which is within the noise too.
 
 ## What failed, and what is left
 
 - **`long_text_order`.** Commit 9e2d380e cut a window's partition into pieces if its bytes were many, though its rows were few. That went from 1,971 to 3,405, half of it in the kernel, and was removed.
   The cure is to sort a prefix and a row id, and to fetch the whole strings only of rows that tie.
+- **`text_extreme`.** Commit 97202f01 kept a string's first fifteen bytes as one number, and allocated only for longer ones. It took 1,253, or 1.6 times its control as before, and was removed.
+  Making the numbers and the wider states cost what the allocations had. The strings would have to stay codes of one dictionary through the motion.
 - **`ordered_text_key`.** A zone holds a text's first eight bytes, and these keys all share those, so the scan cannot be read a range at a time. Zones would have to skip a file's common prefix.
 - **Single-stage DISTINCT and eager aggregation** are still chosen by estimates alone.

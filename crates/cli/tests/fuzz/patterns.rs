@@ -282,7 +282,8 @@ impl Scope<'_> {
         let key = || dice.pick(&facts.columns[..3]).sql;
         let function = || dice.pick(&["sum", "sum", "min", "max"]);
         let filter = self.filter(None);
-        match dice.below(5) {
+        // The last shape is rewritten only under an odd exaggeration, so it is drawn most often.
+        match dice.below(7) {
             0 => {
                 let amounts = format!(
                     "SELECT {} AS k, {} AS amount FROM {from}{filter} UNION ALL SELECT {id}, {} FROM {from}",

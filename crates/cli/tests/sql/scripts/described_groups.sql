@@ -23,7 +23,7 @@ WHERE street < 'street number 4' GROUP BY 1, 2, 3, 4;
 -- Rows without a match raise no error.
 SELECT m.member, name, count(DISTINCT page), sum(100 / v.member) FROM visit v JOIN member m USING (member) GROUP BY 1, 2;
 
--- Texts about as long as the prefix by which extremes are compared.
+-- Extremes of texts that share their beginnings.
 SELECT id % 1000, min(note), max(note), max(note) FILTER (WHERE note < 'b'), min(note) FILTER (WHERE length(note) > 14) FROM visit GROUP BY 1;
 SELECT id, min(note) OVER recent, max(note) OVER recent FROM visit WHERE id < 300 WINDOW recent AS (ORDER BY id ROWS 2 PRECEDING);
 

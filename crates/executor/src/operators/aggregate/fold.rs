@@ -9,10 +9,9 @@ use std::marker::PhantomData;
 use std::sync::Arc;
 
 use arrow::array::*;
-use arrow::buffer::{BooleanBuffer, NullBuffer, OffsetBuffer, ScalarBuffer};
+use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
 use arrow::datatypes::*;
 use expr::{Aggregate, AggregateFunction};
-use model::copying::look_up;
 use model::dictionary::TextDictionary;
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, numeric};
 
@@ -304,129 +303,55 @@ struct PickString {
     layout: Layout,
 }
 
-/// A string that has been picked, or by default none. Most are short, and are compared and kept as one number.
-#[derive(Clone, Default)]
-struct PickedString {
-    /// The first fifteen bytes, and below them one more than the length, up to 17. So prefixes order as their strings do.
-    prefix: u128,
-    /// A longer string, whole. It is shared, because a window copies a state for every row.
-    long: Option<Arc<[u8]>>,
-}
-
-const PREFIX_BYTES: usize = 15;
-
-struct Strings {
-    values: BinaryArray,
-    /// For a dictionary, each row's position among the values.
-    keys: Option<ScalarBuffer<u32>>,
-    /// Each row's, if the strings are to be compared.
-    prefixes: Vec<u128>,
-}
-
-#[inline(always)]
-fn prefix_at(strings: &BinaryArray, position: usize) -> u128 {
-    let onward = &strings.value_data()[strings.value_offsets()[position] as usize..];
-    let length = strings.value_length(position) as usize;
-    // The bytes are made a number in each arm. Joining the arms first would copy them one at a time.
-    let bytes = match onward.first_chunk() {
-        Some(&bytes) => u128::from_be_bytes(bytes),
-        None => padded(onward),
-    };
-    bytes & !(u128::MAX >> (8 * length.min(PREFIX_BYTES))) | (length.min(PREFIX_BYTES + 1) + 1) as u128
-}
-
-#[cold]
-#[inline(never)]
-fn padded(last_bytes: &[u8]) -> u128 {
-    u128::from_be_bytes(std::array::from_fn(|at| *last_bytes.get(at).unwrap_or(&0)))
-}
-
 impl PickString {
-    #[inline(never)]
-    fn offer(&self, state: &mut PickedString, strings: &Strings, row: usize) {
-        let position = strings.keys.as_ref().map_or(row, |keys| keys[row] as usize);
-        let value = strings.values.value(position);
-        let prefix = prefix_at(&strings.values, position);
-        if self.prefers(prefix, value, state) {
-            *state = PickedString { prefix, long: (value.len() > PREFIX_BYTES).then(|| value.into()) };
-        }
-    }
-
-    /// `whole` is needed only if the string is longer than its prefix.
-    #[inline(always)]
-    fn prefers(&self, prefix: u128, whole: &[u8], state: &PickedString) -> bool {
-        let ordering = match &state.long {
-            Some(picked) if prefix == state.prefix => whole.cmp(picked),
-            _ => prefix.cmp(&state.prefix),
-        };
-        (state.prefix == 0) | (Some(ordering) == self.replaced_by)
+    fn prefers(&self, value: &[u8], state: &Option<Arc<[u8]>>) -> bool {
+        state.as_ref().is_none_or(|picked| self.replaced_by.is_some_and(|ordering| value.cmp(picked) == ordering))
     }
 }
 
 impl Fold for PickString {
-    type State = PickedString;
-    type Values = Strings;
+    /// Shared, because a window copies a state for every row.
+    type State = Option<Arc<[u8]>>;
+    /// The strings; and, for a dictionary, each row's position among them.
+    type Values = (BinaryArray, Option<ScalarBuffer<u32>>);
 
-    fn values(&self, array: Option<&ArrayRef>) -> Strings {
+    fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
         let array = array.expect("only a count has no argument");
-        let dictionary = TextDictionary::of(array);
-        let values = as_bytes(dictionary.map_or(array, TextDictionary::values));
-        let keys = dictionary.map(|dictionary| dictionary.keys().values().clone());
-        let prefix = |position: usize| prefix_at(&values, position);
-        let prefixes = match &keys {
-            _ if self.replaced_by.is_none() => Vec::new(),
-            None => (0..values.len()).map(prefix).collect(),
-            Some(keys) if values.len() < keys.len() => {
-                look_up(&(0..values.len()).map(prefix).collect::<Vec<_>>(), keys, |prefix| prefix)
-            }
-            Some(keys) => keys.iter().map(|&key| prefix(key as usize)).collect(),
-        };
-        Strings { values, keys, prefixes }
-    }
-
-    fn empty(&self) -> PickedString {
-        PickedString::default()
-    }
-
-    #[inline(always)]
-    fn add(&self, state: &mut PickedString, strings: &Strings, row: usize) {
-        match strings.prefixes.get(row) {
-            Some(&prefix) if usize::from(prefix as u8) <= PREFIX_BYTES + 1 && state.long.is_none() => {
-                // Less one, the prefix of no string is the greatest.
-                let least = state.prefix.wrapping_sub(1).min(prefix - 1) + 1;
-                state.prefix = if self.replaced_by == Some(Ordering::Less) { least } else { state.prefix.max(prefix) };
-            }
-            None if state.prefix != 0 => {}
-            _ => self.offer(state, strings, row),
+        match TextDictionary::of(array) {
+            Some(dictionary) => (as_bytes(dictionary.values()), Some(dictionary.keys().values().clone())),
+            None => (as_bytes(array), None),
         }
     }
 
-    fn merge(&self, state: &mut PickedString, later: &PickedString) {
-        if later.prefix != 0 && self.prefers(later.prefix, later.long.as_deref().unwrap_or_default(), state) {
+    fn empty(&self) -> Self::State {
+        None
+    }
+
+    #[inline(always)]
+    fn add(&self, state: &mut Self::State, (strings, keys): &Self::Values, row: usize) {
+        if state.is_none() || self.replaced_by.is_some() {
+            let value = strings.value(keys.as_ref().map_or(row, |keys| keys[row] as usize));
+            if self.prefers(value, state) {
+                *state = Some(value.into());
+            }
+        }
+    }
+
+    fn merge(&self, state: &mut Self::State, later: &Self::State) {
+        if later.as_ref().is_some_and(|value| self.prefers(value, state)) {
             state.clone_from(later);
         }
     }
 
-    fn finish(&self, states: Vec<PickedString>, _: Option<NullBuffer>) -> Result<ArrayRef> {
-        let length = |state: &PickedString| {
-            state.long.as_ref().map_or(usize::from(state.prefix as u8).saturating_sub(1), |long| long.len())
-        };
-        let offsets = OffsetBuffer::from_lengths(states.iter().map(length));
-        let mut bytes = Vec::with_capacity(offsets[states.len()] as usize + size_of::<u128>());
-        for (state, &end) in states.iter().zip(&offsets[1..]) {
-            match &state.long {
-                Some(long) => bytes.extend_from_slice(long),
-                None => bytes.extend_from_slice(&state.prefix.to_be_bytes()),
-            }
-            bytes.truncate(end as usize);
-        }
-        let valid = NullBuffer::new(BooleanBuffer::collect_bool(states.len(), |group| states[group].prefix != 0));
-        let nulls = Some(valid).filter(|nulls| nulls.null_count() > 0);
-        strings_as(self.layout, BinaryArray::new(offsets, bytes.into(), nulls))
+    fn finish(&self, states: Vec<Self::State>, _: Option<NullBuffer>) -> Result<ArrayRef> {
+        let bytes = states.iter().flatten().map(|value| value.len()).sum();
+        let mut builder = BinaryBuilder::with_capacity(states.len(), bytes);
+        states.into_iter().for_each(|state| builder.append_option(state));
+        strings_as(self.layout, builder.finish())
     }
 
-    fn heap_bytes(state: &PickedString) -> usize {
-        state.long.as_ref().map_or(0, |value| value.len() + 24)
+    fn heap_bytes(state: &Self::State) -> usize {
+        state.as_ref().map_or(0, |value| value.len() + 24)
     }
 }
 
