@@ -49,7 +49,7 @@ impl Comparison {
         matches!(self.op, CompareOp::Lt | CompareOp::LtEq)
     }
 
-    fn is_strict(&self) -> bool {
+    pub fn is_strict(&self) -> bool {
         matches!(self.op, CompareOp::Lt | CompareOp::Gt)
     }
 
@@ -109,6 +109,21 @@ impl Correlation {
             nulls_first: false,
         };
         self.values().into_iter().zip(&self.parts).map(key).collect()
+    }
+
+    /// The order of the bound's inner value that is the same, for each outer row, as that of its difference from the outer value.
+    pub(super) fn order_by_distance(&self, distance: &Expr, descending: bool) -> Option<SortKey> {
+        let ([part], Expr::Call { name, args, .. }) = (&self.parts[..], distance) else { return None };
+        let is_exact = part.inner.ty().is_exact_number()
+            || matches!(part.inner.ty(), Type::Date | Type::Timestamp | Type::TimestampTz);
+        let is = |operand: &Expr, value: &Expr| uncast(operand) == uncast(value);
+        let is_reversed = match &args[..] {
+            [a, b] if is(a, &part.outer) && is(b, &part.inner) => true,
+            [a, b] if is(a, &part.inner) && is(b, &part.outer) => false,
+            _ => return None,
+        };
+        let key = SortKey { expr: self.values().remove(0), descending: descending != is_reversed, nulls_first: false };
+        (name == "-" && is_exact).then_some(key)
     }
 
     /// Whether an inner row that matches nothing could raise an error.

@@ -190,6 +190,12 @@ impl<'a> Rewriter<'a> {
             let varying = read.iter().enumerate().filter(|(_, it)| !it.columns().is_disjoint(&own));
             let mut order = Vec::new();
             for (position, expr) in varying {
+                if let Some(key) = position.checked_sub(partition_by.len()).filter(|_| order.is_empty())
+                    && let Some(nearest_first) = correlation.order_by_distance(expr, order_by[key].descending)
+                {
+                    order.push(nearest_first);
+                    continue;
+                }
                 (expr.columns().is_subset(&own) && !expr.can_fail()).then_some(())?;
                 match position.checked_sub(partition_by.len()) {
                     Some(key) => order.push(SortKey { expr: expr.clone(), ..order_by[key] }),

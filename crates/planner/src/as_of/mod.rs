@@ -5,10 +5,13 @@
 //! `r.at`. So a window turns the inner rows into [`steps`], each of which knows where the next begins, and an outer row
 //! joins just the step that it falls in. That is a band join, and both it and the window spill and share out a hot key.
 //!
+//! A running total over the outer rows' own table is one window instead: see [`merge`].
+//!
 //! Decorrelation does this for subqueries. [`joins`] does it for the same questions asked by a join.
 
 mod correlation;
 mod joins;
+mod merge;
 mod steps;
 
 pub use correlation::Correlation;

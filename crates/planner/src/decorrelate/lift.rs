@@ -6,7 +6,7 @@
 //! or for a running total, rises by way of [`crate::as_of`].
 
 use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
-use model::Rule;
+use model::{Result, Rule};
 use plan::logical::{JoinKind, Logical};
 
 use super::{Decorrelator, Outer, pass_on, substitute, take_order, used_among, uses_any};
@@ -144,23 +144,30 @@ impl Decorrelator<'_> {
         }
     }
 
-    /// Lifts the input of aggregates without keys, and computes them. An outer row that selects nothing finds no match.
+    /// Gives each row of `left` some aggregates over a correlated plan. They may be NULL where it selects nothing.
     pub(super) fn lift_totals(
         &mut self,
+        left: &mut Logical,
         plan: Logical,
         totals: Vec<(Column, Aggregate)>,
         outer: &Outer,
-    ) -> Option<Lifted> {
-        let lifted = self.lift(plan, outer)?;
-        if let Some(correlation) = lifted.correlation()
+    ) -> Result<Option<Logical>> {
+        let Some(mut lifted) = self.lift(plan, outer) else { return Ok(None) };
+        let (mut plan, predicates) = if let Some(correlation) = lifted.correlation()
             && totals.iter().all(|(_, total)| can_be_running(total))
             && self.rules.try_fire(Rule::RunningAggregate)
         {
-            let (plan, predicates) = correlation.running_totals(lifted.plan, totals, self.columns);
-            return Some(Lifted { plan, predicates, ..lifted });
-        }
-        let (lifted, keys) = self.keyed(lifted, outer)?;
-        Some(lifted.map(|plan| plan.aggregate(keys, totals)))
+            if !self.is_in_step && correlation.should_merge(left, &lifted.plan) {
+                self.rewrite(&mut lifted.plan)?;
+                return Ok(Some(correlation.merged_totals(left, lifted.plan, totals, self.columns)));
+            }
+            correlation.running_totals(lifted.plan, totals, self.columns)
+        } else {
+            let Some((lifted, keys)) = self.keyed(lifted, outer) else { return Ok(None) };
+            (lifted.plan.aggregate(keys, totals), lifted.predicates)
+        };
+        self.rewrite(&mut plan)?;
+        Ok(Some(left.take().join(JoinKind::Left, plan, Expr::all(predicates))))
     }
 
     /// Lifts, provided that each outer row selects one value of some columns, which are returned.

@@ -283,7 +283,7 @@ impl Decorrelator<'_> {
     }
 
     /// A dependent cross join.
-    fn lateral(&mut self, left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
+    fn lateral(&mut self, mut left: Logical, right: Logical, outer: &Outer) -> Result<Logical> {
         // A domain would evaluate a volatile expression once for all the outer rows that have the same values.
         let is_volatile = varies_by_outer_row(&right, outer);
         let rules = self.rules;
@@ -313,11 +313,11 @@ impl Decorrelator<'_> {
                 let may_lift = is_local && !is_volatile && rules.is_enabled(Rule::PredicateLifting);
                 let mut totals = aggregates.clone();
                 let counts = self.counts_of_empty_groups(&mut totals);
-                match may_lift.then(|| self.lift_totals(Logical::clone(&input), totals, outer)).flatten() {
-                    Some(Lifted { mut plan, predicates, .. }) => {
+                let lifted = may_lift.then(|| self.lift_totals(&mut left, Logical::clone(&input), totals, outer));
+                match lifted.transpose()?.flatten() {
+                    Some(plan) => {
                         rules.record(Rule::PredicateLifting);
-                        self.rewrite(&mut plan)?;
-                        left.join(JoinKind::Left, plan, Expr::all(predicates)).extend(counts)
+                        plan.extend(counts)
                     }
                     None => self.join_by_domain(
                         left,

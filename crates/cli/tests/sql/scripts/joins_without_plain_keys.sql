@@ -177,6 +177,7 @@ SELECT count(*) = 6000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE b.id
 -- expect: true
 SELECT sum((SELECT count(*) FROM big b WHERE b.k = a.k AND b.id <= a.id)) = (SELECT sum(n * (n + 1) / 2) FROM (SELECT count(*) AS n FROM big GROUP BY k) q) FROM big a;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0::bigint AS total UNION ALL SELECT big.id, total + big.k FROM t JOIN big ON big.id = t.id * 2 + 1) SELECT * FROM t;
+WITH RECURSIVE t AS (SELECT 1 AS id UNION ALL SELECT g + 7 FROM t JOIN (SELECT generate_series(1, 700000) AS g) many ON g = t.id WHERE g < 30) SELECT * FROM t;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0 AS n UNION ALL SELECT big.lo, n + 1 FROM t LEFT JOIN big ON big.id = t.id + 19 WHERE n < 9) SELECT * FROM t;
 -- expect: true
 SELECT (count(*), count(a.id), count(b.id)) = (60001, 60000, 60000)

@@ -106,3 +106,20 @@ SELECT r.id, n.id FROM r LEFT JOIN r n ON n.k = r.k AND (n.t > r.t OR n.t = r.t 
 SELECT s.id, r.id, n.id FROM s JOIN r ON r.k = s.k AND r.t <= s.t AND s.id < 30 LEFT JOIN r n ON n.k = s.k AND n.t <= s.t AND (n.t > r.t OR n.t = r.t AND n.u > r.u) WHERE n.v IS NULL;
 SELECT s.id, r.id FROM s JOIN r ON r.k = s.k AND r.t <= s.t WHERE NOT EXISTS (SELECT FROM r n WHERE n.k = s.k AND n.t <= s.t AND (n.t > r.t OR n.t = r.t AND n.u > r.u));
 SELECT s.id, r.id FROM s LEFT JOIN r ON r.k = s.k AND r.t <= s.t WHERE NOT EXISTS (SELECT FROM r n WHERE n.k = s.k AND n.t <= s.t AND (n.t > r.t OR n.t = r.t AND n.u > r.u));
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE e.t <= r.t) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND (e.t <= r.t)) n;
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE e.f > r.f) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND (e.f > r.f)) n;
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE e.name < r.name) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND (e.name < r.name)) n;
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE (e.t, e.u) <= (r.t, r.u)) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND ((e.t, e.u) <= (r.t, r.u))) n;
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE (e.u, e.v, e.t) > (r.u, r.v, r.t)) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND ((e.u, e.v, e.t) > (r.u, r.v, r.t))) n;
+SELECT id, n.*, (SELECT min(day) FROM r e WHERE e.u < r.u OR e.u = r.u AND e.v >= r.v) FROM r, LATERAL (SELECT count(*) AS c, count(*) FILTER (WHERE v > 3) AS d, sum(12 / e.u) FILTER (WHERE e.u > 0),
+    round(avg(v), 6) AS a FROM r e WHERE e.k = r.k AND (e.u < r.u OR e.u = r.u AND e.v >= r.v)) n;
+SELECT id, (SELECT sum(v) FROM r e WHERE e.k IS NOT DISTINCT FROM r.k AND e.day < r.day) FROM r WHERE u = 2 ORDER BY id LIMIT 9;
+SELECT id, (SELECT r.id FROM r WHERE r.k = s.k AND r.t <= s.t ORDER BY s.t - r.t, r.id LIMIT 1) FROM s;
+SELECT id, (SELECT r.id FROM r WHERE r.k = s.k AND r.t <= s.t ORDER BY r.t - s.t, r.id LIMIT 1) FROM s;
+UPDATE r SET v = (SELECT sum(v) FROM r e WHERE e.k = r.k AND e.id <= r.id);
+SELECT id, v FROM r;

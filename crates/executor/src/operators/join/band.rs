@@ -46,7 +46,7 @@ pub struct End {
 pub struct Limit {
     pub probe: End,
     pub build: End,
-    is_ranked: bool,
+    pub is_ranked: bool,
 }
 
 /// A [`FLOOR`] and a [`CEILING`].
@@ -183,7 +183,7 @@ impl End {
 
 impl Values {
     /// A NULL gets the opposite of `unlimited`, which all but nothing satisfies.
-    fn numbers(&self, mut rank: impl FnMut(&[u8]) -> i64, unlimited: i64) -> Vec<i64> {
+    pub fn numbers(&self, mut rank: impl FnMut(&[u8]) -> i64, unlimited: i64) -> Vec<i64> {
         let mut numbers = match &self.key.values {
             KeyValues::KeyWords(words) => words[0].to_vec(),
             KeyValues::Bytes(values) => (0..values.len()).map(|row| rank(values.value(row))).collect(),
@@ -195,7 +195,7 @@ impl Values {
 }
 
 /// Appends bytes that compare as the values do.
-pub fn write_ordered(key: &Key, row: usize, bytes: &mut Vec<u8>) {
+fn write_ordered(key: &Key, row: usize, bytes: &mut Vec<u8>) {
     match &key.values {
         KeyValues::KeyWords(words) => words.iter().for_each(|word| bytes.extend((word[row] ^ i64::MIN).to_be_bytes())),
         KeyValues::Bytes(strings) => bytes.extend(strings.value(row)),

@@ -24,6 +24,7 @@ mod keys;
 mod lines;
 mod one_sided;
 mod packed;
+mod pages;
 mod pairs;
 mod partitions;
 mod perfect_hash;

@@ -19,6 +19,7 @@ use parking_lot::Mutex;
 use plan::lookup::Side;
 
 use super::band::Band;
+use super::pages::KeptPartitions;
 use super::partitions::{Partitions, Splitter, fan_out};
 use super::probe::{Prober, emit_build_rows};
 use super::spec::JoinSpec;
@@ -42,10 +43,11 @@ pub struct PartitionedJoin {
     /// The size of the partition that was split into these.
     parent_bytes: u64,
     /// The build side's partitions, if they are kept for more than one probe side.
-    kept: OnceLock<Arc<[PartitionRows]>>,
+    kept: OnceLock<Arc<KeptPartitions>>,
 }
 
 struct Partition {
+    number: usize,
     build: PartitionRows,
     probe: PartitionRows,
     depth: u64,
@@ -63,7 +65,10 @@ impl PartitionedJoin {
     pub fn for_another_probe(&self, memory: &Account) -> Result<Self> {
         let kept = match self.kept.get() {
             Some(kept) => kept.clone(),
-            None => (0..self.build.count()).map(|partition| self.build.store.take(partition)).collect::<Result<_>>()?,
+            None => {
+                let partitions = (0..self.build.count()).map(|partition| self.build.store.take(partition));
+                Arc::new(KeptPartitions::new(partitions.collect::<Result<_>>()?, memory)?)
+            }
         };
         Ok(Self { kept: self.kept.get_or_init(|| kept).clone().into(), ..Self::new(self.build.clone(), memory) })
     }
@@ -73,10 +78,17 @@ impl PartitionedJoin {
         if *next == self.build.count() {
             return Ok(None);
         }
-        let build = self.kept.get().map_or_else(|| self.build.store.take(*next), |kept| Ok(kept[*next].clone()))?;
+        let build =
+            self.kept.get().map_or_else(|| self.build.store.take(*next), |kept| Ok(kept.partitions[*next].clone()))?;
         let probe = self.probe.store.take(*next)?;
         *next += 1;
-        Ok(Some(Partition { build, probe, depth: self.build.depth + 1, parent_bytes: self.parent_bytes }))
+        Ok(Some(Partition {
+            number: *next - 1,
+            build,
+            probe,
+            depth: self.build.depth + 1,
+            parent_bytes: self.parent_bytes,
+        }))
     }
 
     /// Whether so many workers could each hold a table of one partition.
@@ -91,7 +103,7 @@ impl PartitionedJoin {
         // The partitions that this worker has split further, the smallest last.
         let mut splits: Vec<PartitionedJoin> = Vec::new();
         loop {
-            let Some(partition) = splits.last().unwrap_or(self).claim()? else {
+            let Some(mut partition) = splits.last().unwrap_or(self).claim()? else {
                 if splits.pop().is_none() {
                     return Ok(());
                 }
@@ -104,6 +116,9 @@ impl PartitionedJoin {
                 _ => true,
             };
             if has_output {
+                if let Some(kept) = self.kept.get().filter(|_| splits.is_empty()) {
+                    partition.build = kept.rows_for(partition.number, &partition.probe, (spec, memory, output)).await?;
+                }
                 splits.extend(joiner.join(partition).await?);
             }
         }

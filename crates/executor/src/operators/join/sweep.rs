@@ -9,15 +9,15 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use arrow::array::{AsArray, BinaryArray, BinaryBuilder, BooleanArray};
+use arrow::array::{ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array};
 use arrow::buffer::BooleanBuffer;
 use memory::{Account, Reservation, SpillBlocks, SpillFile};
 use model::{Batch, Result};
 
-use super::band::{Band, CEILING, End, FLOOR, write_ordered};
+use super::band::{Band, CEILING, End, FLOOR};
 use super::spec::{JoinSpec, Side};
 use crate::operators::sort::Sorter;
-use crate::rowset::key::hash_comparable_keys;
+use crate::rowset::key::{KeyValues, hash_comparable_keys};
 use crate::rowset::partition_store::PartitionRows;
 use crate::stream::Output;
 
@@ -25,17 +25,34 @@ use crate::stream::Output;
 const MAX_STRIPES: u64 = 2048;
 /// So many are made whether or not the broker has memory to lend for them.
 const MIN_STRIPES: usize = 256;
-/// Longer positions are told apart by only so many of their first bytes.
-const MAX_POSITION_BYTES: usize = 96;
+/// Longer strings are told apart by only so many of their first bytes.
+const MAX_STRING_BYTES: usize = 96;
 
-/// What follows the hash in a position.
-const BEFORE_ALL: u8 = 0;
-const VALUE: u8 = 1;
-const AFTER_ALL: u8 = 2;
+/// The hash of a row's keys, and then a number or a string.
+type Position = (i64, i64, Vec<u8>);
 
 /// The least lower position of some rows, and their greatest upper one.
 #[derive(Default)]
-pub struct Extent(Option<(Vec<u8>, Vec<u8>)>);
+pub struct Extent(Option<(Position, Position)>);
+
+/// One position for each row of a batch.
+struct Positions {
+    hashes: Vec<i64>,
+    /// Beside a string, it tells only whether the row is before all values, has one, or is after them all.
+    numbers: Vec<i64>,
+    strings: Option<BinaryArray>,
+}
+
+impl Positions {
+    fn rows(&self) -> impl Iterator<Item = (i64, i64, &[u8])> {
+        let string = |row| self.strings.as_ref().map_or(&[][..], |strings| strings.value(row));
+        self.hashes
+            .iter()
+            .zip(&self.numbers)
+            .enumerate()
+            .map(move |(row, (hash, number))| (*hash, *number, string(row)))
+    }
+}
 
 /// Some consecutive batches of a sorted side.
 pub struct Stripe {
@@ -57,64 +74,67 @@ pub struct SortedSide {
 /// Finds the positions of one side's rows.
 pub struct Locator<'a> {
     side: &'a Side,
-    lower: Option<&'a End>,
-    upper: Option<&'a End>,
+    /// Each with whether its values are strings.
+    lower: Option<(&'a End, bool)>,
+    upper: Option<(&'a End, bool)>,
 }
 
 impl<'a> Locator<'a> {
     pub fn of_build_side(spec: &'a JoinSpec, Band(limits): &'a Band) -> Self {
-        let [lower, upper] = [FLOOR, CEILING].map(|which| limits[which].as_ref().map(|limit| &limit.build));
+        let [lower, upper] = [FLOOR, CEILING].map(|which| limits[which].as_ref().map(|it| (&it.build, it.is_ranked)));
         Self { side: &spec.build, lower, upper }
     }
 
     pub fn of_probe_side(spec: &'a JoinSpec, Band(limits): &'a Band) -> Self {
-        let [lower, upper] = [CEILING, FLOOR].map(|which| limits[which].as_ref().map(|limit| &limit.probe));
+        let [lower, upper] = [CEILING, FLOOR].map(|which| limits[which].as_ref().map(|it| (&it.probe, it.is_ranked)));
         Self { side: &spec.probe, lower, upper }
     }
 
     /// An end that cannot be computed limits nothing.
-    fn positions(&self, batch: &Batch, end: Option<&End>, unlimited: u8) -> BinaryArray {
-        let payload = self.side.payload_of(batch);
-        let values = end.and_then(|end| end.evaluate(&payload));
-        let mut positions = BinaryBuilder::new();
-        let mut position = Vec::new();
-        for (row, hash) in hash_comparable_keys(&self.side.keys_of(batch), 0, batch.rows()).into_iter().enumerate() {
-            position.clear();
-            position.extend(hash.to_be_bytes());
-            match values.as_ref().filter(|it| !it.is_unlimited.as_ref().is_some_and(|rows| rows.value(row))) {
-                None => position.push(unlimited),
-                Some(values) if values.key.is_null(row) => position.push(AFTER_ALL - unlimited),
-                Some(values) => {
-                    position.push(VALUE);
-                    write_ordered(&values.key, row, &mut position);
-                    position.truncate(MAX_POSITION_BYTES);
+    fn positions(&self, batch: &Batch, end: Option<(&End, bool)>, unlimited: i64) -> Positions {
+        let rows = batch.rows();
+        let hashes = hash_comparable_keys(&self.side.keys_of(batch), 0, rows).into_iter().map(|it| it as i64).collect();
+        let values = end.and_then(|(end, _)| end.evaluate(&self.side.payload_of(batch)));
+        let numbers = values.as_ref().map_or_else(|| vec![unlimited; rows], |values| values.numbers(|_| 0, unlimited));
+        let strings =
+            end.is_some_and(|(_, is_ranked)| is_ranked).then(|| match values.map(|values| values.key.values) {
+                Some(KeyValues::Bytes(strings)) => {
+                    BinaryArray::new(strings.offsets().clone(), strings.values().clone(), None)
                 }
-            }
-            positions.append_value(&position);
-        }
-        positions.finish()
+                _ => BinaryArray::from_iter_values(std::iter::repeat_n([], rows)),
+            });
+        Positions { hashes, numbers, strings }
     }
 
     pub fn include(&self, batch: &Batch, extent: &mut Extent) {
-        let lower = self.positions(batch, self.lower, BEFORE_ALL);
-        let upper = self.positions(batch, self.upper, AFTER_ALL);
-        let Some((least, greatest)) = lower.iter().flatten().min().zip(upper.iter().flatten().max()) else { return };
+        let lower = self.positions(batch, self.lower, i64::MIN);
+        let upper = self.positions(batch, self.upper, i64::MAX);
+        let Some(ends) = lower.rows().min().zip(upper.rows().max()) else { return };
+        let [least, greatest] = <[_; 2]>::from(ends).map(|(hash, number, string)| {
+            // The string beside an end that has no value could be anything.
+            let length = if number == 0 { string.len().min(MAX_STRING_BYTES) } else { 0 };
+            (hash, number, string[..length].to_vec())
+        });
         extent.0 = Some(match extent.0.take() {
-            Some((lower, upper)) => (lower.min(least.to_vec()), upper.max(greatest.to_vec())),
-            None => (least.to_vec(), greatest.to_vec()),
+            Some((lower, upper)) => (lower.min(least), upper.max(greatest)),
+            None => (least, greatest),
         });
     }
 
     pub async fn sort(&self, rows: &PartitionRows, memory: &Account, output: &Output) -> Result<SortedSide> {
         let width = self.side.layouts.len();
-        let mut sorter = Sorter::ascending([width], memory);
+        let has_strings = self.lower.is_some_and(|(_, is_ranked)| is_ranked);
+        let mut sorter = Sorter::ascending(width..width + 2 + usize::from(has_strings), memory);
         for batch in rows.batches() {
             let batch = batch?;
-            let lower = self.positions(&batch, self.lower, BEFORE_ALL);
-            sorter.push(&Batch::new([batch.columns(), &[Arc::new(lower)]].concat(), batch.rows()))?;
+            let Positions { hashes, numbers, strings } = self.positions(&batch, self.lower, i64::MIN);
+            let mut columns = batch.columns().to_vec();
+            columns.extend([hashes, numbers].map(|it| Arc::new(Int64Array::from(it)) as ArrayRef));
+            columns.extend(strings.map(|strings| Arc::new(strings) as ArrayRef));
+            sorter.push(&Batch::new(columns, batch.rows()))?;
             output.still_working().await;
         }
-        let mut sorted = sorter.finish()?;
+        let mut sorted = sorter.finish_grouped(0, width)?;
         let mut file = memory.spill()?;
         let mut held = memory.reservation();
         let mut stripes: Vec<Stripe> = Vec::new();
@@ -126,7 +146,7 @@ impl<'a> Locator<'a> {
             }
             if room == 0 {
                 // Without the memory for another, the last stripe grows instead.
-                let bytes = held.size() + size_of::<Stripe>() + 2 * MAX_POSITION_BYTES;
+                let bytes = held.size() + size_of::<Stripe>() + 2 * MAX_STRING_BYTES;
                 if held.try_resize(bytes) || stripes.len() < MIN_STRIPES {
                     let position = file.position();
                     stripes.push(Stripe { position, batches: 0, extent: Extent::default(), marks: None });

@@ -1,0 +1,93 @@
+//! Computes running totals by one window over the rows of both sides, in the order of the bound.
+//!
+//! [Steps](super::steps) spare the outer rows a sort, but are copied to every segment for a hot key, or for none. Where
+//! both sides read one table, the outer rows are no more than the inner ones, which are sorted anyway.
+
+use std::collections::HashSet;
+
+use expr::{Aggregate, Column, CompareOp, Expr, SortKey};
+use plan::logical::{Logical, ScanColumn};
+use plan::{Columns, Frame, FrameUnits, Window, WindowCall, WindowFunction};
+
+use super::correlation::{Comparison, Correlation};
+use crate::rewrite::{contains, writes};
+use crate::scalar::{ids, only_if, rename};
+
+impl Correlation {
+    /// Whether [`Self::merged_totals`] is possible, and likely to be better than steps.
+    pub fn should_merge(&self, outer: &Logical, inner: &Logical) -> bool {
+        let mut tables = HashSet::new();
+        inner.visit(&mut |node| tables.extend(if let Logical::Scan(scan) = node { Some(scan.table.id) } else { None }));
+        let names_rows = |node: &Logical| matches!(node, Logical::Scan(scan) if scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId));
+        let own = ids(&inner.outputs());
+        let has_one_type = |it: &Comparison| it.inner.ty() == it.outer.ty();
+        self.others.iter().all(|it| Comparison::of(it, &own).is_some_and(|key| has_one_type(&key)))
+            && self.parts.iter().all(has_one_type)
+            && contains(outer, &|node| matches!(node, Logical::Scan(scan) if tables.contains(&scan.table.id)))
+            && !(outer.is_volatile() || outer.has_at_most_one_row() || writes(outer) || contains(outer, &names_rows))
+    }
+
+    /// The outer rows, each with these aggregates over the inner rows that it admits.
+    pub fn merged_totals(
+        self,
+        outer: &Logical,
+        inner: Logical,
+        mut totals: Vec<(Column, Aggregate)>,
+        columns: &mut Columns,
+    ) -> Logical {
+        let own = ids(&inner.outputs());
+        let keys: Vec<_> = self.others.iter().filter_map(|it| Comparison::of(it, &own)).collect();
+        let is_null = |value: &Expr| Expr::IsNull(Box::new(value.clone()));
+        // Each column of the union, with its value for an outer row and for an inner one.
+        let mut united: Vec<(Column, [Expr; 2])> = Vec::new();
+        let mut add = |name: &str, values: [Expr; 2]| {
+            united.push((columns.add(name, values[0].ty()), values));
+            Expr::from(united[united.len() - 1].0)
+        };
+        let operands = |it: &Comparison| [&it.outer, &it.inner].map(expr::as_join_key);
+        let ascending = |expr| SortKey { expr, descending: false, nulls_first: true };
+
+        let partition_by = keys.iter().map(|key| add("correlation", operands(key))).collect();
+        let mut order_by = Vec::new();
+        for (position, part) in self.parts.iter().enumerate() {
+            // An outer NULL admits none of its ties, and no outer value admits an inner NULL.
+            if position > 0 {
+                order_by.push(ascending(add("is_last", [Expr::FALSE, is_null(&operands(part)[1])])));
+            }
+            order_by.push(SortKey { descending: !part.is_upper_bound(), ..ascending(add("bound", operands(part))) });
+        }
+        let is_inner = add("is_inner", [Expr::FALSE, Expr::TRUE]);
+        let admits_ties = self.parts.last().is_some_and(|part| !part.is_strict());
+        order_by.push(SortKey { descending: admits_ties, ..ascending(is_inner.clone()) });
+        for (_, total) in &mut totals {
+            let filter = total.filter.take().unwrap_or(Expr::TRUE);
+            for argument in &mut total.args {
+                *argument = add("argument", [Expr::null(argument.ty()), only_if(&filter, argument.clone())]);
+            }
+            total.filter = total.args.is_empty().then(|| add("is_counted", [Expr::FALSE, filter]));
+        }
+        let must_be_known = keys.iter().filter(|key| key.op == CompareOp::Eq).chain(&self.parts[..1]);
+        let is_known = must_be_known.map(|it| Expr::Not(Box::new(is_null(&operands(it)[1]))));
+        let inner = inner.filter(Expr::all(is_known.collect()));
+
+        let outputs = outer.outputs();
+        united.extend(outputs.iter().map(|column| (*column, [(*column).into(), Expr::null(column.ty)])));
+        let (outer, renamed) = outer.duplicate(columns);
+        united.iter_mut().for_each(|(_, values)| rename(&mut values[0], &renamed));
+        let inputs = [(0, outer), (1, inner)].map(|(side, plan)| {
+            let value = |(column, values): &(Column, [Expr; 2])| (columns.add_like(*column), values[side].clone());
+            let plan = plan.project(united.iter().map(value).collect());
+            let outputs = plan.outputs();
+            (plan, outputs)
+        });
+        let input =
+            Logical::UnionAll { columns: united.iter().map(|(column, _)| *column).collect(), inputs: inputs.into() };
+        let kept = outputs.into_iter().chain(totals.iter().map(|(column, _)| *column)).collect::<Vec<_>>();
+        let frame = Frame { units: FrameUnits::Rows, ..Frame::default() };
+        let call =
+            |(column, total)| (column, WindowCall { function: WindowFunction::Aggregate(total), frame: frame.clone() });
+        let window =
+            Window { partition_by, order_by, calls: totals.into_iter().map(call).collect(), ..Window::default() };
+        Logical::Window { input: Box::new(input), window }.filter(Expr::Not(Box::new(is_inner))).keep(kept)
+    }
+}
