@@ -1,0 +1,70 @@
+# Joins that were quadratic
+
+## The problem
+
+Nine everyday shapes took four times the processor time for twice the rows. The first was currency conversion: the rate in force at each row's time,
+4.5 s for 100,000 rows. Each had a rewritten form that took 0.02 to 0.12 s, so that form is the roofline here: the planner should find it.
+
+Figures are processor seconds of the whole cluster, from `bench/benchmarks/quadratic.py --runs 1`, on 4 hosts of 2 segments. The machine was shared,
+with a load over 100, and the coordinator's crates were mostly unoptimised, which adds some 0.02 s to each statement. "Spilling" is `force_spill`, whose chunks are 256 KiB.
+
+## The nearest row
+
+| Option | For 1,000,000 rows and 333,000 rates | Spilling | Verdict |
+| --- | ---: | ---: | --- |
+| The expert's form: stored periods, and a band join | 0.41 | | The yardstick |
+| *Steps*: `lead` over the rates, and a band join | 0.24 | 0.77 | Chosen |
+| One window over a union of both sides, written by hand | 0.23 | 0.35 | Chosen for a table's totals over its own rows |
+| A new operator | not built | | It would need its own spilling, hot keys and wire format |
+
+Steps won as the general method because the large side is neither sorted nor moved when the rates are few, and join ordering and run-time filters
+apply as they are. They also give LIMIT n, OFFSET and ties for nothing. The window would need "the last inner row", NULLs included, which no window function gives.
+
+Steps lose where both sides are large and the key is hot or absent, since they are then copied to every segment. A running sum of 1,000,000 rows with a tie-break took 3.6 s by steps,
+23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union. The nearest row of a table's own rows still takes steps.
+
+Subqueries are rewritten while they are decorrelated. Joins are rewritten later, where statistics show that the keys repeat, since on a foreign key the sort would be a loss.
+
+## What each change gained
+
+| Change | Case | Before | After |
+| --- | --- | ---: | ---: |
+| Steps | `as-of-rate` | 4.5 | 0.10 |
+| Asking only the extreme row | `latest-row-not-exists` | 1.9 | 0.04 |
+| Exceptions to a limit | `open-ended-period` | 3.4 | 0.09 |
+| Ranks for wide values | `text-range-join` | 2.4 | 0.05 |
+| Differences | `tolerance-join` | 0.7 | 0.05 |
+| Null-safe keys | `null-safe-or-join` | 10.4 | 0.03 |
+| The same, as a disjunction only | | 10.4 | 0.04, but 27 times that for ten times the rows when spilling |
+| Unnesting | `join-on-any-array` | 15.9 | 0.03 |
+| A join for each pattern of NULLs | `not-in-pair` | 4.1 | 0.07 |
+| Building on a recursion's table | `recursion-over-a-table` | 6.5 | 0.19 |
+| Tie-breakers in a band | `next-row` | 1.3 | 0.19 |
+| Splitting an outer join in two | `left-join-and-nothing-between` | 1.1 | 0.10 |
+| Joining arm by arm | `case-in-on`, spilling, ten times the rows | 8.2 | 0.80 |
+
+"Before" is the last release for the first ten rows, and the build without that change for the rest.
+
+## Ranges
+
+Conditions are first spelled as an OR of ANDs, so that CASE, COALESCE and IS NOT FALSE need no patterns of their own. All that is derived is only implied,
+and the written condition is still tested, which is why NaN, rounding and daylight saving time need only slack and not exactness.
+
+Prefixes nest, and one short prefix would put all that it covers in each probe's stretch. An interval tree would give several stretches a row, without bound.
+Layers by displacement give at most eleven, and need no arithmetic on the values.
+
+The two limits of a band were taken as a third each. Now a value is taken to lie in one interval, unless a constant width says more.
+
+## Spilling
+
+A hot key cannot be split by hash, so its chunks each read the whole probe side. Both sides are now sorted, and a chunk reads only the stripes that it meets.
+The first version sorted by 17-byte strings, and took 1.3 microseconds a row: `open-ended-period` at ten times its rows went from 3.9 s with plain chunks to 5.1 s.
+It now sorts by numbers where it can.
+
+A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them.
+
+## What is left
+
+- A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
+- A `Single` join on a disjunction still reads its probe side once for each chunk.
+- The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.
