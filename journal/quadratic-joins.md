@@ -21,7 +21,7 @@ Steps won as the general method because the large side is neither sorted nor mov
 apply as they are. They also give LIMIT n, OFFSET and ties for nothing. The window would need "the last inner row", NULLs included, which no window function gives.
 
 Steps lose where both sides are large and the key is hot or absent, since they are then copied to every segment. A running sum of 1,000,000 rows with a tie-break took 3.6 s by steps,
-23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union. The nearest row of a table's own rows still takes steps.
+23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union, in 0.31 s. The nearest row of a table's own rows still takes steps.
 
 Subqueries are rewritten while they are decorrelated. Joins are rewritten later, where statistics show that the keys repeat, since on a foreign key the sort would be a loss.
 
@@ -59,12 +59,14 @@ The two limits of a band were taken as a third each. Now a value is taken to lie
 
 A hot key cannot be split by hash, so its chunks each read the whole probe side. Both sides are now sorted, and a chunk reads only the stripes that it meets.
 The first version sorted by 17-byte strings, and took 1.3 microseconds a row: `open-ended-period` at ten times its rows went from 3.9 s with plain chunks to 5.1 s.
-It now sorts by numbers where it can.
+Sorting by numbers made that 3.7 s, which is still 45 times its cost at one size, where the sides are joined in a few chunks without a sort.
 
-A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them.
+A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them, which made it 3.4 s.
 
 ## What is left
 
+- These miss the target of 15 times the processor time for ten times the rows. When spilling: `float-tolerance` 91, `open-start` 64, `next-row` 58, `open-ended-period` 45,
+  `as-of-rate` 16, and `nested-prefixes` did not end in 8 s. In memory: `next-row` 22, `recursion-over-a-table` 20 and `nested-prefixes` 19. The band joins among them have a hot key or none.
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.
