@@ -105,7 +105,7 @@ impl Conversation {
         }
         let mut outcome = despite_bugs(async { self.answer(admitted.and(received.request)?).await }).await;
         // The statements that were put off came first, and so would an error of theirs.
-        if outcome.as_ref().is_err_and(|error| !self.session.is_ended_by(error)) {
+        if outcome.is_err() {
             outcome = despite_bugs(self.run_feed()).await.and(outcome);
         }
         self.report(outcome, ends_exchange).await?;
