@@ -46,7 +46,7 @@ mod undo_repair;
 mod write_set;
 mod write_set_parts;
 
-pub use compaction::Goal;
+pub use compaction::{Goal, is_old};
 pub use disk::Disk;
 pub use file_counts::FileCounts;
 pub use file_record::{FileId, FileRecord};

@@ -1,9 +1,9 @@
-//! Finds the conditions that ask for a few values of a column, and skips the blocks whose Bloom filters lack them all.
+//! Finds the conditions that ask for a few values of a column, and skips the blocks that its key index rules out.
 
 use expr::{ColumnId, CompareOp, Expr};
 use model::{Result, Value};
 
-use super::prune::bare_column;
+use super::prune::{KeyRanges, bare_column};
 use super::requests::Parts;
 use crate::VisibleFile;
 use crate::bloom::member;
@@ -50,6 +50,12 @@ impl Lookup {
         (members.len() <= MAX_VALUES).then(|| Lookup::Members { column, members: members.to_vec() })
     }
 
+    /// The ranges must be of integers. An equality or a list is a look-up as it stands, and is not made one again.
+    pub fn of_ranges(ranges: &KeyRanges) -> Option<Lookup> {
+        let members: Vec<i64> = ranges.ranges.iter().flat_map(|&(low, high)| low..=high).take(MAX_VALUES + 1).collect();
+        Lookup::of_members(ranges.column, &members).filter(|_| members.len() > ranges.ranges.len())
+    }
+
     pub fn all(parts: Vec<Lookup>) -> Option<Lookup> {
         (!parts.is_empty()).then_some(Lookup::All(parts))
     }
@@ -58,8 +64,8 @@ impl Lookup {
     pub fn add_pages(&self, footer: &PartialFooter, stored: &[Option<usize>], blocks: &[u32], pages: &mut Parts) {
         match self {
             Lookup::Members { column, members } => {
-                let stripes = stored[*column].iter().flat_map(|&position| &footer.column(position).bloom_stripes);
-                stripes.flat_map(|stripe| stripe.pages_for(members, blocks)).for_each(|page| pages.add(page));
+                let index = stored[*column].map(|position| footer.column(position));
+                index.into_iter().flat_map(|index| index.pages_for(members, blocks)).for_each(|page| pages.add(page));
             }
             Lookup::All(parts) | Lookup::Any(parts) => {
                 parts.iter().for_each(|part| part.add_pages(footer, stored, blocks, pages));
@@ -78,8 +84,7 @@ impl Lookup {
         match self {
             Lookup::Members { column, members } => {
                 let index: Option<&ColumnIndex> = stored[*column].map(|position| footer.column(position));
-                let mut stripes = index.into_iter().flat_map(|index| &index.bloom_stripes);
-                stripes.try_for_each(|stripe| stripe.rule_out(&*file.bytes, members, is_candidate))
+                index.map_or(Ok(()), |index| index.rule_out(&*file.bytes, members, is_candidate))
             }
             Lookup::All(parts) => parts.iter().try_for_each(|part| part.rule_out(file, footer, stored, is_candidate)),
             Lookup::Any(parts) => {

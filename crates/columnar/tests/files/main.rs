@@ -3,6 +3,7 @@
 mod corruption;
 mod from_disk;
 mod generate;
+mod jumps;
 mod key_filters;
 mod layout;
 mod lookups;
@@ -10,3 +11,4 @@ mod scans;
 mod statistics;
 mod table;
 mod text;
+mod time_order;

@@ -11,7 +11,7 @@ use ledgerline_columnar::{
 };
 use memory::Account;
 use model::catalog::TableColumn;
-use model::{Batch, ColumnNumber, Result, SegmentId, StorageId, Type, Value};
+use model::{Batch, ColumnNumber, Result, Rule, Rules, SegmentId, StorageId, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use plan::physical::TableRef;
@@ -38,6 +38,13 @@ impl Copies {
             reads: Mutex::default(),
             repairs: 0.into(),
         })
+    }
+
+    /// In how many separate stretches of the file the reads lie.
+    pub fn stretches_read(&self) -> usize {
+        let mut reads = self.reads.lock().clone();
+        reads.sort_by_key(|read| read.start);
+        reads.chunk_by(|a, b| a.end >= b.start).count()
     }
 }
 
@@ -96,7 +103,12 @@ pub fn write(types: &[Type], rows: &[Row]) -> (VisibleFile, Arc<Copies>) {
 }
 
 pub fn write_with(types: &[Type], rows: &[Row], encodings: Encodings) -> (VisibleFile, Arc<Copies>) {
-    write_batches_with(types, batches_of(types, rows), &WriteOptions { encodings, indexed: Vec::new() }, &account())
+    write_batches_with(
+        types,
+        batches_of(types, rows),
+        &WriteOptions { encodings, ..WriteOptions::default() },
+        &account(),
+    )
 }
 
 pub fn batches_of(types: &[Type], rows: &[Row]) -> Vec<Batch> {
@@ -174,7 +186,11 @@ impl Query {
             plan: &plan,
             output: &self.output.iter().map(|&position| ColumnId(position as u32)).collect::<Vec<_>>(),
             segment: SegmentId(7),
-            context: &Context::default(),
+            // Some tests empty the page cache, and others in the same process then look at what a scan has left in it.
+            context: &Context {
+                rules: Rules::without([Rule::ScanEviction].into_iter().collect()),
+                ..Context::default()
+            },
             key_filters: self.key_filters.clone(),
             memory: &self.memory,
         };

@@ -8,17 +8,18 @@
 use expr::{CompareOp, Expr, SortKey};
 use itertools::Itertools;
 use model::{Result, Rule, Value};
+use plan::WindowFunction::{FirstValue, Lag, LastValue, Lead};
 use plan::logical::Logical;
 use plan::physical::{HotKeys, Operator, PartitionTopN};
 use plan::{Window, WindowFunction};
 
 use super::Planner;
 use crate::cost::{self, Volume};
-use crate::estimate::combinations;
+use crate::estimate::{ColumnProfile, combinations};
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::rewrite::is_cheap_to_repeat;
-use crate::scalar::{is_rank, last_wanted_rank};
+use crate::scalar::last_wanted_rank;
 
 /// So few rows on a site are sorted in the cache.
 const MIN_TOP_N_ROWS: f64 = 10_000.0;
@@ -107,12 +108,17 @@ impl Planner<'_> {
             path.then(Operator::Window(window.clone()), rows, cost)
         }));
         for (column, call) in &window.calls {
-            if is_rank(&call.function) {
+            if call.function.is_rank() {
                 profile.add_ordinal(*column, profile.rows / partitions);
             } else if let WindowFunction::Ntile(Expr::Literal(Value::Int(tiles @ 1..), _)) = call.function {
                 profile.add_ordinal(*column, profile.rows.min(tiles as f64));
+            } else if let Lag { value, .. } | Lead { value, .. } | FirstValue(value) | LastValue(value) = &call.function
+            {
+                let picked =
+                    ColumnProfile { is_scanned: false, is_computed: true, clustering: 0.0, ..profile.of(value) };
+                profile.columns.insert(column.id, picked);
             } else {
-                profile.add_unknown([*column]);
+                profile.add_computed(*column);
             }
         }
         Choices::new(profile, computed)
