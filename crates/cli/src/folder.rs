@@ -107,7 +107,13 @@ impl ClusterFolder {
     }
 
     pub fn with_every_host(dir: &Path, config: ClusterConfig) -> ClusterFolder {
-        let hosts = config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect();
+        let folders = |config: &ClusterConfig| -> Vec<_> {
+            config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect()
+        };
+        let founders = ClusterFolder::with_hosts(dir, config.clone(), folders(&config));
+        // `up` makes the folder of each host that it adds. One that `gp_add_host` has added may be anywhere.
+        let mut hosts = folders(&founders.config);
+        hosts.retain(|(host, folder)| usize::from(host.0) < config.hosts.len() || folder.0.is_dir());
         ClusterFolder::with_hosts(dir, config, hosts)
     }
 
@@ -118,6 +124,10 @@ impl ClusterFolder {
             None => (Arc::new((&file).into()), file),
         };
         ClusterFolder { config, layout, secrets: secrets_in(dir), hosts }
+    }
+
+    pub fn forget_retired_hosts(&mut self) {
+        self.hosts.retain(|(host, _)| !self.layout.has_host(*host) || !self.layout.host(*host).is_retired);
     }
 
     /// Fails if `raise-version` must first migrate any of these hosts' folders.

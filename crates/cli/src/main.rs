@@ -10,6 +10,7 @@ mod down;
 mod folder;
 mod folder_version;
 mod format;
+mod grow;
 mod hang_up;
 mod host;
 mod layout_file;

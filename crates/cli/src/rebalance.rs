@@ -1,11 +1,11 @@
-//! `rebalance` and `retire`: has the leader plan the moves of copies and coordinators, and shows them being made.
+//! `rebalance` and `retire`: has the leader plan the moves of rows, copies and coordinators, and shows them being made.
 //!
 //! The plan is in the Raft log and the cluster carries it out by itself, so either command may be killed and run again.
 
 use std::path::PathBuf;
 
 use anyhow::Result;
-use coordinator::Replan;
+use coordinator::{Replan, SetThrottle};
 use model::HostId;
 use model::version::FormatVersion;
 
@@ -25,6 +25,15 @@ pub struct Options {
     /// First tell the cluster that a host is in this rack; may be repeated
     #[arg(long = "rack", value_name = "HOST=RACK", value_parser = parse_rack)]
     racks: Vec<(String, String)>,
+    /// Move rows for this share of the time, from now on [at first: 50]
+    #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
+    throttle: Option<u8>,
+    /// Stop moving rows and beginning to move copies, and return at once
+    #[arg(long, conflicts_with = "resume")]
+    pause: bool,
+    /// Go on after --pause
+    #[arg(long)]
+    resume: bool,
 }
 
 fn parse_rack(text: &str) -> Result<(String, String), &'static str> {
@@ -36,6 +45,13 @@ pub async fn rebalance(options: &Options) -> Result<()> {
     let maintenance = options.cluster.open()?;
     let config = &maintenance.cluster.config;
     let status = await_status(&options.cluster, "a leader", |_| Vec::new()).await?;
+    if options.throttle.is_some() || options.pause || options.resume {
+        require_version_4(&status)?;
+        let is_paused = (options.pause || options.resume).then_some(options.pause);
+        maintenance
+            .request(&SetThrottle { config_digest: config.digest(), percent: options.throttle, is_paused })
+            .await?;
+    }
     let from_file = match &options.config {
         Some(path) => {
             let file = read_config(path)?;
@@ -53,8 +69,12 @@ pub async fn rebalance(options: &Options) -> Result<()> {
     if !racks.is_empty() || !status.layout.planned_moves().is_empty() {
         replan(&maintenance, &status, racks, None).await?;
     }
+    if options.pause {
+        println!("Moves are paused. `ledgerline rebalance --resume` goes on with them.");
+        return Ok(());
+    }
     let status = await_status(&options.cluster, "the moves", |status| status.placement.moving.clone()).await?;
-    println!("No copy or coordinator is waiting to move.");
+    println!("No row, copy or coordinator is waiting to move.");
     for (name, rack) in config.racks() {
         let actual = status.layout.rack_of(config.host_named(&name)?);
         if let Some(actual) = actual.filter(|actual| *actual != rack) {
@@ -98,11 +118,16 @@ async fn replan(
     racks: Vec<(String, String)>,
     retiring: Option<HostId>,
 ) -> Result<()> {
+    require_version_4(status)?;
+    maintenance.request(&Replan { config_digest: maintenance.cluster.config.digest(), racks, retiring }).await
+}
+
+pub fn require_version_4(status: &Status) -> Result<()> {
     anyhow::ensure!(
         status.version >= Some(FormatVersion::V4),
         "that needs cluster version 4; upgrade every host, and then run `ledgerline raise-version`"
     );
-    maintenance.request(&Replan { config_digest: maintenance.cluster.config.digest(), racks, retiring }).await
+    Ok(())
 }
 
 /// Returns the first status that has a leader and shows no obstacles.

@@ -19,7 +19,7 @@ use archive::Archive;
 use model::config::{COORDINATORS, ClusterConfig};
 use model::version::FormatVersion;
 use model::{ByteSize, ClusterId, HostId};
-use protocol::ClusterLayout;
+use protocol::{ClusterLayout, Host};
 use tokio::time::{Instant, sleep};
 
 use crate::backup::{parse_location, start_archiving};
@@ -27,7 +27,7 @@ use crate::down::down;
 use crate::folder::{CONFIG_FILE, ClusterFolder, HostFolder, Process, names_in, read_config, write_config};
 use crate::host::{machine, told_to_stop};
 use crate::status::{State, Status};
-use crate::{maintenance, rebalance, secrets};
+use crate::{grow, maintenance, rebalance, secrets};
 
 const TIME_LIMIT: Duration = Duration::from_secs(120);
 /// Once the cluster takes writes, how much longer to wait for the processes that it can do without.
@@ -42,7 +42,7 @@ pub struct Options {
     /// Where the cluster keeps everything
     #[arg(long)]
     pub dir: PathBuf,
-    /// How many machines to play [default: 4]
+    /// How many machines to play. More than a cluster has adds hosts, and rows spread to them [default: 4]
     #[arg(long)]
     pub hosts: Option<u16>,
     /// Divide the hosts among this many racks, three or more, any one of which may be lost [default: none]
@@ -113,8 +113,8 @@ fn announce(status: &Status, dir: &Path) -> Result<()> {
     if config.encrypts_clients() {
         println!("Clients can verify its certificate by {}", secrets.authority_file().display());
     }
-    if !status.layout.planned_moves().is_empty() {
-        println!("Copies are moving. `ledgerline rebalance --dir {}` shows how far they are.", dir.display());
+    if !status.layout.planned_moves().is_empty() || status.layout.has_grown() || status.placement.has_rows_to_move {
+        println!("Rows or copies are moving. `ledgerline rebalance --dir {}` shows how far they are.", dir.display());
     }
     println!("Its console is at {}", status.console);
     println!("`ledgerline down --dir {}` stops it.", dir.display());
@@ -126,7 +126,8 @@ pub async fn up(options: &Options) -> Result<Status> {
     let dir = std::path::absolute(&options.dir)?;
     let is_new = !dir.join(CONFIG_FILE).exists();
     let mut cluster = if is_new { plan_new(&dir, options)? } else { open_existing(&dir, options)? };
-    cluster.hosts.retain(|(host, _)| !cluster.layout.has_host(*host) || !cluster.layout.host(*host).is_retired);
+    let new_hosts = grow::new_hosts(&dir, &cluster, options.hosts, options.racks)?;
+    cluster.forget_retired_hosts();
     let racked_file = match options.racks {
         Some(_) if is_new => Some(cluster.config.clone()),
         Some(racks) => Some(file_with_racks(&dir, racks)?),
@@ -163,7 +164,12 @@ pub async fn up(options: &Options) -> Result<Status> {
         secrets::make_if_missing(&dir.join(CONFIG_FILE), &cluster.config)?;
     }
     let mut started = BTreeMap::new();
-    let outcome = start_and_wait(&dir, &cluster, &mut started).await;
+    let mut outcome = start_and_wait(&dir, &cluster, &mut started).await;
+    if let Ok(status) = &outcome
+        && !new_hosts.is_empty()
+    {
+        outcome = add_and_start(&dir, status, new_hosts, &mut started).await;
+    }
     if outcome.is_err() && is_new {
         down(&dir).await?;
     }
@@ -235,7 +241,6 @@ fn open_existing(dir: &Path, options: &Options) -> Result<ClusterFolder> {
         bail!("{} belongs to host {} of a cluster; `ledgerline host` starts it", dir.display(), config.host(host).name);
     }
     cluster.check_served()?;
-    agree(dir, "--hosts", options.hosts, cluster.hosts.len() as u16)?;
     agree(dir, "--segments-per-host", options.segments_per_host, config.segments_per_host)?;
     agree(dir, "--segment-memory", options.segment_memory, config.segment_memory)?;
     agree(dir, "--port", options.port, config.hosts[0].port)?;
@@ -280,6 +285,17 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
     wait_until_writable(dir, look).await
 }
 
+async fn add_and_start(
+    dir: &Path,
+    status: &Status,
+    hosts: Vec<Host>,
+    started: &mut BTreeMap<HostId, Child>,
+) -> Result<Status> {
+    let mut grown = grow::add_hosts(dir, status, hosts, TIME_LIMIT).await?;
+    grown.forget_retired_hosts();
+    start_and_wait(dir, &grown, started).await
+}
+
 async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<Status>) -> Result<Status> {
     let began = Instant::now();
     let mut writable_since = None;
@@ -316,7 +332,7 @@ pub fn make_private(dir: &Path) -> Result<()> {
 
 pub fn start_host(dir: &Path, name: &str, folder: &HostFolder) -> Result<Child> {
     let mut command = Command::new(std::env::current_exe()?);
-    command.args(["host", "--overcommit", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
+    command.args(["host", "--overcommit", "--join", "--name", name]).arg("--config").arg(dir.join(CONFIG_FILE));
     command.arg("--dir").arg(&folder.0).current_dir("/");
     // It holds none of our caller's pipes, and only says on its own why it could not start.
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::piped());

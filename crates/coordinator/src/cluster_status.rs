@@ -105,6 +105,7 @@ pub struct ClusterStatus {
     /// The home copies that are well, and will have a role as soon as no transaction is in the way.
     pub ready_copies: Vec<(SegmentId, Place)>,
     pub damaged_tables: Vec<DamagedTable>,
+    pub spreading: Option<crate::SpreadingStatus>,
 }
 
 /// A table that has a damaged file in one copy of a segment.
@@ -333,6 +334,7 @@ impl Leader {
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),
             ready_copies: state.copies().filter(|copy| self.heartbeats.awaits_switchover(state, *copy)).collect(),
             damaged_tables: self.damaged_tables(state),
+            spreading: self.spreading_status(),
         })
     }
 

@@ -122,6 +122,17 @@ impl Leader {
         Ok(())
     }
 
+    /// One step of [`Leader::compact`], in one partition. Returns those of `segments` that rewrote something.
+    pub async fn compact_one_step(
+        self: &Arc<Self>,
+        table: ObjectId,
+        storage: StorageId,
+        segments: &BTreeSet<SegmentId>,
+    ) -> Result<BTreeSet<SegmentId>> {
+        let caller = Caller { session: None, timeout: Some(LOCK_TIMEOUT) };
+        Ok(self.compact_once(table, storage, segments, Effort::Vacuum, caller).await?.rewritten)
+    }
+
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
         let mut running = HashMap::<ObjectId, AbortOnDropHandle<()>>::new();
         let mut last_started = ObjectId::default();
@@ -228,16 +239,8 @@ impl Leader {
         self.applied().state.catalog().root_table(id).map_or(id, |root| root.id)
     }
 
-    /// The locks that keep UPDATE and DELETE away from a storage, in the order in which statements take them.
     fn locks_of(&self, table: ObjectId, storage: StorageId) -> Option<Vec<(ObjectId, LockMode)>> {
-        let applied = self.applied();
-        let catalog = applied.state.catalog();
-        let partitions = &catalog.get(table)?.as_table()?.partitioning.partitions;
-        let own = partitions.iter().find(|partition| partition.storage == storage)?.id.unwrap_or(table);
-        let mut locks: Vec<_> = catalog.ancestors(own).into_iter().map(|id| (id, LockMode::IntendModify)).collect();
-        locks.push((own, LockMode::Modify));
-        locks.sort();
-        Some(locks)
+        self.applied().state.catalog().locks_to_modify(table, storage)
     }
 
     /// Returns false if the storage has left the table, or the part of it that was locked.

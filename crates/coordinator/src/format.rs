@@ -30,7 +30,8 @@ use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
-use crate::rebalance::{CheckCertificate, CheckMemory, Replan};
+use crate::rebalance::{CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
+use crate::spreading::SpreadingStatus;
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
 use crate::vouching::{ExcuseHost, ShareContinuity};
@@ -95,9 +96,12 @@ model::formats! {
         #[advisory(V3)] 9 => failing_copies: Vec<(SegmentId, Place)>,
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
         #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
+        #[advisory(V4)] 30 => spreading: Option<SpreadingStatus>,
         #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
         #[advisory(V4)] 46 => restoring_from: Option<String>,
     }
+
+    struct SpreadingStatus { 0 => to_move: u64, 1 => to_compact: u64, 2 => current: Option<(String, u8)>, 3 => obstacles: Vec<(String, String)> }
 
     struct ArchiveStatus {
         0 => settings: ArchiveSettings,
@@ -167,6 +171,8 @@ model::formats! {
     }
 
     #[since(V4)] call Replan { 0 => config_digest: ConfigDigest, 1 => racks: Vec<(String, String)>, 2 => retiring: Option<HostId> }
+    #[since(V4)] call Grow { 0 => config_digest: ConfigDigest, 1 => hosts: Vec<protocol::Host> }
+    #[since(V4)] call SetThrottle { 0 => config_digest: ConfigDigest, 1 => percent: Option<u8>, 2 => is_paused: Option<bool> }
     #[since(V4)] call CheckCertificate {}
     #[since(V4)] call CheckMemory { 0 => copies: u16, 1 => coordinators: u16 }
 

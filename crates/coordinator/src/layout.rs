@@ -70,7 +70,9 @@ impl Leader {
             LayoutChange::AddHost { host, .. } => self.config().check_new_host(host.into())?,
             LayoutChange::MoveCoordinator { coordinator, .. } => self.prepare_move(*coordinator).await?,
             LayoutChange::Found(_) | LayoutChange::MoveHome { .. } | LayoutChange::RetireHost(_) => {}
-            LayoutChange::Plan(_) | LayoutChange::BeginMove(_) => version::require(FormatVersion::V4, "rebalancing")?,
+            LayoutChange::Plan(_) | LayoutChange::BeginMove(_) | LayoutChange::Throttle(_) => {
+                version::require(FormatVersion::V4, "rebalancing")?
+            }
         }
         if self.layout().has_racks() && matches!(change, LayoutChange::AddHost { .. } | LayoutChange::MoveHome { .. }) {
             let changed = self.applied().state.layout_after(&change)?;

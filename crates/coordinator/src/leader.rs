@@ -68,6 +68,7 @@ pub struct Leader {
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
+    pub(crate) spreading: Mutex<crate::SpreadingProgress>,
     /// Held during each step of a restore.
     pub(crate) restore_plan: tokio::sync::Mutex<Option<RestorePlan>>,
     /// Follows the state's epoch, for those who need not wake at every commit.
@@ -125,6 +126,7 @@ impl Leader {
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
+            spreading: Mutex::default(),
             restore_plan: tokio::sync::Mutex::default(),
             epoch,
             confirmations,

@@ -1,4 +1,4 @@
-//! Tells a running cluster its racks, or has it retire a host, and sees that through.
+//! Tells a running cluster its racks, or has it add hosts or retire one, and sees that through.
 //!
 //! The leader puts a [`Plan`] in the log, whose moves of copies the failure detector begins. This module does the rest:
 //! it moves each coordinator that shares a rack or is on the retiring host, and retires that host once it is empty.
@@ -16,7 +16,7 @@ use model::call::{Call, TrafficClass};
 use model::config::ConfigDigest;
 use model::version::{self, FormatVersion};
 use model::{CoordinatorId, HostId, Result, SqlError};
-use protocol::{ClusterLayout, Command, LayoutChange, Plan};
+use protocol::{ClusterLayout, Command, Host, LayoutChange, Plan, Throttle};
 use tokio::time::{sleep, timeout};
 
 use crate::layout::refusal;
@@ -41,6 +41,33 @@ pub struct Replan {
 impl Call for Replan {
     type Reply = ();
     const NAME: &'static str = "replan";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Asks the leader to add those of these hosts that it lacks, each with as many segments as the first hosts have.
+pub struct Grow {
+    pub config_digest: ConfigDigest,
+    pub hosts: Vec<Host>,
+}
+
+impl Call for Grow {
+    type Reply = ();
+    const NAME: &'static str = "grow";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
+/// Changes the parts of the [`Throttle`] that it gives.
+pub struct SetThrottle {
+    pub config_digest: ConfigDigest,
+    pub percent: Option<u8>,
+    pub is_paused: Option<bool>,
+}
+
+impl Call for SetThrottle {
+    type Reply = ();
+    const NAME: &'static str = "set_throttle";
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     const CANCELLABLE: bool = true;
 }
@@ -74,9 +101,36 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
         let coordinator = asked.clone();
         async move { coordinator.leader_for_operator(config_digest)?.replan(racks, retiring).await }
     });
+    let asked = coordinator.clone();
+    network.handle(move |Grow { config_digest, hosts }| {
+        let coordinator = asked.clone();
+        async move { coordinator.leader_for_operator(config_digest)?.grow(hosts).await }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |SetThrottle { config_digest, percent, is_paused }| {
+        let coordinator = asked.clone();
+        async move {
+            let leader = coordinator.leader_for_operator(config_digest)?;
+            let old = leader.layout().throttle();
+            let new =
+                Throttle { percent: percent.unwrap_or(old.percent), is_paused: is_paused.unwrap_or(old.is_paused) };
+            leader.change_layout(LayoutChange::Throttle(new)).await
+        }
+    });
 }
 
 impl Leader {
+    async fn grow(self: &Arc<Self>, hosts: Vec<Host>) -> Result<()> {
+        for host in hosts {
+            let layout = self.layout();
+            if self.config().host_named(&host.name).is_err() {
+                let mirrors = layout.hosts_for_new_mirrors(self.config().segments_per_host, host.rack.as_deref());
+                self.change_layout(LayoutChange::AddHost { host, mirrors }).await?;
+            }
+        }
+        Ok(())
+    }
+
     async fn replan(self: &Arc<Self>, racks: Vec<(String, String)>, retiring: Option<HostId>) -> Result<()> {
         self.confirm().await?;
         let available = self.answering_hosts().await;
@@ -85,10 +139,13 @@ impl Leader {
         let config = self.config();
         let mut plan = Plan {
             layout_version: state.layout_version(),
-            racks: Vec::new(),
             retiring: retiring.filter(|host| layout.active_host(*host).is_some()).or(layout.retiring()),
-            moves: Vec::new(),
+            ..Plan::default()
         };
+        if plan.retiring != layout.retiring() {
+            let width = (layout.host_count() - 1).saturating_mul(config.segments_per_host);
+            plan.width = (width < layout.width()).then_some(width);
+        }
         for (name, rack) in racks {
             let host = config.host_named(&name)?;
             if layout.active_host(host).is_some() && layout.rack_of(host) != Some(&rack) {
@@ -96,7 +153,7 @@ impl Leader {
             }
         }
         let can_go_on = layout.planned_moves().iter().all(|planned| available.contains(&planned.to));
-        if plan.racks.is_empty() && plan.retiring == layout.retiring() && can_go_on {
+        if plan.racks.is_empty() && plan.retiring == layout.retiring() && can_go_on && !layout.has_grown() {
             return Ok(());
         }
         // In a large cluster the search would hold up the heartbeats.
@@ -177,6 +234,13 @@ impl Leader {
             let names_all = layout.host_ids().all(|host| usize::from(host.0) < racks.len());
             if names_all && layout.retiring().is_none() {
                 return self.replan(racks, None).await;
+            }
+        }
+        if layout.has_grown() && layout.retiring().is_none() {
+            // Hosts that are added together are planned for together, once they have started.
+            let answering = self.answering_hosts().await;
+            if layout.hosts_in_use().iter().all(|host| answering.contains(host)) {
+                return self.replan(Vec::new(), None).await;
             }
         }
         let draining = self.applied().state.draining();

@@ -40,6 +40,7 @@ mod sequences;
 mod stage;
 mod statistics;
 mod status;
+mod widths;
 
 pub use attempt::Finished;
 pub use copy_values::CopyValues;
@@ -57,3 +58,4 @@ pub use sequences::{CurrentValues, OwnSequences, SequenceUser};
 pub use stage::{Stage, StageId, StageReport, StageState, Stages};
 pub use statistics::{Statistics, Storages};
 pub use status::{Counters, QueryOrigin, QueryRecord, QueryState, QueryStatus};
+pub use widths::follow_moved_tables;

@@ -291,7 +291,8 @@ impl Dispatch {
         let statistics = self.statistics().await;
 
         let leader = &self.view.leader;
-        let segments = copy_files::usable_segments(&self.query, &self.view.catalog, leader.segments())?;
+        let segments = crate::widths::segments_for(&self.query, leader);
+        let segments = copy_files::usable_segments(&self.query, &self.view.catalog, segments)?;
         let candidates = planner::segments_with_every_copy(&self.query.root, segments);
         let first = rand::random_range(0..candidates);
         let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));

@@ -36,7 +36,9 @@ mod sequences;
 mod server;
 mod transaction;
 
-pub use coordinator::{Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leadership, ReadPreference, Route};
+pub use coordinator::{
+    Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leader, Leadership, ReadPreference, Route,
+};
 pub use exports::Export;
 pub use handle::{Admitted, LeaderHandle, Seat, Snapshot};
 pub use leases::{Lease, coordinator_of};

@@ -96,6 +96,7 @@ crate::formats! {
         1 => Commit(0 => commit: CommitNumber),
         #[since(V3)] 2 => Superseded,
         #[since(V4)] 3 => OnlyStatement(0 => statement: StatementNumber),
+        #[since(V4)] 8 => Positions { 0 => start: u64, 1 => count: u64 },
     }
 
     enum Type {

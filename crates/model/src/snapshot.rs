@@ -45,4 +45,6 @@ pub enum Since {
     Commit(CommitNumber),
     /// Not new rows, but those of the snapshot that others have deleted or updated since it was taken.
     Superseded,
+    /// Not new rows, but those at some positions among each partition's live rows. They keep their row ids.
+    Positions { start: u64, count: u64 },
 }

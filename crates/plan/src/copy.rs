@@ -183,15 +183,5 @@ pub struct RejectLog {
 }
 
 impl RejectLog {
-    /// Named as in Greenplum's `gp_read_error_log`, where that has them.
-    pub const COLUMNS: [(&str, Type); 8] = [
-        ("cmdtime", Type::TimestampTz),
-        ("relname", Type::Text),
-        ("filename", Type::Text),
-        ("linenum", Type::Int8),
-        ("colname", Type::Text),
-        ("errcode", Type::Text),
-        ("errmsg", Type::Text),
-        ("rawdata", Type::Text),
-    ];
+    pub const COLUMNS: [(&str, Type); 8] = model::catalog::REJECT_LOG_COLUMNS;
 }

@@ -128,6 +128,8 @@ pub enum Logical {
         replaces: Option<Box<OldRows>>,
         /// Where the rows go, if not into the table.
         export: Option<Box<Export>>,
+        /// An `Int4` that names the segment for each row, in a table without a distribution key.
+        destination: Option<Column>,
     },
 }
 

@@ -29,9 +29,9 @@ impl Environment<'_> {
         &self.context.rules
     }
 
-    /// The number of segments that a table lies on, if it is *narrow*: if the cluster has more.
+    /// The number of segments that a table's rows are spread over, if it is *narrow*: if the query runs on more.
     pub(crate) fn narrow_segments(&self, table: &Table) -> Option<u16> {
-        Some(table.segments).filter(|segments| *segments < self.segments)
+        Some(table.home_segments()).filter(|segments| *segments < self.segments)
     }
 
     pub(crate) fn grid(&self) -> Grid {

@@ -15,7 +15,7 @@ use model::{
 use roaring::RoaringBitmap;
 
 use crate::dials::{FailedDial, Peer};
-use crate::layout::{Plan, PlannedMove, VersionedLayout};
+use crate::layout::{Plan, PlannedMove, Throttle, VersionedLayout};
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
 use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
@@ -40,7 +40,12 @@ model::formats! {
         #[since(V2)] 3 => generations: Option<model::config::Generations>,
         #[since(V4)] 4 => moves: Vec<PlannedMove>,
         #[since(V4)] 5 => retiring: Option<HostId>,
+        #[since(V4)] 6 => spare_segments: u16,
+        #[since(V4)] 7 => has_grown: bool,
+        #[since(V4)] 8 => throttle: Option<Throttle>,
     }
+
+    struct Throttle { 0 => percent: u8, 1 => is_paused: bool }
 
     struct PlannedMove { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId }
 
@@ -49,6 +54,8 @@ model::formats! {
         1 => racks: Vec<(HostId, String)>,
         2 => retiring: Option<HostId>,
         3 => moves: Vec<PlannedMove>,
+        #[since(V4)] 4 => width: Option<u16>,
+        #[since(V4)] 5 => trades: Vec<SegmentId>,
     }
 
     struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }
@@ -170,6 +177,7 @@ model::formats! {
         4 => MoveCoordinator { 0 => coordinator: CoordinatorId, 1 => from: HostId, 2 => to: HostId },
         #[since(V4)] 5 => Plan(0 => plan: Plan),
         #[since(V4)] 6 => BeginMove(0 => segment: SegmentId),
+        #[since(V4)] 7 => Throttle(0 => throttle: Throttle),
     }
 
     enum Command {

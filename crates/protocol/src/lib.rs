@@ -41,7 +41,9 @@ mod write_gate;
 
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
-pub use layout::{Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, VersionedLayout, name_segments};
+pub use layout::{
+    Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, Throttle, VersionedLayout, name_segments,
+};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
 pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};

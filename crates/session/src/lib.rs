@@ -11,7 +11,7 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `session` | [`Session`] and all of its methods |
-//! | `warehouse` | what the sessions of one coordinator share |
+//! | `warehouse`, `spreading` | what the sessions of one coordinator share; the mover, which spreads tables over added hosts |
 //! | `system_views` | the relations and functions over live state, such as `pg_stat_activity` |
 //! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |
@@ -28,6 +28,7 @@ mod provisions;
 mod role_changes;
 mod session;
 mod settings;
+mod spreading;
 mod system_views;
 mod temporary;
 mod transaction;

@@ -66,13 +66,22 @@ impl Transaction {
     pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, memory: &Account, started: i64) -> Self {
         let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
         Self {
+            isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
+            read_only: settings.is_on("default_transaction_read_only"),
+            started,
+            ..Self::without_session(leader, memory)
+        }
+    }
+
+    pub(crate) fn without_session(leader: LeaderHandle, memory: &Account) -> Self {
+        Self {
             leader,
             is_explicit: false,
             must_last: false,
             has_failed: false,
-            isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
-            read_only: settings.is_on("default_transaction_read_only"),
-            started,
+            isolation: Isolation::ReadCommitted,
+            read_only: false,
+            started: 0,
             work: Arc::default(),
             savepoints: Vec::new(),
             settings_before: None,

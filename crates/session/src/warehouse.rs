@@ -14,7 +14,7 @@ use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry, PasswordPolicy};
 use crate::parsing::ParseQueue;
-use crate::temporary;
+use crate::{spreading, temporary};
 
 pub struct Warehouse {
     locator: Arc<Locator>,
@@ -40,7 +40,9 @@ impl Warehouse {
         let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone());
         tokio::spawn(temporary::drop_orphans(locator.clone()));
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
-        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry })
+        let warehouse = Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry });
+        tokio::spawn(spreading::spread_tables(warehouse.clone()));
+        warehouse
     }
 
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.

@@ -57,6 +57,10 @@ pub trait Environment {
     fn segments(&self) -> u16;
     /// How many of them a new table lies on.
     fn new_table_segments(&self) -> u16;
+    /// Whether a new table is to stay on those, whatever the cluster's width. Only tests ask for that.
+    fn pins_new_tables(&self) -> bool {
+        false
+    }
     /// How many partitions a new table is given. Only tests ask for more than one.
     fn new_table_partitions(&self) -> u32 {
         1

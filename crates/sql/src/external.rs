@@ -5,6 +5,7 @@ use std::sync::Arc;
 use expr::{Column, Expr};
 use itertools::Itertools;
 use model::catalog::{Distribution, External, Privileges, QualifiedName, Relation, Table, TableColumn};
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{CopyIn, Logical};
 use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, RejectLimit, RejectLog, RejectPolicy};
@@ -252,6 +253,7 @@ impl Binder<'_> {
             checks: Vec::new(),
             replaces: None,
             export: Some(Box::new(export)),
+            destination: None,
         };
         let count = self.count_rows(insert);
         self.finish_write(WriteVerb::CopyOut, table, count, false).map(Statement::Write)
@@ -288,7 +290,10 @@ impl Binder<'_> {
     pub fn as_reject_log(&self, log: &Table) -> Result<RejectLog> {
         let has_the_columns = log.columns.iter().map(|column| (&*column.name, column.ty)).eq(RejectLog::COLUMNS);
         let is_constrained = log.constraints().next().is_some() || log.columns.iter().any(|column| column.not_null);
-        let is_everywhere = log.distribution == Distribution::Random && log.segments == self.environment.segments();
+        // From version 4, a log follows the cluster onto new segments by itself.
+        let follows = log.spreading.is_none() && !log.name.is_temporary() && version::allows(FormatVersion::V4);
+        let is_everywhere =
+            log.distribution == Distribution::Random && (follows || log.segments == self.environment.segments());
         // A partition takes only the rows within its bounds, and only REFRESH writes to a materialized view.
         let is_plain =
             !log.partitioning.is_declared() && self.catalog.partition(log.id).is_none() && log.materialized.is_none();

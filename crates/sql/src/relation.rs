@@ -300,6 +300,7 @@ pub(crate) fn empty_table(id: ObjectId, name: QualifiedName, storage: StorageId)
         next_column: ColumnNumber(1),
         distribution: Distribution::Random,
         segments: 1,
+        spreading: None,
         checks: Vec::new(),
         is_unlogged: false,
         indexes: Vec::new(),

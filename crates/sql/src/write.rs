@@ -601,7 +601,10 @@ impl Binder<'_> {
         }
         let input = Box::new(if verdicts.is_empty() { plan } else { plan.extend(verdicts) });
         let export = self.export_of(table)?;
-        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
+        Ok((
+            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, destination: None },
+            row,
+        ))
     }
 
     /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
@@ -616,6 +619,7 @@ impl Binder<'_> {
             checks,
             replaces: None,
             export: None,
+            destination: None,
         })
     }
 

@@ -5,6 +5,7 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::io::{self, Write};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
@@ -85,6 +86,7 @@ impl Statement {
         let first = match since {
             Since::Statement(first) | Since::OnlyStatement(first) => first,
             Since::Superseded => return self.superseded_files(storage),
+            Since::Positions { start, count } => return self.files_at(&files, start..start.saturating_add(count)),
             Since::Commit(commit) => {
                 let new: HashSet<_> = self.with_transaction(|_, manifest| {
                     let entries = manifest.entries_of(storage).iter();
@@ -109,6 +111,30 @@ impl Statement {
             Ok(file)
         };
         listed.filter_map(|(id, file)| Some((file, older_rows.remove(id)?))).map(narrow).collect()
+    }
+
+    /// The same files, in which all rows show as deleted but those at some positions among the live ones.
+    fn files_at(&self, files: &[VisibleFile], positions: Range<u64>) -> Result<Arc<[VisibleFile]>> {
+        let mut narrowed = Vec::with_capacity(files.len());
+        let mut rows_before = 0;
+        // Most files are hidden whole, and those of one size can share a bitmap.
+        let mut whole_files = HashMap::new();
+        for file in files {
+            let rows = file.summary.rows;
+            let rank_of = |position: u64| position.saturating_sub(rows_before).min(file.live_rows());
+            let ranks = rank_of(positions.start)..rank_of(positions.end);
+            rows_before += file.live_rows();
+            let hidden = if ranks.is_empty() {
+                whole_files.entry(rows).or_insert_with(|| RowSet::placed(all_rows(rows), self.store.pages())).clone()
+            } else {
+                let mut shown = all_rows(rows) - &*file.deleted.load()?.unwrap_or_default();
+                shown.remove_biggest(shown.len() - ranks.end);
+                shown.remove_smallest(ranks.start);
+                RowSet::placed(all_rows(rows) - shown, self.store.pages())
+            };
+            narrowed.push(VisibleFile { deleted: Deleted { settled: None, recent: vec![hidden] }, ..file.clone() });
+        }
+        Ok(narrowed.into())
     }
 
     /// The files that hold rows which others have deleted or updated since the snapshot. Their other rows show as deleted.

@@ -21,6 +21,8 @@ const JANITOR: &str = r#"read _; for dir in "$1"/*; do "$0" down --dir "$dir"; d
 pub struct Cluster {
     /// Variables for every command, and so for the processes that `up` starts.
     pub environment: Vec<(&'static str, String)>,
+    /// How many hosts `up` is to play. There are ports for as many as were reserved.
+    pub hosts: u16,
     program: PathBuf,
     scratch: PathBuf,
     /// What `up` makes, but for the cluster's id.
@@ -54,6 +56,7 @@ impl Cluster {
         let janitor = janitor.stdin(Stdio::piped()).stdout(Stdio::null()).stderr(Stdio::null()).spawn().expect("sh");
         Cluster {
             environment: Vec::new(),
+            hosts,
             program: program.into(),
             scratch,
             config: config(ports.first),
@@ -111,7 +114,7 @@ impl Cluster {
 
     /// `up --detach` with this cluster's shape, and any further flags.
     pub async fn try_up(&self, flags: &[&str]) -> Result<String, String> {
-        let hosts = format!("--hosts={}", self.config.hosts.len());
+        let hosts = format!("--hosts={}", self.hosts);
         let segments = format!("--segments-per-host={}", self.config.segments_per_host);
         let port = format!("--port={}", self.config.hosts[0].port);
         self.ledgerline(&[&["up", "--detach", &hosts, &segments, &port], flags].concat()).await

@@ -21,11 +21,15 @@ pub struct Placement {
     /// `None` if there is no leader to say which copies are whole.
     #[serde(serialize_with = "as_objects")]
     would_not_survive: Option<Vec<FatalLoss>>,
+    /// The segments that were left over when hosts retired. They hold no table's present rows for long.
+    spare_segments: Vec<u16>,
     /// All that is not yet where it belongs.
     pub moving: Vec<String>,
     /// The part of that which concerns coordinators.
     #[serde(skip)]
     pub moving_coordinators: Vec<String>,
+    #[serde(skip)]
+    pub has_rows_to_move: bool,
 }
 
 fn as_objects<S: Serializer>(losses: &Option<Vec<FatalLoss>>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -42,14 +46,23 @@ impl Placement {
     ) -> Placement {
         let names = |hosts: BTreeSet<HostId>| hosts.into_iter().map(|host| layout.host(host).name.clone()).collect();
         let racks = layout.racks().into_iter().map(|(rack, hosts)| (rack.to_owned(), names(hosts))).collect();
-        let Some(cluster) = cluster else { return Placement { racks, ..Placement::default() } };
+        let spare_segments = (layout.width()..layout.segment_count()).collect();
+        let Some(cluster) = cluster else { return Placement { racks, spare_segments, ..Placement::default() } };
         let availability = availability(cluster, processes);
         let moving_coordinators = moving_coordinators(config, cluster);
         let mut moving = moving_copies(cluster, &availability);
+        moving.extend(moving_rows(cluster));
         moving.extend(moving_coordinators.clone());
         moving.extend(layout.retiring().map(|host| format!("{} is being retired", layout.host(host).name)));
-        moving.extend(obstructing_drain(cluster));
-        Placement { racks, would_not_survive: Some(layout.fatal_losses(&availability)), moving, moving_coordinators }
+        moving.extend(obstruction(cluster));
+        Placement {
+            racks,
+            spare_segments,
+            would_not_survive: Some(layout.fatal_losses(&availability)),
+            moving,
+            moving_coordinators,
+            has_rows_to_move: cluster.spreading.is_some(),
+        }
     }
 
     pub(super) fn paragraphs(&self) -> Vec<String> {
@@ -57,6 +70,10 @@ impl Placement {
         if !self.racks.is_empty() {
             let racks = self.racks.iter().map(|(rack, hosts)| format!("{rack}: {}", hosts.join(" ")));
             paragraphs.push(super::table::list("Racks:", racks));
+        }
+        if !self.spare_segments.is_empty() {
+            let spare = self.spare_segments.iter().copied().map(model::SegmentId).collect_vec();
+            paragraphs.push(format!("Spare until hosts are added: {}.", name_segments(&spare)));
         }
         if !self.moving.is_empty() {
             paragraphs.push(super::table::list("Not yet in place:", self.moving.iter().cloned()));
@@ -110,6 +127,9 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
         1 => lines.push("1 move has yet to begin".to_owned()),
         count => lines.push(format!("{count} moves have yet to begin")),
     }
+    if layout.has_grown() {
+        lines.push("the added hosts have yet to be given their share of mirrors".to_owned());
+    }
     let homes = segments.iter().flat_map(|segment| layout.homes(*segment)).map(|home| home.host);
     let needed: BTreeSet<_> = homes.chain(layout.planned_moves().iter().map(|planned| planned.to)).collect();
     let absent = needed.difference(&availability.hosts).map(|host| &layout.host(*host).name).join(", ");
@@ -124,10 +144,29 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
     lines
 }
 
-fn obstructing_drain(cluster: &ClusterStatus) -> Option<String> {
+fn moving_rows(cluster: &ClusterStatus) -> Vec<String> {
+    let Some(spreading) = &cluster.spreading else { return Vec::new() };
+    let tables = |count| if count == 1 { "1 table has".to_owned() } else { format!("{count} tables have") };
+    let mut lines = Vec::new();
+    if spreading.to_move > 0 {
+        lines.push(format!("{} yet to be spread over {} segments", tables(spreading.to_move), cluster.layout.width()));
+    }
+    if spreading.to_compact > 0 {
+        lines.push(format!("{} yet to give back the space of rows that left", tables(spreading.to_compact)));
+    }
+    lines.extend(spreading.current.iter().map(|(table, percent)| format!("{table} is {percent}% done")));
+    lines.extend(spreading.obstacles.iter().map(|(table, reason)| format!("{table} will be tried again: {reason}")));
+    lines
+}
+
+fn obstruction(cluster: &ClusterStatus) -> Option<String> {
     let layout = &cluster.layout;
+    let has_data_to_move = !layout.planned_moves().is_empty() || cluster.spreading.is_some();
+    if layout.throttle().is_paused && has_data_to_move {
+        return Some("moves are paused until `ledgerline rebalance --resume`".to_owned());
+    }
     let drained = cluster.draining.filter(|host| layout.retiring() != Some(*host))?;
-    let has_moves = !layout.planned_moves().is_empty() || !layout.misplaced_coordinators().is_empty();
+    let has_moves = has_data_to_move || !layout.misplaced_coordinators().is_empty();
     has_moves.then(|| format!("no move begins until {} is undrained", layout.host(drained).name))
 }
 

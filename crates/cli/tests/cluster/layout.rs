@@ -97,11 +97,12 @@ async fn a_new_host_replaces_an_old_one_under_writers_and_the_cluster_then_survi
 }
 
 #[tokio::test]
-async fn a_new_hosts_segment_takes_new_tables_while_old_ones_stay_where_they_are() {
+async fn a_new_hosts_segment_takes_new_tables_while_old_ones_wait_for_a_paused_move() {
     let cluster = three_hosts().await;
     let mut workload = Workload::start(&cluster).await;
     let session = cluster.connect().await;
     session.run("CREATE TABLE loaded (id int) DISTRIBUTED RANDOMLY").await;
+    cluster.ledgerline(&["rebalance", "--pause"]).await.unwrap();
     let _h3 = add_h3(&cluster, 1).await;
     workload.await_progress().await;
     session.run("CREATE TABLE wide AS SELECT id FROM generate_series(0::bigint, 999) id DISTRIBUTED BY (id)").await;

@@ -11,6 +11,7 @@ mod damage;
 mod exports;
 mod failover;
 mod foreign_keys;
+mod growth;
 mod keys;
 mod layout;
 mod load_logs;

@@ -13,6 +13,7 @@ pub(crate) mod cast;
 mod conditional;
 mod datetime;
 mod decimal;
+mod distribution;
 mod fields;
 mod formatting;
 mod identifiers;
@@ -45,6 +46,7 @@ use model::{Element, Result, Type, Value};
 
 pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
+pub use self::distribution::SEGMENT_OF;
 pub(crate) use self::fields::start_of;
 pub use self::formatting::quote_identifier;
 pub use self::identifiers::{parse_identifier, split_identifiers};
@@ -61,6 +63,7 @@ const FAMILIES: &[&[Overload]] = &[
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
     decimal::FUNCTIONS,
+    distribution::FUNCTIONS,
     fields::FUNCTIONS,
     formatting::FUNCTIONS,
     identifiers::FUNCTIONS,

@@ -18,6 +18,7 @@ use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Rout
 use crate::catalog::sequences::{
     Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions,
 };
+use crate::catalog::spreading::Spreading;
 use crate::catalog::{
     Catalog, CatalogChange, CheckConstraint, Distribution, Index, Materialized, QualifiedName, Relation, Table,
     TableColumn, View,
@@ -90,7 +91,10 @@ crate::formats! {
         #[since(V2)] 13 => external: Option<External>,
         #[since(V2)] 14 => materialized: Option<Materialized>,
         #[since(V3)] 15 => log_of: Option<ObjectId>,
+        #[since(V4)] 18 => spreading: Option<Spreading>,
     }
+
+    enum Spreading { 0 => Pinned, 1 => Moving { 0 => from: u16, 1 => to: u16 }, 2 => Compacting }
 
     struct Materialized { 0 => query: Definition, 1 => is_populated: bool }
 

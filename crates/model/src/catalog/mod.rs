@@ -23,6 +23,7 @@ mod restored;
 mod roles;
 mod routines;
 mod sequences;
+mod spreading;
 mod table_copy;
 
 use std::collections::{BTreeSet, HashSet};
@@ -43,6 +44,7 @@ pub use removal::Removal;
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
+pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
 
 use imbl::OrdMap;
 
@@ -69,9 +71,11 @@ pub struct Table {
     /// The number that the next added column gets.
     pub next_column: ColumnNumber,
     pub distribution: Distribution,
-    /// The table's rows are stored on segments `0..segments`. That is every segment, unless the cluster has grown since
-    /// the table was created.
+    /// The table's rows are stored on segments `0..segments`. That is the cluster's width, unless that has changed and
+    /// the table has yet to follow.
     pub segments: u16,
+    /// Unset if it lies as it would if it were loaded onto `segments` now.
+    pub spreading: Option<Spreading>,
     pub checks: Vec<CheckConstraint>,
     /// Whether it was declared UNLOGGED. That only gives leave to lose its rows, so it is stored like any other.
     pub is_unlogged: bool,
@@ -124,7 +128,10 @@ impl Table {
         let key = self.partitioning.key_columns();
         partitions::require(key.iter().all(exists), "the partition key needs a column that is gone")?;
         self.check_keys_include(&key)?;
-        partitions::require(self.segments > 0, "a table must lie on at least one segment")?;
+        partitions::require(
+            (1..=self.segments).contains(&self.home_segments()),
+            "a table must lie on at least one segment",
+        )?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
 }

@@ -2,7 +2,7 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, TEMP_SCHEMA_PREFIX};
+use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Spreading, TEMP_SCHEMA_PREFIX};
 use crate::{Result, RoleId, StorageId};
 
 impl Catalog {
@@ -45,6 +45,10 @@ impl Catalog {
                 Relation::Table(table) => {
                     let table = Arc::make_mut(table);
                     table.segments = table.segments.min(segments);
+                    if let Some(Spreading::Moving { from, to }) = &mut table.spreading {
+                        *from = segments.min(*from);
+                        *to = segments.min(*to);
+                    }
                     for partition in &mut table.partitioning.partitions {
                         // A file log names the storages that it has loaded, and must still find them.
                         *partition = partition.rewritten_to(StorageId(next));

@@ -221,6 +221,7 @@ impl Planner<'_> {
             }
             Distribution::Replicated => Sites::Replicated.into(),
             Distribution::Random => holders.into(),
+            Distribution::Hashed(_) if scan.table.is_moving() => holders.into(),
             Distribution::Hashed(numbers) => {
                 let Some(keys) = numbers.iter().map(stored).collect::<Option<Vec<Column>>>() else {
                     return Ok(holders.into());
@@ -237,7 +238,7 @@ impl Planner<'_> {
     }
 
     pub(super) fn segment_of(&self, table: &Table, key: &[(Value, Type)]) -> Result<SegmentId> {
-        Ok(segment_of(hash_values(key)?, table.segments.min(self.environment.segments)))
+        Ok(segment_of(hash_values(key)?, table.home_segments().min(self.environment.segments)))
     }
 
     /// The predicate is only a hint, and is still to be applied.

@@ -31,6 +31,7 @@ impl Planner<'_> {
         values: &[Column],
         checks: Vec<Check>,
         export: Option<Box<Export>>,
+        destination: Option<Column>,
     ) -> Result<Choices> {
         let Choices { profile, paths } = self.plan(input)?;
         let width = profile.width_of(ids(values));
@@ -38,6 +39,7 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for path in paths {
             let path = match &table.distribution {
+                _ if let Some(segment) = destination => self.send_to_named_segment(path, segment, width),
                 Distribution::Hashed(numbers) => {
                     let value = |key| values.iter().find(|(number, _)| number == key).map(|(_, value)| *value);
                     let keys = numbers.iter().map(value).collect::<Option<Vec<_>>>();

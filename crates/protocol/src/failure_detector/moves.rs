@@ -6,8 +6,10 @@
 //! Invariant: a move begins only for a segment with two whole members, and between hosts that are filling no other copy.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 use std::time::Duration;
 
+use model::catalog::Table;
 use model::{Epoch, HostId};
 
 use super::degraded::DegradedHosts;
@@ -50,12 +52,18 @@ pub(super) fn due(
     degraded: &DegradedHosts,
 ) -> Vec<Command> {
     let layout = state.layout();
-    // A drained host is about to be stopped, and the others have its work to do.
-    let is_paused = state.draining().is_some_and(|host| layout.retiring() != Some(host));
-    if layout.planned_moves().is_empty() || is_paused {
+    if layout.planned_moves().is_empty() || state.are_moves_paused() {
         return Vec::new();
     }
     let fit = sightings.fit_hosts(now);
+    // The spare segments' rows leave first, to make room for the copies of a retiring host that is still at work.
+    let is_too_wide = |table: &Arc<Table>| table.segments > layout.proper_segments(table);
+    if layout.retiring().is_some_and(|host| fit.contains(&host))
+        && state.restore().is_none()
+        && layout.tables_to_spread(state.catalog()).any(is_too_wide)
+    {
+        return Vec::new();
+    }
     let mut busy = busy_hosts(now, state, sightings);
     // How many more homes each host has than it will have. One that has more gives first, which bounds its memory.
     let mut surplus = BTreeMap::<HostId, i32>::new();

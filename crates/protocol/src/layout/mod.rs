@@ -8,6 +8,7 @@
 mod losses;
 mod plan;
 mod racks;
+mod width;
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
@@ -18,6 +19,7 @@ use model::{CoordinatorId, HostId, Result, SegmentId, Slot, SqlError, SqlState};
 
 pub use self::losses::{Availability, FatalLoss, name_segments};
 pub use self::plan::{Plan, PlannedMove};
+pub use self::width::Throttle;
 use crate::Place;
 
 /// It is empty until the cluster is founded.
@@ -33,6 +35,10 @@ pub struct ClusterLayout {
     /// The moves of the latest [`Plan`] that have yet to begin, in the order of their segments.
     pub(crate) moves: Vec<PlannedMove>,
     pub(crate) retiring: Option<HostId>,
+    /// So many of the last segments are beyond [`ClusterLayout::width`].
+    pub(crate) spare_segments: u16,
+    pub(crate) has_grown: bool,
+    pub(crate) throttle: Option<Throttle>,
 }
 
 /// A layout that the log has committed. Of two, the one with the higher version is the later.
@@ -239,6 +245,8 @@ impl ClusterLayout {
         let most = usize::from(u16::MAX);
         require(self.hosts.len() <= most, "a cluster can have at most 65535 hosts")?;
         require((1..=most).contains(&self.homes.len()), "a cluster must have between 1 and 65535 segments")?;
+        require(self.spare_segments < self.segment_count(), "every segment would be spare")?;
+        require((1..=100).contains(&self.throttle().percent), "the throttle must be between 1 and 100 percent")?;
         let mut names = BTreeSet::new();
         for host in self.hosts.iter().filter(|host| !host.is_retired) {
             require(names.insert(&host.name), "two hosts would have the same name")?;

@@ -1,4 +1,4 @@
-//! Plans the moves of homes that follow when a cluster is told its racks, or to retire a host.
+//! Plans the moves of homes that follow when a cluster is told its racks or to retire a host, or has grown.
 //!
 //! A plan moves at most one home of a segment: the one on the retiring host, or else the mirror's. It is found by local
 //! search from the present layout, by moving one home or exchanging several for as long as that lowers the [`Cost`].
@@ -8,14 +8,14 @@
 
 use std::cmp::Ordering;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
-use std::ops::Add;
+use std::ops::{Add, Range};
 
 use model::config::ClusterConfig;
 use model::{HostId, Result, SegmentId, Slot};
 
 use super::{ClusterLayout, refusal, require};
 
-#[derive(Clone, Debug, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct Plan {
     /// The version of the layout from which it was made.
     pub layout_version: u64,
@@ -24,6 +24,10 @@ pub struct Plan {
     pub retiring: Option<HostId>,
     /// These replace any moves of an earlier plan that have not begun.
     pub moves: Vec<PlannedMove>,
+    /// The cluster's new [width](ClusterLayout::width), if it is to be narrower.
+    pub width: Option<u16>,
+    /// The segments whose homes trade roles at once.
+    pub trades: Vec<SegmentId>,
 }
 
 /// A move of a segment's home that has yet to begin.
@@ -53,7 +57,7 @@ impl ClusterLayout {
         if !racked.has_racks() {
             return;
         }
-        racked.moves = Search::new(&racked, &racked.host_ids().collect(), |_| true).run();
+        racked.moves = racked.search(&racked.host_ids().collect(), |_| true);
         self.homes = racked.after_plan().homes;
         let mut next_slots = vec![config.segments_per_host; self.hosts.len()];
         for [_, mirror] in &mut self.homes {
@@ -89,8 +93,25 @@ impl ClusterLayout {
                 || waiting.contains(&segment)
                 || told.homes(segment).iter().any(|home| told.retiring == Some(home.host))
         };
-        plan.moves = Search::new(&told, available, may_move).run();
+        plan.moves = told.search(available, may_move);
+        if self.has_grown || plan.width.is_some() {
+            // A host that was added without segments is kept as a spare, until another retires.
+            let in_use = told.hosts_in_use();
+            let takes_share = |host: &HostId| plan.retiring.map_or(in_use.contains(host), |retiring| retiring != *host);
+            let hosts = available.iter().copied().filter(takes_share).collect();
+            let goal = |moves: &[PlannedMove]| ClusterLayout { moves: moves.to_vec(), ..told.clone() }.after_plan();
+            if !goal(&plan.moves).is_even_among(&hosts) {
+                plan.moves = told.search(&hosts, |segment| segment.0 < told.width() || may_move(segment));
+            }
+            plan.trades = goal(&plan.moves).trades_for_even_primaries(&hosts);
+        }
         self.with_plan(plan)
+    }
+
+    /// Spare segments cost next to nothing, so they are spread by themselves.
+    fn search(&self, available: &BTreeSet<HostId>, may_move: impl Fn(SegmentId) -> bool) -> Vec<PlannedMove> {
+        let search = |segments| Search::new(self, segments, available, &may_move).run();
+        [0..self.width(), self.width()..self.segment_count()].into_iter().flat_map(search).collect()
     }
 
     fn with_aims_of(&self, plan: &Plan) -> Result<ClusterLayout> {
@@ -106,12 +127,19 @@ impl ClusterLayout {
             return Err(refusal(&format!("{name} is being retired, and only one host may be at a time")));
         }
         layout.retiring = plan.retiring;
+        if let Some(width) = plan.width {
+            require((1..=self.width()).contains(&width), "a plan cannot widen the cluster")?;
+            layout.spare_segments = self.segment_count() - width;
+        }
         layout.validate_racks()?;
         Ok(layout)
     }
 
     pub(crate) fn with_plan(&self, plan: &Plan) -> Result<ClusterLayout> {
-        let layout = ClusterLayout { moves: plan.moves.clone(), ..self.with_aims_of(plan)? };
+        let mut layout = ClusterLayout { moves: plan.moves.clone(), has_grown: false, ..self.with_aims_of(plan)? };
+        for segment in &plan.trades {
+            layout.homes.get_mut(usize::from(segment.0)).ok_or_else(|| refusal("there is no such segment"))?.swap(0, 1);
+        }
         layout.validate_plan()?;
         let goal = layout.after_plan();
         require(goal.host_count() >= 3, "fewer than three hosts would be left")?;
@@ -198,7 +226,12 @@ struct Search {
 }
 
 impl Search {
-    fn new(layout: &ClusterLayout, available: &BTreeSet<HostId>, may_move: impl Fn(SegmentId) -> bool) -> Search {
+    fn new(
+        layout: &ClusterLayout,
+        segments: Range<u16>,
+        available: &BTreeSet<HostId>,
+        may_move: impl Fn(SegmentId) -> bool,
+    ) -> Search {
         let hosts = layout.hosts.len();
         let is_available = |host| available.contains(&host) && layout.active_host(host).is_some();
         let mut search = Search {
@@ -210,7 +243,7 @@ impl Search {
             primaries: vec![vec![0; hosts]; hosts + 1],
             shared_segments: vec![vec![0; hosts]; hosts],
         };
-        for segment in layout.segment_ids() {
+        for segment in segments.map(SegmentId) {
             let [primary, mirror] = layout.homes(segment).map(|home| usize::from(home.host.0));
             let home = if search.retiring == Some(primary) {
                 Home { segment, origin: primary, host: primary, partner: mirror, row: hosts }

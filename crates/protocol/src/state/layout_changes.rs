@@ -9,29 +9,42 @@
 use std::sync::Arc;
 
 use model::config::COORDINATORS;
+use model::version::FormatVersion;
 use model::{CoordinatorId, HostId, Result, SegmentId, Slot};
 
 use super::{ClusterState, Segment};
 use crate::layout::{refusal, require};
-use crate::{ClusterLayout, Host, Membership, Place, Plan, PlannedMove};
+use crate::{ClusterLayout, Host, Membership, Place, Plan, PlannedMove, Throttle};
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum LayoutChange {
     /// Gives a new cluster its layout, in the first entry of its first leader.
     Found(ClusterLayout),
     /// Adds a host, and a new, empty segment for each of `mirrors`. The new host is home to their primaries, and those
-    /// hosts to their mirrors. Existing tables stay on the segments that they have.
-    AddHost { host: Host, mirrors: Vec<HostId> },
+    /// hosts to their mirrors. Spare segments are used first, and keep the mirrors that they have.
+    AddHost {
+        host: Host,
+        mirrors: Vec<HostId>,
+    },
     /// Moves a segment's home from one host to another. If `to` is its other home, the two trade roles.
-    MoveHome { segment: SegmentId, from: HostId, to: HostId },
+    MoveHome {
+        segment: SegmentId,
+        from: HostId,
+        to: HostId,
+    },
     /// Retires a host that has no copy and no coordinator left.
     RetireHost(HostId),
     /// Moves a coordinator to a host that has none, and begins its next generation.
-    MoveCoordinator { coordinator: CoordinatorId, from: HostId, to: HostId },
+    MoveCoordinator {
+        coordinator: CoordinatorId,
+        from: HostId,
+        to: HostId,
+    },
     /// Names racks, or a host to retire, and lists the moves of homes that follow from that.
     Plan(Plan),
     /// Moves a segment's home as the plan says.
     BeginMove(SegmentId),
+    Throttle(Throttle),
 }
 
 impl ClusterState {
@@ -83,9 +96,13 @@ impl ClusterState {
                 require(!host.is_retired, "a new host cannot be retired")?;
                 let id = HostId(layout.hosts.len() as u16);
                 layout.hosts.push(host.clone());
-                for (position, &mirror) in mirrors.iter().enumerate() {
+                layout.has_grown |= !mirrors.is_empty() && self.version >= FormatVersion::V4;
+                let revived = mirrors.len().min(layout.spare_segments.into());
+                (0..revived as u16).try_for_each(|slot| layout.revive_segment(Place { host: id, slot: Slot(slot) }))?;
+                for (position, &mirror) in mirrors.iter().enumerate().skip(revived) {
                     require(layout.retiring != Some(mirror), "the host is being retired")?;
-                    let slots_just_taken = mirrors[..position].iter().filter(|earlier| **earlier == mirror).count();
+                    let slots_just_taken =
+                        mirrors[revived..position].iter().filter(|earlier| **earlier == mirror).count();
                     let primary = Place { host: id, slot: Slot(position as u16) };
                     layout.homes.push([primary, self.free_places(mirror).nth(slots_just_taken).ok_or_else(no_room)?]);
                 }
@@ -108,6 +125,7 @@ impl ClusterState {
                 let planned = layout.moves.remove(position);
                 self.move_home(&mut layout, planned)?;
             }
+            LayoutChange::Throttle(throttle) => layout.throttle = Some(throttle),
             LayoutChange::RetireHost(host) => {
                 require(layout.active_host(host).is_some(), "there is no such active host")?;
                 require(self.copies_on(host).is_empty(), "the host still has copies of segments")?;
@@ -143,6 +161,12 @@ impl ClusterState {
             homes[role] = present.or_else(|| self.free_places(to).next()).ok_or_else(no_room)?;
         }
         Ok(())
+    }
+
+    /// Whether rows and planned copies must stay where they are for now. A drained host is about to be stopped, and the
+    /// others have its work to do.
+    pub fn are_moves_paused(&self) -> bool {
+        self.layout.throttle().is_paused || self.draining.is_some_and(|host| self.layout.retiring != Some(host))
     }
 
     /// The slots of a host that hold no copy. A retired or unknown host has none.

@@ -536,6 +536,7 @@ mod tests {
             next_column: ColumnNumber(2),
             distribution: Distribution::Random,
             segments,
+            spreading: None,
             checks: Vec::new(),
             is_unlogged: false,
             indexes: Vec::new(),

@@ -16,7 +16,7 @@ fn apply(state: &mut ClusterState, change: LayoutChange) -> Result<()> {
 
 /// Makes the plan and begins all of its moves. Returns how many there were.
 fn carry_out(state: &mut ClusterState, racks: Vec<(HostId, String)>, retiring: Option<HostId>) -> Result<usize> {
-    let mut plan = Plan { layout_version: state.layout_version(), racks, retiring, moves: Vec::new() };
+    let mut plan = Plan { layout_version: state.layout_version(), racks, retiring, ..Plan::default() };
     state.layout().complete_plan(&mut plan, &state.layout().host_ids().collect())?;
     apply(state, LayoutChange::Plan(plan.clone()))?;
     for planned in &plan.moves {
@@ -106,7 +106,7 @@ fn no_change_by_hand_puts_two_copies_or_two_coordinators_in_a_rack() {
         LayoutChange::AddHost { host: host(None), mirrors: Vec::new() },
         LayoutChange::AddHost { host: host(Some("r0")), mirrors: vec![HostId(0)] },
         LayoutChange::BeginMove(segment),
-        LayoutChange::Plan(Plan { layout_version: 0, racks: Vec::new(), retiring: None, moves: Vec::new() }),
+        LayoutChange::Plan(Plan { layout_version: 0, racks: Vec::new(), retiring: None, ..Plan::default() }),
     ] {
         assert!(apply(&mut state, change.clone()).is_err(), "{change:?}");
         assert_eq!(state, before);

@@ -43,7 +43,7 @@ fn tell_racks(world: &mut World, shape: Shape) {
 
 fn plan(world: &mut World, racks: Vec<(HostId, String)>, retiring: Option<HostId>) {
     let layout_version = world.state.layout_version();
-    let mut plan = Plan { layout_version, racks, retiring, moves: Vec::new() };
+    let mut plan = Plan { layout_version, racks, retiring, ..Plan::default() };
     let layout = world.state.layout();
     let available = layout.host_ids().filter(|host| !world.dead_hosts.contains(host)).collect();
     layout.complete_plan(&mut plan, &available).unwrap();

@@ -96,7 +96,11 @@ impl sql::Environment for Environment<'_> {
     }
 
     fn new_table_segments(&self) -> u16 {
-        self.session.settings.table_segments().unwrap_or(u16::MAX).min(self.segments())
+        self.session.settings.table_segments().unwrap_or(u16::MAX).min(self.view.leader.layout().width())
+    }
+
+    fn pins_new_tables(&self) -> bool {
+        self.session.settings.table_segments().is_some() && model::version::allows(model::version::FormatVersion::V4)
     }
 
     fn new_table_partitions(&self) -> u32 {

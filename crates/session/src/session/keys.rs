@@ -30,7 +30,9 @@ const MOSTLY_NEW: f64 = 2.0;
 /// Whether rows that are equal in a key lie on one segment. Equal values of some types are held, and so hashed, differently.
 fn is_local(table: &Table, key: &Index) -> bool {
     let mut hashed = table.columns.iter().filter(|column| table.distribution.keys().contains(&column.number));
-    table.distribution.keeps_together(&key.columns) && !hashed.any(|column| expr::needs_key(column.ty))
+    !table.is_moving()
+        && table.distribution.keeps_together(&key.columns)
+        && !hashed.any(|column| expr::needs_key(column.ty))
 }
 
 fn own_rows(estimated_rows: u64) -> Recent {

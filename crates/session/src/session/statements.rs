@@ -85,7 +85,8 @@ impl Session {
         }
     }
 
-    pub(super) fn dispatch(&mut self, query: Query, mut view: ReadView) -> Dispatch {
+    pub(super) fn dispatch(&mut self, mut query: Query, mut view: ReadView) -> Dispatch {
+        dispatch::follow_moved_tables(&mut query, &view.catalog);
         // A statement that is a transaction by itself is mirrored by its commit, and would gain only a moment.
         let is_alone = !self.is_in_block() && !self.script_has_several && view.work.statements.is_empty();
         view.is_mirrored = !is_alone && self.settings.mirrors_statements();

@@ -42,7 +42,7 @@ impl Definer<'_> {
             let name = self.place(name, false)?;
             let segments = self.environment.segments();
             let log_of = named.is_none().then_some(loaded.id);
-            let log = Table { segments, log_of, ..self.table_from_elements(name, &columns)? };
+            let log = Table { segments, spreading: None, log_of, ..self.table_from_elements(name, &columns)? };
             self.create(log, None, Distribution::Random)?
         };
         self.as_reject_log(&log).map(|_| log)

@@ -193,6 +193,7 @@ impl Definer<'_> {
     pub(super) fn table_from_elements(&mut self, name: QualifiedName, elements: &[TableElement]) -> Result<Table> {
         let mut table = empty_table(self.fresh_object(), name, StorageId(self.environment.fresh_id()));
         table.segments = self.environment.new_table_segments();
+        table.spreading = self.environment.pins_new_tables().then_some(model::catalog::Spreading::Pinned);
         let mut constraints = Vec::new();
         let mut defaults = Vec::new();
         for element in elements {

@@ -1,0 +1,78 @@
+//! Adds hosts to a cluster that `up` plays on one machine. They are in the layout, and not in the configuration file.
+
+use std::path::Path;
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use coordinator::Grow;
+use model::HostId;
+use protocol::Host;
+
+use crate::folder::ClusterFolder;
+use crate::host::machine;
+use crate::status::Status;
+use crate::{maintenance, rebalance};
+
+/// The hosts that the cluster needs in order to have `wanted`. Each joins the rack that has the fewest.
+pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks: Option<u16>) -> Result<Vec<Host>> {
+    let ClusterFolder { config, layout, .. } = cluster;
+    let present = layout.host_count();
+    // SQL's functions add and retire hosts that `up` does not count, so the command that made a cluster still starts it.
+    let is_as_made =
+        |wanted: &u16| usize::from(*wanted) == cluster.hosts.len() && layout.width() == layout.segment_count();
+    let Some(wanted) = wanted.filter(|wanted| *wanted != present && !is_as_made(wanted)) else { return Ok(Vec::new()) };
+    if wanted < present {
+        bail!(
+            "the cluster in {} has --hosts {present}, not {wanted}; `ledgerline retire` takes one away",
+            dir.display()
+        );
+    }
+    let mut sizes: Vec<_> = layout.racks().into_iter().map(|(rack, hosts)| (hosts.len(), rack)).collect();
+    ensure!(racks.is_none_or(|racks| usize::from(racks) == sizes.len()), "change --racks and --hosts one at a time");
+    let mut grown = config.clone();
+    let mut hosts = Vec::new();
+    for _ in present..wanted {
+        let last_port = grown.hosts.iter().map(|host| host.port).max().unwrap_or_default();
+        let rack = sizes.iter_mut().min().map(|(size, rack)| {
+            *size += 1;
+            (*rack).to_owned()
+        });
+        let host = Host {
+            name: format!("h{}", grown.hosts.len()),
+            address: config.host(HostId(0)).address.clone(),
+            port: last_port.checked_add(config.ports_per_host()).context("those hosts need ports beyond 65535")?,
+            slots: config.slots_per_host(),
+            is_retired: false,
+            rack,
+        };
+        grown.check_new_host((&host).into())?;
+        grown.hosts.push((&host).into());
+        hosts.push(host);
+    }
+    Ok(hosts)
+}
+
+/// Puts the hosts in the layout, and returns the cluster's folder with them. They are still to be started.
+pub async fn add_hosts(dir: &Path, status: &Status, hosts: Vec<Host>, time_limit: Duration) -> Result<ClusterFolder> {
+    rebalance::require_version_4(status)?;
+    let maintenance = maintenance::Options::new(dir, time_limit).open()?;
+    let mut grown = maintenance.cluster.config.clone();
+    for host in &hosts {
+        if grown.host_named(&host.name).is_err() {
+            grown.hosts.push(host.into());
+            machine::check_ports(&grown, grown.host_named(&host.name)?).await?;
+        }
+    }
+    // The folders come first, so that the next `up` starts these hosts, should this one be killed.
+    for host in &hosts {
+        std::fs::create_dir_all(dir.join(&host.name))?;
+    }
+    maintenance.request(&Grow { config_digest: maintenance.cluster.config.digest(), hosts: hosts.clone() }).await?;
+    let unknown = async || {
+        let config = ClusterFolder::open(dir)?.config;
+        let unknown = hosts.iter().filter(|host| config.host_named(&host.name).is_err());
+        Ok(unknown.map(|host| format!("no host has heard of {} yet", host.name)).collect())
+    };
+    maintenance.wait("the new layout", unknown).await?;
+    ClusterFolder::open(dir)
+}

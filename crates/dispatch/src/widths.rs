@@ -1,0 +1,61 @@
+//! Fits a query to the segments that its tables lie on, which change as the cluster grows and shrinks.
+
+use std::sync::Arc;
+
+use leader::LeaderHandle;
+use model::catalog::{Catalog, Distribution, Spreading, Table};
+use plan::CopyOrigin;
+use plan::logical::{Logical, Query};
+
+/// How many segments a query runs on. Tables that all have yet to spread are thus joined as they were before the cluster
+/// grew, and spare segments are left alone.
+pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
+    let layout = leader.layout();
+    let mut widest = None;
+    query.root.visit(&mut |node| {
+        let table = match node {
+            Logical::Scan(scan) => &scan.table,
+            Logical::Insert { table, .. } | Logical::Delete { table, .. } => table,
+            _ => return,
+        };
+        let is_pinned = table.spreading == Some(Spreading::Pinned);
+        widest = widest.max(Some(if is_pinned { table.segments.max(layout.width()) } else { table.segments }));
+    });
+    for load in query.root.loads() {
+        widest = widest.max(match load.origin {
+            // Its files are given to segments before it is planned, so it needs a number that never falls.
+            CopyOrigin::Files { .. } => Some(layout.segment_count()),
+            // Any host may have some of its files.
+            CopyOrigin::External { .. } => Some(layout.width()),
+            _ => None,
+        });
+    }
+    widest.unwrap_or(layout.width())
+}
+
+/// Makes a query right for a snapshot with this catalog, though it was bound by another, as the check of a foreign key
+/// may have been. A table that it only reads was not locked, and may have moved in between.
+pub fn follow_moved_tables(query: &mut Query, catalog: &Catalog) {
+    let moved = |table: &Table| {
+        let layout_of = |table: &Table| (table.segments, table.home_segments(), table.is_moving());
+        catalog.root_table(table.id).filter(|now| layout_of(now) != layout_of(table))
+    };
+    query.root.visit_mut(&mut |node| match node {
+        Logical::Scan(scan) if let Some(now) = moved(&scan.table) => {
+            // This holds at either snapshot.
+            let table = Arc::make_mut(&mut scan.table);
+            if table.distribution == Distribution::Replicated {
+                table.segments = table.segments.min(now.segments);
+            } else {
+                table.spreading = Some(Spreading::Moving { from: table.segments, to: now.home_segments() });
+                table.segments = table.segments.max(now.segments);
+            }
+        }
+        Logical::Insert { table, .. } | Logical::Delete { table, .. } if let Some(now) = moved(table) => {
+            let table = Arc::make_mut(table);
+            table.segments = now.segments;
+            table.spreading = now.spreading;
+        }
+        _ => {}
+    });
+}

@@ -1,0 +1,230 @@
+//! The *mover*, which spreads tables over the cluster's width when that has changed. It runs beside the leader.
+//!
+//! A table goes through the states of [`Spreading`], one table at a time, since it is not co-located with any other meanwhile:
+//!
+//! 1. Under a brief exclusive lock it becomes `Moving`. So each transaction that placed rows the old way has ended.
+//! 2. Short transactions delete the rows that belong elsewhere, and insert them there (`partition`).
+//! 3. It becomes `Compacting`, and plans rely on its distribution again.
+//! 4. Its files are rewritten without the rows that left.
+//!
+//! Invariant: every commit leaves each row on exactly one segment, and what is left to do follows from the catalog and the
+//! rows. So any leader carries on, and nothing is undone after a failure.
+
+mod partition;
+mod queries;
+mod replicated;
+mod step;
+
+use std::cmp::Reverse;
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use leader::{Leader, LeaderHandle, Leadership};
+use model::catalog::{Distribution, Relation, Spreading, Table};
+use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId};
+use tokio::time::sleep;
+
+use self::partition::Pacing;
+use self::step::Step;
+use crate::transaction::Transaction;
+use crate::warehouse::Warehouse;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// New writers queue behind a request for an exclusive lock, so it is soon given up. It waits twice as long after a failure.
+const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A table rests for this many times its lock timeout after a failure.
+const REST_FACTOR: u32 = 2;
+/// Rewriting leaves a segment's rows in files of at least this many. So a table that is being updated is not chased for ever.
+const ROWS_PER_COMPACTION: u64 = 10_000;
+const SPARE_COMPACTIONS: u64 = 8;
+
+/// What the mover remembers of a table, for as long as it leads. It only saves work.
+#[derive(Default)]
+struct Memory {
+    failures: u32,
+    rests_until: Option<Instant>,
+    /// The partitions that need no more work in this state.
+    done: (Option<Spreading>, HashSet<StorageId>),
+    pacing: Pacing,
+}
+
+struct Mover<'a> {
+    warehouse: &'a Warehouse,
+    leader: &'a Arc<Leader>,
+    handle: &'a LeaderHandle,
+    /// The width for which the present work was chosen.
+    width: u16,
+    lock_timeout: Duration,
+}
+
+pub(crate) async fn spread_tables(warehouse: Arc<Warehouse>) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Leadership::Here(leader) = warehouse.coordinator().leadership() else { continue };
+        let Ok(handle) = warehouse.leader().await else { continue };
+        let work = async {
+            let mut memories = HashMap::new();
+            loop {
+                if !sweep(&warehouse, &leader, &handle, &mut memories).await {
+                    sleep(LOOK_EVERY).await;
+                }
+            }
+        };
+        tokio::select! {
+            () = leader.deposed() => {}
+            () = work => {}
+        }
+    }
+}
+
+/// Works on each table that needs it and is not resting. Returns whether any came further.
+async fn sweep(
+    warehouse: &Warehouse,
+    leader: &Arc<Leader>,
+    handle: &LeaderHandle,
+    memories: &mut HashMap<ObjectId, Memory>,
+) -> bool {
+    let width = leader.layout().width();
+    let mut tables = leader.tables_to_spread();
+    let pending: HashSet<_> = tables.iter().map(|table| table.id).collect();
+    memories.retain(|id, _| pending.contains(id));
+    let is_resting = |table: &Table| memories.get(&table.id).is_some_and(|it| it.rests_until > Some(Instant::now()));
+    // A load that has a log of rejected rows waits for that, and no row has to move.
+    tables.retain(|table| !is_resting(table) && (leader.may_move_rows() || table.may_be_reject_log()));
+    if tables.iter().any(|table| table.spreading != Some(Spreading::Compacting)) {
+        tables.retain(|table| table.spreading != Some(Spreading::Compacting) || table.segments != width);
+    }
+    let Ok(tables) = in_order(warehouse, handle, tables).await else { return false };
+    let mut has_advanced = false;
+    for (id, rows) in tables {
+        let memory = memories.entry(id).or_default();
+        let lock_timeout = MAX_LOCK_TIMEOUT.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
+        let outcome = Mover { warehouse, leader, handle, width, lock_timeout }.spread(id, rows, memory).await;
+        has_advanced |= outcome.is_ok();
+        leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
+        if let Err(error) = outcome {
+            tracing::debug!(%error, table = id.0, "cannot go on spreading a table yet");
+            memory.failures += 1;
+            memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
+        }
+    }
+    has_advanced
+}
+
+/// Each with about its number of rows. A join with a table that has been spread moves only the other, so large ones go first.
+async fn in_order(
+    warehouse: &Warehouse,
+    leader: &LeaderHandle,
+    tables: Vec<Arc<Table>>,
+) -> Result<Vec<(ObjectId, u64)>> {
+    let mut ranked = Vec::new();
+    for table in tables {
+        let view = Transaction::without_session(leader.clone(), &warehouse.broker.superuser_account()).view().await?;
+        let rows = warehouse.dispatcher.statistics.of(&table, &view).await.map_or(0, |it| it.rows as u64);
+        let is_replicated = table.distribution == Distribution::Replicated;
+        ranked.push((!table.may_be_reject_log(), !is_replicated, !table.is_moving(), Reverse(rows), table.id));
+    }
+    ranked.sort();
+    Ok(ranked.into_iter().map(|(.., Reverse(rows), id)| (id, rows)).collect())
+}
+
+impl<'a> Mover<'a> {
+    /// Takes a table as far as `Compacting`, or from there to the end.
+    async fn spread(&self, id: ObjectId, rows: u64, memory: &mut Memory) -> Result<()> {
+        let latest = async || {
+            let snapshot = self.handle.snapshot().await?;
+            Ok::<_, SqlError>(snapshot.catalog().get(id).and_then(Relation::as_table).cloned())
+        };
+        let Some(mut table) = latest().await? else { return Ok(()) };
+        let to = self.leader.layout().proper_segments(&table);
+        if to != table.home_segments() {
+            // Queries of the table will need those segments.
+            if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
+                return Err(SqlError::interrupted(format!("segment {down} is not up")));
+            }
+            self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
+            self.change_width(&table, to, memory.failures > 0).await?;
+            memory.failures = 0;
+            let Some(moving) = latest().await?.filter(|table| table.is_moving()) else { return Ok(()) };
+            table = moving;
+        }
+        if memory.done.0 != table.spreading {
+            memory.done = (table.spreading, HashSet::new());
+        }
+        for (position, storage) in table.storages().enumerate() {
+            if !memory.done.1.contains(&storage) {
+                self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
+                match table.spreading {
+                    Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await?,
+                    Some(Spreading::Compacting) => self.compact(&table, storage, rows).await?,
+                    Some(Spreading::Pinned) | None => return Ok(()),
+                }
+                memory.done.1.insert(storage);
+            }
+        }
+        let spreading = table.is_moving().then_some(Spreading::Compacting);
+        self.redefine(&table, Table { segments: table.home_segments(), spreading, ..Table::clone(&table) }).await
+    }
+
+    async fn change_width(&self, table: &Arc<Table>, to: u16, has_failed: bool) -> Result<()> {
+        let from = if let Some(Spreading::Moving { from, .. }) = table.spreading { from } else { table.segments };
+        let widened = Table { segments: table.segments.max(to), spreading: None, ..Table::clone(table) };
+        match table.distribution {
+            _ if table.external.is_some() => self.redefine(table, Table { segments: to, ..widened }).await,
+            _ if table.may_be_reject_log() => self.redefine(table, widened).await,
+            Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_failed).await,
+            Distribution::Replicated => self.drop_copies(table, to).await,
+            _ => self.redefine(table, Table { spreading: Some(Spreading::Moving { from, to }), ..widened }).await,
+        }
+    }
+
+    async fn redefine(&self, old: &Arc<Table>, new: Table) -> Result<()> {
+        // Otherwise a writer that was bound by the old definition is right by the new one too.
+        let moves_homes = (old.segments, old.home_segments()) != (new.segments, new.home_segments());
+        let mode = if moves_homes { LockMode::Exclusive } else { LockMode::Modify };
+        let mut step = self.begin(old)?;
+        step.lock(&[(old.id, mode)], self.lock_timeout).await?;
+        step.commit(Some(new)).await
+    }
+
+    async fn compact(&self, table: &Arc<Table>, storage: StorageId, rows: u64) -> Result<()> {
+        let mut segments = (0..table.segments).map(SegmentId).collect();
+        for _ in 0..rows / u64::from(table.segments) / ROWS_PER_COMPACTION + SPARE_COMPACTIONS {
+            self.check_may_go_on(table)?;
+            let began = Instant::now();
+            segments = self.leader.compact_one_step(table.id, storage, &segments).await?;
+            if segments.is_empty() {
+                break;
+            }
+            self.rest_after(began.elapsed()).await;
+        }
+        Ok(())
+    }
+
+    fn begin<'t>(&self, table: &'t Arc<Table>) -> Result<Step<'t>>
+    where
+        'a: 't,
+    {
+        self.check_may_go_on(table)?;
+        Ok(Step::begin(self.warehouse, self.handle, table))
+    }
+
+    fn check_may_go_on(&self, table: &Table) -> Result<()> {
+        if (self.leader.may_move_rows() || table.may_be_reject_log()) && self.leader.layout().width() == self.width {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::QUERY_CANCELED, "it was interrupted"))
+    }
+
+    /// Keeps to the throttle.
+    async fn rest_after(&self, work: Duration) {
+        let began = Instant::now();
+        loop {
+            let percent = u32::from(self.leader.layout().throttle().percent);
+            let Some(left) = (work * (100 - percent) / percent).checked_sub(began.elapsed()) else { return };
+            sleep(left.min(LOOK_EVERY)).await;
+        }
+    }
+}

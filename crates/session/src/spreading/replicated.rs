@@ -1,0 +1,45 @@
+//! Brings a replicated table onto more segments or fewer, in one transaction, since all of its copies must be alike.
+
+use std::sync::Arc;
+
+use model::catalog::{Table, changed_meanwhile};
+use model::{LockMode, Result, Since};
+use plan::logical::Recent;
+
+use super::{Mover, queries};
+
+/// A guess at how many rows are added while the others are copied.
+const LATE_ROWS: u64 = 10_000;
+
+impl Mover<'_> {
+    /// The rows are copied while writers go on, and those that they add meanwhile under a brief lock. That fails if one of
+    /// the others has changed. So a later attempt `keeps_updates_out` from the start.
+    pub(super) async fn add_copies(&self, table: &Arc<Table>, to: u16, keeps_updates_out: bool) -> Result<()> {
+        let mut step = self.begin(table)?;
+        if keeps_updates_out {
+            step.lock(&[(table.id, LockMode::Modify)], self.lock_timeout).await?;
+        }
+        let view = step.view().await?;
+        let late = Some(Recent { since: Since::Commit(view.snapshot.commit()), estimated_rows: LATE_ROWS });
+        let copied = step.write(queries::replicate(table, None, to), table, view).await?[0];
+
+        step.lock(&[(table.id, LockMode::Exclusive)], self.lock_timeout).await?;
+        let view = step.view().await?;
+        let all_rows = step.read(queries::count(table, None), view.clone()).await?[0][0];
+        let late_rows = step.read(queries::count(table, late), view.clone()).await?[0][0];
+        // Files never change, and never regain a row.
+        if (all_rows - late_rows) * u64::from(to - table.segments) != copied {
+            return Err(changed_meanwhile());
+        }
+        step.write(queries::replicate(table, late, to), table, view).await?;
+        step.commit(Some(Table { segments: to, ..Table::clone(table) })).await
+    }
+
+    pub(super) async fn drop_copies(&self, table: &Arc<Table>, to: u16) -> Result<()> {
+        let mut step = self.begin(table)?;
+        step.lock(&[(table.id, LockMode::Exclusive)], self.lock_timeout).await?;
+        let view = step.view().await?;
+        step.write(queries::drop_copies(table, to)?, table, view).await?;
+        step.commit(Some(Table { segments: to, ..Table::clone(table) })).await
+    }
+}

@@ -1,0 +1,120 @@
+//! One transaction of the mover, which has no session.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use dispatch::{Delivery, Dispatch, Fields, QueryOrigin, QueryRecord, ReadView, Resumption, SequenceUser};
+use leader::LeaderHandle;
+use memory::Account;
+use model::catalog::{CatalogChange, Relation, Table, changed_meanwhile};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
+use plan::logical::Query;
+
+use crate::settings::Settings;
+use crate::transaction::Transaction;
+use crate::warehouse::Warehouse;
+use crate::written::Written;
+
+/// What `gp_stat_queries` shows as its application.
+const APPLICATION_NAME: &str = "ledgerline rebalance";
+
+pub(super) struct Step<'a> {
+    warehouse: &'a Warehouse,
+    /// The definition that all of its work assumes.
+    table: &'a Arc<Table>,
+    transaction: Transaction,
+    memory: Account,
+    locked: Vec<ObjectId>,
+}
+
+impl<'a> Step<'a> {
+    pub fn begin(warehouse: &'a Warehouse, leader: &LeaderHandle, table: &'a Arc<Table>) -> Step<'a> {
+        let memory = warehouse.broker.superuser_account();
+        let transaction = Transaction::without_session(leader.clone(), &memory);
+        Step { warehouse, table, transaction, memory, locked: Vec::new() }
+    }
+
+    /// Fails with 55P03 after `timeout`. In a deadlock, it is this transaction that fails.
+    pub async fn lock(&mut self, locks: &[(ObjectId, LockMode)], timeout: Duration) -> Result<()> {
+        for &(object, mode) in locks {
+            let writer = self.transaction.writer().await?;
+            if !writer.lock_sparing(object.into(), mode, Some(timeout), &self.locked).await? {
+                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "another transaction is writing to it"));
+            }
+            self.locked.push(object);
+        }
+        Ok(())
+    }
+
+    /// A new snapshot. Fails with 40001 if the table has been altered by then.
+    pub async fn view(&self) -> Result<ReadView> {
+        let view = self.transaction.latest_view().await?;
+        let now = view.catalog.get(self.table.id).and_then(Relation::as_table);
+        let is_same = now.is_some_and(|now| Arc::ptr_eq(now, self.table) || now == self.table);
+        if is_same { Ok(view) } else { Err(changed_meanwhile()) }
+    }
+
+    /// Runs a query whose outputs are all whole numbers.
+    pub async fn read(&self, query: Query, view: ReadView) -> Result<Vec<Vec<u64>>> {
+        Ok(self.run(query, view).await?.0)
+    }
+
+    /// Runs a write to `table`'s storages, and returns the last output of each row: the numbers of rows that it changed.
+    pub async fn write(&mut self, query: Query, table: &Table, mut view: ReadView) -> Result<Vec<u64>> {
+        view.txn = Some(self.transaction.writer().await?.id());
+        let (rows, written) = self.run(query, view).await?;
+        let counts: Vec<_> = rows.iter().filter_map(|row| row.last().copied()).collect();
+        self.transaction.record_write(&written, table.storages().collect(), counts.iter().sum());
+        Ok(counts)
+    }
+
+    /// The caller holds the locks that its writes need, and that keep the table from being altered.
+    pub async fn commit(mut self, new_definition: Option<Table>) -> Result<()> {
+        let view = self.view().await?;
+        let old = Relation::Table(self.table.clone());
+        let change = new_definition.map(|new| CatalogChange::Replace { old, new: Relation::Table(Arc::new(new)) });
+        self.transaction.change_catalog(&view, Vec::from_iter(change), None)?;
+        drop(view);
+        self.transaction.commit().await
+    }
+
+    async fn run(&self, query: Query, view: ReadView) -> Result<(Vec<Vec<u64>>, Written)> {
+        let origin = QueryOrigin {
+            pid: 0,
+            role: RoleId::BOOTSTRAP,
+            user: view.catalog.roles().name_of(RoleId::BOOTSTRAP).to_string(),
+            application_name: APPLICATION_NAME.to_owned(),
+            text: format!("-- spreading the rows of {}", self.table.name.name).into(),
+        };
+        let dispatch = Dispatch {
+            dispatcher: self.warehouse.dispatcher.clone(),
+            record: QueryRecord::new(view.leader.next_query_id(), origin),
+            view,
+            query,
+            context: expr::Context::default(),
+            options: planner::Options::default(),
+            tuning: Settings::default().tuning(),
+            force_mirrors: false,
+            resumption: Resumption::Off,
+            sequence_user: SequenceUser {
+                role: RoleId::BOOTSTRAP,
+                is_read_only: true,
+                current_values: Arc::default(),
+                own: Arc::default(),
+                copy_values: Arc::default(),
+            },
+            memory: self.memory.clone(),
+            _query_memory: None,
+        };
+        let mut finished = dispatch.run(&Delivery::Keep, None).await?;
+        let mut written = Written::default();
+        written.add(&finished, 0);
+        let mut result = finished.take_rows(Fields::new());
+        let mut rows = Vec::new();
+        while let Some(batch) = result.next(usize::MAX).await? {
+            let numbers = |row| batch.row(row).iter().map(|value| value.as_int().unwrap_or(0) as u64).collect();
+            rows.extend((0..batch.rows()).map(numbers));
+        }
+        Ok((rows, written))
+    }
+}
