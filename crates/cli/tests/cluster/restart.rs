@@ -16,7 +16,7 @@ fn data_files(copy: &Process) -> Option<BTreeMap<OsString, Vec<u8>>> {
 }
 
 pub async fn assert_mirrors_equal_primaries(cluster: &Cluster) {
-    for segment in 0..cluster.config().segments() {
+    for segment in 0..cluster.hosts * cluster.config().segments_per_host {
         eventually(&format!("both copies of segment {segment} have the same files"), async || {
             let [one, other] = cluster.status().await.copies_of(segment).0.try_into().ok()?;
             (data_files(&one).filter(|files| !files.is_empty())? == data_files(&other)?).then_some(())
