@@ -7,6 +7,7 @@
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
+    python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
@@ -29,7 +30,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_features
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -45,6 +46,8 @@ def deal(args):
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     if args.archive:
         deck = [card for card in deck if card[0] in with_archive.FAULTS]
+    if args.growth:
+        deck = [card for card in deck if card[0] in with_growth.FAULTS]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
     return [cards[first : args.faults : args.clusters] for first in range(args.clusters)]
@@ -109,6 +112,7 @@ parser.add_argument("--paged", action="store_true", help="with a table of so man
 parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
+parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
@@ -117,10 +121,12 @@ parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if (arguments.racks or arguments.archive) and (arguments.soak or arguments.close or arguments.stalls):
     parser.error("--racks and --archive cannot be combined with --soak, --close or --stalls")
+if arguments.growth and (arguments.racks or arguments.archive):
+    parser.error("--growth cannot be combined with --racks or --archive")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "features": with_features}
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:

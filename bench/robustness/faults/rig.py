@@ -78,7 +78,8 @@ class Rig(Machines):
     def __init__(self, program, folder, disks_in_memory=True, threads=2, patience=HEALTH_TIMEOUT, segments_per_host=2, has_load_folder=False, racks=(), settings=""):
         """`racks` lists the hosts of each rack, which are then all the hosts."""
         self.racks = racks
-        self.names = [f"h{number}" for number in range(sum(map(len, racks)))] or HOSTS
+        self.names = [f"h{number}" for number in range(sum(map(len, racks)))] or list(HOSTS)
+        self.segments_per_host, self.added = segments_per_host, set()
         super().__init__(program, Path(folder), self.names)
         self.folder, self.supervisors = self.dir, self.hosts
         self.peaks, self.panics, self.patience = Counter(), set(), patience
@@ -132,7 +133,17 @@ class Rig(Machines):
     def start(self, *hosts):
         for host in hosts:
             if host not in self.supervisors or self.supervisors[host].poll() is not None:
-                self.start_host(host)
+                self.start_host(host, *["--join"] * (host in self.added))
+
+    def join(self, host):
+        """Makes one more machine, whose host waits to be added to the cluster."""
+        self.numbers[host] = len(self.numbers) + 1
+        self.wire(host)
+        self.disk(host).mkdir()
+        sh(f"mount -t tmpfs -o size={DISK_SIZE} tmpfs {self.disk(host)}")
+        self.names.append(host)
+        self.added.add(host)
+        self.start(host)
 
     def pids(self, *hosts):
         return [int(pid) for host in hosts for pid in subprocess.check_output(["ip", "netns", "pids", host]).split()]
