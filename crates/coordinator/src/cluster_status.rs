@@ -105,6 +105,7 @@ pub struct ClusterStatus {
     /// The home copies that are well, and will have a role as soon as no transaction is in the way.
     pub ready_copies: Vec<(SegmentId, Place)>,
     pub damaged_tables: Vec<DamagedTable>,
+    pub backfills: Vec<(SegmentId, Place, protocol::BackfillProgress)>,
     pub spreading: Option<crate::SpreadingStatus>,
 }
 
@@ -334,6 +335,7 @@ impl Leader {
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),
             ready_copies: state.copies().filter(|copy| self.heartbeats.awaits_switchover(state, *copy)).collect(),
             damaged_tables: self.damaged_tables(state),
+            backfills: self.heartbeats.backfills(state),
             spreading: self.spreading_status(),
         })
     }

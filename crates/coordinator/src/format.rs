@@ -97,6 +97,7 @@ model::formats! {
         #[advisory(V3)] 10 => ready_copies: Vec<(SegmentId, Place)>,
         #[skippable(V4)] 20 => damaged_tables: Vec<DamagedTable>,
         #[advisory(V4)] 30 => spreading: Option<SpreadingStatus>,
+        #[skippable(V4)] 31 => backfills: Vec<(SegmentId, Place, protocol::BackfillProgress)>,
         #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
         #[advisory(V4)] 46 => restoring_from: Option<String>,
     }

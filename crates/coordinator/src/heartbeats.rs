@@ -172,6 +172,10 @@ impl HeartbeatDriver {
         self.detector.lock().damaged(state)
     }
 
+    pub fn backfills(&self, state: &ClusterState) -> Vec<(SegmentId, Place, protocol::BackfillProgress)> {
+        self.detector.lock().backfills(state)
+    }
+
     /// Calls every copy now, and listens until each has answered or refused, or for `timeout`.
     ///
     /// If the leader is held up meanwhile, that takes longer by the clock. It does so only for the copies that `is_excused`

@@ -12,9 +12,9 @@ pub enum TrafficClass {
     Control,
     /// What commits wait for: a primary's log and its small new files, on their way to the mirror.
     Log,
-    /// One of the connections over which a large manifest is fetched.
+    /// One of the connections over which a large manifest is fetched, or old files are.
     Manifest(u8),
-    /// Whole files.
+    /// The large files that a commit waits for.
     Files,
     /// Plans, and their cancellation.
     Queries,

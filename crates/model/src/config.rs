@@ -607,7 +607,7 @@ fn default_coordinator_memory() -> ByteSize {
 }
 
 fn default_backfill_rate() -> ByteSize {
-    ByteSize(100 << 20)
+    ByteSize(400 << 20)
 }
 
 fn invalid(message: impl Into<String>) -> SqlError {

@@ -18,7 +18,9 @@ use crate::dials::{FailedDial, Peer};
 use crate::layout::{Plan, PlannedMove, Throttle, VersionedLayout};
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
-use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+use crate::messages::{
+    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote,
+};
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
@@ -134,8 +136,10 @@ model::formats! {
         #[advisory(V3)] 53 => blocked: Vec<HostId>,
         #[skippable(V4)] 54 => failed_dials: Vec<FailedDial>,
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
+        #[skippable(V4)] 60 => backfill: Option<BackfillProgress>,
     }
 
+    struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
     enum Peer { 0 => Copy(0 => place: Place), 1 => Coordinator(0 => coordinator: CoordinatorId) }
 

@@ -134,6 +134,15 @@ pub struct Report {
     pub failed_dials: Vec<FailedDial>,
     /// Some of the tables that have a damaged file here.
     pub damaged: Vec<StorageId>,
+    pub backfill: Option<BackfillProgress>,
+}
+
+/// How far a copy is in fetching the files that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BackfillProgress {
+    pub bytes_left: u64,
+    /// The mean so far.
+    pub bytes_per_second: u64,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.

@@ -3,17 +3,17 @@
 //! Files are always pulled, by the copy that lacks them. One mechanism therefore serves a mirror during a load, a tail
 //! that is backfilling, a copy that has come back, and a repair, and the receiver sets the pace.
 //!
-//! Invariant: memory holds one chunk for each of a few transfers, and a file is kept only if its checksum is right.
+//! Invariant: memory holds a few chunks for each of a few transfers, and a file is kept only if its checksum is right.
 
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use futures::future::{BoxFuture, Shared};
-use futures::{FutureExt, TryStreamExt};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use model::call::TrafficClass;
 use model::{Result, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -25,6 +25,10 @@ use crate::peers::{CHUNK_BYTES, Peers};
 use crate::{blocking, stripes};
 
 const TRANSFERS_AT_ONCE: usize = 3;
+/// Backfill and repair have so many turns of their own. Each has a connection, since a full link is shared out by those.
+pub const BACKGROUND_TRANSFERS: usize = 4;
+/// How many chunks a transfer in the background asks for ahead, so that the peer's disk, the link and this disk all work at once.
+const CHUNKS_AHEAD: usize = 3;
 /// Files up to this size take turns of their own, so that a small commit never queues behind a load.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 
@@ -44,6 +48,8 @@ pub struct Fetcher {
     under_way: Mutex<HashMap<FileId, Transfer>>,
     small_turns: Semaphore,
     large_turns: Semaphore,
+    background_turns: Semaphore,
+    background_transfers_begun: AtomicUsize,
     chunks: AtomicU64,
     /// When the attempt to read a manifest began, if one is under way.
     manifest_asked_at: Mutex<Option<Instant>>,
@@ -58,6 +64,8 @@ impl Fetcher {
             under_way: Mutex::default(),
             small_turns,
             large_turns,
+            background_turns: Semaphore::new(BACKGROUND_TRANSFERS),
+            background_transfers_begun: AtomicUsize::new(0),
             chunks: AtomicU64::new(0),
             manifest_asked_at: Mutex::default(),
         })
@@ -107,18 +115,25 @@ impl Fetcher {
     }
 
     async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
-        let is_small = file.length <= SMALL_FILE_BYTES;
-        let turns = if is_small { &self.small_turns } else { &self.large_turns };
-        // On the traffic class for files, a small commit would wait behind the chunks of a load or a backfill.
-        let traffic_class =
-            if is_small && urgency == Urgency::Commit { TrafficClass::Log } else { TrafficClass::Files };
+        let mut prefers_mirror = false;
+        let (turns, traffic_class, chunks_ahead) = match urgency {
+            // On the traffic class for files, a small commit would wait behind the chunks of a load.
+            Urgency::Commit if file.length <= SMALL_FILE_BYTES => (&self.small_turns, TrafficClass::Log, 1),
+            Urgency::Commit => (&self.large_turns, TrafficClass::Files, 1),
+            Urgency::Background => {
+                let number = self.background_transfers_begun.fetch_add(1, Ordering::Relaxed);
+                // A copy that is to replace a member can read from both.
+                prefers_mirror = number % 2 == 1;
+                (&self.background_turns, TrafficClass::Manifest((number % BACKGROUND_TRANSFERS) as u8), CHUNKS_AHEAD)
+            }
+        };
         let _turn = turns.acquire().await;
         if !self.store.files().wants(file) {
             return Ok(());
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
-        for place in self.peers.places() {
-            result = self.fetch_from(place, traffic_class, file).await;
+        for place in if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() } {
+            result = self.fetch_from(place, traffic_class, chunks_ahead, file).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -126,10 +141,17 @@ impl Fetcher {
         result
     }
 
-    async fn fetch_from(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<()> {
+    async fn fetch_from(
+        &self,
+        place: Place,
+        traffic_class: TrafficClass,
+        chunks_ahead: usize,
+        file: &FileRecord,
+    ) -> Result<()> {
         let mut draft = self.new_draft().await?;
-        while draft.length() < file.length {
-            let chunk = self.peers.file_chunk(place, traffic_class, file.id, draft.length(), file.length).await?;
+        let read = |offset| self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
+        let mut chunks = stream::iter((0..file.length).step_by(CHUNK_BYTES)).map(read).buffered(chunks_ahead);
+        while let Some(chunk) = chunks.try_next().await? {
             draft = self.append(draft, chunk).await?;
         }
         let id = file.id;

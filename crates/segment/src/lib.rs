@@ -19,6 +19,7 @@
 //! | `health` | tells an operator of its memory, backfill and damage |
 
 mod archiving;
+mod backfill;
 mod blocked;
 mod compaction;
 mod fetch;

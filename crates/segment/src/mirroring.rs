@@ -46,7 +46,8 @@ const OFFER_TIMEOUT: Duration = Duration::from_secs(2);
 /// Commits wait this long for a manifest that is on its way. One that cannot be had at all keeps them waiting, so that
 /// the leader finds another mirror.
 pub const MANIFEST_TIMEOUT: Duration = Duration::from_secs(1);
-/// What a mirror without a manifest may hold of the transactions that it cannot apply yet.
+/// The memory that a mirror without a manifest may give to the transactions that it cannot apply yet. It shelves their
+/// write sets long before, so it comes to this only if its disk will not take those.
 const MAX_UNAPPLIED_BYTES: usize = 32 << 20;
 
 /// Asks the mirror of an epoch to fetch and flush a prepared transaction.

@@ -111,6 +111,14 @@ impl Peers {
         places
     }
 
+    /// The same, but with the mirror first if that is another copy, and was not silent lately.
+    pub fn places_from_mirror(&self) -> Vec<Place> {
+        let mirror = self.replica.borrow().membership().mirror.map(|mirror| mirror.place);
+        let mut places = self.places();
+        places.sort_by_key(|place| Some(*place) != mirror || self.was_silent_lately(*place));
+        places
+    }
+
     pub fn was_silent_lately(&self, place: Place) -> bool {
         self.silent.lock().get(&place).is_some_and(|since| since.elapsed() < SILENCE_REMEMBERED)
     }

@@ -16,6 +16,7 @@ use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::archiving::NewFiles;
+use crate::backfill::Backfill;
 use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
@@ -37,6 +38,7 @@ pub struct Server {
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
+    pub backfill: Backfill,
     pub orphans: Orphans,
     pub probes: Probes,
     pub blocked: BlockedLinks,
@@ -91,6 +93,7 @@ impl Server {
             replica,
             peers,
             fetcher,
+            backfill: Backfill::default(),
             orphans: Orphans::default(),
             probes,
             blocked: BlockedLinks::default(),
@@ -177,6 +180,7 @@ impl Server {
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
+            backfill: self.backfill.progress(),
             failed_dials: self.peers.failed_dials(),
         }))
     }

@@ -12,9 +12,10 @@ use std::time::Duration;
 use memory::Broker;
 use model::{ByteSize, Epoch, Result, SqlState, StorageId};
 use rand::seq::SliceRandom;
-use storage::Condition;
+use storage::{Condition, FileRecord};
 use tokio::time::{Instant, sleep, sleep_until};
 
+use crate::backfill::Backfill;
 use crate::blocking;
 use crate::fetch::Urgency;
 use crate::mirroring::MANIFEST_TIMEOUT;
@@ -45,6 +46,7 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
         never = try_the_disk(server, broker) => Ok(never),
         never = memory::keep_watching(sleep) => Ok(never),
         failure = tidy(server) => failure,
+        failure = tend_backlog(server) => failure,
         error = server.store.broken() => Err(error),
     }
 }
@@ -66,6 +68,19 @@ async fn keep_manifest_current(server: &Server) -> Infallible {
             *server.no_manifest_in.lock() = (failures.1 >= MAX_SLOW_FAILURES).then_some(epoch);
         }
         sleep(RETRY_MANIFEST_AFTER).await;
+    }
+}
+
+/// Commits go on while a manifest is fetched, and their write sets must not fill the memory.
+async fn tend_backlog(server: &Server) -> Result<Infallible> {
+    let mut changes = server.replica.subscribe();
+    loop {
+        let _ = changes.changed().await;
+        let is_behind = changes.borrow().needs_manifest(server.store.applied());
+        if is_behind || server.store.awaits_shelf() {
+            let store = server.store.clone();
+            blocking(move || store.tend_backlog()).await?;
+        }
     }
 }
 
@@ -123,23 +138,20 @@ async fn repair(server: &Server) -> Infallible {
 /// Returns whether it got them all.
 async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let wanted = server.store.files_that_are(condition);
-    let mut fetched = 0;
-    for file in &wanted {
-        if matches!(condition, Condition::Missing) && server.defers_backfill.load(Ordering::Relaxed) {
-            return false;
+    let is_backfill = condition == Condition::Missing;
+    let may_go_on = || !(is_backfill && server.defers_backfill.load(Ordering::Relaxed));
+    let fetch = async |file: Arc<FileRecord>| {
+        let mut outcome = server.fetcher.fetch(&file, Urgency::Background).await;
+        if is_backfill && outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
+            outcome = salvage(server, &file).await;
         }
-        let due = Instant::now() + time_for(server, file.length);
-        let mut outcome = server.fetcher.fetch(file, Urgency::Background).await;
-        if condition == Condition::Missing && outcome.as_ref().is_err_and(|error| error.state != SqlState::DISK_FULL) {
-            outcome = salvage(server, file).await;
-        }
-        match outcome {
-            Ok(()) => {
-                fetched += 1;
-                sleep_until(due).await;
-            }
-            Err(error) => tracing::debug!(file = %file.id, %error, "could not fetch a file"),
-        }
+        outcome.inspect_err(|error| tracing::debug!(file = %file.id, %error, "could not fetch a file")).is_ok()
+    };
+    // A repair runs beside backfill, and is not shown.
+    let tally = if is_backfill { &server.backfill } else { &Backfill::default() };
+    let fetched = tally.run(&wanted, server.backfill_rate, may_go_on, |file| fetch(file)).await;
+    if !may_go_on() {
+        return false;
     }
     if fetched > 0 {
         tracing::info!("fetched {fetched} of {} files that were {condition:?}", wanted.len());
@@ -267,7 +279,7 @@ async fn try_the_disk(server: &Server, broker: &Arc<Broker>) -> Infallible {
     }
 }
 
-/// Backfill and the verification after a start each leave the rest of the disk and the network to queries.
+/// The verification after a start leaves the rest of the disk to queries.
 fn time_for(server: &Server, bytes: u64) -> Duration {
     Duration::from_secs_f64(bytes as f64 / server.backfill_rate.0 as f64)
 }

@@ -33,6 +33,7 @@ mod recovery;
 mod scrub;
 mod settings;
 mod settling;
+mod shelf;
 mod statement;
 mod store;
 mod superseded;

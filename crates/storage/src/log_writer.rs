@@ -5,6 +5,7 @@
 //!
 //! Invariant: records reach the disk in the order in which they were queued, and [`Progress`] never passes the disk.
 
+use std::borrow::{Borrow, Cow};
 use std::fs::{self, File, OpenOptions};
 use std::io::{self, BufWriter, ErrorKind, Seek, SeekFrom, Write};
 use std::os::unix::fs::MetadataExt;
@@ -17,7 +18,7 @@ use model::{CommitNumber, Result, SqlError};
 use tokio::sync::watch;
 
 use crate::log::{End, Record};
-use crate::recovery::Extent;
+use crate::recovery::{Checkpoint, Extent};
 use crate::{Files, Settings, disk};
 
 /// A record that nobody waits for is held this long, in the hope of sharing a flush.
@@ -31,9 +32,9 @@ const REWRITE_PUT_OFF_FOR: Duration = Duration::from_secs(10);
 pub(crate) enum Work {
     Append(Record),
     /// Replaces the whole log.
-    Rewrite(Vec<Record>),
+    Rewrite(Checkpoint),
     /// The same with records that say nothing new, so that it can be left undone.
-    RewriteIfRoom(Vec<Record>),
+    RewriteIfRoom(Checkpoint),
     /// A rewrite for which there was no room.
     PutOff,
 }
@@ -67,7 +68,7 @@ impl LogWriter {
     /// Carries on the log at `path` from `extent`, or else begins a new one with `checkpoint`.
     pub fn open(
         path: &Path,
-        from: Result<Extent, Vec<Record>>,
+        from: Result<Extent, Checkpoint>,
         applied: CommitNumber,
         files: Arc<Files>,
         settings: &Settings,
@@ -152,7 +153,7 @@ impl LogTask {
         for job in &mut self.batch {
             let Work::RewriteIfRoom(records) = &mut job.work else { continue };
             let records = std::mem::take(records);
-            let has_room = self.log.has_room_for(&records);
+            let has_room = self.log.has_room_for(&records.records);
             self.put_off_at = (!has_room).then(Instant::now);
             job.work = if has_room { Work::Rewrite(records) } else { Work::PutOff };
         }
@@ -209,7 +210,7 @@ impl OpenLog {
 
     fn create(
         path: &Path,
-        records: &[Record],
+        checkpoint: &Checkpoint,
         part_bytes: usize,
         files: &Files,
         note_step: &dyn Fn(u64),
@@ -217,7 +218,13 @@ impl OpenLog {
         let draft = path.with_extension("new");
         let file = File::create(&draft)?;
         let mut end = End::default();
+        let mut failure = None;
+        let shelved = checkpoint.shelved.iter().flat_map(|shelved| shelved.parts());
+        let shelved = shelved.map_while(|part| part.map_err(|error| failure = Some(error)).ok());
+        let records =
+            checkpoint.records.iter().map(Cow::Borrowed).chain(shelved.map(Record::PreparedPart).map(Cow::Owned));
         write_records(&file, &mut end, records, part_bytes, files, note_step)?;
+        failure.map_or(Ok(()), |error| Err(io::Error::other(error.to_string())))?;
         // The old log is the only one until the new one is wholly on the disk.
         files.disk().flush(&file)?;
         fs::rename(&draft, path)?;
@@ -280,10 +287,10 @@ impl OpenLog {
     }
 }
 
-fn write_records<'a>(
+fn write_records(
     file: &File,
     end: &mut End,
-    records: impl IntoIterator<Item = &'a Record>,
+    records: impl IntoIterator<Item = impl Borrow<Record>>,
     part_bytes: usize,
     files: &Files,
     note_step: &dyn Fn(u64),
@@ -301,6 +308,7 @@ fn write_records<'a>(
         io::Result::Ok(())
     };
     for record in records {
+        let record = record.borrow();
         if let Record::Prepared(writes) = record
             && let Some(mut parts) = writes.parts(part_bytes)
         {
@@ -349,7 +357,10 @@ mod tests {
         let dir = tempfile::tempdir().unwrap();
         let files_on =
             |medium| Files::open(dir.path(), Disk::new(medium), Box::new(|_, _, _, _| unreachable!())).unwrap();
-        let checkpoint = |horizon| vec![Record::Dropped { horizon: CommitNumber(horizon), storages: Vec::new() }];
+        let checkpoint = |horizon| Checkpoint {
+            records: vec![Record::Dropped { horizon: CommitNumber(horizon), storages: Vec::new() }],
+            shelved: Vec::new(),
+        };
         let Settings { medium, part_bytes, .. } = Settings::default();
         let path = dir.path().join("log");
         let mut log = OpenLog::create(&path, &checkpoint(1), part_bytes, &files_on(medium), &|_| {}).unwrap();

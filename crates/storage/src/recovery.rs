@@ -14,11 +14,13 @@ use std::sync::Arc;
 use memory::PageFile;
 use model::version::{self, FormatVersion};
 use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
-use protocol::Watermark;
+use protocol::{Label, Watermark};
+use roaring::RoaringBitmap;
 
 use crate::log::{End, Reader, Record, Tail};
 use crate::manifest::Manifest;
 use crate::settling::Unsettled;
+use crate::shelf::{BACKLOG_BYTES, Shelved};
 use crate::{Assembly, Identity, Store, WriteSet};
 
 /// So much of a log is read, at most, before what it describes is settled.
@@ -29,6 +31,16 @@ const SETTLE_EVERY_BYTES: u64 = 2 << 20;
 pub struct Recovered {
     pub(crate) manifest: Manifest,
     pub(crate) prepared: BTreeMap<TxnId, Arc<WriteSet>>,
+    /// The other prepared transactions. None is in both.
+    pub(crate) shelved: BTreeMap<TxnId, Arc<Shelved>>,
+}
+
+/// A whole log.
+#[derive(Default)]
+pub(crate) struct Checkpoint {
+    pub records: Vec<Record>,
+    /// These follow the records.
+    pub shelved: Vec<Arc<Shelved>>,
 }
 
 /// Where to carry on writing a log that was read.
@@ -102,7 +114,7 @@ impl Recovered {
                 Record::Prepared(writes) => {
                     // It may never commit, and so never be settled.
                     writes.place(pages);
-                    recovered.prepared.insert(writes.txn, writes);
+                    recovered.prepare(writes);
                 }
                 Record::PreparedPart(part) => {
                     // A crash may have left the first parts of another write set before it.
@@ -115,11 +127,14 @@ impl Recovered {
                     if is_last {
                         let writes = std::mem::take(&mut assembly).whole();
                         let writes = writes.ok_or_else(|| unreadable(path, "it lacks a part of a write set"))?;
-                        recovered.prepared.insert(writes.txn, Arc::new(writes));
+                        recovered.prepare(Arc::new(writes));
                     }
                 }
                 Record::Committed { commit, txn, horizon } => {
                     last_horizon = horizon;
+                    if let Some(shelved) = recovered.shelved.get(&txn) {
+                        recovered.prepare(shelved.load(pages)?);
+                    }
                     if commit <= recovered.applied() || !recovered.commit(commit, txn) {
                         return Err(unreadable(
                             path,
@@ -132,6 +147,9 @@ impl Recovered {
                 Record::Remark(_) => {}
             }
             if reader.end.offset - settled_at > SETTLE_EVERY_BYTES {
+                for writes in recovered.backlog() {
+                    Shelved::new(&writes, pages).into_iter().for_each(|shelved| recovered.shelve(&writes, shelved));
+                }
                 after_piece(&mut recovered.manifest, reader.end.offset - settled_at);
                 recovered.settle(last_horizon, pages)?;
                 settled_at = reader.end.offset;
@@ -155,13 +173,42 @@ impl Recovered {
         Unsettled::of(&self.manifest).settle(pages, |storage, file, rows| self.manifest.settle(storage, file, rows))
     }
 
+    pub(crate) fn prepare(&mut self, writes: Arc<WriteSet>) {
+        self.shelved.remove(&writes.txn);
+        self.prepared.insert(writes.txn, writes);
+    }
+
+    /// The label and the statements of a prepared transaction, wherever it is.
+    pub(crate) fn held(&self, txn: TxnId) -> Option<(Label, &RoaringBitmap)> {
+        let shelved = || self.shelved.get(&txn).map(|shelved| (shelved.label, &shelved.statements));
+        self.prepared.get(&txn).map(|writes| (writes.label, &writes.statements)).or_else(shelved)
+    }
+
+    /// The write sets that are in memory, if they take so much that they should go on the shelf.
+    pub(crate) fn backlog(&self) -> Vec<Arc<WriteSet>> {
+        let bytes: usize = self.prepared.values().map(|writes| writes.resident_bytes()).sum();
+        if bytes > BACKLOG_BYTES && self.prepared.len() > 1 {
+            self.prepared.values().cloned().collect()
+        } else {
+            Vec::new()
+        }
+    }
+
+    /// Does nothing if `writes` has been applied or replaced since `shelved` was made of it.
+    pub(crate) fn shelve(&mut self, writes: &Arc<WriteSet>, shelved: Shelved) {
+        if self.prepared.get(&writes.txn).is_some_and(|held| Arc::ptr_eq(held, writes)) {
+            self.prepared.remove(&writes.txn);
+            self.shelved.insert(writes.txn, Arc::new(shelved));
+        }
+    }
+
     pub(crate) fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
         self.prepared.remove(&txn).map(|writes| self.manifest.apply(commit, &writes)).is_some()
     }
 
     /// A whole log for this state. It shares the state's files and bitmaps, so it is quick to make.
-    pub(crate) fn checkpoint(&self, identity: Identity) -> Vec<Record> {
-        let Recovered { manifest, prepared } = self;
+    pub(crate) fn checkpoint(&self, identity: Identity) -> Checkpoint {
+        let Recovered { manifest, prepared, shelved } = self;
         let mut records = vec![Record::Header { version: version::active(), identity }];
         for storage in manifest.storages() {
             records.extend(manifest.entries_of(storage).iter().map(|entry| Record::Entry(storage, entry.clone())));
@@ -169,7 +216,7 @@ impl Recovered {
         let Manifest { applied, last_txn, horizon, .. } = *manifest;
         records.push(Record::CheckpointEnd { applied, last_txn, horizon });
         records.extend(prepared.values().cloned().map(Record::Prepared));
-        records
+        Checkpoint { records, shelved: shelved.values().cloned().collect() }
     }
 }
 

@@ -31,9 +31,10 @@ use crate::footprint::Footprint;
 use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
-use crate::recovery::Found;
+use crate::recovery::{Checkpoint, Found};
 use crate::scrub::ScrubState;
 use crate::settling::{self, Unsettled};
+use crate::shelf::{BACKLOG_BYTES, Shelved};
 use crate::transaction::{Transaction, WorkUpdate, work_lost};
 use crate::{
     Condition, Disk, FileId, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, WriteSet, WriteSetPart,
@@ -89,6 +90,8 @@ struct State {
     /// What the write sets that were rolled back since the last checkpoint would take in a replay.
     rolled_back_bytes: usize,
     unapplied_bytes: usize,
+    /// The transaction whose commit comes next, if it was found on the shelf.
+    awaited: Option<TxnId>,
     footprint: Footprint,
     footprint_limit_bytes: usize,
     last_file_counts: Option<LastFileCounts>,
@@ -145,6 +148,7 @@ impl Store {
             inline_bytes: 0,
             rolled_back_bytes: 0,
             unapplied_bytes: 0,
+            awaited: None,
             last_file_counts: None,
             last_rewrite_job: 0,
             log_repair_job: 0,
@@ -281,6 +285,7 @@ impl Store {
     /// [use the disk](Store::is_slow_to_prepare).
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
+        self.unshelve(txn)?;
         let mut state = self.state.lock();
         let tenure = state.tenure.ok_or_else(primary_changed)?;
         if let Some(prepared) = state.prepare_again(txn, statements, tenure) {
@@ -325,7 +330,7 @@ impl Store {
     /// Fails if the disk has no room for them and for the log's record.
     pub fn place_prepared(&self, writes: &WriteSet) -> Result<()> {
         // A call that is repeated needs no more room.
-        if !self.state.lock().logged.prepared.contains_key(&writes.txn) {
+        if self.state.lock().logged.held(writes.txn).is_none() {
             self.check_room_to_log(codec::encoded_size(writes) as u64)?;
         }
         writes.place(&self.pages);
@@ -345,7 +350,46 @@ impl Store {
     }
 
     pub fn has_prepared(&self) -> bool {
-        !self.state.lock().logged.prepared.is_empty()
+        let logged = &self.state.lock().logged;
+        !logged.prepared.is_empty() || !logged.shelved.is_empty()
+    }
+
+    /// Whether the next commit cannot be applied until [`Store::tend_backlog`] has been called.
+    pub fn awaits_shelf(&self) -> bool {
+        self.state.lock().awaited.is_some()
+    }
+
+    /// For a copy that is behind. Puts its write sets [on the shelf](crate::shelf) if they have piled up, and brings back
+    /// those that are next to be applied. It uses the disk.
+    pub fn tend_backlog(&self) -> Result<()> {
+        let state = self.state.lock();
+        let backlog = if state.tenure.is_none() { state.logged.backlog() } else { Vec::new() };
+        drop(state);
+        for writes in backlog {
+            let Some(shelved) = Shelved::new(&writes, &self.pages) else { break };
+            self.state.lock().logged.shelve(&writes, shelved);
+        }
+        let mut state = self.state.lock();
+        let Some(first) = state.awaited.take() else { return Ok(()) };
+        // Transactions mostly commit in the order in which they began.
+        let mut bytes = 0;
+        let fits = |(_, shelved): &(_, &Arc<Shelved>)| {
+            bytes += shelved.loaded_bytes;
+            bytes - shelved.loaded_bytes < BACKLOG_BYTES / 2
+        };
+        let next: Vec<_> = state.logged.shelved.range(first..).take_while(fits).map(|(txn, _)| *txn).collect();
+        drop(state);
+        next.into_iter().try_for_each(|txn| self.unshelve(txn))
+    }
+
+    fn unshelve(&self, txn: TxnId) -> Result<()> {
+        let Some(shelved) = self.state.lock().logged.shelved.get(&txn).cloned() else { return Ok(()) };
+        let writes = shelved.load(&self.pages)?;
+        let logged = &mut self.state.lock().logged;
+        if logged.shelved.get(&txn).is_some_and(|held| Arc::ptr_eq(held, &shelved)) {
+            logged.prepare(writes);
+        }
+        Ok(())
     }
 
     /// Unlike a write set, unprepared work is of no use once its transaction has ended, however far behind the copy is.
@@ -360,10 +404,10 @@ impl Store {
             return Err(work_lost());
         }
         let mut state = self.state.lock();
-        match state.logged.prepared.get(&writes.txn) {
+        match state.logged.held(writes.txn) {
             // A call from a deposed primary may be late, and must not undo what its successor has had flushed.
-            Some(held) if held.label > writes.label => return Err(primary_changed()),
-            Some(held) if held.label == writes.label && held.statements == writes.statements => {}
+            Some((label, _)) if label > writes.label => return Err(primary_changed()),
+            Some(held) if held == (writes.label, &writes.statements) => {}
             _ => state.record_prepared(writes),
         }
         Ok(())
@@ -592,6 +636,7 @@ impl Store {
         let state = self.state.lock();
         let prepared = state.logged.prepared.values().flat_map(|writes| writes.files());
         let mut named: Vec<_> = state.logged.manifest.files().chain(prepared).map(|file| file.id).collect();
+        named.extend(state.logged.shelved.values().flat_map(|shelved| &shelved.files));
         let open = state.open.clone();
         drop(state);
         named.sort_unstable();
@@ -698,24 +743,24 @@ impl CommitStore for &Store {
     }
 
     fn watermark(&self) -> Option<Watermark> {
-        let Recovered { manifest, prepared } = &self.state.lock().logged;
-        let newest = manifest.last_txn.max(prepared.keys().next_back().copied());
+        let Recovered { manifest, prepared, shelved } = &self.state.lock().logged;
+        let newest = manifest.last_txn.max(prepared.keys().next_back().max(shelved.keys().next_back()).copied());
         newest.map(|txn| Watermark { applied: manifest.applied, txn })
     }
 
     fn label(&self, txn: TxnId) -> Label {
-        self.state.lock().logged.prepared.get(&txn)?.label
+        self.state.lock().logged.held(txn)?.0
     }
 
     fn digest(&self, txn: TxnId) -> Option<WriteSetDigest> {
-        let writes = self.state.lock().logged.prepared.get(&txn)?.clone();
+        let writes = self.state.lock().at_hand(txn)?;
         writes.digest().ok()
     }
 
     fn commit(&mut self, commit: CommitNumber, txn: TxnId) -> bool {
         let mut state = self.state.lock();
         let is_unsound = |file: &Arc<FileRecord>| self.files.condition(file) != Condition::Sound;
-        if state.logged.prepared.get(&txn).is_some_and(|writes| writes.files().any(is_unsound)) {
+        if state.at_hand(txn).is_some_and(|writes| writes.files().any(is_unsound)) {
             state.last_file_counts = None;
         }
         let was_prepared = state.logged.commit(commit, txn);
@@ -732,7 +777,9 @@ impl CommitStore for &Store {
         let mut state = self.state.lock();
         let rolled_back = state.logged.prepared.extract_if(.., |txn, _| open.has_ended(*txn));
         let bytes: usize = rolled_back.map(|(_, writes)| writes.resident_bytes()).sum();
-        state.rolled_back_bytes += bytes;
+        let shelved = state.logged.shelved.extract_if(.., |txn, _| open.has_ended(*txn));
+        let shelved_bytes: usize = shelved.map(|(_, shelved)| shelved.loaded_bytes).sum();
+        state.rolled_back_bytes += bytes + shelved_bytes;
         state.work.retain(|txn, _| !open.has_ended(*txn));
         state.open.clone_from(open);
     }
@@ -755,8 +802,14 @@ impl State {
         Some(writes)
     }
 
+    /// The write set of the next commit, unless it has first to come back from the shelf.
+    fn at_hand(&mut self, txn: TxnId) -> Option<Arc<WriteSet>> {
+        self.awaited = self.logged.shelved.contains_key(&txn).then_some(txn);
+        self.logged.prepared.get(&txn).cloned()
+    }
+
     fn record_prepared(&mut self, writes: Arc<WriteSet>) {
-        self.logged.prepared.insert(writes.txn, writes.clone());
+        self.logged.prepare(writes.clone());
         #[cfg(feature = "next-format")]
         if model::version::active() >= model::version::FormatVersion::NEXT {
             self.append(Record::Remark("a record of the next format".to_owned()));
@@ -768,7 +821,7 @@ impl State {
         self.log.queue(Work::Append(record), self.logged.applied());
     }
 
-    fn rewrite_log(&mut self, identity: Identity, work: fn(Vec<Record>) -> Work) {
+    fn rewrite_log(&mut self, identity: Identity, work: fn(Checkpoint) -> Work) {
         self.log.queue(work(self.logged.checkpoint(identity)), self.logged.applied());
         self.last_rewrite_job = self.log.jobs_queued;
         self.rolled_back_bytes = 0;
@@ -783,7 +836,8 @@ impl State {
     fn count_unapplied_bytes(&self) -> usize {
         let mut work = Footprint::default();
         self.work.values().for_each(|transaction| transaction.add_to(&mut work));
-        work.bytes() + self.logged.prepared.values().map(|writes| writes.resident_bytes()).sum::<usize>()
+        let shelved: usize = self.logged.shelved.values().map(|shelved| shelved.resident_bytes()).sum();
+        work.bytes() + shelved + self.logged.prepared.values().map(|writes| writes.resident_bytes()).sum::<usize>()
     }
 
     fn count_inline_bytes(&self) -> usize {

@@ -4,9 +4,9 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use coordinator::{ClusterStatus, CopyStatus};
 use itertools::Itertools;
-use model::HostId;
 use model::config::ClusterConfig;
-use protocol::{Availability, ClusterLayout, FatalLoss, name_segments};
+use model::{HostId, SegmentId};
+use protocol::{Availability, BackfillProgress, ClusterLayout, FatalLoss, Place, name_segments};
 use serde::{Serialize, Serializer};
 
 use super::{ProcessStatus, State};
@@ -23,6 +23,7 @@ pub struct Placement {
     would_not_survive: Option<Vec<FatalLoss>>,
     /// The segments that were left over when hosts retired. They hold no table's present rows for long.
     spare_segments: Vec<u16>,
+    rebuilding: Vec<Rebuild>,
     /// All that is not yet where it belongs.
     pub moving: Vec<String>,
     /// The part of that which concerns coordinators.
@@ -30,6 +31,17 @@ pub struct Placement {
     pub moving_coordinators: Vec<String>,
     #[serde(skip)]
     pub has_rows_to_move: bool,
+}
+
+/// A copy that is fetching the files that it lacks.
+#[derive(Serialize)]
+struct Rebuild {
+    segment: u16,
+    host: String,
+    bytes_left: u64,
+    bytes_per_second: u64,
+    /// `None` until a file has come.
+    seconds_left: Option<u64>,
 }
 
 fn as_objects<S: Serializer>(losses: &Option<Vec<FatalLoss>>, serializer: S) -> Result<S::Ok, S::Error> {
@@ -51,6 +63,8 @@ impl Placement {
         let availability = availability(cluster, processes);
         let moving_coordinators = moving_coordinators(config, cluster);
         let mut moving = moving_copies(cluster, &availability);
+        let rebuilding = rebuilds(cluster);
+        moving.extend(summary_of(&rebuilding));
         moving.extend(moving_rows(cluster));
         moving.extend(moving_coordinators.clone());
         moving.extend(layout.retiring().map(|host| format!("{} is being retired", layout.host(host).name)));
@@ -58,6 +72,7 @@ impl Placement {
         Placement {
             racks,
             spare_segments,
+            rebuilding,
             would_not_survive: Some(layout.fatal_losses(&availability)),
             moving,
             moving_coordinators,
@@ -72,7 +87,7 @@ impl Placement {
             paragraphs.push(super::table::list("Racks:", racks));
         }
         if !self.spare_segments.is_empty() {
-            let spare = self.spare_segments.iter().copied().map(model::SegmentId).collect_vec();
+            let spare = self.spare_segments.iter().copied().map(SegmentId).collect_vec();
             paragraphs.push(format!("Spare until hosts are added: {}.", name_segments(&spare)));
         }
         if !self.moving.is_empty() {
@@ -142,6 +157,33 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
         lines.push(format!("that needs {absent} to be started{alternative}"));
     }
     lines
+}
+
+fn rebuilds(cluster: &ClusterStatus) -> Vec<Rebuild> {
+    let is_up =
+        |segment, place| cluster.roster.copies.iter().any(|it| (it.segment, it.place) == (segment, place) && it.is_up);
+    let backfills = cluster.backfills.iter().filter(|(segment, place, _)| is_up(*segment, *place));
+    let rebuild = |(segment, place, progress): &(SegmentId, Place, BackfillProgress)| Rebuild {
+        segment: segment.0,
+        host: cluster.layout.host(place.host).name.clone(),
+        bytes_left: progress.bytes_left,
+        bytes_per_second: progress.bytes_per_second,
+        seconds_left: progress.bytes_left.checked_div(progress.bytes_per_second),
+    };
+    backfills.map(rebuild).collect()
+}
+
+/// They run side by side, so the slowest decides.
+fn summary_of(rebuilds: &[Rebuild]) -> Option<String> {
+    let slowest = rebuilds.iter().map(|it| it.seconds_left.unwrap_or(u64::MAX)).max()?;
+    let mebibytes = |bytes: fn(&Rebuild) -> u64| rebuilds.iter().map(bytes).sum::<u64>().div_ceil(1 << 20);
+    let left = format!("{} MiB are still to be copied", mebibytes(|it| it.bytes_left));
+    let time = match slowest {
+        u64::MAX => return Some(left),
+        ..120 => format!("{} s", slowest + 1),
+        _ => format!("{} minutes", slowest.div_ceil(60)),
+    };
+    Some(format!("{left}, which at {} MiB/s takes about {time}", mebibytes(|it| it.bytes_per_second)))
 }
 
 fn moving_rows(cluster: &ClusterStatus) -> Vec<String> {

@@ -56,6 +56,13 @@ async fn backfill_runs_between_many_hosts_at_once_and_keeps_to_its_rate_without_
     load(&session, 3..8).await;
     let files: Vec<_> = tails.iter().map(|tail| data_files(tail).len()).collect();
     assert_eq!(files, [1 + 5; 4], "one of the three old files, and the five new ones");
+
+    let status: serde_json::Value =
+        serde_json::from_str(&cluster.ledgerline(&["status", "--json"]).await.unwrap()).unwrap();
+    let rebuilds = status["rebuilding"].as_array().unwrap();
+    let has_time_left =
+        |it: &serde_json::Value| it["bytes_left"].as_u64() > Some(0) && it["seconds_left"].as_u64() > Some(0);
+    assert!(rebuilds.len() == 4 && rebuilds.iter().all(has_time_left), "{rebuilds:?}");
 }
 
 #[tokio::test]

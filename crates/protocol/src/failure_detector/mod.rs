@@ -346,6 +346,12 @@ impl FailureDetector {
         damaged
     }
 
+    /// The copies that were fetching old files when they last answered.
+    pub fn backfills(&self, state: &ClusterState) -> Vec<(SegmentId, Place, crate::BackfillProgress)> {
+        let of_copy = |(segment, place)| Some((segment, place, self.last_report(segment, place)?.backfill?));
+        state.copies().filter_map(of_copy).collect()
+    }
+
     /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.
     fn tidy(&mut self, now: Duration, state: &ClusterState, oldest_snapshot: Option<CommitNumber>) -> Option<Command> {
         let (then, settled) = self.last_tidy;

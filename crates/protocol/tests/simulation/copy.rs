@@ -281,6 +281,7 @@ impl Process {
             load: 0,
             disk_trouble: context.failing_disks.get(&here).map(|since| context.now - *since),
             damaged: Vec::new(),
+            backfill: None,
             failed_dials: context.failed_dials_of(here),
             blocked: context.blocked_links.iter().filter(|(from, _)| *from == here).map(|(_, to)| *to).collect(),
         })

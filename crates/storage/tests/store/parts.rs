@@ -60,3 +60,33 @@ fn the_first_parts_of_a_write_set_that_a_crash_interrupted_count_for_nothing() {
     let folder = folder.restart_after(|_| {});
     assert_eq!([interrupted, later.txn].map(|txn| (&*folder.store).digest(txn)), [None, later.digest().ok()]);
 }
+
+#[tokio::test]
+async fn a_backlog_waits_on_the_disk_outlasts_a_checkpoint_and_a_restart_and_is_applied_whole() {
+    let mut folder = Folder::new();
+    let backlog: Vec<_> = (0..4).map(|_| prepare_long(&folder)).collect();
+    folder.store.set_tenure(None);
+    folder.store.tidy().unwrap();
+    let resident = folder.store.unapplied_bytes();
+    folder.store.tend_backlog().unwrap();
+    folder.store.tidy().unwrap();
+    assert!(folder.store.unapplied_bytes() < resident / 100, "{} of {resident}", folder.store.unapplied_bytes());
+    assert!(!(&*folder.store).commit(folder.store.applied().next(), backlog[0].txn) && folder.store.awaits_shelf());
+
+    folder.store.refresh_log();
+    folder.store.flushed().await.unwrap();
+    folder = folder.restart_after(|_| {});
+    folder.store.set_tenure(None);
+    for writes in &backlog {
+        if (&*folder.store).digest(writes.txn).is_none() {
+            folder.store.tend_backlog().unwrap();
+        }
+        assert_eq!((&*folder.store).digest(writes.txn), writes.digest().ok());
+        assert!((&*folder.store).commit(folder.store.applied().next(), writes.txn));
+    }
+    let values = (0..3)
+        .flat_map(|statement| (0..40).flat_map(move |file| many_rows(100 * statement + file).into_iter().take(6000)));
+    let kept = values.filter(|row| row % 3 != 0).count();
+    folder.store.flushed().await.unwrap();
+    assert_eq!(folder.restart_after(|_| {}).rows().len(), 4 * kept);
+}
