@@ -41,6 +41,8 @@ const THE_STATEMENT: StatementNumber = StatementNumber(0);
 enum Effort {
     Background,
     Vacuum,
+    /// Only gives back the space of deleted rows, in the files of the transactions before this one.
+    Purge(TxnId),
     Cluster {
         /// Has the table's turn to compact, from the first step to the last.
         turn: TxnId,
@@ -122,15 +124,17 @@ impl Leader {
         Ok(())
     }
 
-    /// One step of [`Leader::compact`], in one partition. Returns those of `segments` that rewrote something.
-    pub async fn compact_one_step(
+    /// Rewrites some of the files of a partition that have lost many rows, and were written `before` a transaction. Returns
+    /// those of `segments` that had any.
+    pub async fn purge_some_files(
         self: &Arc<Self>,
         table: ObjectId,
         storage: StorageId,
         segments: &BTreeSet<SegmentId>,
+        before: TxnId,
     ) -> Result<BTreeSet<SegmentId>> {
         let caller = Caller { session: None, timeout: Some(LOCK_TIMEOUT) };
-        Ok(self.compact_once(table, storage, segments, Effort::Vacuum, caller).await?.rewritten)
+        Ok(self.compact_once(table, storage, segments, Effort::Purge(before), caller).await?.rewritten)
     }
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
@@ -278,7 +282,7 @@ impl Leader {
                     caller.wait(self.lock_storage(&transaction, table, storage)).await?;
                 }
             }
-            Effort::Background | Effort::Vacuum => {
+            Effort::Background | Effort::Vacuum | Effort::Purge(_) => {
                 caller.wait(transaction.lock(Lockable::Compaction(table), LockMode::Exclusive)).await?;
             }
         }
@@ -328,8 +332,11 @@ impl Leader {
             table: table.clone(),
             storage,
             stamp: snapshot.stamp(segment, &route, Some(own)),
-            thorough: effort == Effort::Vacuum,
-            sort_before: if let Effort::Cluster { sort_before, .. } = effort { Some(sort_before) } else { None },
+            thorough: matches!(effort, Effort::Vacuum | Effort::Purge(_)),
+            sort_before: match effort {
+                Effort::Cluster { sort_before, .. } | Effort::Purge(sort_before) => Some(sort_before),
+                Effort::Background | Effort::Vacuum => None,
+            },
         };
         tokio::select! {
             wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),

@@ -195,7 +195,8 @@ pub struct Compact {
     pub stamp: SegmentStamp,
     /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
     pub thorough: bool,
-    /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else.
+    /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else. With `thorough`,
+    /// which only the mover combines it with: rewrite those of their files that have lost rows.
     pub sort_before: Option<TxnId>,
 }
 

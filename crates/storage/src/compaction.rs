@@ -7,7 +7,7 @@
 
 use std::ops::Range;
 
-use columnar::VisibleFile;
+use columnar::{FileSummary, VisibleFile};
 use model::{ColumnNumber, Result, TxnId};
 
 use crate::FileId;
@@ -24,6 +24,8 @@ const TINY_BYTES: u64 = 64 << 10;
 const FILES_WORTH_MERGING: usize = 8;
 /// A file is rewritten once one row in this many is deleted.
 const ROWS_PER_DELETED_ROW: u64 = 4;
+/// The same for a table whose rows have just been spread over more segments.
+const ROWS_PER_PURGED_ROW: u64 = 20;
 /// Bounds on one rewrite.
 const MAX_BYTES: u64 = 64 << 20;
 pub(crate) const MAX_FILES: usize = 2000;
@@ -41,7 +43,8 @@ pub struct Goal<'a> {
     pub key: &'a [ColumnNumber],
     /// Whether to take whatever can be improved, rather than only what repays the work.
     pub thorough: bool,
-    /// If set, the only aim is to sort completely what the transactions before this one wrote.
+    /// If set, the only aim is to sort completely what the transactions before this one wrote. With `thorough`, it is
+    /// instead to give back the space of the rows that have been deleted from that.
     pub sort_before: Option<TxnId>,
 }
 
@@ -53,6 +56,9 @@ impl Goal<'_> {
         listing: &Listing,
         first_writer: impl Fn(FileId) -> Result<TxnId>,
     ) -> Result<Option<Vec<usize>>> {
+        if let Some(first_ignored) = self.sort_before.filter(|_| self.thorough) {
+            return Ok(choose_to_purge(listing, first_ignored));
+        }
         if self.sort_before.is_none() {
             let weights = listing.files.iter().map(|file| Weight::of(file, self.columns, self.indexed));
             if let Some(range) = choose(&weights.collect::<Result<Vec<_>>>()?, self.thorough) {
@@ -89,13 +95,7 @@ pub(crate) struct Weight {
 
 impl From<&Entry> for Weight {
     fn from(entry: &Entry) -> Weight {
-        Weight {
-            bytes: entry.file.summary.bytes,
-            rows: entry.file.summary.rows.into(),
-            live_rows: entry.live_rows(),
-            is_full: entry.file.summary.is_full,
-            is_outdated: false,
-        }
+        Weight::of_rows(&entry.file.summary, entry.live_rows())
     }
 }
 
@@ -105,12 +105,13 @@ impl Weight {
         let holds_dropped_column = file.summary.columns()?.iter().any(|(number, _)| !columns.contains(number));
         let lacks_index = file.summary.bytes > TINY_BYTES && file.summary.lacks_index(indexed)?;
         Ok(Weight {
-            bytes: file.summary.bytes,
-            rows: file.summary.rows.into(),
-            live_rows: file.live_rows(),
-            is_full: file.summary.is_full,
             is_outdated: holds_dropped_column || lacks_index,
+            ..Weight::of_rows(&file.summary, file.live_rows())
         })
+    }
+
+    fn of_rows(file: &FileSummary, live_rows: u64) -> Weight {
+        Weight { bytes: file.bytes, rows: file.rows.into(), live_rows, is_full: file.is_full, is_outdated: false }
     }
 
     fn live_bytes(&self) -> u64 {
@@ -140,6 +141,21 @@ pub(crate) fn choose(files: &[Weight], thorough: bool) -> Option<Range<usize>> {
     let first = files.iter().position(|file| file.is_bloated(thorough))?;
     let bloated = files[first..].iter().take_while(|file| file.is_bloated(thorough)).count();
     Some(within_bounds(files, first..first + bloated))
+}
+
+/// The first neighbours that are old and have lost enough rows. A patch counts as new, or steady updates could undo every step.
+fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Vec<usize>> {
+    let weights = listing.files.iter().map(|file| Weight::of_rows(&file.summary, file.live_rows()));
+    let weights: Vec<_> = weights.collect();
+    let mut run = 0..0;
+    for (position, (id, file)) in listing.ids.iter().zip(&weights).enumerate() {
+        if (file.rows - file.live_rows) * ROWS_PER_PURGED_ROW >= file.rows && id.txn < first_ignored {
+            run = if run.is_empty() { position } else { run.start }..position + 1;
+        } else if !run.is_empty() {
+            break;
+        }
+    }
+    (!run.is_empty()).then(|| within_bounds(&weights, run).collect())
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.

@@ -58,7 +58,7 @@ pub(super) fn due(
     let fit = sightings.fit_hosts(now);
     // The spare segments' rows leave first, to make room for the copies of a retiring host that is still at work.
     let is_too_wide = |table: &Arc<Table>| table.segments > layout.proper_segments(table);
-    if layout.retiring().is_some_and(|host| fit.contains(&host))
+    if layout.retiring().is_some_and(|host| fit.contains(&host) && state.draining() != Some(host))
         && state.restore().is_none()
         && layout.tables_to_spread(state.catalog()).any(is_too_wide)
     {

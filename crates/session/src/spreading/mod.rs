@@ -16,7 +16,7 @@ mod replicated;
 mod step;
 
 use std::cmp::Reverse;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -36,9 +36,6 @@ const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
 const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A table rests for this many times its lock timeout after a failure.
 const REST_FACTOR: u32 = 2;
-/// Rewriting leaves a segment's rows in files of at least this many. So a table that is being updated is not chased for ever.
-const ROWS_PER_COMPACTION: u64 = 10_000;
-const SPARE_COMPACTIONS: u64 = 8;
 
 /// What the mover remembers of a table, for as long as it leads. It only saves work.
 #[derive(Default)]
@@ -98,10 +95,10 @@ async fn sweep(
     }
     let Ok(tables) = in_order(warehouse, handle, tables).await else { return false };
     let mut has_advanced = false;
-    for (id, rows) in tables {
+    for id in tables {
         let memory = memories.entry(id).or_default();
         let lock_timeout = MAX_LOCK_TIMEOUT.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
-        let outcome = Mover { warehouse, leader, handle, width, lock_timeout }.spread(id, rows, memory).await;
+        let outcome = Mover { warehouse, leader, handle, width, lock_timeout }.spread(id, memory).await;
         has_advanced |= outcome.is_ok();
         leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
         if let Err(error) = outcome {
@@ -113,12 +110,8 @@ async fn sweep(
     has_advanced
 }
 
-/// Each with about its number of rows. A join with a table that has been spread moves only the other, so large ones go first.
-async fn in_order(
-    warehouse: &Warehouse,
-    leader: &LeaderHandle,
-    tables: Vec<Arc<Table>>,
-) -> Result<Vec<(ObjectId, u64)>> {
+/// A join with a table that has been spread moves only the other, so large ones go first.
+async fn in_order(warehouse: &Warehouse, leader: &LeaderHandle, tables: Vec<Arc<Table>>) -> Result<Vec<ObjectId>> {
     let mut ranked = Vec::new();
     for table in tables {
         let view = Transaction::without_session(leader.clone(), &warehouse.broker.superuser_account()).view().await?;
@@ -127,12 +120,12 @@ async fn in_order(
         ranked.push((!table.may_be_reject_log(), !is_replicated, !table.is_moving(), Reverse(rows), table.id));
     }
     ranked.sort();
-    Ok(ranked.into_iter().map(|(.., Reverse(rows), id)| (id, rows)).collect())
+    Ok(ranked.into_iter().map(|(.., id)| id).collect())
 }
 
 impl<'a> Mover<'a> {
     /// Takes a table as far as `Compacting`, or from there to the end.
-    async fn spread(&self, id: ObjectId, rows: u64, memory: &mut Memory) -> Result<()> {
+    async fn spread(&self, id: ObjectId, memory: &mut Memory) -> Result<()> {
         let latest = async || {
             let snapshot = self.handle.snapshot().await?;
             Ok::<_, SqlError>(snapshot.catalog().get(id).and_then(Relation::as_table).cloned())
@@ -158,7 +151,7 @@ impl<'a> Mover<'a> {
                 self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
                 match table.spreading {
                     Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await?,
-                    Some(Spreading::Compacting) => self.compact(&table, storage, rows).await?,
+                    Some(Spreading::Compacting) => self.compact(&table, storage).await?,
                     Some(Spreading::Pinned) | None => return Ok(()),
                 }
                 memory.done.1.insert(storage);
@@ -189,16 +182,17 @@ impl<'a> Mover<'a> {
         step.commit(Some(new)).await
     }
 
-    async fn compact(&self, table: &Arc<Table>, storage: StorageId, rows: u64) -> Result<()> {
-        let mut segments = (0..table.segments).map(SegmentId).collect();
-        for _ in 0..rows / u64::from(table.segments) / ROWS_PER_COMPACTION + SPARE_COMPACTIONS {
+    /// It ends, since the files that it writes are too new to be rewritten again.
+    async fn compact(&self, table: &Arc<Table>, storage: StorageId) -> Result<()> {
+        let before = self.leader.begin().id();
+        let mut segments: BTreeSet<_> = (0..table.segments).map(SegmentId).collect();
+        while !segments.is_empty() {
             self.check_may_go_on(table)?;
             let began = Instant::now();
-            segments = self.leader.compact_one_step(table.id, storage, &segments).await?;
-            if segments.is_empty() {
-                break;
+            segments = self.leader.purge_some_files(table.id, storage, &segments, before).await?;
+            if !segments.is_empty() {
+                self.rest_after(began.elapsed()).await;
             }
-            self.rest_after(began.elapsed()).await;
         }
         Ok(())
     }
