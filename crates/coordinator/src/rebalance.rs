@@ -24,6 +24,7 @@ use crate::{Coordinator, Leader, SupportedVersions};
 
 const STEP_INTERVAL: Duration = Duration::from_millis(200);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+const NEW_HOST_INTERVAL: Duration = Duration::from_secs(1);
 const HOST_TIMEOUT: Duration = Duration::from_secs(5);
 
 /// For each host that answers and to which a coordinator may move, why it could not run one, if it could not.
@@ -242,6 +243,7 @@ impl Leader {
             if layout.hosts_in_use().iter().all(|host| answering.contains(host)) {
                 return self.replan(Vec::new(), None).await;
             }
+            sleep(NEW_HOST_INTERVAL).await;
         }
         let draining = self.applied().state.draining();
         let emptied = layout.retiring().filter(|host| self.applied().state.copies_on(*host).is_empty());

@@ -12,6 +12,8 @@ use plan::logical::{Logical, Query};
 pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
     let layout = leader.layout();
     let mut widest = None;
+    // A replicated table that is only read has all of its rows on any segments that the others need.
+    let mut widest_replicated = None;
     query.root.visit(&mut |node| {
         let table = match node {
             Logical::Scan(scan) => &scan.table,
@@ -19,7 +21,9 @@ pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
             _ => return,
         };
         let is_pinned = table.spreading == Some(Spreading::Pinned);
-        widest = widest.max(Some(if is_pinned { table.segments.max(layout.width()) } else { table.segments }));
+        let is_copied = matches!(node, Logical::Scan(_)) && table.distribution == Distribution::Replicated;
+        let widest = if is_copied && !is_pinned { &mut widest_replicated } else { &mut widest };
+        *widest = (*widest).max(Some(if is_pinned { table.segments.max(layout.width()) } else { table.segments }));
     });
     for load in query.root.loads() {
         widest = widest.max(match load.origin {
@@ -30,7 +34,7 @@ pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
             _ => None,
         });
     }
-    widest.unwrap_or(layout.width())
+    widest.or(widest_replicated).unwrap_or(layout.width())
 }
 
 /// Makes a query right for a snapshot with this catalog, though it was bound by another, as the check of a foreign key

@@ -165,6 +165,13 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
         assert!(session.error(&format!("DELETE FROM parent WHERE id = {id}")).await.starts_with("23503"));
     }
 
+    // Rolled back, since the table is to stay half moved.
+    session.run("BEGIN; ALTER TABLE child SET DISTRIBUTED REPLICATED").await;
+    assert_eq!(contents(&session).await, expected);
+    session.run("ROLLBACK; BEGIN; UPDATE child SET memo = memo || ''; UPDATE child SET id = id, day = 3 - day WHERE id < 500").await;
+    assert_eq!(contents(&session).await, expected);
+    session.run("COMMIT").await;
+
     cluster.status().await.all().kill();
     cluster.up().await;
     rebalance(&cluster, &["--resume"]).await;

@@ -132,6 +132,8 @@ impl Table {
             (1..=self.segments).contains(&self.home_segments()),
             "a table must lie on at least one segment",
         )?;
+        let is_replicated = self.distribution == Distribution::Replicated;
+        partitions::require(!(is_replicated && self.is_moving()), "the rows of a replicated table cannot be moving")?;
         PartitionIndex::new(&self.partitioning).map(drop)
     }
 }

@@ -37,10 +37,11 @@ const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A table rests for this many times its lock timeout after a failure.
 const REST_FACTOR: u32 = 2;
 
-/// What the mover remembers of a table, for as long as it leads. It only saves work.
+/// What the mover remembers of a table, for as long as it leads and the width stays. It only saves work.
 #[derive(Default)]
 struct Memory {
     failures: u32,
+    has_met_an_update: bool,
     rests_until: Option<Instant>,
     /// The partitions that need no more work in this state.
     done: (Option<Spreading>, HashSet<StorageId>),
@@ -63,8 +64,13 @@ pub(crate) async fn spread_tables(warehouse: Arc<Warehouse>) {
         let Ok(handle) = warehouse.leader().await else { continue };
         let work = async {
             let mut memories = HashMap::new();
+            let mut width = 0;
             loop {
-                if !sweep(&warehouse, &leader, &handle, &mut memories).await {
+                if width != leader.layout().width() {
+                    width = leader.layout().width();
+                    memories.clear();
+                }
+                if !sweep(&warehouse, &leader, &handle, width, &mut memories).await {
                     sleep(LOOK_EVERY).await;
                 }
             }
@@ -81,9 +87,9 @@ async fn sweep(
     warehouse: &Warehouse,
     leader: &Arc<Leader>,
     handle: &LeaderHandle,
+    width: u16,
     memories: &mut HashMap<ObjectId, Memory>,
 ) -> bool {
-    let width = leader.layout().width();
     let mut tables = leader.tables_to_spread();
     let pending: HashSet<_> = tables.iter().map(|table| table.id).collect();
     memories.retain(|id, _| pending.contains(id));
@@ -104,6 +110,7 @@ async fn sweep(
         if let Err(error) = outcome {
             tracing::debug!(%error, table = id.0, "cannot go on spreading a table yet");
             memory.failures += 1;
+            memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
             memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
         }
     }
@@ -116,8 +123,14 @@ async fn in_order(warehouse: &Warehouse, leader: &LeaderHandle, tables: Vec<Arc<
     for table in tables {
         let view = Transaction::without_session(leader.clone(), &warehouse.broker.superuser_account()).view().await?;
         let rows = warehouse.dispatcher.statistics.of(&table, &view).await.map_or(0, |it| it.rows as u64);
-        let is_replicated = table.distribution == Distribution::Replicated;
-        ranked.push((!table.may_be_reject_log(), !is_replicated, !table.is_moving(), Reverse(rows), table.id));
+        // A replicated table serves joins only while it is as wide as the others.
+        let turn = match table.distribution {
+            _ if table.may_be_reject_log() => 0,
+            Distribution::Replicated if table.segments < leader.layout().width() => 1,
+            Distribution::Replicated => 3,
+            Distribution::Hashed(_) | Distribution::Random => 2,
+        };
+        ranked.push((turn, !table.is_moving(), Reverse(rows), table.id));
     }
     ranked.sort();
     Ok(ranked.into_iter().map(|(.., id)| id).collect())
@@ -135,10 +148,10 @@ impl<'a> Mover<'a> {
         if to != table.home_segments() {
             // Queries of the table will need those segments.
             if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
-                return Err(SqlError::interrupted(format!("segment {down} is not up")));
+                return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("segment {down} is not up")));
             }
             self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
-            self.change_width(&table, to, memory.failures > 0).await?;
+            self.change_width(&table, to, memory.has_met_an_update).await?;
             memory.failures = 0;
             let Some(moving) = latest().await?.filter(|table| table.is_moving()) else { return Ok(()) };
             table = moving;
@@ -161,13 +174,13 @@ impl<'a> Mover<'a> {
         self.redefine(&table, Table { segments: table.home_segments(), spreading, ..Table::clone(&table) }).await
     }
 
-    async fn change_width(&self, table: &Arc<Table>, to: u16, has_failed: bool) -> Result<()> {
+    async fn change_width(&self, table: &Arc<Table>, to: u16, has_met_an_update: bool) -> Result<()> {
         let from = if let Some(Spreading::Moving { from, .. }) = table.spreading { from } else { table.segments };
         let widened = Table { segments: table.segments.max(to), spreading: None, ..Table::clone(table) };
         match table.distribution {
             _ if table.external.is_some() => self.redefine(table, Table { segments: to, ..widened }).await,
             _ if table.may_be_reject_log() => self.redefine(table, widened).await,
-            Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_failed).await,
+            Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_met_an_update).await,
             Distribution::Replicated => self.drop_copies(table, to).await,
             _ => self.redefine(table, Table { spreading: Some(Spreading::Moving { from, to }), ..widened }).await,
         }

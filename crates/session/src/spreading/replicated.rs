@@ -3,13 +3,14 @@
 use std::sync::Arc;
 
 use model::catalog::{Table, changed_meanwhile};
-use model::{LockMode, Result, Since};
+use model::{LockMode, Result, Since, SqlState};
 use plan::logical::Recent;
 
-use super::{Mover, queries};
+use super::{Mover, REST_FACTOR, queries};
 
 /// A guess at how many rows are added while the others are copied.
 const LATE_ROWS: u64 = 10_000;
+const LOCK_ATTEMPTS: u32 = 3;
 
 impl Mover<'_> {
     /// The rows are copied while writers go on, and those that they add meanwhile under a brief lock. That fails if one of
@@ -23,7 +24,16 @@ impl Mover<'_> {
         let late = Some(Recent { since: Since::Commit(view.snapshot.commit()), estimated_rows: LATE_ROWS });
         let copied = step.write(queries::replicate(table, None, to), table, view).await?[0];
 
-        step.lock(&[(table.id, LockMode::Exclusive)], self.lock_timeout).await?;
+        let exclusive = [(table.id, LockMode::Exclusive)];
+        let mut locked = step.lock(&exclusive, self.lock_timeout).await;
+        // The copying is worth a few more tries, unless it keeps others waiting.
+        for _ in 1..if keeps_updates_out { 1 } else { LOCK_ATTEMPTS } {
+            if locked.as_ref().is_err_and(|error| error.state == SqlState::LOCK_NOT_AVAILABLE) {
+                tokio::time::sleep(self.lock_timeout * REST_FACTOR).await;
+                locked = step.lock(&exclusive, self.lock_timeout).await;
+            }
+        }
+        locked?;
         let view = step.view().await?;
         let all_rows = step.read(queries::count(table, None), view.clone()).await?[0][0];
         let late_rows = step.read(queries::count(table, late), view.clone()).await?[0][0];

@@ -6,7 +6,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use expr::Expr;
-use model::catalog::{CheckConstraint, Distribution, Index, Relation, Table, TableColumn};
+use model::catalog::{CheckConstraint, Distribution, Index, Relation, Spreading, Table, TableColumn};
 use model::{ColumnNumber, Result, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Query};
 
@@ -81,6 +81,9 @@ impl Definer<'_> {
             for partition in &mut new.partitioning.partitions {
                 *partition = partition.rewritten_to(StorageId(self.environment.fresh_id()));
             }
+            // The new storages get every row at its home, so a move that was under way is over.
+            new.segments = old.home_segments();
+            new.spreading.take_if(|spreading| *spreading != Spreading::Pinned);
             copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);
         }

@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Times how long a lost host's segments take to have two whole copies again, idle and beside busy readers.
+
+    python bench/benchmarks/rebuild.py --mebibytes 2000 --clients 0 16
+"""
+
+import argparse
+import json
+import re
+import sys
+import threading
+import time
+from contextlib import suppress
+from datetime import datetime
+from pathlib import Path
+
+import psycopg
+
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+from harness.cluster import Cluster
+from harness.processes import wait_for
+
+LOST = "h3"
+# Three random floats do not compress.
+ROW_BYTES = 24
+QUERY = "SELECT count(*) FROM (SELECT (a * 1e5)::int FROM t WHERE b < 0.2 GROUP BY 1) groups"
+
+
+def folder_bytes(copy: dict) -> int:
+    return sum(file.stat().st_size for file in Path(copy["dir"], "files").iterdir())
+
+
+def keep_reading(cluster: Cluster, ending: threading.Event) -> None:
+    while not ending.is_set():
+        with suppress(psycopg.OperationalError), cluster.connect() as session:
+            session.execute(QUERY)
+
+
+def rebuild(cluster: Cluster, clients: int) -> None:
+    """The time of each copy is that from its manifest to its last file, by its own log."""
+    before = {copy["dir"] for copy in cluster.processes()}
+    ending = threading.Event()
+    readers = [threading.Thread(target=keep_reading, args=(cluster, ending)) for _ in range(clients)]
+    for reader in readers:
+        reader.start()
+    cluster.signal(cluster.processes(host=LOST))
+    began = time.monotonic()
+
+    def whole_stand_ins() -> list[dict] | None:
+        new = [copy for copy in cluster.processes() if copy["dir"] not in before]
+        return new if len(new) == 4 and all(copy["state"] == "up" for copy in new) else None
+
+    stand_ins = wait_for(whole_stand_ins, 3600, every=0.5)
+    took = time.monotonic() - began
+    ending.set()
+    for reader in readers:
+        reader.join()
+    assert stand_ins, "the copies were not rebuilt"
+    rates = []
+    for copy in stand_ins:
+        folder = Path(copy["dir"])
+        lines = [json.loads(line) for line in (folder.parent / "logs" / f"{folder.name}.log").read_text().splitlines()]
+        last_start = max(number for number, line in enumerate(lines) if line["message"] == "started")
+        first, last = (next(seconds(line) for line in lines[last_start:] if line["message"].startswith(word)) for word in ("took a manifest", "fetched"))
+        rates.append(folder_bytes(copy) / (last - first) / (1 << 20))
+    size = sum(map(folder_bytes, stand_ins)) >> 20
+    print(f"{clients} clients: {size} MiB in {took:.1f} s from the kill; MiB/s for each copy:", *(f"{rate:.0f}" for rate in sorted(rates)), flush=True)
+    assert cluster.heal(600) and wait_for(lambda: {copy["dir"] for copy in cluster.processes()} == before, 600, every=0.5)
+
+
+def seconds(line: dict) -> float:
+    return datetime.fromisoformat(line["timestamp"]).timestamp()
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
+    parser.add_argument("--mebibytes", type=int, default=2000, help="in one copy of the table")
+    parser.add_argument("--clients", type=int, nargs="+", default=[0, 16])
+    parser.add_argument("--backfill-rate", help="such as 1GiB, in place of the default")
+    parser.add_argument("--port", type=int, default=11000)
+    args = parser.parse_args()
+    with Cluster(port=args.port) as cluster:
+        with cluster.connect() as session:
+            rows = (args.mebibytes << 20) // ROW_BYTES
+            session.execute(f"CREATE TABLE t AS SELECT random() a, random() b, random() c FROM generate_series(1, {rows}) DISTRIBUTED RANDOMLY")
+        if args.backfill_rate:
+            cluster.command("down")
+            file = cluster.dir / "cluster.toml"
+            file.write_text(re.sub(r"(?m)^backfill_rate = .*", f'backfill_rate = "{args.backfill_rate}"', file.read_text()))
+            assert cluster.heal()
+        for clients in args.clients:
+            rebuild(cluster, clients)
+
+
+if __name__ == "__main__":
+    main()
