@@ -23,7 +23,7 @@ pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks
     let Some(wanted) = wanted.filter(|wanted| *wanted != present && !is_as_made(wanted)) else { return Ok(Vec::new()) };
     if wanted < present {
         bail!(
-            "the cluster in {} has --hosts {present}, not {wanted}; `ledgerline retire` takes one away",
+            "the cluster in {} has --hosts {present}, not {wanted}; leave the flag out. `ledgerline retire` takes one away",
             dir.display()
         );
     }

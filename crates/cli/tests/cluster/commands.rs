@@ -170,7 +170,7 @@ async fn a_folder_of_another_cluster_or_host_is_refused() {
 async fn flags_that_contradict_the_cluster_are_refused() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     cluster.down().await;
-    for flag in ["--hosts=4", "--segments-per-host=2", "--segment-memory=512MiB", "--port=5432"] {
+    for flag in ["--hosts=2", "--segments-per-host=2", "--segment-memory=512MiB", "--port=5432"] {
         assert_refused(cluster.ledgerline(&["up", "--detach", flag]).await, "leave the flag out");
     }
     assert!(cluster.status().await.processes.iter().all(|process| process.pid.is_none()));
