@@ -102,7 +102,7 @@ class Meter:
             for process in Path("/proc").glob("[0-9]*"):
                 with suppress(OSError):
                     words = (process / "cmdline").read_text().split("\0")
-                    if words[0] == str(self.cluster.program) and any(str(self.cluster.dir) in word for word in words):
+                    if words[1:2] in (["segment"], ["coordinator"]) and any(str(self.cluster.dir) in word for word in words):
                         self.ticks[process.name] = sum(map(int, (process / "stat").read_text().rpartition(")")[2].split()[11:13]))
             time.sleep(1)
 

@@ -253,7 +253,7 @@ impl Binder<'_> {
             checks: Vec::new(),
             replaces: None,
             export: Some(Box::new(export)),
-            destination: None,
+            relocation: None,
         };
         let count = self.count_rows(insert);
         self.finish_write(WriteVerb::CopyOut, table, count, false).map(Statement::Write)

@@ -602,7 +602,7 @@ impl Binder<'_> {
         let input = Box::new(if verdicts.is_empty() { plan } else { plan.extend(verdicts) });
         let export = self.export_of(table)?;
         Ok((
-            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, destination: None },
+            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, relocation: None },
             row,
         ))
     }
@@ -619,7 +619,7 @@ impl Binder<'_> {
             checks,
             replaces: None,
             export: None,
-            destination: None,
+            relocation: None,
         })
     }
 

@@ -237,8 +237,8 @@ impl<'a> Planner<'a> {
             Logical::Insert { input, table, values, checks, replaces: Some(old), .. } => {
                 self.update(*input, &table, &values, &checks, &old)?
             }
-            Logical::Insert { input, table, values, checks, replaces: None, export, destination } => {
-                self.insert(*input, &table, &values, checks, export, destination)?
+            Logical::Insert { input, table, values, checks, replaces: None, export, relocation } => {
+                self.insert(*input, &table, &values, checks, export, relocation)?
             }
             Logical::Join { .. } | Logical::GroupingSets { .. } => unreachable!("dealt with above, or lowered"),
         })

@@ -8,12 +8,12 @@
 //! keep none that are inserted, and nothing that they compute from the table leaves them, because
 //! [`Environment::any_segment`](crate::Environment::any_segment) has a copy, and no run-time filter crosses a motion.
 
-use expr::{Column, Expr};
+use expr::{Column, Expr, SortKey};
 use itertools::Itertools;
 use model::catalog::{Distribution, Table};
 use model::{Result, Rule, SqlError, Type, Value};
 use plan::Export;
-use plan::logical::{Check, Logical, OldRows};
+use plan::logical::{Check, Logical, OldRows, Relocation};
 use plan::physical::{HotKeys, Operator, Replaces, TableRef};
 
 use super::Planner;
@@ -31,7 +31,7 @@ impl Planner<'_> {
         values: &[Column],
         checks: Vec<Check>,
         export: Option<Box<Export>>,
-        destination: Option<Column>,
+        relocation: Option<Relocation>,
     ) -> Result<Choices> {
         let Choices { profile, paths } = self.plan(input)?;
         let width = profile.width_of(ids(values));
@@ -39,7 +39,9 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for path in paths {
             let path = match &table.distribution {
-                _ if let Some(segment) = destination => self.send_to_named_segment(path, segment, width),
+                _ if let Some(segment) = relocation.and_then(|it| it.destination) => {
+                    self.send_to_named_segment(path, segment, width)
+                }
                 Distribution::Hashed(numbers) => {
                     let value = |key| values.iter().find(|(number, _)| number == key).map(|(_, value)| *value);
                     let keys = numbers.iter().map(value).collect::<Option<Vec<_>>>();
@@ -55,7 +57,15 @@ impl Planner<'_> {
                 Distribution::Replicated => self.broadcast(path, width),
             };
             let rows = path.rows;
-            let cost = cost::write(self.volume(&path, width));
+            let volume = self.volume(&path, width);
+            let path = match relocation.and_then(|it| it.order) {
+                Some(order) => {
+                    let keys = vec![SortKey { expr: order.into(), descending: false, nulls_first: false }];
+                    path.then(Operator::Sort { keys, limit: None }, rows, cost::sort(volume))
+                }
+                None => path,
+            };
+            let cost = cost::write(volume);
             let insert = Operator::Insert {
                 table: TableRef { export: export.clone(), ..table_ref(table) },
                 values: values.clone(),

@@ -164,9 +164,9 @@ impl Pruner<'_> {
                 return [seed, step].into_iter().for_each(|(input, own)| self.prune(input, ids(own)));
             }
             Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
-            Logical::Insert { values, replaces, destination, .. } => {
+            Logical::Insert { values, replaces, relocation, .. } => {
                 wanted.extend(ids(values));
-                wanted.extend(destination.map(|segment| segment.id));
+                wanted.extend(relocation.iter().flat_map(|it| [it.destination, it.order]).flatten().map(|it| it.id));
                 wanted.extend(replaces.iter().flat_map(|old| [old.segment_id.id, old.row_id.id]));
             }
             Logical::GroupingSets { keys, aggregates, .. } => {

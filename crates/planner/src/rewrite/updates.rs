@@ -18,7 +18,7 @@ pub fn carry_only_changes(root: &mut Logical, rules: &Rules) {
         }
     });
     root.visit_mut(&mut |node| {
-        let Logical::Insert { input, table, values, checks, replaces, destination: None, .. } = node else { return };
+        let Logical::Insert { input, table, values, checks, replaces, relocation: None, .. } = node else { return };
         let Logical::Project { input, .. } = &**input else { return };
         let Logical::Delete { table: deleted_from, segment_id, row_id, .. } = &**input else { return };
         let Some(&(scan, _)) = scanned.get(&row_id.id) else { return };

@@ -6,7 +6,7 @@ use expr::{Aggregate, Column, CompareOp, Expr, SEGMENT_OF};
 use model::catalog::{Distribution, Table};
 use model::{Result, Type, Value};
 use plan::Columns;
-use plan::logical::{Logical, Query, Recent, Scan, ScanColumn, Series};
+use plan::logical::{Logical, Query, Recent, Relocation, Scan, ScanColumn, Series};
 
 /// The unit in which [`Strays::Share`] is given.
 pub(super) const WHOLE_SHARE: u16 = 10_000;
@@ -53,7 +53,9 @@ pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent) -> R
     let mut moved = scanned.delete(strays)?;
     let destination = destination.map(|segment| (moved.columns.add("destination", Type::Int4), segment));
     moved.plan = moved.plan.extend(Vec::from_iter(destination.clone()));
-    Ok(moved.insert(table.clone(), destination.map(|(column, _)| column)).counted_by_segment())
+    // Files compress and prune as well as their rows are in the order in which they were loaded.
+    let relocation = Relocation { destination: destination.map(|(column, _)| column), order: Some(moved.row_id) };
+    Ok(moved.insert(table.clone(), relocation).counted_by_segment())
 }
 
 /// Copies a replicated table, or some of its rows, to more segments. Outputs a number, which counts each row once for each.
@@ -64,7 +66,7 @@ pub(super) fn replicate(table: &Arc<Table>, rows: Option<Recent>, to: u16) -> Qu
     let series = Series { column, start, stop, step: integer(1), elements: Vec::new() };
     scanned.plan = Logical::Series { input: Box::new(scanned.plan), series };
     let wider = Table { segments: to, ..as_separate_copies(table) };
-    scanned.insert(Arc::new(wider), Some(column)).counted()
+    scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: None }).counted()
 }
 
 /// Deletes the copies of a replicated table that are beyond the first `to` segments. Outputs their number of rows.
@@ -137,7 +139,7 @@ impl Scanned {
         Ok(Scanned { plan, ..self })
     }
 
-    fn insert(self, table: Arc<Table>, destination: Option<Column>) -> Scanned {
+    fn insert(self, table: Arc<Table>, relocation: Relocation) -> Scanned {
         let plan = Logical::Insert {
             input: Box::new(self.plan),
             table,
@@ -145,7 +147,7 @@ impl Scanned {
             checks: Vec::new(),
             replaces: None,
             export: None,
-            destination,
+            relocation: Some(relocation),
         };
         Scanned { plan, ..self }
     }

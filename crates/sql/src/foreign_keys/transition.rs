@@ -93,7 +93,7 @@ impl Transition {
             checks: Vec::new(),
             replaces: None,
             export: None,
-            destination: None,
+            relocation: None,
         }
     }
 
