@@ -1,5 +1,6 @@
 //! Fits a query to the segments that its tables lie on, which change as the cluster grows and shrinks.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use leader::LeaderHandle;
@@ -42,7 +43,12 @@ pub(crate) fn segments_for(query: &Query, leader: &LeaderHandle) -> u16 {
 pub fn follow_moved_tables(query: &mut Query, catalog: &Catalog) {
     let moved = |table: &Table| {
         let layout_of = |table: &Table| (table.segments, table.home_segments(), table.is_moving());
-        catalog.root_table(table.id).filter(|now| layout_of(now) != layout_of(table))
+        // A statement that attaches or rewrites a table keeps its id, and means other storages than the catalog's.
+        let has_its_rows = |now: &&Arc<Table>| {
+            let storages: HashSet<_> = now.storages().collect();
+            table.storages().any(|storage| storages.contains(&storage))
+        };
+        catalog.root_table(table.id).filter(|now| layout_of(now) != layout_of(table)).filter(has_its_rows)
     };
     query.root.visit_mut(&mut |node| match node {
         Logical::Scan(scan) if let Some(now) = moved(&scan.table) => {

@@ -128,17 +128,17 @@ pub enum Logical {
         replaces: Option<Box<OldRows>>,
         /// Where the rows go, if not into the table.
         export: Option<Box<Export>>,
-        relocation: Option<Relocation>,
+        relocation: Option<Box<Relocation>>,
     },
 }
 
 /// For an insert of rows that come from other segments of the same table.
-#[derive(Clone, Copy, Debug, PartialEq)]
+#[derive(Clone, Debug, PartialEq)]
 pub struct Relocation {
     /// An `Int4` that names the segment for each row, in a table without a distribution key.
     pub destination: Option<Column>,
-    /// Each segment stores its rows in the order of this, however their senders' messages were interleaved.
-    pub order: Option<Column>,
+    /// Each segment stores its rows in the order of these, however their senders' messages were interleaved.
+    pub order: Vec<Column>,
 }
 
 /// The stored rows from which an insert takes the columns that it is not given. A `Delete` beneath it deletes them.

@@ -144,6 +144,11 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
         complaint.contains("7 tables have yet to be spread over 4 segments") && complaint.contains("paused"),
         "{complaint}"
     );
+    // A new table is wider than the one that it joins.
+    let trade = "CREATE TABLE staged (LIKE child); INSERT INTO staged SELECT * FROM child WHERE day = 1;
+                 ALTER TABLE child EXCHANGE PARTITION FOR (1) WITH TABLE staged; DROP TABLE staged";
+    session.run(trade).await;
+    assert_eq!(contents(&session).await, expected);
     cluster.ledgerline(&["rebalance", "--resume", "--timeout=0"]).await.unwrap_err();
     let on_new_segment = "SELECT count(*) FROM child WHERE gp_segment_id = 3";
     eventually("some rows have moved", async || (session.value(on_new_segment).await != "0").then_some(())).await;
@@ -165,6 +170,7 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
         assert!(session.error(&format!("DELETE FROM parent WHERE id = {id}")).await.starts_with("23503"));
     }
 
+    session.run(trade).await;
     // Rolled back, since the table is to stay half moved.
     session.run("BEGIN; ALTER TABLE child SET DISTRIBUTED REPLICATED").await;
     assert_eq!(contents(&session).await, expected);

@@ -31,7 +31,7 @@ impl Planner<'_> {
         values: &[Column],
         checks: Vec<Check>,
         export: Option<Box<Export>>,
-        relocation: Option<Relocation>,
+        relocation: Option<Box<Relocation>>,
     ) -> Result<Choices> {
         let Choices { profile, paths } = self.plan(input)?;
         let width = profile.width_of(ids(values));
@@ -39,7 +39,7 @@ impl Planner<'_> {
         let mut candidates = Vec::new();
         for path in paths {
             let path = match &table.distribution {
-                _ if let Some(segment) = relocation.and_then(|it| it.destination) => {
+                _ if let Some(segment) = relocation.as_ref().and_then(|it| it.destination) => {
                     self.send_to_named_segment(path, segment, width)
                 }
                 Distribution::Hashed(numbers) => {
@@ -58,12 +58,12 @@ impl Planner<'_> {
             };
             let rows = path.rows;
             let volume = self.volume(&path, width);
-            let path = match relocation.and_then(|it| it.order) {
-                Some(order) => {
-                    let keys = vec![SortKey { expr: order.into(), descending: false, nulls_first: false }];
-                    path.then(Operator::Sort { keys, limit: None }, rows, cost::sort(volume))
-                }
-                None => path,
+            let ascending = |key: &Column| SortKey { expr: (*key).into(), descending: false, nulls_first: false };
+            let keys = relocation.iter().flat_map(|it| &it.order).map(ascending).collect_vec();
+            let path = if keys.is_empty() {
+                path
+            } else {
+                path.then(Operator::Sort { keys, limit: None }, rows, cost::sort(volume))
             };
             let cost = cost::write(volume);
             let insert = Operator::Insert {

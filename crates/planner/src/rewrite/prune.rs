@@ -166,7 +166,7 @@ impl Pruner<'_> {
             Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
             Logical::Insert { values, replaces, relocation, .. } => {
                 wanted.extend(ids(values));
-                wanted.extend(relocation.iter().flat_map(|it| [it.destination, it.order]).flatten().map(|it| it.id));
+                wanted.extend(relocation.iter().flat_map(|it| it.order.iter().chain(&it.destination)).map(|it| it.id));
                 wanted.extend(replaces.iter().flat_map(|old| [old.segment_id.id, old.row_id.id]));
             }
             Logical::GroupingSets { keys, aggregates, .. } => {

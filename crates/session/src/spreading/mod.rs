@@ -159,40 +159,47 @@ impl<'a> Mover<'a> {
         if memory.done.0 != table.spreading {
             memory.done = (table.spreading, HashSet::new());
         }
+        // A partition that comes later has its rows at their homes.
         for (position, storage) in table.storages().enumerate() {
-            if !memory.done.1.contains(&storage) {
-                self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
-                match table.spreading {
-                    Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await?,
-                    Some(Spreading::Compacting) => self.compact(&table, storage).await?,
-                    Some(Spreading::Pinned) | None => return Ok(()),
+            if memory.done.1.contains(&storage) {
+                continue;
+            }
+            self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
+            let outcome = match table.spreading {
+                Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await,
+                Some(Spreading::Compacting) => self.compact(&table, storage).await,
+                Some(Spreading::Pinned) | None => return Ok(()),
+            };
+            match outcome {
+                Ok(()) => _ = memory.done.1.insert(storage),
+                Err(error) if latest().await?.is_some_and(|now| now.storages().any(|it| it == storage)) => {
+                    return Err(error);
                 }
-                memory.done.1.insert(storage);
+                Err(_) => {}
             }
         }
-        let spreading = table.is_moving().then_some(Spreading::Compacting);
-        self.redefine(&table, Table { segments: table.home_segments(), spreading, ..Table::clone(&table) }).await
+        self.redefine(&table, table.home_segments(), table.is_moving().then_some(Spreading::Compacting)).await
     }
 
     async fn change_width(&self, table: &Arc<Table>, to: u16, has_met_an_update: bool) -> Result<()> {
         let from = if let Some(Spreading::Moving { from, .. }) = table.spreading { from } else { table.segments };
-        let widened = Table { segments: table.segments.max(to), spreading: None, ..Table::clone(table) };
+        let widest = table.segments.max(to);
         match table.distribution {
-            _ if table.external.is_some() => self.redefine(table, Table { segments: to, ..widened }).await,
-            _ if table.may_be_reject_log() => self.redefine(table, widened).await,
+            _ if table.external.is_some() => self.redefine(table, to, None).await,
+            _ if table.may_be_reject_log() => self.redefine(table, widest, None).await,
             Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_met_an_update).await,
             Distribution::Replicated => self.drop_copies(table, to).await,
-            _ => self.redefine(table, Table { spreading: Some(Spreading::Moving { from, to }), ..widened }).await,
+            _ => self.redefine(table, widest, Some(Spreading::Moving { from, to })).await,
         }
     }
 
-    async fn redefine(&self, old: &Arc<Table>, new: Table) -> Result<()> {
+    async fn redefine(&self, table: &Arc<Table>, segments: u16, spreading: Option<Spreading>) -> Result<()> {
         // Otherwise a writer that was bound by the old definition is right by the new one too.
-        let moves_homes = (old.segments, old.home_segments()) != (new.segments, new.home_segments());
-        let mode = if moves_homes { LockMode::Exclusive } else { LockMode::Modify };
-        let mut step = self.begin(old)?;
-        step.lock(&[(old.id, mode)], self.lock_timeout).await?;
-        step.commit(Some(new)).await
+        let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
+        let mode = if is_incompatible { LockMode::Exclusive } else { LockMode::Modify };
+        let mut step = self.begin(table)?;
+        step.lock(&[(table.id, mode)], self.lock_timeout).await?;
+        step.commit_on(segments, spreading).await
     }
 
     /// It ends, since the files that it writes are too new to be rewritten again.

@@ -1,17 +1,19 @@
 //! Moves the strays of one partition, a window of rows at a time.
 //!
-//! A window is the same range of positions on every segment, so rows that were loaded together arrive together, and the
-//! new files prune as the old ones did. Positions shift when others delete or compact, so a pass may miss some rows. The
+//! A window is the same range of positions on every segment, so rows that were loaded together arrive together. They are
+//! sorted by the columns that the table's order follows, so that the new files prune as the old ones did. Positions shift when others delete or compact, so a pass may miss some rows. The
 //! survey that follows finds those.
 //!
 //! Like a compaction, a step works without a lock, and takes that of UPDATE only to commit. It fails if one of its rows has
 //! changed meanwhile. The next few steps then lock first, and are sized to take a moment.
 
+use std::cmp::Reverse;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use model::catalog::{Distribution, Partitioning, Spreading, Table, changed_meanwhile};
-use model::{Result, Since, SqlState, StorageId};
+use model::catalog::{Distribution, Partitioning, Spreading, Table};
+use model::statistics::TableStatistics;
+use model::{ColumnNumber, Result, Since, SqlState, StorageId};
 use plan::logical::Recent;
 
 use super::Mover;
@@ -20,6 +22,8 @@ use super::queries::{self, Strays, WHOLE_SHARE};
 const UNLOCKED_STEP: Duration = Duration::from_secs(3);
 const LOCKED_STEP: Duration = Duration::from_millis(300);
 const LOCKED_STEPS_AFTER_CONFLICT: u32 = 8;
+const MIN_CLUSTERING: f64 = 0.5;
+const MAX_SORT_KEYS: usize = 2;
 /// While a step waits for an UPDATE, it holds up only those that would have to wait for that one too.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(60);
 
@@ -44,6 +48,14 @@ pub(super) struct Pacing {
     unlocked: Window,
     locked: Window,
     locked_steps_left: u32,
+    /// The columns by which moved rows are sorted.
+    order: Option<Vec<ColumnNumber>>,
+}
+
+impl Pacing {
+    fn window(&mut self) -> &mut Window {
+        if self.locked_steps_left > 0 { &mut self.locked } else { &mut self.unlocked }
+    }
 }
 
 impl Default for Pacing {
@@ -52,8 +64,16 @@ impl Default for Pacing {
             unlocked: Window { rows: 64 << 10, least: 32 << 10, aim: UNLOCKED_STEP },
             locked: Window { rows: 16 << 10, least: 4 << 10, aim: LOCKED_STEP },
             locked_steps_left: 0,
+            order: None,
         }
     }
+}
+
+/// The columns whose ranges prune best. Of two that are about as good, the one with more values comes first.
+fn followed_columns(statistics: &TableStatistics) -> Vec<ColumnNumber> {
+    let mut followed: Vec<_> = statistics.columns.iter().filter(|(_, it)| it.clustering >= MIN_CLUSTERING).collect();
+    followed.sort_by_key(|(_, it)| Reverse(((it.clustering * 10.0).round() as u8, it.distinct as u64)));
+    followed.into_iter().map(|(number, _)| *number).take(MAX_SORT_KEYS).collect()
 }
 
 /// The number of rows and of strays on each segment that has any rows.
@@ -115,14 +135,17 @@ impl Mover<'_> {
         pacing: &mut Pacing,
     ) -> Result<()> {
         let end = survey.0.iter().filter(|it| it.2 > 0).map(|it| it.1).max().unwrap_or(0);
+        if pacing.order.is_none() {
+            let statistics = self.warehouse.dispatcher.statistics.of(table, &self.begin(table)?.view().await?).await;
+            pacing.order = statistics.as_deref().map(followed_columns);
+        }
         let mut start = 0;
         let mut moved = 0;
         while start < end && moved < survey.strays() {
             self.leader.note_spreading(|progress| progress.show_partition(moved, survey.strays()));
             let locks_first = pacing.locked_steps_left > 0;
-            let window = if locks_first { &mut pacing.locked } else { &mut pacing.unlocked };
-            let rows = window.rows;
-            let counts = match self.move_window(table, partition, strays, start, window, locks_first).await {
+            let rows = pacing.window().rows;
+            let counts = match self.move_window(table, partition, strays, start, pacing).await {
                 Err(error) if error.state == SqlState::SERIALIZATION_FAILURE && !locks_first => {
                     pacing.locked_steps_left = LOCKED_STEPS_AFTER_CONFLICT;
                     continue;
@@ -144,20 +167,21 @@ impl Mover<'_> {
         partition: &Arc<Table>,
         strays: Strays,
         start: u64,
-        window: &mut Window,
-        locks_first: bool,
+        pacing: &mut Pacing,
     ) -> Result<Vec<u64>> {
+        let locks_first = pacing.locked_steps_left > 0;
+        let order = pacing.order.clone().unwrap_or_default();
+        let window = pacing.window();
         let mut step = self.begin(table)?;
         let storage = partition.storages().next().expect("a partition has a storage");
-        let locks = step.view().await?.catalog.locks_to_modify(table.id, storage).ok_or_else(changed_meanwhile)?;
         if locks_first {
-            step.lock(&locks, LOCK_TIMEOUT).await?;
+            step.lock_partition(storage, LOCK_TIMEOUT).await?;
         }
         let began = Instant::now();
         let since = Since::Positions { start, count: window.rows };
         let rows = Recent { since, estimated_rows: window.rows * u64::from(table.segments) };
         let view = step.view().await?;
-        let counts = step.write(queries::move_strays(partition, strays, rows)?, partition, view).await?;
+        let counts = step.write(queries::move_strays(partition, strays, rows, &order)?, partition, view).await?;
         let took = began.elapsed();
         if !counts.is_empty() {
             // A window that reaches far past the partition's end says nothing of how long a full one takes.
@@ -165,9 +189,9 @@ impl Mover<'_> {
                 window.adjust(took);
             }
             if !locks_first {
-                step.lock(&locks, LOCK_TIMEOUT).await?;
+                step.lock_partition(storage, LOCK_TIMEOUT).await?;
             }
-            step.commit(None).await?;
+            step.commit().await?;
             self.rest_after(took).await;
         }
         Ok(counts)

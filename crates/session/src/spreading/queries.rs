@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Column, CompareOp, Expr, SEGMENT_OF};
 use model::catalog::{Distribution, Table};
-use model::{Result, Type, Value};
+use model::{ColumnNumber, Result, Type, Value};
 use plan::Columns;
 use plan::logical::{Logical, Query, Recent, Relocation, Scan, ScanColumn, Series};
 
@@ -39,8 +39,8 @@ pub(super) fn survey(table: &Arc<Table>, strays: Strays) -> Result<Query> {
     Ok(scanned.grouped_by_segment(counts.into()))
 }
 
-/// Moves the strays among `rows`. Outputs a row for each segment that had any: its id, and their number.
-pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent) -> Result<Query> {
+/// Moves the strays among `rows`, and stores them in an order. Outputs a row for each segment that had any: its id, and their number.
+pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent, order: &[ColumnNumber]) -> Result<Query> {
     let scanned = Scanned::new(table, Some(rows));
     let destination = match strays {
         Strays::Misplaced(_) => None,
@@ -53,8 +53,7 @@ pub(super) fn move_strays(table: &Arc<Table>, strays: Strays, rows: Recent) -> R
     let mut moved = scanned.delete(strays)?;
     let destination = destination.map(|segment| (moved.columns.add("destination", Type::Int4), segment));
     moved.plan = moved.plan.extend(Vec::from_iter(destination.clone()));
-    // Files compress and prune as well as their rows are in the order in which they were loaded.
-    let relocation = Relocation { destination: destination.map(|(column, _)| column), order: Some(moved.row_id) };
+    let relocation = Relocation { destination: destination.map(|(column, _)| column), order: moved.values_of(order) };
     Ok(moved.insert(table.clone(), relocation).counted_by_segment())
 }
 
@@ -66,7 +65,7 @@ pub(super) fn replicate(table: &Arc<Table>, rows: Option<Recent>, to: u16) -> Qu
     let series = Series { column, start, stop, step: integer(1), elements: Vec::new() };
     scanned.plan = Logical::Series { input: Box::new(scanned.plan), series };
     let wider = Table { segments: to, ..as_separate_copies(table) };
-    scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: None }).counted()
+    scanned.insert(Arc::new(wider), Relocation { destination: Some(column), order: Vec::new() }).counted()
 }
 
 /// Deletes the copies of a replicated table that are beyond the first `to` segments. Outputs their number of rows.
@@ -114,13 +113,16 @@ impl Scanned {
         }
     }
 
+    fn values_of(&self, numbers: &[ColumnNumber]) -> Vec<Column> {
+        let position = |number: &_| self.table.columns.iter().position(|column| column.number == *number);
+        numbers.iter().filter_map(position).map(|position| self.values[position]).collect()
+    }
+
     fn is_stray(&self, strays: Strays) -> Result<Expr> {
         let segment_is = |operator, other| expr::compare(operator, self.segment_id.into(), other);
         match strays {
             Strays::Misplaced(to) => {
-                let position = |key: &_| self.table.columns.iter().position(|column| column.number == *key);
-                let keys = self.table.distribution.keys().iter().filter_map(position);
-                segment_is(CompareOp::NotEq, segment_of(to, keys.map(|position| self.values[position]))?)
+                segment_is(CompareOp::NotEq, segment_of(to, self.values_of(self.table.distribution.keys()))?)
             }
             Strays::Beyond(to) => segment_is(CompareOp::GtEq, integer(to)),
             Strays::Share { share, from, .. } => {
@@ -147,7 +149,7 @@ impl Scanned {
             checks: Vec::new(),
             replaces: None,
             export: None,
-            relocation: Some(relocation),
+            relocation: Some(Box::new(relocation)),
         };
         Scanned { plan, ..self }
     }

@@ -42,7 +42,7 @@ impl Mover<'_> {
             return Err(changed_meanwhile());
         }
         step.write(queries::replicate(table, late, to), table, view).await?;
-        step.commit(Some(Table { segments: to, ..Table::clone(table) })).await
+        step.commit_on(to, None).await
     }
 
     pub(super) async fn drop_copies(&self, table: &Arc<Table>, to: u16) -> Result<()> {
@@ -50,6 +50,6 @@ impl Mover<'_> {
         step.lock(&[(table.id, LockMode::Exclusive)], self.lock_timeout).await?;
         let view = step.view().await?;
         step.write(queries::drop_copies(table, to)?, table, view).await?;
-        step.commit(Some(Table { segments: to, ..Table::clone(table) })).await
+        step.commit_on(to, None).await
     }
 }

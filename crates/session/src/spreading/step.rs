@@ -6,8 +6,8 @@ use std::time::Duration;
 use dispatch::{Delivery, Dispatch, Fields, QueryOrigin, QueryRecord, ReadView, Resumption, SequenceUser};
 use leader::LeaderHandle;
 use memory::Account;
-use model::catalog::{CatalogChange, Relation, Table, changed_meanwhile};
-use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
+use model::catalog::{CatalogChange, Distribution, Relation, Spreading, Table, changed_meanwhile};
+use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId};
 use plan::logical::Query;
 
 use crate::settings::Settings;
@@ -46,12 +46,32 @@ impl<'a> Step<'a> {
         Ok(())
     }
 
-    /// A new snapshot. Fails with 40001 if the table has been altered by then.
+    /// Takes the locks of an UPDATE. Fails with 40001 if the partition has left the table.
+    pub async fn lock_partition(&mut self, storage: StorageId, timeout: Duration) -> Result<()> {
+        let table = self.table.id;
+        let locks = self.view().await?.catalog.locks_to_modify(table, storage).ok_or_else(changed_meanwhile)?;
+        self.lock(&locks, timeout).await?;
+        let still = self.view().await?.catalog.locks_to_modify(table, storage);
+        if still == Some(locks) { Ok(()) } else { Err(changed_meanwhile()) }
+    }
+
+    /// A new snapshot. Fails with 40001 if the table's rows are to be stored otherwise by then.
     pub async fn view(&self) -> Result<ReadView> {
         let view = self.transaction.latest_view().await?;
-        let now = view.catalog.get(self.table.id).and_then(Relation::as_table);
-        let is_same = now.is_some_and(|now| Arc::ptr_eq(now, self.table) || now == self.table);
-        if is_same { Ok(view) } else { Err(changed_meanwhile()) }
+        self.table_in(&view)?;
+        Ok(view)
+    }
+
+    /// Its partitions may come and go faster than rows can be moved, so only a replicated table must keep those.
+    fn table_in(&self, view: &ReadView) -> Result<Arc<Table>> {
+        let then = self.table;
+        let is_alike = |now: &&Arc<Table>| {
+            (now.segments, now.spreading, &now.distribution) == (then.segments, then.spreading, &then.distribution)
+                && (&now.columns, &now.indexes) == (&then.columns, &then.indexes)
+                && (then.distribution != Distribution::Replicated || now.storages().eq(then.storages()))
+        };
+        let now = view.catalog.get(then.id).and_then(Relation::as_table);
+        now.filter(is_alike).cloned().ok_or_else(changed_meanwhile)
     }
 
     /// Runs a query whose outputs are all whole numbers.
@@ -69,11 +89,21 @@ impl<'a> Step<'a> {
     }
 
     /// The caller holds the locks that its writes need, and that keep the table from being altered.
-    pub async fn commit(mut self, new_definition: Option<Table>) -> Result<()> {
+    pub async fn commit(self) -> Result<()> {
+        self.view().await?;
+        self.transaction.commit().await
+    }
+
+    /// The same, and changes where the table lies. The caller has locked all of it.
+    pub async fn commit_on(mut self, segments: u16, spreading: Option<Spreading>) -> Result<()> {
         let view = self.view().await?;
-        let old = Relation::Table(self.table.clone());
-        let change = new_definition.map(|new| CatalogChange::Replace { old, new: Relation::Table(Arc::new(new)) });
-        self.transaction.change_catalog(&view, Vec::from_iter(change), None)?;
+        let old = self.table_in(&view)?;
+        let new = Relation::Table(Arc::new(Table { segments, spreading, ..Table::clone(&old) }));
+        self.transaction.change_catalog(
+            &view,
+            vec![CatalogChange::Replace { old: Relation::Table(old), new }],
+            None,
+        )?;
         drop(view);
         self.transaction.commit().await
     }

@@ -237,10 +237,8 @@ impl Definer<'_> {
                 .iter()
                 .all(|own| root.columns.iter().any(|it| it.number == own.number && it.missing == own.missing));
         let is_anywhere = root.distribution == Distribution::Random && table.distribution != Distribution::Replicated;
-        let has_its_segments = match root.is_moving() {
-            true => table.segments <= root.segments,
-            false => table.segments == root.segments && !table.is_moving(),
-        };
+        // The mover takes any partition that comes during a move to have its rows at their homes.
+        let has_its_segments = table.segments == root.home_segments() && !table.is_moving();
         let lies_alike = has_its_segments && (table.distribution == root.distribution || is_anywhere);
         let has_hidden_partitions = !table.partitioning.is_declared() && table.partitioning.only_storage().is_none();
         let must_be_copied = !reads_alike || !lies_alike || has_hidden_partitions;
