@@ -1,0 +1,87 @@
+# Growing and shrinking in service
+
+## The problem
+
+A table lay on the segments that there were when it was made, so a host that was added got no old row, and no new row of an old table. `retire` moved whole
+segments, so 12 segments on 5 hosts left two hosts with three primaries, and every query waited for those.
+
+The least that can move from *n* segments to *m* is (*m* − *n*) / *m* of the rows, which the consistent hash already gave. One unpartitioned table may have a terabyte on each
+segment, so a table cannot move in one transaction, and nor can a partition.
+
+All figures are from single runs on one 32-core machine with a load average of 100 to 220. Processor time and bytes can be compared. Rates show only large effects.
+
+## Tablets, or re-hashing
+
+Tablets would split each segment's rows by hash into parts that have files of their own, and move those whole. A move then costs only the copy, never loses co-location, and
+can come from many peers. But 192 segments can be even on 240 only with many tablets each: with 16, a segment has 12 or 13, which is 2% over the mean at best, and four doublings
+use them up. And their cost is paid every day. `bench/benchmarks/tablets.py` gives a segment the files of 1 TB in 3,650 daily partitions, with the same 4 million rows in each case.
+
+| Tablets on a segment | Files | Primary's peak, of 256 MiB | A scan's processor time | A feed of 2,000 rows, on both copies |
+| ---: | ---: | ---: | ---: | ---: |
+| 1 | 21,900 | 120 MiB | 338 ms | 6.3 ms |
+| 16 | 58,400 | 130 MiB | 1,244 ms | 15.6 ms |
+| 32 | 116,800 | 182 MiB | 1,732 ms | 12.4 ms |
+
+The scan's time is nearly all the cost of opening files, so it is the floor under a look-up that cannot prune. A segment refuses writes at about 149,000 files, which 41 tablets
+would reach with one such table. Every stored row would also have to be rewritten once, to get there.
+
+Re-hashing decodes and encodes the rows that move, and then the files that they left. That is about one more load of the data, once for each growth. So it was chosen. Tablets were
+not built, and partitions stood for them in the measurement.
+
+## What a table is while it moves
+
+| Design | Why not |
+| --- | --- |
+| A width for each partition, which is re-hashed in one transaction | One partition may be the whole terabyte. |
+| Copy rows unseen, then switch all tables at once, and filter out the leftovers | Joins stay co-located throughout. But each delete must find its row's copy on another segment, and every scan must hash until the leftovers are gone. |
+| Widen by one segment at a time | Each step reads all keys, and is still a 1/*m* share of the table. |
+| **Rows may be anywhere, and new ones go home** | Chosen. The table is not co-located meanwhile. |
+
+The last needs no new storage: a step is a DELETE and an INSERT in one transaction. Failover, the archive and old snapshots were right without a change. It also has a
+simple end. Once the table is `Moving`, no write makes a stray, so one snapshot without strays proves the move done, and that needs no lock. Progress need not be stored.
+
+A query now runs on as many segments as its widest table. Otherwise, adding a host made every table narrow at once, and each join that moved one side moved both.
+
+### The window
+
+A step must be bounded, and files come and go under it. Slices by file id would be stable, but would mix distant dates in each new file. So a window is a range of positions among each
+segment's live rows, and the cursor advances by its length less the most rows that left any segment. It can miss rows when others delete behind it. The next survey finds those.
+
+### The order of the moved rows
+
+A new segment gets a thin sample from every old one. These are the sizes of `shipment_event`, with 10 million rows, after going from 8 segments to 12.
+
+| Moved rows are stored | MB |
+| --- | ---: |
+| as they arrive | 145.0 |
+| by their old row ids | 150.9 |
+| by the two columns whose zones are narrowest | 128.5 |
+| (loaded on 12 segments) | 130.9 |
+
+Row ids were a wrong guess. A parallel load leaves different ranges at the same position on each segment, and that sort interleaved them row by row.
+
+### Giving space back
+
+Compaction leaves a file alone until a quarter of it is deleted, and a fifth leaves from 192 segments to 240. The first version ran VACUUM's steps afterwards. Those prefer small files, which three writers
+kept supplying, so it took 23 s over two tiny tables and ended only by its limit on rounds. It now rewrites just the files that are older than its start and have lost a twentieth.
+
+## Shrinking
+
+The hash can give up only its last segments, whichever host retires. So their rows leave, and the retiring host's copies take their places: twice the least movement, though half is plain copying.
+Removing the emptied segments would let a number mean two things to old snapshots and the archive. They stay as spares, which cost two idle processes each.
+
+A plan moves one home of a segment, which can leave a host with three primaries and one mirror. Trading roles along a chain of segments evens that out, and moves no data.
+
+## What the faults found
+
+`faults --growth` lost rows in its first run. A check of a foreign key can run at a later snapshot than its tables were bound in, so plans are fitted to the snapshot's catalog. That went by a table's id.
+But EXCHANGE PARTITION copies a new, wide table into a narrow one under the new table's id, so its rows were stored beyond the segments that are read. It now goes by storage.
+
+The same run never finished a move: partitions changed several times a second, and each step demanded an unchanged table. A step now depends only on its own partition. For that, a table that is attached
+during a move is copied unless its rows are at their homes.
+
+## What is left
+
+- A narrow table that is joined to a wider one is redistributed too, though moving only the other side would do.
+- Spare segments are never removed, so a cluster can shrink to about half before its hosts run out of slots.
+- A large replicated table that is updated all the time keeps UPDATE waiting for one copy of it.
