@@ -69,6 +69,8 @@ pub struct Leader {
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
     pub(crate) spreading: Mutex<crate::SpreadingProgress>,
+    /// Held while a page of the timeline is written.
+    pub(crate) writing_page: tokio::sync::Mutex<()>,
     /// Held during each step of a restore.
     pub(crate) restore_plan: tokio::sync::Mutex<Option<RestorePlan>>,
     /// Follows the state's epoch, for those who need not wake at every commit.
@@ -127,6 +129,7 @@ impl Leader {
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
             spreading: Mutex::default(),
+            writing_page: tokio::sync::Mutex::default(),
             restore_plan: tokio::sync::Mutex::default(),
             epoch,
             confirmations,
@@ -160,6 +163,7 @@ impl Leader {
             never = self.follow_plans() => match never {},
             never = self.drain_coordinators() => match never {},
             never = self.keep_archive() => match never {},
+            never = self.keep_timeline() => match never {},
             () = self.compact_untidy_tables() => {}
             () = self.rewrite_outdated_files() => {}
         }

@@ -20,8 +20,10 @@
 //! | `dispatcher` | holds what the queries of one coordinator share |
 
 mod attempt;
+mod cloning;
 mod copy_files;
 mod copy_values;
+mod disk_waits;
 mod dispatcher;
 mod format;
 mod on_demand;

@@ -6,8 +6,10 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 
 use leader::{LeaderHandle, Route, Snapshot};
 use memory::Reservation;
-use model::catalog::{Catalog, CatalogChange, Drift, Privileges};
-use model::{ObjectId, OwnWrites, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId};
+use model::catalog::{Catalog, CatalogChange, Drift, Past, Privileges};
+use model::{
+    ObjectId, OwnWrites, PastReads, Result, RoleId, SegmentId, SegmentStamp, SqlError, StatementNumber, TxnId,
+};
 use roaring::RoaringBitmap;
 
 use crate::pending_checks::PendingChecks;
@@ -73,9 +75,20 @@ pub struct ReadView {
     pub statements: Arc<AtomicU32>,
     /// Whether the mirrors follow the transaction's work, so that it outlasts a primary.
     pub is_mirrored: bool,
+    /// The old commits at which the statement reads, if any.
+    pub past: Option<Arc<PastReads>>,
+    /// Set if all of it is of an old commit, whose definitions `catalog` then has.
+    pub as_of: Option<Arc<Past>>,
+    /// Accounts for old catalogs.
+    pub past_memory: Vec<Arc<Reservation>>,
 }
 
 impl ReadView {
+    /// The commit at which it reads, if that is older than its snapshot.
+    pub fn past_commit(&self) -> Option<model::CommitNumber> {
+        self.past.as_ref()?.as_of
+    }
+
     /// Whether a role may be shown a table's values, in statistics or in a message.
     pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
         self.catalog.privileges(role, table).contains(Privileges::SELECT)
@@ -100,6 +113,6 @@ impl ReadView {
         if let Some(later) = &self.later {
             stamp.last_commit = later.stamp(segment, route, None).last_commit;
         }
-        stamp
+        SegmentStamp { past: self.past.clone(), ..stamp }
     }
 }

@@ -23,6 +23,7 @@ mod dials;
 mod ended;
 mod failure_detector;
 mod format;
+mod history_calls;
 mod layout;
 mod lineage;
 mod membership;
@@ -32,6 +33,7 @@ mod outcomes;
 mod probes;
 mod read_balancer;
 mod replica;
+mod retention;
 mod state;
 mod takeover;
 mod timeout_scale;
@@ -41,6 +43,7 @@ mod write_gate;
 
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
+pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
 pub use layout::{
     Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, Throttle, VersionedLayout, name_segments,
 };
@@ -54,6 +57,9 @@ pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};
 pub use read_balancer::{MemberHosts, ReadBalancer};
 pub use replica::{CommitStore, Preparation, Readiness, Replica};
+pub use retention::{HistoryOrder, Retention};
+pub use state::timeline::{DroppedObject, NamedSnapshot, Page, PageContents, Purge, Stretch, Timeline, TimelineChange};
+pub use state::timeline::{micros, no_such_snapshot};
 pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};

@@ -116,24 +116,30 @@ impl Fetcher {
 
     async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
         let mut prefers_mirror = false;
-        let (turns, traffic_class, chunks_ahead) = match urgency {
+        let (turns, traffic_class) = match urgency {
             // On the traffic class for files, a small commit would wait behind the chunks of a load.
-            Urgency::Commit if file.length <= SMALL_FILE_BYTES => (&self.small_turns, TrafficClass::Log, 1),
-            Urgency::Commit => (&self.large_turns, TrafficClass::Files, 1),
+            Urgency::Commit if file.length <= SMALL_FILE_BYTES => (&self.small_turns, TrafficClass::Log),
+            Urgency::Commit => (&self.large_turns, TrafficClass::Files),
             Urgency::Background => {
                 let number = self.background_transfers_begun.fetch_add(1, Ordering::Relaxed);
                 // A copy that is to replace a member can read from both.
                 prefers_mirror = number % 2 == 1;
-                (&self.background_turns, TrafficClass::Manifest((number % BACKGROUND_TRANSFERS) as u8), CHUNKS_AHEAD)
+                (&self.background_turns, TrafficClass::Manifest((number % BACKGROUND_TRANSFERS) as u8))
             }
         };
         let _turn = turns.acquire().await;
         if !self.store.files().wants(file) {
             return Ok(());
         }
+        let store = self.store.clone();
+        let record = file.clone();
+        let may_be_here = file.origin.is_some() || urgency == Urgency::Background;
+        if may_be_here && blocking(move || Ok(store.files().find_locally(&record))).await? {
+            return Ok(());
+        }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() } {
-            result = self.fetch_from(place, traffic_class, chunks_ahead, file).await;
+            result = self.fetch_from(place, traffic_class, file).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -141,28 +147,27 @@ impl Fetcher {
         result
     }
 
-    async fn fetch_from(
-        &self,
-        place: Place,
-        traffic_class: TrafficClass,
-        chunks_ahead: usize,
-        file: &FileRecord,
-    ) -> Result<()> {
+    async fn fetch_from(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<()> {
+        let draft = self.download(place, traffic_class, file).await?;
+        let id = file.id;
+        blocking(move || Ok(draft.publish(id)?)).await
+    }
+
+    /// Fails unless the draft has the file's checksum.
+    pub async fn download(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<Draft> {
         let mut draft = self.new_draft().await?;
+        let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
         let read = |offset| self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
         let mut chunks = stream::iter((0..file.length).step_by(CHUNK_BYTES)).map(read).buffered(chunks_ahead);
         while let Some(chunk) = chunks.try_next().await? {
             draft = self.append(draft, chunk).await?;
         }
-        let id = file.id;
-        let checksum = file.checksum;
-        blocking(move || {
-            if draft.checksum() != checksum {
-                return Err(SqlError::corrupted(format!("file {id} is damaged on host {}", place.host)));
-            }
-            Ok(draft.publish(id)?)
-        })
-        .await
+        if draft.checksum() != file.checksum {
+            // Removing the draft uses the disk.
+            tokio::task::spawn_blocking(move || drop(draft));
+            return Err(SqlError::corrupted(format!("file {} is damaged on host {}", file.id, place.host)));
+        }
+        Ok(draft)
     }
 
     pub async fn new_draft(&self) -> Result<Draft> {

@@ -13,6 +13,7 @@ use crate::ast::MAX_DEPTH;
 use crate::calls::Calls;
 use crate::deferred::Deferred;
 use crate::earlier_writes::EarlierWrites;
+use crate::feed::Feed;
 use crate::letter_case::LetterCases;
 use crate::mentions::Mention;
 use crate::modifiers::Modifiers;
@@ -70,6 +71,8 @@ pub(crate) struct Binder<'a> {
     pub writes: Writes,
     pub relied_on: Vec<ObjectId>,
     pub locks_rows: bool,
+    /// How many tables it reads with FOR SYSTEM_TIME.
+    pub past_reads: u32,
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
@@ -113,6 +116,7 @@ pub(crate) struct Writes {
     pub is_one_row: bool,
     /// The table that is loaded with COPY FREEZE.
     pub frozen: Option<Arc<Table>>,
+    pub feed: Option<Feed>,
 }
 
 impl<'a> Binder<'a> {
@@ -152,6 +156,7 @@ impl<'a> Binder<'a> {
             inferred_types: Vec::new(),
             locks: Vec::new(),
             locks_rows: false,
+            past_reads: 0,
             notices: Vec::new(),
             depth: 0,
             joins: 0,
@@ -236,6 +241,9 @@ impl<'a> Binder<'a> {
         match self.parameters {
             _ if index < variables.numbered => self.variable(index, &[]),
             _ if !self.calls.inlining.is_empty() => Err(missing()),
+            Parameters::Values(values) if let Some(feed) = &self.writes.feed => {
+                feed.parameter(index, values)?.ok_or_else(missing)
+            }
             Parameters::Values(values) => {
                 self.mention(|| Mention::Parameter(index));
                 values.get(index).map(|(value, ty)| Expr::Literal(value.clone(), *ty)).ok_or_else(missing)

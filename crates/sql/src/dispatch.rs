@@ -57,6 +57,7 @@ impl Definer<'_> {
     fn bind(mut self, parsed: &Parsed) -> Result<Bound> {
         let command = parsed.command();
         self.begin_calls(parsed);
+        self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
         self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
         let Definer { mut binder, continued_sequences, dropped_at_commit, .. } = self;
@@ -172,6 +173,8 @@ impl Definer<'_> {
             }
             Command::GiveSchema { name, owner } => self.give_schema(name, owner)?,
             Command::CreateTable(create) => self.create_table(create)?,
+            Command::CloneTable(command) => self.clone_table(command)?,
+            Command::Undrop(name) => self.undrop_table(name)?,
             Command::Partition(command) => self.partition_command(command)?,
             Command::CreateIndex { name, if_not_exists, table, columns, key } => {
                 self.create_index(name.as_deref(), *if_not_exists, table, columns, *key)?

@@ -32,6 +32,9 @@ impl Run {
         if self.is_skipped(node) {
             return Ok(vec![stream::nothing()]);
         }
+        if let Some(substitute) = self.substitute_for(node) {
+            return self.open(&substitute, gang, width);
+        }
         if self.is_bypassed(node) {
             let workers = self.open(&node.inputs[0], gang, width)?;
             return Ok(rowwise::select(workers, &positions(&node.columns, &node.inputs[0].column_ids())?));
@@ -225,7 +228,7 @@ impl Run {
             scan.keep_round(round)?;
         }
         let workers = workers_for(scan.rows_left() as f64, width.min(scan.morsels_left()).max(1));
-        Ok((0..workers).map(|_| scan.cursor()).map(|mut cursor| stream::pull(move || cursor.next())).collect())
+        Ok((0..workers).map(|_| scan.cursor()).map(stream::scan).collect())
     }
 
     fn open_system_scan(&self, node: &Node, scan: &SystemScan, allowed: &Allowed) -> Result<Vec<Rows>> {

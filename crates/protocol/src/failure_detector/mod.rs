@@ -335,6 +335,31 @@ impl FailureDetector {
         untidy
     }
 
+    /// The latest commit before which some member has given up history for lack of room, and the latest before which
+    /// both members of some segment have.
+    pub fn shed_floors(&self, state: &ClusterState) -> (Option<CommitNumber>, Option<CommitNumber>) {
+        let of_both = |segment| {
+            let membership = state.membership(segment);
+            let of_one = |member: Option<crate::Member>| self.last_report(segment, member?.place)?.shed_floor;
+            of_one(membership.primary).min(of_one(membership.mirror))
+        };
+        let of_any = self.reports_of_members(state).filter_map(|report| report.shed_floor).max();
+        (of_any, state.layout().segment_ids().filter_map(of_both).max())
+    }
+
+    /// Whether old snapshots are in some member's way.
+    pub fn is_crowded(&self, state: &ClusterState) -> bool {
+        self.reports_of_members(state).any(|report| report.is_crowded)
+    }
+
+    fn reports_of_members<'a>(&'a self, state: &'a ClusterState) -> impl Iterator<Item = &'a Report> {
+        state.layout().segment_ids().flat_map(move |segment| {
+            let membership = state.membership(segment);
+            let members = membership.primary.into_iter().chain(membership.mirror);
+            members.filter_map(move |member| self.last_report(segment, member.place))
+        })
+    }
+
     /// The tables that had a damaged file in some copy's last report, each with those copies.
     pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
         let mut damaged = BTreeMap::<_, Vec<_>>::new();

@@ -261,6 +261,8 @@ impl Process {
         let longest_wait = waits.map(|(_, since)| context.now - since).max().unwrap_or_default();
         let within_reach = self.probed.keys().filter(|host| context.links(here, **host));
         Ok(Report {
+            shed_floor: None,
+            is_crowded: false,
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),
@@ -276,6 +278,7 @@ impl Process {
             mirror_stall: longest_wait.saturating_sub(context.mirroring_delay()),
             unreachable: out_of_reach.map(|(host, _)| *host).chain(context.complaints_of(here)).collect(),
             links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
+            is_disk_busy: false,
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,

@@ -108,7 +108,7 @@ impl Session {
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {
                 role: self.current_role(),
-                is_read_only: self.transaction.as_ref().is_some_and(|transaction| transaction.read_only),
+                is_read_only: self.is_read_only(),
                 current_values: self.current_values.clone(),
                 own: self.own_sequences.clone(),
                 copy_values: Arc::default(),
@@ -173,6 +173,7 @@ impl Session {
                 Box::pin(self.reshape(&reshape)).await.and(done(reshape.tag))
             }
             Statement::Reorganize(reorganize) => self.reorganize(*reorganize, view).await,
+            Statement::CloneTable(clone) => Box::pin(self.clone_table(*clone, view)).await,
             Statement::Explain { statement, analyze, style } => self.explain(*statement, analyze, style, view).await,
             Statement::Analyze(tables) => {
                 for table in tables {
@@ -505,6 +506,11 @@ impl Session {
 
     pub(super) fn savepoint(&mut self, name: String) -> Result<Outcome> {
         self.require_block("SAVEPOINT")?;
+        self.push_savepoint(name)?;
+        done("SAVEPOINT")
+    }
+
+    pub(super) fn push_savepoint(&mut self, name: String) -> Result<()> {
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
         let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
@@ -514,7 +520,7 @@ impl Session {
         let transaction = self.open_transaction();
         let read_only = transaction.read_only;
         transaction.savepoints.push(Savepoint { name, number, work, locks, settings, read_only, _memory });
-        done("SAVEPOINT")
+        Ok(())
     }
 
     async fn fetch_from_cursor(&mut self, Fetch { cursor, rows, skip }: Fetch) -> Result<Outcome> {
@@ -550,6 +556,7 @@ impl Session {
         match name {
             "transaction_isolation" | "transaction_read_only" => return self.set_transaction_mode(name, value),
             "role" | "session_authorization" => return self.set_identity(name, value, local).await,
+            super::history::AS_OF if let Some(text) = value => Box::pin(self.check_as_of(text)).await?,
             _ if settings::is_for_superusers(name) => {
                 let view = self.open_transaction().view().await?;
                 settings::check_allowed(name, view.catalog.roles().is_superuser(self.current_role()))?;
@@ -601,7 +608,7 @@ impl Session {
                 Isolation::ReadCommitted => "read committed",
                 Isolation::RepeatableRead => "repeatable read",
             },
-            ("transaction_read_only", Some(transaction)) if transaction.read_only => "on",
+            ("transaction_read_only", _) if self.is_read_only() => "on",
             ("transaction_read_only", _) => "off",
             _ => self.settings.get(name)?,
         };
