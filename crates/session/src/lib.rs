@@ -11,7 +11,8 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `session` | [`Session`] and all of its methods |
-//! | `warehouse`, `spreading` | what the sessions of one coordinator share; the mover, which spreads tables over added hosts |
+//! | `warehouse` | what the sessions of one coordinator share |
+//! | `spreading` | the mover, which spreads tables over the segments when hosts are added or retired |
 //! | `system_views` | the relations and functions over live state, such as `pg_stat_activity` |
 //! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |

@@ -14,7 +14,8 @@ use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry, PasswordPolicy};
 use crate::parsing::ParseQueue;
-use crate::{spreading, temporary};
+use crate::spreading::{Services, spread_tables};
+use crate::temporary;
 
 pub struct Warehouse {
     locator: Arc<Locator>,
@@ -40,9 +41,9 @@ impl Warehouse {
         let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone());
         tokio::spawn(temporary::drop_orphans(locator.clone()));
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
-        let warehouse = Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry });
-        tokio::spawn(spreading::spread_tables(warehouse.clone()));
-        warehouse
+        let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
+        tokio::spawn(spread_tables(services));
+        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry })
     }
 
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.

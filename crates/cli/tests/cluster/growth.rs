@@ -108,8 +108,12 @@ async fn every_kind_of_table_follows_a_cluster_that_grows_shrinks_and_grows_agai
     assert_eq!(contents(&reader).await, expected, "a snapshot of three segments");
     reader.run("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM nothing").await;
 
+    session.run("SELECT ledgerline.keep_snapshot('five')").await;
     cluster.ledgerline(&["retire", "--host=h3", "--timeout=300"]).await.unwrap();
     assert_spread_over(&session, 4).await;
+    session.run("SET ledgerline.as_of = 'five'").await;
+    assert_eq!(contents(&session).await, expected, "history on a spare segment");
+    session.run("RESET ledgerline.as_of").await;
     assert_even(&cluster, 4, 1).await;
     assert_eq!(contents(&session).await, expected);
     assert_eq!(contents(&reader).await, expected, "a snapshot of five segments");
@@ -170,6 +174,8 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
         assert!(session.error(&format!("DELETE FROM parent WHERE id = {id}")).await.starts_with("23503"));
     }
 
+    session.run("SELECT ledgerline.keep_snapshot('half')").await;
+    session.run("CREATE TABLE cloned CLONE child").await;
     session.run(trade).await;
     // Rolled back, since the table is to stay half moved.
     session.run("BEGIN; ALTER TABLE child SET DISTRIBUTED REPLICATED").await;
@@ -183,6 +189,10 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
     rebalance(&cluster, &["--resume"]).await;
     let session = cluster.connect().await;
     assert_spread_over(&session, 4).await;
+    assert_eq!(contents(&session).await, expected);
+    let joined = |table| format!("SELECT count(*), sum(id) FROM {table} JOIN parent USING (id)");
+    assert_eq!(session.rows(&joined("cloned")).await, session.rows(&joined("child")).await);
+    session.run("SET ledgerline.as_of = 'half'").await;
     assert_eq!(contents(&session).await, expected);
     cluster.assert_nothing_panicked();
 }

@@ -26,9 +26,9 @@ use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId
 use tokio::time::sleep;
 
 use self::partition::Pacing;
+pub(crate) use self::step::Services;
 use self::step::Step;
 use crate::transaction::Transaction;
-use crate::warehouse::Warehouse;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// New writers queue behind a request for an exclusive lock, so it is soon given up. It waits twice as long after a failure.
@@ -49,7 +49,7 @@ struct Memory {
 }
 
 struct Mover<'a> {
-    warehouse: &'a Warehouse,
+    services: &'a Services,
     leader: &'a Arc<Leader>,
     handle: &'a LeaderHandle,
     /// The width for which the present work was chosen.
@@ -57,11 +57,11 @@ struct Mover<'a> {
     lock_timeout: Duration,
 }
 
-pub(crate) async fn spread_tables(warehouse: Arc<Warehouse>) {
+pub(crate) async fn spread_tables(services: Services) {
     loop {
         sleep(LOOK_EVERY).await;
-        let Leadership::Here(leader) = warehouse.coordinator().leadership() else { continue };
-        let Ok(handle) = warehouse.leader().await else { continue };
+        let Leadership::Here(leader) = services.locator.coordinator().leadership() else { continue };
+        let Ok(handle) = services.locator.leader().await else { continue };
         let work = async {
             let mut memories = HashMap::new();
             let mut width = 0;
@@ -70,7 +70,7 @@ pub(crate) async fn spread_tables(warehouse: Arc<Warehouse>) {
                     width = leader.layout().width();
                     memories.clear();
                 }
-                if !sweep(&warehouse, &leader, &handle, width, &mut memories).await {
+                if !sweep(&services, &leader, &handle, width, &mut memories).await {
                     sleep(LOOK_EVERY).await;
                 }
             }
@@ -84,7 +84,7 @@ pub(crate) async fn spread_tables(warehouse: Arc<Warehouse>) {
 
 /// Works on each table that needs it and is not resting. Returns whether any came further.
 async fn sweep(
-    warehouse: &Warehouse,
+    services: &Services,
     leader: &Arc<Leader>,
     handle: &LeaderHandle,
     width: u16,
@@ -99,12 +99,12 @@ async fn sweep(
     if tables.iter().any(|table| table.spreading != Some(Spreading::Compacting)) {
         tables.retain(|table| table.spreading != Some(Spreading::Compacting) || table.segments != width);
     }
-    let Ok(tables) = in_order(warehouse, handle, tables).await else { return false };
+    let Ok(tables) = in_order(services, handle, tables).await else { return false };
     let mut has_advanced = false;
     for id in tables {
         let memory = memories.entry(id).or_default();
         let lock_timeout = MAX_LOCK_TIMEOUT.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
-        let outcome = Mover { warehouse, leader, handle, width, lock_timeout }.spread(id, memory).await;
+        let outcome = Mover { services, leader, handle, width, lock_timeout }.spread(id, memory).await;
         has_advanced |= outcome.is_ok();
         leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
         if let Err(error) = outcome {
@@ -118,11 +118,11 @@ async fn sweep(
 }
 
 /// A join with a table that has been spread moves only the other, so large ones go first.
-async fn in_order(warehouse: &Warehouse, leader: &LeaderHandle, tables: Vec<Arc<Table>>) -> Result<Vec<ObjectId>> {
+async fn in_order(services: &Services, leader: &LeaderHandle, tables: Vec<Arc<Table>>) -> Result<Vec<ObjectId>> {
     let mut ranked = Vec::new();
     for table in tables {
-        let view = Transaction::without_session(leader.clone(), &warehouse.broker.superuser_account()).view().await?;
-        let rows = warehouse.dispatcher.statistics.of(&table, &view).await.map_or(0, |it| it.rows as u64);
+        let view = Transaction::without_session(leader.clone(), &services.broker.superuser_account()).view().await?;
+        let rows = services.dispatcher.statistics.of(&table, &view).await.map_or(0, |it| it.rows as u64);
         // A replicated table serves joins only while it is as wide as the others.
         let turn = match table.distribution {
             _ if table.may_be_reject_log() => 0,
@@ -222,7 +222,7 @@ impl<'a> Mover<'a> {
         'a: 't,
     {
         self.check_may_go_on(table)?;
-        Ok(Step::begin(self.warehouse, self.handle, table))
+        Ok(Step::begin(self.services, self.handle, table))
     }
 
     fn check_may_go_on(&self, table: &Table) -> Result<()> {

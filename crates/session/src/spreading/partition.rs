@@ -136,7 +136,7 @@ impl Mover<'_> {
     ) -> Result<()> {
         let end = survey.0.iter().filter(|it| it.2 > 0).map(|it| it.1).max().unwrap_or(0);
         if pacing.order.is_none() {
-            let statistics = self.warehouse.dispatcher.statistics.of(table, &self.begin(table)?.view().await?).await;
+            let statistics = self.services.dispatcher.statistics.of(table, &self.begin(table)?.view().await?).await;
             pacing.order = statistics.as_deref().map(followed_columns);
         }
         let mut start = 0;

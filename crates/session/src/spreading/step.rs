@@ -3,23 +3,29 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use dispatch::{Delivery, Dispatch, Fields, QueryOrigin, QueryRecord, ReadView, Resumption, SequenceUser};
-use leader::LeaderHandle;
-use memory::Account;
+use dispatch::{Delivery, Dispatch, Dispatcher, Fields, QueryOrigin, QueryRecord, ReadView, Resumption, SequenceUser};
+use leader::{LeaderHandle, Locator};
+use memory::{Account, Broker};
 use model::catalog::{CatalogChange, Distribution, Relation, Spreading, Table, changed_meanwhile};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId};
 use plan::logical::Query;
 
 use crate::settings::Settings;
 use crate::transaction::Transaction;
-use crate::warehouse::Warehouse;
 use crate::written::Written;
 
 /// What `gp_stat_queries` shows as its application.
 const APPLICATION_NAME: &str = "ledgerline rebalance";
 
+/// What the mover shares with its coordinator's sessions.
+pub(crate) struct Services {
+    pub locator: Arc<Locator>,
+    pub dispatcher: Arc<Dispatcher>,
+    pub broker: Arc<Broker>,
+}
+
 pub(super) struct Step<'a> {
-    warehouse: &'a Warehouse,
+    services: &'a Services,
     /// The definition that all of its work assumes.
     table: &'a Arc<Table>,
     transaction: Transaction,
@@ -28,10 +34,10 @@ pub(super) struct Step<'a> {
 }
 
 impl<'a> Step<'a> {
-    pub fn begin(warehouse: &'a Warehouse, leader: &LeaderHandle, table: &'a Arc<Table>) -> Step<'a> {
-        let memory = warehouse.broker.superuser_account();
+    pub fn begin(services: &'a Services, leader: &LeaderHandle, table: &'a Arc<Table>) -> Step<'a> {
+        let memory = services.broker.superuser_account();
         let transaction = Transaction::without_session(leader.clone(), &memory);
-        Step { warehouse, table, transaction, memory, locked: Vec::new() }
+        Step { services, table, transaction, memory, locked: Vec::new() }
     }
 
     /// Fails with 55P03 after `timeout`. In a deadlock, it is this transaction that fails.
@@ -117,7 +123,7 @@ impl<'a> Step<'a> {
             text: format!("-- spreading the rows of {}", self.table.name.name).into(),
         };
         let dispatch = Dispatch {
-            dispatcher: self.warehouse.dispatcher.clone(),
+            dispatcher: self.services.dispatcher.clone(),
             record: QueryRecord::new(view.leader.next_query_id(), origin),
             view,
             query,
