@@ -159,6 +159,37 @@ async fn what_worked_at_version_3_needs_no_later_form() {
 }
 
 #[tokio::test]
+async fn the_large_files_of_version_3_are_rewritten_once_the_version_is_raised() {
+    let cluster = start("0.2").await;
+    let session = cluster.connect().await;
+    let rows = "SELECT n, n * 742938285 % 2147483647, CASE WHEN n % 2 = 0 THEN n * n % 2147483647 ELSE 1 END";
+    let create = async |table: &str| {
+        session.run(&format!("CREATE TABLE {table} (id bigint, parcel bigint, shipper int) DISTRIBUTED BY (id)")).await;
+        session.run(&format!("INSERT INTO {table} {rows} FROM generate_series(1::bigint, 600000) n")).await;
+    };
+    let answers = async || {
+        let totals = session.value("SELECT count(*), sum(id), sum(parcel), sum(shipper) FROM scan").await;
+        (totals, session.rows("SELECT id FROM scan WHERE parcel = 742938285").await)
+    };
+    let bytes = async |table: &str| -> f64 {
+        session.value(&format!("SELECT bytes FROM gp_table_size WHERE relname = '{table}'")).await.parse().unwrap()
+    };
+    create("scan").await;
+    let before = answers().await;
+    let old_bytes = bytes("scan").await;
+    assert!(old_bytes > 4e6, "each of three segments has a file that counts as old");
+
+    cluster.ledgerline(&["raise-version"]).await.unwrap();
+    create("twin").await;
+    let saving = old_bytes - bytes("twin").await;
+    assert!(saving > old_bytes / 10.0, "{saving} of {old_bytes} bytes");
+    let is_rewritten = async || (old_bytes - bytes("scan").await > 0.8 * saving).then_some(());
+    eventually("the files of every segment are rewritten", is_rewritten).await;
+    assert_eq!(answers().await, before);
+    cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
 async fn views_that_220bd883_stored_keep_their_fields_and_keys() {
     let cluster = start("220bd883").await;
     let session = cluster.connect().await;
