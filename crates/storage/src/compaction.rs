@@ -198,7 +198,7 @@ fn choose_to_purge(listing: &Listing, first_ignored: TxnId) -> Option<Vec<usize>
             break;
         }
     }
-    (!run.is_empty()).then(|| within_bounds(&weights, run).collect())
+    (!run.is_empty()).then(|| within_bounds(&weights, run, 1).collect())
 }
 
 /// How many files at the head of a run are each heavier than all that follow them.
