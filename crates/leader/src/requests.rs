@@ -184,6 +184,8 @@ requests! {
         let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
         let prefers_mirror = match preference {
             ReadPreference::Primary => primaries,
+            // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
+            ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
             ReadPreference::LessBusy => leader.choose_mirrors(&segments, demand.work),
             ReadPreference::Mirror => vec![true; segments.len()],
         };
@@ -319,7 +321,7 @@ requests! {
     }
 
     "leader.change_timeline": ChangeTimeline { change: protocol::TimelineChange } -> () = |server, _| {
-        server.leader.change_timeline(change).await
+        server.leader.request_of_timeline(change).await
     }
 
     /// As with [`Commit`], only the inner result is the outcome.

@@ -138,6 +138,7 @@ impl Executor {
             loading,
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
+            unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
             motions_by_host: plan.motions_by_host(),
             seen_keys: Mutex::default(),
@@ -155,6 +156,9 @@ impl Executor {
         };
         if phases::is_load(&plan.root) {
             local.tasks.mark_as_load();
+        }
+        if phases::changes_rows(&plan.root) {
+            local.memory.make_reads_urgent();
         }
         let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
