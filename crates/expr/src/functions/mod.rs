@@ -33,6 +33,7 @@ mod regex;
 mod regex_dialect;
 mod released;
 mod sample;
+pub(crate) mod scales;
 mod sequences;
 mod string;
 mod submatch;
@@ -78,6 +79,7 @@ const FAMILIES: &[&[Overload]] = &[
     record::FUNCTIONS,
     regex::FUNCTIONS,
     sample::FUNCTIONS,
+    scales::FUNCTIONS,
     sequences::FUNCTIONS,
     string::FUNCTIONS,
     unicode::FUNCTIONS,
