@@ -145,6 +145,15 @@ pub struct Report {
     pub shed_floor: Option<CommitNumber>,
     /// Whether what old snapshots hold back takes memory that writes may soon need.
     pub is_crowded: bool,
+    pub backfill: Option<BackfillProgress>,
+}
+
+/// How far a copy is in fetching the files that it lacks.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct BackfillProgress {
+    pub bytes_left: u64,
+    /// The mean so far.
+    pub bytes_per_second: u64,
 }
 
 /// How a link carries bulk data. The gap between quick and slow is wide, so that no mere unevenness spans it.
@@ -197,7 +206,8 @@ pub struct Compact {
     pub stamp: SegmentStamp,
     /// Whether to take whatever can be improved, as VACUUM does, rather than only what repays the work.
     pub thorough: bool,
-    /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else.
+    /// For CLUSTER: sort completely what the transactions before this one wrote, and do nothing else. With `thorough`,
+    /// which only the mover combines it with: rewrite those of their files that have lost rows.
     pub sort_before: Option<TxnId>,
 }
 
