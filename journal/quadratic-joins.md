@@ -60,6 +60,8 @@ The two limits of a band were taken as a third each. Now a value is taken to lie
 A hot key cannot be split by hash, so its chunks each read the whole probe side. Both sides are now sorted, and a chunk reads only the stripes that it meets.
 The first version sorted by 17-byte strings, and took 1.3 microseconds a row: `open-ended-period` at ten times its rows went from 3.9 s with plain chunks to 5.1 s.
 Sorting by numbers made that 3.7 s, which is still 45 times its cost at one size, where the sides are joined in a few chunks without a sort.
+Spilled bytes were linear and time was not: with no memory to borrow, the stripes ran out after an eighth of the rows, and the last took all the rest.
+Their number is now settled first. The spilling figures on this page are from before that.
 
 A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them, which made it 3.4 s.
 

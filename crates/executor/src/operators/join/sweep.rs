@@ -24,7 +24,7 @@ use crate::stream::Output;
 /// A side has about this many stripes at most, however large it is.
 const MAX_STRIPES: u64 = 2048;
 /// So many are made whether or not the broker has memory to lend for them.
-const MIN_STRIPES: usize = 256;
+const MIN_STRIPES: u64 = 512;
 /// Longer strings are told apart by only so many of their first bytes.
 const MAX_STRING_BYTES: usize = 96;
 
@@ -137,6 +137,8 @@ impl<'a> Locator<'a> {
         let mut sorted = sorter.finish_grouped(0, width)?;
         let mut file = memory.spill()?;
         let mut held = memory.reservation();
+        let is_granted = held.try_resize(MAX_STRIPES as usize * (size_of::<Stripe>() + 2 * MAX_STRING_BYTES));
+        let stripe_count = if is_granted { MAX_STRIPES } else { MIN_STRIPES };
         let mut stripes: Vec<Stripe> = Vec::new();
         let mut room = 0;
         while let Some(batch) = sorted.next()? {
@@ -145,13 +147,8 @@ impl<'a> Locator<'a> {
                 continue;
             }
             if room == 0 {
-                // Without the memory for another, the last stripe grows instead.
-                let bytes = held.size() + size_of::<Stripe>() + 2 * MAX_STRING_BYTES;
-                if held.try_resize(bytes) || stripes.len() < MIN_STRIPES {
-                    let position = file.position();
-                    stripes.push(Stripe { position, batches: 0, extent: Extent::default(), marks: None });
-                }
-                room = rows.rows().div_ceil(MAX_STRIPES);
+                stripes.push(Stripe { position: file.position(), batches: 0, extent: Extent::default(), marks: None });
+                room = rows.rows().div_ceil(stripe_count);
             }
             let batch = Batch::new(batch.columns()[..width].to_vec(), batch.rows());
             let stripe = stripes.last_mut().expect("the first batch starts a stripe");
