@@ -11,7 +11,7 @@
 //! ```
 //!
 //! A column lies in a few long [`chunks`], with its large dictionaries and its vocabulary. Between the chunks lie the
-//! pages of [`bloom`] filters. A reader goes by the footer's extents alone, and assumes no order among them.
+//! pages of each [`key_index`]. A reader goes by the footer's extents alone, and assumes no order among them.
 //!
 //! Invariant: no byte is used before it is checked. The [`FileSummary`] in the log holds the footer's checksum, and
 //! the footer holds all the others. `journal/file-format.md` says why this is not Parquet.
@@ -22,21 +22,28 @@
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
 mod bloom;
+mod borrowing;
 mod chunks;
 mod deleted;
 mod encoding;
 mod file;
+mod fingerprints;
 mod footer;
 mod format;
 #[doc(hidden)]
 pub mod fuzzing;
 mod key_filter;
+mod key_index;
 mod mask;
+mod packed_blocks;
 mod patch;
 mod scan;
 mod scramble;
 mod sketch;
 mod strings;
+mod time_order;
+mod waiting;
+mod write_options;
 mod writer;
 mod zone;
 
@@ -50,4 +57,6 @@ pub use scan::{
     KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
 };
 pub use sketch::Sketch;
-pub use writer::{FileWriter, WriteOptions};
+pub use time_order::TimeSorter;
+pub use write_options::WriteOptions;
+pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES};

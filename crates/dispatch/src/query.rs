@@ -303,6 +303,7 @@ impl Dispatch {
             context,
             options: planner::Options {
                 checkpointing: options.checkpointing.filter(|_| self.may_keep_work()),
+                host_size: options.host_size.or(Some(self.dispatcher.config.segments_per_host)),
                 ..options
             },
         };
@@ -471,7 +472,7 @@ pub(crate) fn is_of_cluster(error: &SqlError) -> bool {
 
 fn calls_routine(root: &Logical) -> bool {
     let mut found = false;
-    root.visit(&mut |node| found |= node.exprs().into_iter().any(has_routine));
+    root.visit(&mut |node| found |= node.exprs().into_iter().any(|expr| has_routine(expr) || expr.has_program()));
     found
 }
 

@@ -9,7 +9,7 @@ use crate::context::Clock;
 use crate::eval::constant_value;
 use crate::functions::{Meaning, resolved};
 use crate::typing::bare_operand;
-use crate::{CompareOp, Context, Expr, is_lossless_cast, periods};
+use crate::{CompareOp, Context, Expr, is_lossless_cast, periods, row_lists};
 
 /// A longer constant is cheaper to compute on each segment than to send there.
 const MAX_FOLDED_BYTES: usize = 64 << 10;
@@ -37,7 +37,7 @@ fn is_null(expr: &Expr) -> bool {
 
 fn is_foldable(expr: &Expr) -> bool {
     let is_leaf = matches!(expr, Expr::Column(_) | Expr::Literal(..) | Expr::Parameter(..));
-    !is_leaf && expr.children().into_iter().all(is_literal) && !expr.is_volatile()
+    !is_leaf && expr.children().into_iter().all(is_literal) && !expr.is_volatile() && !expr.may_never_end()
 }
 
 /// Whether it holds a constant such as `1/0`. PostgreSQL computes that before it finds the value to be unneeded, so a
@@ -177,6 +177,8 @@ fn negate(expr: Expr) -> Expr {
 
 fn simplify_connective(parts: Vec<Expr>, decisive: bool, clock: &Clock) -> Expr {
     let rules = &clock.rules;
+    let lookups = rules.is_enabled(Rule::EqualitiesToList).then(|| row_lists::as_lookups(&parts, !decisive, clock));
+    let parts = lookups.flatten().inspect(|_| rules.record(Rule::EqualitiesToList)).unwrap_or(parts);
     let decider =
         parts.iter().position(|part| matches!(part, Expr::Literal(Value::Bool(value), _) if *value == decisive));
     let fails_first = parts[..decider.unwrap_or(0)].iter().any(|part| has_failing_constant(part, clock));

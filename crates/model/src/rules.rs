@@ -32,12 +32,16 @@ pub enum Rule {
     BooleanSimplification,
     /// Turns `(a AND b) OR (a AND c)` into `a AND (b OR c)`.
     CommonConjunctFactoring,
+    /// Turns a long OR of equalities with constants, or a long IN list of rows, into lists that can be hashed.
+    EqualitiesToList,
     /// Tests a value in its own type instead of casting it first, when the cast loses nothing.
     CastUnwrapping,
     /// Turns a comparison of a timestamp's day, month or year into a range of the timestamp.
     PeriodToRange,
     /// Casts a float straight to the places that it is about to be rounded to.
     RoundedFloatCast,
+    /// Compiles a PL/pgSQL function that only computes, so that the segments run it over batches.
+    CompiledFunctions,
 
     // Rewrites of the logical plan, in `planner::rewrite`.
     /// Computes a subquery for rows that may not reach it, and runs the statement again without that if it fails.
@@ -46,6 +50,12 @@ pub enum Rule {
     SubqueryAfterLimit,
     /// Takes a subquery's limit once for all outer rows, before its one inequality with them is tested.
     LimitBeforeInequality,
+    /// Joins each row to only its nearest matches, instead of making every earlier pair and keeping the last.
+    AsOfJoin,
+    /// Computes an aggregate of all earlier rows once, as a running total, instead of for each row that asks.
+    RunningAggregate,
+    /// Asks only the latest row of each key whether any is later.
+    ExistsToExtreme,
     /// Moves what a correlated subquery does row by row above its join, instead of computing it for a domain.
     LateralFlattening,
     /// Makes a subquery's correlated predicates the condition of a join, instead of computing it for a domain.
@@ -54,6 +64,8 @@ pub enum Rule {
     AnyToExtremes,
     /// Leaves out the search for NULLs of an IN or ANY whose result is never NULL, or is read as if it were false.
     TwoValuedIn,
+    /// Searches for the NULLs of an IN of several columns by a hash join for each set of columns that are not NULL.
+    RowInByNullPatterns,
     /// Copies a small plan that decorrelation reads twice, instead of storing its rows.
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
@@ -86,6 +98,10 @@ pub enum Rule {
     CtePredicatePushdown,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
+    /// Makes a join key of `a = b OR (a IS NULL AND b IS NULL)`.
+    NullSafeEquality,
+    /// Turns a join on `= ANY` of an array into a hash join with the array's elements.
+    ArrayJoin,
     /// Turns INTERSECT or EXCEPT of stored columns into a semi join or an anti join.
     SetOperationToJoin,
     /// Turns a left join that keeps only unmatched rows into an anti join.
@@ -118,6 +134,8 @@ pub enum Rule {
     ExhaustiveJoinSearch,
     /// Lets `a` join `c` directly when `a = b` and `b = c`.
     EquivalenceClasses,
+    /// Joins on an outer join's nullable copy of a key where the rows lie by the key itself.
+    NullableKeyColocation,
     /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
     OrExpansion,
     /// Divides out an average before a join repeats it.
@@ -130,10 +148,16 @@ pub enum Rule {
     BroadcastJoin,
     /// Builds the table of a join to a dimension on one segment of a large cluster, and broadcasts that instead of the rows.
     TableBroadcast,
+    /// Builds such a table for keys that are sparse, composite or strings too, by a perfect hash.
+    HashedTableBroadcast,
+    /// Redistributes both sides of a join whose table cannot be built on one segment after all, if its rows are many.
+    TableBroadcastFallback,
     /// Sends a replicated input to the segments round robin, so that they share a join with a large result.
     RoundRobinJoin,
     /// Leaves the rows of a common key where they are, and broadcasts their matches.
     SkewJoin,
+    /// Leaves the rows of a key where they are once a join's build side proves to have many, and broadcasts their matches.
+    ObservedHotKeys,
     /// Redistributes both sides of a join from the point at which its broadcast proves too large.
     CappedBroadcast,
     /// Starts a statement again when the sizes or hot keys that it finds while running make another plan far cheaper.
@@ -156,6 +180,8 @@ pub enum Rule {
     RuntimeRangeFilter,
     /// Builds on a side that is small and far cheaper than the other, so that the other is skipped if it is empty.
     CheapSideBuild,
+    /// Builds on the side of a recursion's join that never changes, so that one table serves all rounds.
+    RecursionKeepsTable,
     /// Moves a WITH query into the probe side that alone reads it, so that it can be skipped with that side.
     CteSinking,
 
@@ -281,6 +307,8 @@ pub enum Rule {
     DeferredMotionWakeups,
     /// Has the senders of a relayed motion that have few rows hand them to one of their number, which sends them all.
     MotionCollectors,
+    /// Sends a broadcast, a large redistribution, a filter, a table or a plan to one segment of each host, which passes it on.
+    HostRouting,
     /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.
     LargeMotionAllowances,
 

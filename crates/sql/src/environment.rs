@@ -3,9 +3,12 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use model::catalog::{Catalog, Drift, Routine};
+use expr::Column;
+use model::catalog::{Catalog, Drift, Moment, Past, QualifiedName, Routine};
 use model::scram::Salt;
-use model::{ObjectId, Result, RoleId, Type, Value};
+use model::{CommitNumber, ObjectId, Result, RoleId, SqlError, Type, Value};
+
+use crate::{Callee, ProgramBuilder};
 
 /// What a routine's own body may do, apart from what it calls.
 #[derive(Default)]
@@ -26,6 +29,18 @@ pub trait Environment {
     fn catalog(&self) -> &Catalog;
     /// Set if the catalog has the rights of a later commit than its definitions.
     fn drift(&self) -> Option<&Drift> {
+        None
+    }
+    /// Set if the whole statement is of an old commit, whose definitions the catalog then has.
+    fn as_of(&self) -> Option<&Past> {
+        None
+    }
+    /// An old snapshot, and its position among the statement's. `None` if it has not been fetched.
+    fn past(&self, _moment: &Moment) -> Option<(usize, Arc<Past>)> {
+        None
+    }
+    /// The table that was last dropped under a name and that `catalog` lacks, the commit that dropped it, and its owner.
+    fn dropped_table(&self, _name: &QualifiedName, _catalog: &Catalog) -> Option<(ObjectId, CommitNumber, RoleId)> {
         None
     }
     /// Whether the statement is part of an operation that may leave nothing behind in the session, such as REFRESH.
@@ -72,6 +87,14 @@ pub trait Environment {
     /// Parses a routine's body. One that cannot takes the body to do anything.
     fn survey(&self, _routine: &Arc<Routine>) -> Result<Survey> {
         Ok(Survey { has_effect: true, ..Survey::default() })
+    }
+    /// Whether a rule that acts while binding may fire.
+    fn is_enabled(&self, _rule: model::Rule) -> bool {
+        false
+    }
+    /// Tells `program` what a body does, given the variables that hold the arguments. Fails if no program can do that.
+    fn compile(&self, _callee: &Callee, _arguments: &[Column], _program: &mut dyn ProgramBuilder) -> Result<()> {
+        Err(SqlError::unsupported("compiling a function"))
     }
     /// Whether the snapshot is that of a whole transaction, so that its rows may have changed since.
     fn has_fixed_snapshot(&self) -> bool {

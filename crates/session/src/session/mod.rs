@@ -24,11 +24,13 @@ mod error_logs;
 mod execute;
 mod explain;
 mod external;
+mod feeds;
 mod file_aliases;
 mod file_log;
 mod foreign_keys;
 mod frames;
 mod hints;
+mod history;
 mod keys;
 mod loaded_rows;
 mod on_demand;
@@ -53,12 +55,14 @@ use model::{Result, RoleId, SqlError, SqlState, TxnId, Type};
 use monitor::{Guard, Handle, TransactionStatus as Status};
 use sql::Parsed;
 
+pub use self::feeds::Fed;
 pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
 use crate::login::Login;
 use crate::settings::Settings;
+use crate::system_views::history::PendingHistoryRequests;
 use crate::system_views::layout::PendingLayoutChange;
 use crate::system_views::pg_settings::Assignments;
 use crate::transaction::Transaction;
@@ -88,6 +92,9 @@ pub struct Session {
     /// The settings that the statement relies on, and would not see a change of.
     settings_in_use: Vec<&'static str>,
     layout_change: PendingLayoutChange,
+    history_requests: PendingHistoryRequests,
+    /// The moment that this text of `ledgerline.as_of` was found to mean.
+    as_of: Option<(String, model::catalog::Moment)>,
     transaction: Option<Transaction>,
     advisory: AdvisoryLocks,
     /// Shared by the protocol's Parse and SQL's PREPARE, as in PostgreSQL.
@@ -151,6 +158,13 @@ pub struct Prepared {
     _memory: (Option<Arc<Reservation>>, Reservation),
 }
 
+impl Prepared {
+    /// Whether it has this text, as far as that is kept.
+    pub fn is_shown_as(&self, sql: &str) -> bool {
+        self.text == monitor::shown_text(sql)
+    }
+}
+
 impl Session {
     pub async fn open(
         warehouse: Arc<Warehouse>,
@@ -184,6 +198,8 @@ impl Session {
             assignments: Assignments::default(),
             settings_in_use: Vec::new(),
             layout_change: PendingLayoutChange::default(),
+            history_requests: PendingHistoryRequests::default(),
+            as_of: None,
             transaction: None,
             advisory: AdvisoryLocks::default(),
             prepared: HashMap::new(),
