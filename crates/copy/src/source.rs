@@ -20,15 +20,17 @@ const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
 const MAX_ZSTD_WINDOW_LOG: u32 = 25;
 const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
-/// This many requests outnumber those that the process's scans have on a congested disk.
-const READ_AHEAD_BYTES: u64 = 6 * REQUEST_BYTES;
+/// The scans of all of a host's processes have about as many requests on a congested disk, so one reader gets half of it.
+const MAX_READ_AHEAD_BYTES: u64 = 32 * REQUEST_BYTES;
+/// Less is read ahead of a reader that has not come far, since it may stop or jump.
+const READ_AHEAD_PER_BYTE_READ: u64 = 8;
 const MAX_SIGNATURE: u64 = 10;
 
 pub(crate) struct OpenFile {
     content: Content,
     pub version: FileVersion,
-    /// Where the last read ended, and the end of what the kernel has been asked to read ahead.
-    ends: Mutex<(u64, u64)>,
+    /// The bytes that the latest reads took in a row, and the end of what the kernel has been asked to read ahead.
+    run: Mutex<(Range<u64>, u64)>,
 }
 
 enum Content {
@@ -54,7 +56,7 @@ impl OpenFile {
             }
             None => Content::Local(folder.open(load)?),
         };
-        let file = Self { content, version, ends: Mutex::new((u64::MAX, 0)) };
+        let file = Self { content, version, run: Mutex::default() };
         file.check_unchanged().map(|()| Arc::new(file))
     }
 
@@ -75,13 +77,16 @@ impl OpenFile {
     /// reads is not used, since a load folder that hangs must not hold up the tables' reads.
     fn read_ahead(&self, read: Range<u64>) {
         let Content::Local(file) = &self.content else { return };
-        let (last_end, hinted_end) = &mut *self.ends.lock();
-        if std::mem::replace(last_end, read.end) != read.start {
-            *hinted_end = read.start;
+        let (run, hinted_end) = &mut *self.run.lock();
+        if run.end != read.start {
+            *hinted_end = read.end;
+            *run = read;
             return;
         }
+        let ahead = (READ_AHEAD_PER_BYTE_READ * (run.end - run.start)).min(MAX_READ_AHEAD_BYTES);
+        run.end = read.end;
         *hinted_end = read.start.max(*hinted_end);
-        while *hinted_end < self.version.bytes.min(read.end + READ_AHEAD_BYTES) {
+        while ahead >= REQUEST_BYTES && *hinted_end < self.version.bytes.min(read.end + ahead) {
             let end = (*hinted_end + 1).next_multiple_of(REQUEST_BYTES);
             memory::hint_at_read(file, *hinted_end..end);
             *hinted_end = end;
