@@ -8,6 +8,7 @@
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --undo                           # features, and reads, clones and UNDROP of past moments
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
+    python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
 
@@ -30,7 +31,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_undo
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -46,6 +47,8 @@ def deal(args):
         deck = [card for card in deck if card[0] not in repertoire.BEYOND_THE_SOAK]
     if args.archive:
         deck = [card for card in deck if card[0] in with_archive.FAULTS]
+    if args.growth:
+        deck = [card for card in deck if card[0] in with_growth.FAULTS]
     if args.undo:
         deck = [card for card in deck if card[0] in with_undo.FAULTS]
     while len(cards) < args.faults:
@@ -87,6 +90,8 @@ def run_trials(args):
         folders, trials = [], []
         if args.grid_width:
             os.environ["PGOPTIONS"] = f"-c ledgerline.grid_width={args.grid_width} {os.environ.get('PGOPTIONS', '')}"
+        if args.cold_scans:
+            os.environ["PGOPTIONS"] = f"-c ledgerline.force_cold_scans=on {os.environ.get('PGOPTIONS', '')}"
         for number, plan in enumerate(plans(args)):
             folders.append(Path(args.keep or scratch, f"cluster-{number}").resolve())
             folders[-1].mkdir(parents=True)
@@ -107,11 +112,13 @@ parser.add_argument("--clusters", type=int, default=10, help="to share them amon
 parser.add_argument("--seed", type=int, default=1)
 parser.add_argument("--only", default="", help="a pattern for the faults to deal, such as 'cut_host leader'")
 parser.add_argument("--segments-per-host", type=int, default=2)
+parser.add_argument("--cold-scans", action="store_true", help="scans jump about and evict, as when the page cache is too small")
 parser.add_argument("--grid-width", type=int, default=0, help="relay motions and plans, as a large cluster does")
 parser.add_argument("--paged", action="store_true", help="with a table of so many files and columns that segments page their manifests")
 parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
+parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--undo", action="store_true", help="with features, and a client that reads, clones, drops and brings back the past")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
@@ -121,10 +128,12 @@ parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if (arguments.racks or arguments.archive) and (arguments.soak or arguments.close or arguments.stalls):
     parser.error("--racks and --archive cannot be combined with --soak, --close or --stalls")
+if arguments.growth and (arguments.racks or arguments.archive):
+    parser.error("--growth cannot be combined with --racks or --archive")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "undo": with_undo, "features": with_features}
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:

@@ -41,6 +41,8 @@ const THE_STATEMENT: StatementNumber = StatementNumber(0);
 enum Effort {
     Background,
     Vacuum,
+    /// Only gives back the space of deleted rows, in the files of the transactions before this one.
+    Purge(TxnId),
     Cluster {
         /// Has the table's turn to compact, from the first step to the last.
         turn: TxnId,
@@ -120,6 +122,19 @@ impl Leader {
             }
         }
         Ok(())
+    }
+
+    /// Rewrites some of the files of a partition that have lost many rows, and were written `before` a transaction. Returns
+    /// those of `segments` that had any.
+    pub async fn purge_some_files(
+        self: &Arc<Self>,
+        table: ObjectId,
+        storage: StorageId,
+        segments: &BTreeSet<SegmentId>,
+        before: TxnId,
+    ) -> Result<BTreeSet<SegmentId>> {
+        let caller = Caller { session: None, timeout: Some(LOCK_TIMEOUT) };
+        Ok(self.compact_once(table, storage, segments, Effort::Purge(before), caller).await?.rewritten)
     }
 
     pub(crate) async fn compact_untidy_tables(self: &Arc<Self>) {
@@ -228,16 +243,8 @@ impl Leader {
         self.applied().state.catalog().root_table(id).map_or(id, |root| root.id)
     }
 
-    /// The locks that keep UPDATE and DELETE away from a storage, in the order in which statements take them.
     fn locks_of(&self, table: ObjectId, storage: StorageId) -> Option<Vec<(ObjectId, LockMode)>> {
-        let applied = self.applied();
-        let catalog = applied.state.catalog();
-        let partitions = &catalog.get(table)?.as_table()?.partitioning.partitions;
-        let own = partitions.iter().find(|partition| partition.storage == storage)?.id.unwrap_or(table);
-        let mut locks: Vec<_> = catalog.ancestors(own).into_iter().map(|id| (id, LockMode::IntendModify)).collect();
-        locks.push((own, LockMode::Modify));
-        locks.sort();
-        Some(locks)
+        self.applied().state.catalog().locks_to_modify(table, storage)
     }
 
     /// Returns false if the storage has left the table, or the part of it that was locked.
@@ -275,7 +282,7 @@ impl Leader {
                     caller.wait(self.lock_storage(&transaction, table, storage)).await?;
                 }
             }
-            Effort::Background | Effort::Vacuum => {
+            Effort::Background | Effort::Vacuum | Effort::Purge(_) => {
                 caller.wait(transaction.lock(Lockable::Compaction(table), LockMode::Exclusive)).await?;
             }
         }
@@ -325,8 +332,11 @@ impl Leader {
             table: table.clone(),
             storage,
             stamp: snapshot.stamp(segment, &route, Some(own)),
-            thorough: effort == Effort::Vacuum,
-            sort_before: if let Effort::Cluster { sort_before, .. } = effort { Some(sort_before) } else { None },
+            thorough: matches!(effort, Effort::Vacuum | Effort::Purge(_)),
+            sort_before: match effort {
+                Effort::Cluster { sort_before, .. } | Effort::Purge(sort_before) => Some(sort_before),
+                Effort::Background | Effort::Vacuum => None,
+            },
         };
         tokio::select! {
             wrote = self.log.peers.network.call(&route.address, &call) => Ok(wrote?.then_some(segment)),

@@ -12,6 +12,7 @@ use std::sync::atomic::{AtomicBool, AtomicI32, Ordering::Relaxed};
 
 use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
+use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::{DiskWork, Global, disk_traffic, is_ready_to_read, time_waited_for_disk, wait_for_disk, watched};
 
@@ -154,6 +155,12 @@ impl FileRange {
         };
         (status == 0).then(|| flags.iter().map(|flag| flag & 1 == 1).collect())
     }
+}
+
+/// How much this process has ever read that was not cached.
+pub fn bytes_read_from_disk() -> u64 {
+    const SECTOR_BYTES: u64 = 512;
+    getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64 * SECTOR_BYTES)
 }
 
 /// Returns the stretches from one missing page to another in which no more than `longest` pages on end are cached.

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::{Column, ColumnId, CompareOp, Expr};
 use model::{Type, Value};
+use plan::Window;
 use plan::logical::{JoinKind, Logical, ScanColumn};
 use plan::lookup::Sides;
-use plan::{Window, WindowFunction};
 
 pub type ColumnSet = BTreeSet<ColumnId>;
 
@@ -171,14 +171,10 @@ pub fn is_never_null(expr: &Expr, plan: &Logical) -> bool {
     }
 }
 
-pub fn is_rank(function: &WindowFunction) -> bool {
-    matches!(function, WindowFunction::RowNumber | WindowFunction::Rank | WindowFunction::DenseRank)
-}
-
 /// The bound that a filter puts on a window's only call, if that is a rank.
 pub fn last_wanted_rank(window: &Window, filter: &Expr) -> Option<i64> {
     let [(rank, call)] = window.calls.as_slice() else { return None };
-    if !is_rank(&call.function) || window.exprs().into_iter().any(Expr::is_volatile) {
+    if !call.function.is_rank() || window.exprs().into_iter().any(Expr::is_volatile) {
         return None;
     }
     filter.clone().into_conjuncts().iter().filter_map(as_bound).find_map(|(subject, op, value)| {

@@ -138,6 +138,7 @@ impl Executor {
             loading,
             around_parsers: phases::around_parsers(&plan.root),
             unhurried_motions: phases::unhurried_motions(&plan.root),
+            unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
             motions_by_host: plan.motions_by_host(),
             seen_keys: Mutex::default(),

@@ -10,7 +10,9 @@
 mod after_limit;
 mod aggregate;
 mod chain;
+mod common_keys;
 mod cte;
+mod descriptions;
 mod digests;
 mod early_evaluation;
 mod fetch;
@@ -237,8 +239,8 @@ impl<'a> Planner<'a> {
             Logical::Insert { input, table, values, checks, replaces: Some(old), .. } => {
                 self.update(*input, &table, &values, &checks, &old)?
             }
-            Logical::Insert { input, table, values, checks, replaces: None, export } => {
-                self.insert(*input, &table, &values, checks, export)?
+            Logical::Insert { input, table, values, checks, replaces: None, export, relocation } => {
+                self.insert(*input, &table, &values, checks, export, relocation)?
             }
             Logical::Join { .. } | Logical::GroupingSets { .. } => unreachable!("dealt with above, or lowered"),
         })
