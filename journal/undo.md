@@ -60,3 +60,19 @@ A writer needs the manifest's entries to find its conflicts, so it fails with 40
 - A patch adds a file and deletes from it in one commit, which no snapshot has to undo. A chunk took that empty range for something that it had left out, and refused moments that it had. The simulation of power cuts found it in its first run.
 - The scrub read a chunk's frames but not its table of storages, where damage would have waited for a reader.
 
+## Measurements
+
+`bench/benchmarks/undo.py --commits 2400`, on four hosts of one segment that shared a machine whose load was about 200 on 32 cores. The coordinator's crates were not optimised. So the rates say little, and the processor time says more.
+
+| Eight writers of single rows | Commits a second | Segments' processor time a commit | History a commit, on all copies | Largest peak |
+| --- | --- | --- | --- | --- |
+| History off, twice | 251, 178 | 2.32 ms, 2.34 ms | 0 | 47 MiB |
+| History on, twice | 264, 196 | 2.16 ms, 2.23 ms | 491 B, 540 B | 48 MiB |
+
+At 500 bytes a commit, three million are 1.5 GB in the whole cluster. Reading the table as it was 2,400 commits earlier took 20 ms.
+
+A table of 100 million rows of two integers was cloned in 27 ms, and came back from the undo log in 34 ms. The work is a link for each file, and that table has few. One of wide rows, with thousands, has not been timed.
+
+With 128 MiB a segment, 6,000 commits of 20 files each went on beside an idle snapshot. There is room for 85,000 files.
+
+These have not been measured: three million commits in a real undo log, the cost to the close, and the time to rebuild a copy with a large history.

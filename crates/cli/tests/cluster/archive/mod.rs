@@ -6,3 +6,4 @@ mod outages;
 mod privacy;
 mod restores;
 mod rig;
+mod undo;
