@@ -16,6 +16,9 @@ use crate::refusal::refuse;
 use crate::syntax::{CloneTable, ForeignKeyDefinition};
 use crate::{Reference, Statement, TableClone};
 
+/// Each storage to read, with the one that gets its rows.
+type StoragePairs = Vec<(StorageId, StorageId)>;
+
 fn names_of(table: &Table, numbers: &[ColumnNumber]) -> Vec<String> {
     stored_columns(table, numbers).iter().map(|column| column.name.clone()).collect()
 }
@@ -103,7 +106,7 @@ impl Definer<'_> {
         source: &Table,
         past: Option<&NumberedPast>,
         keeps_grants: bool,
-    ) -> Result<(Arc<Table>, Vec<(StorageId, StorageId)>)> {
+    ) -> Result<(Arc<Table>, StoragePairs)> {
         let mut created = None;
         let mut position = None;
         for mut change in changes {
@@ -184,7 +187,7 @@ impl Definer<'_> {
         tag: &'static str,
         source: ObjectId,
         table: Arc<Table>,
-        storages: Vec<(StorageId, StorageId)>,
+        storages: StoragePairs,
         references: Vec<Reference>,
     ) -> Statement {
         let changes = std::mem::take(&mut self.changes);

@@ -6,7 +6,10 @@ async fn await_gone(db: &Session, mark: &Mark) {
     let read = format!("SELECT {DIGEST} FROM {}", as_of(&mark.at));
     let is_gone = async || match db.try_rows(&read).await {
         Ok(digest) => (digest != mark.digest).then(|| panic!("an expiring moment read as {digest:?}")),
-        Err(error) => Some(assert_eq!(testbed::sqlstate(&error), Some("72000"), "{error:?}")),
+        Err(error) => {
+            assert_eq!(testbed::sqlstate(&error), Some("72000"), "{error:?}");
+            Some(())
+        }
     };
     eventually("the moment expires", is_gone).await;
 }
