@@ -68,6 +68,7 @@ pub struct Leader {
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
+    pub(crate) spreading: Mutex<crate::SpreadingProgress>,
     /// Held while a page of the timeline is written.
     pub(crate) writing_page: tokio::sync::Mutex<()>,
     /// Held during each step of a restore.
@@ -127,6 +128,7 @@ impl Leader {
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
+            spreading: Mutex::default(),
             writing_page: tokio::sync::Mutex::default(),
             restore_plan: tokio::sync::Mutex::default(),
             epoch,

@@ -64,7 +64,8 @@ pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_const
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{
-    DIGEST, MEAN, Meaning, bitmaps, has_function, parse_identifier, quote_identifier, signatures, split_identifiers,
+    DIGEST, MEAN, Meaning, SEGMENT_OF, bitmaps, has_function, parse_identifier, quote_identifier, signatures,
+    split_identifiers,
 };
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};
@@ -76,9 +77,9 @@ pub use time::{DATES, TIMESTAMPS, timestamp_to_date};
 pub use tree::{Column, ColumnId, CompareOp, Expr};
 pub use type_properties::{is_immutable_cast, is_lossless_cast, needs_key};
 pub use typing::{
-    Coercion, array_type, call, call_as, call_system_function, coerce, common_type, compare, compare_any, empty_array,
-    fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in, keep_best_overloads, key_of, number_literal,
-    operand_types, spell_casts_to_text, unify,
+    Coercion, Scaled, array_type, bound, call, call_as, call_system_function, coerce, common_type, compare,
+    compare_any, empty_array, fits, fixed_scale, ignoring_subscripts, in_list, is_passable, items_of_in,
+    keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
 };
 pub use unnest::Unnester;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

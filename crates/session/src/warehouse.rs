@@ -14,6 +14,7 @@ use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry, PasswordPolicy};
 use crate::parsing::ParseQueue;
+use crate::spreading::{Services, spread_tables};
 use crate::temporary;
 
 pub struct Warehouse {
@@ -40,6 +41,8 @@ impl Warehouse {
         let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone());
         tokio::spawn(temporary::drop_orphans(locator.clone()));
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
+        let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
+        tokio::spawn(spread_tables(services));
         Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry })
     }
 

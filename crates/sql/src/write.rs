@@ -623,7 +623,10 @@ impl Binder<'_> {
         }
         let input = Box::new(if verdicts.is_empty() { plan } else { plan.extend(verdicts) });
         let export = self.export_of(table)?;
-        Ok((Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export }, row))
+        Ok((
+            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, relocation: None },
+            row,
+        ))
     }
 
     /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
@@ -638,6 +641,7 @@ impl Binder<'_> {
             checks,
             replaces: None,
             export: None,
+            relocation: None,
         })
     }
 
