@@ -305,7 +305,7 @@ model::formats! {
         0 => None,
         1 => Stay(0 => hashes: Vec<u64>),
         2 => Broadcast(0 => hashes: Vec<u64>),
-        #[since(V4)] 3 => StayIfSeen { 0 => exchange: MotionId },
+        #[since(V4)] 3 => StayIfSeen { 0 => exchange: MotionId, 1 => rows: u32 },
         #[since(V4)] 4 => BroadcastIfSeen { 0 => exchange: MotionId },
     }
 

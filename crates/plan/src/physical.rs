@@ -465,9 +465,10 @@ pub enum HotKeys {
     Stay(Vec<u64>),
     /// The other side: these rows go to every segment.
     Broadcast(Vec<u64>),
-    /// The build side of an inner join: a sender that has seen many rows of a key keeps the later ones. When all are sent,
+    /// The build side of an inner join: a sender that has seen about `rows` of a key keeps the later ones. When all are sent,
     /// the segments tell each other those keys by the motion `exchange`.
     StayIfSeen {
+        rows: u32,
         exchange: MotionId,
     },
     /// The probe side of the same join: rows with those keys go to every segment.

@@ -15,6 +15,10 @@ use crate::{Environment, capped_broadcast};
 
 /// The segments take a round of messages to agree on hot keys, so a join with fewer rows than this on each does not look for any.
 const MIN_ROWS_FOR_HOT_KEYS: f64 = 20_000.0;
+/// A key is hot once a sender has seen this many of its rows for each segment, and at least so many in all. The copies of
+/// a probe row then cost less than its pairs do.
+const HOT_ROWS_PER_SEGMENT: u32 = 16;
+const MIN_HOT_ROWS: u32 = 128;
 
 /// `nodes` counts the plan's nodes. The trace is left with only those caps that the plan allows.
 pub fn apply(
@@ -101,7 +105,9 @@ impl Visitor<'_> {
             && self.environment.rules().is_enabled(Rule::ObservedHotKeys)
         {
             let exchange = self.motions.take()?;
-            *build = HotKeys::StayIfSeen { exchange };
+            let usual = MIN_HOT_ROWS.max(HOT_ROWS_PER_SEGMENT * u32::from(segments));
+            // Tests want small tables to have hot keys.
+            *build = HotKeys::StayIfSeen { exchange, rows: if options.exaggeration == 0 { usual } else { 1 } };
             *probe = HotKeys::BroadcastIfSeen { exchange };
         }
         Ok(())

@@ -94,7 +94,7 @@ impl Validator {
                     _ => &[0],
                 };
                 require(cap_of(&node.inputs[1]) == standby_of(&node.inputs[0]), "a capped broadcast has its standby")?;
-                if let Some(HotKeys::StayIfSeen { exchange }) = hot_keys_of(&node.inputs[1]) {
+                if let Some(HotKeys::StayIfSeen { exchange, .. }) = hot_keys_of(&node.inputs[1]) {
                     let probe = hot_keys_of(without_ctes(&node.inputs[0]));
                     let follows = matches!(probe, Some(HotKeys::BroadcastIfSeen { exchange: it }) if it == exchange);
                     require(follows && join.kind == JoinKind::Inner, "probe rows follow the build rows that stay")?;

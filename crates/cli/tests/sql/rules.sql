@@ -310,6 +310,10 @@ SET ledgerline.grid_width = 2;
 SET ledgerline.grid_host_size = 2;
 -- fires: observed_hot_keys
 SELECT count(*), sum(l.g + n.id) FROM long l JOIN notes n ON l.id * 3 % 290011 = CASE WHEN n.id % 50 < 5 THEN n.id % 50 ELSE n.id + 1 END;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 2;
+-- fires: observed_hot_keys
+SELECT count(*), sum(k + low) FROM fact JOIN dim ON d = dim.grp + 1;
 -- A row without a match would be output by every segment.
 SET ledgerline.broadcast = off;
 -- does not fire: observed_hot_keys

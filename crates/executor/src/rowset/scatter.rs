@@ -120,6 +120,16 @@ impl Scatter {
         self.batches.push(rows);
     }
 
+    /// Removes and returns the oldest batches, as many as take no more than `bytes`.
+    pub fn split_off_oldest(&mut self, bytes: usize) -> Self {
+        let mut oldest = Self::default();
+        for batch in std::mem::take(self).batches {
+            let fits = self.batches.is_empty() && oldest.bytes + batch.bytes <= bytes;
+            if fits { &mut oldest } else { &mut *self }.hold(batch);
+        }
+        oldest
+    }
+
     pub fn rows(&self) -> usize {
         self.rows
     }

@@ -212,7 +212,7 @@ impl Run {
     async fn settle_hot_keys(&self, build: &Node) -> Result<()> {
         match build.operator {
             Operator::Motion(Motion {
-                routing: Routing::Redistribute { hot: HotKeys::StayIfSeen { exchange }, .. },
+                routing: Routing::Redistribute { hot: HotKeys::StayIfSeen { exchange, .. }, .. },
                 ..
             }) if self.local.here != Site::Coordinator => motion::unite_hot_keys(&self.local, build, exchange).await,
             _ => Ok(()),

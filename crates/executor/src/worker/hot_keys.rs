@@ -12,9 +12,6 @@ use std::sync::Arc;
 
 use parking_lot::Mutex;
 
-/// A key is hot once a sender has seen this many of its rows for each segment, and at least so many in all.
-const HOT_ROWS_PER_SEGMENT: u32 = 16;
-const MIN_HOT_ROWS: u32 = 128;
 /// One row in so many is counted. It is odd, so that it is not in step with rows that come in pairs.
 const STRIDE: usize = 7;
 /// A key keeps its counter only if it has more rows than all the others that share it.
@@ -57,12 +54,12 @@ impl HotHashes {
 }
 
 /// One site's view of a join's hot keys: those that it has seen, and after [`Self::learn`] those that any site has.
+#[derive(Default)]
 pub struct SeenKeys {
-    /// A key is hot when its counter reaches this.
-    threshold: u32,
     state: Mutex<State>,
 }
 
+#[derive(Default)]
 struct State {
     /// Each is a majority vote: a hash, and by how many it leads.
     counters: Vec<(u64, u32)>,
@@ -70,25 +67,20 @@ struct State {
 }
 
 impl SeenKeys {
-    /// With `is_forced`, for tests, a key is hot as soon as it is counted twice.
-    pub fn new(segments: u16, is_forced: bool) -> Self {
-        let rows = MIN_HOT_ROWS.max(HOT_ROWS_PER_SEGMENT * u32::from(segments));
-        let state = State { counters: vec![(0, 0); COUNTERS], hot: HotHashes::default() };
-        Self { threshold: if is_forced { 2 } else { rows / STRIDE as u32 }, state: Mutex::new(state) }
-    }
-
     pub fn hot(&self) -> HotHashes {
         self.state.lock().hot.clone()
     }
 
-    /// Counts some of these rows, and returns the keys that are hot so far.
-    pub fn observe(&self, hashes: &[u64]) -> HotHashes {
+    /// Counts some of these rows, and returns the keys that are hot so far: those seen in about `hot_rows` or more.
+    pub fn observe(&self, hashes: &[u64], hot_rows: u32) -> HotHashes {
+        let threshold = hot_rows.div_ceil(STRIDE as u32);
         let State { counters, hot } = &mut *self.state.lock();
+        counters.resize(COUNTERS, (0, 0));
         for &hash in hashes.iter().step_by(STRIDE) {
             let (leader, lead) = &mut counters[(hash >> 32) as usize % COUNTERS];
             *leader = if *lead == 0 { hash } else { *leader };
             *lead = if *leader == hash { lead.saturating_add(1) } else { *lead - 1 };
-            if *lead == self.threshold && hot.0.len() < MAX_KEYS_PER_SENDER {
+            if *lead == threshold && hot.0.len() < MAX_KEYS_PER_SENDER {
                 *hot = hot.iter().chain([*leader]).collect();
             }
         }
@@ -112,10 +104,10 @@ mod tests {
     #[test]
     fn a_key_with_one_row_in_a_hundred_is_seen_early_and_keys_that_only_repeat_are_not() {
         let key = |row: u64| mix(if row % 100 == 3 { 7 } else { 10 + row % 5003 });
-        let seen = SeenKeys::new(8, false);
+        let seen = SeenKeys::default();
         let hashes: Vec<u64> = (0..200_000).map(key).collect();
-        assert_eq!(*seen.observe(&hashes[..25_000]).0, HashSet::from([mix(7)]));
-        assert_eq!(*seen.observe(&hashes[25_000..]).0, HashSet::from([mix(7)]));
+        assert_eq!(*seen.observe(&hashes[..25_000], 128).0, HashSet::from([mix(7)]));
+        assert_eq!(*seen.observe(&hashes[25_000..], 128).0, HashSet::from([mix(7)]));
     }
 
     #[test]

@@ -77,8 +77,7 @@ impl SiteContext {
     }
 
     pub fn seen_keys(&self, exchange: MotionId) -> Arc<SeenKeys> {
-        let new = || Arc::new(SeenKeys::new(self.grid.segments(), self.tuning.force_spill));
-        self.seen_keys.lock().entry(exchange).or_insert_with(new).clone()
+        self.seen_keys.lock().entry(exchange).or_default().clone()
     }
 
     /// Returns the nodes' counters, in the order of their ids.

@@ -33,6 +33,8 @@ pub struct RowBuffer {
 }
 
 struct Filling {
+    /// How many may still add rows.
+    workers: usize,
     rows: Scatter,
     borrowed: Reservation,
     /// Covers whatever is not borrowed, of these rows and of the full buffers.
@@ -48,8 +50,9 @@ pub struct FullBuffer {
 }
 
 impl RowBuffer {
-    pub fn new(limits: BufferLimits, memory: &Account) -> Self {
-        let filling = Filling { rows: Scatter::default(), borrowed: memory.reservation(), held: memory.reservation() };
+    pub fn new(limits: BufferLimits, workers: usize, memory: &Account) -> Self {
+        let filling =
+            Filling { workers, rows: Scatter::default(), borrowed: memory.reservation(), held: memory.reservation() };
         Self { limits, memory: memory.clone(), filling: Mutex::new(filling), under_way: Arc::default() }
     }
 
@@ -58,13 +61,28 @@ impl RowBuffer {
         let BufferLimits { assured_bytes, most_bytes, enough_rows } = self.limits;
         let filling = &mut *self.filling.lock();
         filling.rows.hold(rows);
-        let Filling { rows, borrowed, held } = filling;
+        let Filling { rows, borrowed, held, .. } = filling;
         let may_grow = rows.bytes() < most_bytes && rows.rows() < enough_rows;
         let has_room = rows.bytes() < assured_bytes
             || may_grow && rows.bytes() < assured_bytes + borrowed.size()
             || may_grow && !borrowed.should_yield() && borrowed.try_resize(rows.bytes());
         grow(held, self.under_way.load(Relaxed) + rows.bytes().saturating_sub(borrowed.size()))?;
         Ok((!has_room).then(|| self.empty(filling)))
+    }
+
+    /// For a worker whose input has ended: returns its share of the rows, if that is at least `least_bytes` and there is
+    /// memory to spare. The other workers, which end at about the same time, would otherwise idle while one sent them all.
+    pub fn take_share(&self, least_bytes: usize) -> Option<FullBuffer> {
+        let filling = &mut *self.filling.lock();
+        let share = filling.rows.bytes() / filling.workers;
+        filling.workers -= 1;
+        let mut borrowed = self.memory.reservation();
+        (filling.workers > 0 && share >= least_bytes && borrowed.try_resize(share)).then(|| FullBuffer {
+            rows: filling.rows.split_off_oldest(share),
+            _borrowed: borrowed,
+            unborrowed_bytes: 0,
+            under_way: self.under_way.clone(),
+        })
     }
 
     /// Returns whatever rows there are.

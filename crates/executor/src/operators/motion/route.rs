@@ -58,8 +58,8 @@ enum Rule {
 
 enum Hot {
     Known(HotHashes),
-    /// They are being found among these very rows.
-    Seen(Arc<SeenKeys>),
+    /// They are being found among these very rows. A key is hot once it has had so many.
+    Seen(Arc<SeenKeys>, u32),
 }
 
 /// The grid row number that tells a relay to forward a row to all of its receivers. The row's partition is subtracted from it.
@@ -128,7 +128,7 @@ impl Destination {
                     HotKeys::None => (known(&[]), home),
                     HotKeys::Stay(hashes) => (known(hashes), home),
                     HotKeys::Broadcast(hashes) => (known(hashes), segments),
-                    HotKeys::StayIfSeen { exchange } => (Hot::Seen(local.seen_keys(*exchange)), home),
+                    HotKeys::StayIfSeen { exchange, rows } => (Hot::Seen(local.seen_keys(*exchange), *rows), home),
                     HotKeys::BroadcastIfSeen { exchange } => (Hot::Known(local.seen_keys(*exchange).hot()), segments),
                 };
                 Rule::Hash { keys: Placement::new(keys, input, context)?, hot, hot_target }
@@ -197,7 +197,7 @@ impl Destination {
                 let mut targets = segments_of(&hashes, self.segments);
                 let hot = match hot {
                     Hot::Known(hot) => hot,
-                    Hot::Seen(seen) => &seen.observe(&hashes),
+                    Hot::Seen(seen, rows) => &seen.observe(&hashes, *rows),
                 };
                 hot.redirect(&hashes, &mut targets, *hot_target);
                 if self.is_partitioned {

@@ -34,6 +34,8 @@ const MESSAGE_ROWS: usize = 8 * BATCH_ROWS;
 /// A message with fewer rows is sent as if it were unsorted, since its receiver would pay more for its short runs than
 /// for sorting it again with others.
 const MIN_PARTITIONED_ROWS: usize = 1024;
+/// The workers share the sending of the last rows only if each then makes messages of this size.
+const MIN_SHARED_MESSAGE_BYTES: usize = 32 << 10;
 /// In a cluster of more segments than this, a buffer is cut into so many messages that it is worth making it larger ...
 const FEW_SEGMENTS: u16 = 8;
 /// ... by up to this factor, with memory that nobody else wants.
@@ -187,7 +189,7 @@ async fn send_leg(
     narrower.keeps_widths = !(is_by_row && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
     let outlet = Arc::new(Outlet {
         sender,
-        buffer: RowBuffer::new(limits, &local.meter(node).memory),
+        buffer: RowBuffer::new(limits, workers.len(), &local.meter(node).memory),
         narrower,
         keeps_batches: has_few_parsers && leg == Leg::Second && matches!(motion.routing, Routing::RoundRobin),
         handover: collectors
@@ -225,6 +227,7 @@ async fn send_leg(
                 Payload::Rows(router, rows) => {
                     outlet.route(&router, rows).await?;
                     outlet.forward(collected).await?;
+                    outlet.send_share().await?;
                 }
                 Payload::Forwarded(messages) => outlet.forward(messages.chain(collected).boxed()).await?,
                 Payload::Batches(rows) => outlet.send_by_batch(rows.chain(widen(collected)).boxed()).await?,
@@ -311,6 +314,13 @@ impl Outlet {
     async fn add(&self, rows: AddressedRows) -> Result<()> {
         let Some(mut full) = self.buffer.add(rows)? else { return Ok(()) };
         self.flush(&mut full.rows, false).await
+    }
+
+    async fn send_share(&self) -> Result<()> {
+        let Some(mut share) = self.buffer.take_share(MIN_SHARED_MESSAGE_BYTES * usize::from(self.receivers)) else {
+            return Ok(());
+        };
+        self.flush(&mut share.rows, false).await
     }
 
     /// Sends or hands over what is left in the buffer. Every worker must have finished.

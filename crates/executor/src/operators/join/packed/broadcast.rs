@@ -123,7 +123,10 @@ impl Recipient<'_> {
         let mut held = meter.memory.reservation();
         let mut survey = Survey::of(coalesce(rows), spec, meter).await?;
         let children = self.to_children(self.pieces())?;
-        if let Some((header, packed)) = survey.pack(spec, meter, &mut held).await?
+        let are_too_many = self.plan.fallback.is_some_and(|fallback| survey.rows.rows() as u64 > fallback.cap);
+        // So that tests reach the fallback with any rows.
+        if !(are_too_many && self.local.tuning.force_spill)
+            && let Some((header, packed)) = survey.pack(spec, meter, &mut held).await?
             && let row_bytes = header.row_bytes(spec)
             && let cuts = packed.cuts(row_bytes, self.local.tuning.motion_buffer_bytes.min(BATCH_BYTES))
             && cuts.iter().all(|cut| cut.bytes(row_bytes) <= MAX_PIECE_BYTES)
@@ -145,7 +148,7 @@ impl Recipient<'_> {
             return Ok(Received::Table(Box::new(header), packed, held));
         }
         drop(held);
-        if self.plan.fallback.is_some_and(|fallback| survey.rows.rows() as u64 > fallback.cap) {
+        if are_too_many {
             children.send(&Batch::new(Vec::new(), 1), true).await?;
             return Ok(Received::TooManyRows(Some(survey.rows)));
         }
