@@ -168,6 +168,14 @@ impl HeartbeatDriver {
         self.detector.lock().untidy(state)
     }
 
+    pub fn is_crowded(&self, state: &ClusterState) -> bool {
+        self.detector.lock().is_crowded(state)
+    }
+
+    pub fn shed_floors(&self, state: &ClusterState) -> (Option<model::CommitNumber>, Option<model::CommitNumber>) {
+        self.detector.lock().shed_floors(state)
+    }
+
     pub fn damaged(&self, state: &ClusterState) -> BTreeMap<StorageId, Vec<(SegmentId, HostId)>> {
         self.detector.lock().damaged(state)
     }

@@ -40,6 +40,8 @@ pub async fn run(server: &Arc<Server>, broker: &Arc<Broker>) -> Result<Infallibl
         never = keep_manifest_current(server) => Ok(never),
         never = backfill(server) => Ok(never),
         never = repair(server) => Ok(never),
+        never = crate::history::repair(server) => Ok(never),
+        never = crate::history::prune(server) => Ok(never),
         never = verify_after_start(server) => Ok(never),
         failure = scrub(server) => failure,
         never = try_the_disk(server, broker) => Ok(never),
@@ -222,7 +224,10 @@ async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
         let store = server.store.clone();
         let (untidy, mut damaged) =
             blocking(move || store.tidy().map(|()| (store.untidy(), store.damaged_storages()))).await?;
-        *server.untidy.lock() = some_to_report(untidy);
+        let shared = server.clone();
+        let old = blocking(move || Ok(shared.old_files.storage_to_report(&shared.store))).await?;
+        let old = old.filter(|storage| !untidy.contains(storage));
+        *server.untidy.lock() = some_to_report(untidy.into_iter().chain(old).collect());
         damaged.truncate(MAX_DAMAGED_REPORTED);
         *server.damaged.lock() = damaged;
     }

@@ -3,6 +3,7 @@
 //! ```text
 //! log          a checkpoint of the manifest, then what was prepared and committed since
 //! files/       immutable column files, each complete and flushed, under the same names on every copy
+//! history/     the undo log: what the horizon has passed, for reading old snapshots
 //! incoming/    files being written or fetched; emptied at each start
 //! scrub        how far the scrub has come, and when it last finished
 //! damaged/     logs that were found damaged, with the files that they may name
@@ -19,6 +20,7 @@ mod compaction;
 mod conflicts;
 mod disk;
 mod file_counts;
+mod file_record;
 mod files;
 mod footprint;
 mod format;
@@ -27,9 +29,11 @@ mod log;
 mod log_writer;
 mod long_records;
 mod manifest;
+mod past;
 mod permutation;
 mod quarantine;
 mod recovery;
+mod retiring;
 mod scrub;
 mod settings;
 mod settling;
@@ -37,12 +41,15 @@ mod statement;
 mod store;
 mod superseded;
 mod transaction;
+mod undo;
+mod undo_repair;
 mod write_set;
 mod write_set_parts;
 
-pub use compaction::Goal;
+pub use compaction::{Goal, is_old};
 pub use disk::Disk;
 pub use file_counts::FileCounts;
+pub use file_record::{FileId, FileRecord};
 pub use files::{Condition, Draft, Files, OtherCopy};
 pub use history::{ChangedFile, CommitRange, FileChange, FileEvent, HeldBack};
 pub use log::Identity;
@@ -53,5 +60,6 @@ pub use settings::{Medium, Settings};
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;
 pub use transaction::WorkUpdate;
-pub use write_set::{FileId, FileRecord, WriteSet};
+pub use undo::{Chunk, ChunkId, HistoryUsage, UndoLog};
+pub use write_set::WriteSet;
 pub use write_set_parts::{Assembly, WriteSetPart};

@@ -201,10 +201,10 @@ impl<'a> Search<'a> {
         let rows = self.estimate(&split);
         let input_rows = split.sets.map(|set| self.entry(set).rows);
         let pairs = match split.kind {
-            JoinKind::Inner => rows / split.residual_selectivity().max(1e-9),
+            JoinKind::Inner => rows / split.residual_selectivity(input_rows).max(1e-15),
             _ => split.size(input_rows).pairs,
         };
-        let pairs = pairs * self.placer.fraction_of_pairs_tried(self.graph, &split);
+        let pairs = pairs * self.placer.fraction_of_pairs_tried(&split, input_rows);
         let filtering = [LEFT, RIGHT].map(|build| match fixed {
             Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
             _ => self.placer.filtering(&split, build, input_rows[build]),
@@ -315,11 +315,12 @@ impl Memo<'_> {
         });
         // The columns of partial groups are not those by which the size was judged.
         work.packed = [LEFT, RIGHT].map(|side| work.packed[side].filter(|_| !candidates[side].is_aggregated));
+        let kept_side = self.placer.kept_side(graph, split);
         let for_matching = [LEFT, RIGHT].map(|side| graph.locus_for_matching(split, side, loci[side]));
         self.placer.placements(split, for_matching.each_ref(), &work, placements);
         for placement in placements.iter() {
             let is_allowed = |build: &&usize| {
-                placement.packed_side().is_none_or(|side| side == **build)
+                placement.packed_side().or(kept_side).is_none_or(|side| side == **build)
                     && self.fixed.is_none_or(|it| it.allows(placement.moves, placement.hot, **build))
             };
             // A broadcast that passes its cap loses its run-time filters.
