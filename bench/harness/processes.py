@@ -60,15 +60,15 @@ def peak_bytes(pid: int) -> int | None:
     return None
 
 
-def processor_seconds(pids: Iterable[int]) -> float:
-    """What these processes have used so far."""
-    stats = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
-
-
 def pin(pids: Iterable[int], cores: Iterable[int]) -> None:
     """Threads and processes that start later inherit this."""
     for pid in pids:
         for thread in os.listdir(f"/proc/{pid}/task"):
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), cores)
+
+
+def processor_seconds(pids: Iterable[int]) -> float:
+    """What these processes have used so far, to the nanosecond."""
+    # This is how Linux numbers the clock of a process, which `clock_getcpuclockid` would give.
+    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)

@@ -6,13 +6,14 @@
 //! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
 //! A scan reads still less if it is told that only its first rows are wanted ([`top_n`]), or only its [`totals`].
-//! A long one may be cut into [`round`]s.
+//! A long one may be cut into [`round`]s, and may change its [`order`] for the sake of [`sharing`] the reads of another.
 
 mod cursor;
 mod dictionaries;
 mod fetch;
 mod filter;
 mod lookup;
+mod order;
 mod output;
 mod place;
 mod prune;
@@ -23,6 +24,7 @@ mod requests;
 mod round;
 mod sample;
 mod selection;
+mod sharing;
 mod stripe;
 mod top_n;
 mod totals;
@@ -36,6 +38,7 @@ use memory::{Account, Reservation};
 use model::catalog::TableColumn;
 use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
+use plan::Stretch;
 use plan::logical::ScanColumn;
 use roaring::RoaringBitmap;
 
@@ -47,6 +50,8 @@ pub use ranges::KeyRanges;
 use read_ahead::ReadAhead;
 pub(crate) use reader::BlockReader;
 pub use round::{RoundEnd, ScanRound};
+pub use sharing::Sharing;
+use sharing::{Membership, Visit, Visits, visit_around};
 pub use top_n::TopN;
 pub use totals::Total;
 
@@ -91,6 +96,7 @@ pub struct Scan {
     last_deletes: Mutex<Option<LoadedDeletes>>,
     top_n: OnceLock<Arc<TopN>>,
     totals: OnceLock<totals::Totals>,
+    membership: Membership,
 }
 
 /// The deleted rows of one file, so that they are not loaded again for each of its morsels.
@@ -125,8 +131,12 @@ struct Queue {
     round: Option<Arc<ScanRound>>,
     /// About how many blocks of that round have been handed out.
     round_blocks: usize,
+    /// The parts of the table that `files` lie in. There are none while the scan has kept to the stored order.
+    stretches: Vec<Stretch>,
+    visits: Visits,
 }
 
+#[derive(Clone)]
 struct QueuedFile {
     position: usize,
     /// The blocks that zones did not rule out and no cursor has taken, once the footer has been looked at.
@@ -146,6 +156,7 @@ struct Morsel {
     stored: Vec<Option<usize>>,
     deleted: Option<Arc<RoaringBitmap>>,
     blocks: Vec<u32>,
+    visit: Option<Arc<Visit>>,
 }
 
 impl Scan {
@@ -177,6 +188,7 @@ impl Scan {
             last_deletes: Mutex::default(),
             top_n: OnceLock::new(),
             totals: OnceLock::new(),
+            membership: Membership::default(),
         };
         scan.start()
     }
@@ -206,6 +218,7 @@ impl Scan {
             last_deletes,
             top_n,
             totals,
+            membership: Membership::default(),
         }
         .start()
     }
@@ -286,11 +299,13 @@ impl Scan {
         queue.rows -= before_pruning;
         self.rows_unread.fetch_sub(before_pruning - queued.rows, Relaxed);
         let left = queued.blocks.get_or_insert_default();
-        let blocks: Vec<u32> = left.drain(..left.len().min(most_blocks)).collect();
+        let visit = visit_around(file, &footer, left.front().copied().unwrap_or(0));
+        let count = left.iter().take(most_blocks).take_while(|block| visit.contains(block)).count();
+        let blocks: Vec<u32> = left.drain(..count).collect();
         queued.rows -= rows_of(&footer, &blocks);
         queue.rows += queued.rows;
         let deleted = if blocks.is_empty() { None } else { self.deleted_in(queued.position)? };
-        let morsel = Morsel { file: queued.position, footer, stored, deleted, blocks };
+        let mut morsel = Morsel { file: queued.position, footer, stored, deleted, blocks, visit: None };
         if queued.rows == 0 {
             debug_assert!(
                 queued.blocks.iter().all(|left| left.is_empty()),
@@ -298,6 +313,7 @@ impl Scan {
             );
             queue.files.pop_front();
         }
+        self.add_to_visit(queue, &mut morsel);
         Ok(Some(morsel))
     }
 

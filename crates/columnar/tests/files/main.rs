@@ -3,6 +3,7 @@
 mod corruption;
 mod from_disk;
 mod generate;
+mod jumps;
 mod key_filters;
 mod layout;
 mod lookups;
