@@ -37,6 +37,7 @@ mod retiring;
 mod scrub;
 mod settings;
 mod settling;
+mod shelf;
 mod statement;
 mod store;
 mod superseded;

@@ -194,6 +194,7 @@ impl Definer<'_> {
         let storage = self.fresh_storage_for(&name);
         let mut table = empty_table(self.fresh_object(), name, storage);
         table.segments = self.environment.new_table_segments();
+        table.spreading = self.environment.pins_new_tables().then_some(model::catalog::Spreading::Pinned);
         let mut constraints = Vec::new();
         let mut defaults = Vec::new();
         for element in elements {
