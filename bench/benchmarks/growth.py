@@ -21,7 +21,7 @@ from contextlib import suppress
 from dataclasses import dataclass
 from pathlib import Path
 from random import Random
-from typing import Self
+from typing import Any, Self
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
@@ -50,7 +50,7 @@ class Close:
         self.record = cluster.dir / "close.jsonl"
         self.command: list[str | Path] = [sys.executable, CLOSE, "--dsn", cluster.dsn, "--record", self.record, f"--rows={args.rows}"]
         self.command += [f"--clients={args.clients}", f"--decks={args.decks}"]
-        self.answers: list[dict] = []
+        self.answers: list[dict[str, Any]] = []
         self.runs: list[tuple[float, float]] = []
         self.has_failed = False
         self.ending = threading.Event()

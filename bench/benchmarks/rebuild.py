@@ -13,6 +13,7 @@ import time
 from contextlib import suppress
 from datetime import datetime
 from pathlib import Path
+from typing import Any
 
 import psycopg
 
@@ -27,7 +28,7 @@ ROW_BYTES = 24
 QUERY = "SELECT count(*) FROM (SELECT (a * 1e5)::int FROM t WHERE b < 0.2 GROUP BY 1) groups"
 
 
-def folder_bytes(copy: dict) -> int:
+def folder_bytes(copy: dict[str, Any]) -> int:
     return sum(file.stat().st_size for file in Path(copy["dir"], "files").iterdir())
 
 
@@ -47,7 +48,7 @@ def rebuild(cluster: Cluster, clients: int) -> None:
     cluster.signal(cluster.processes(host=LOST))
     began = time.monotonic()
 
-    def whole_stand_ins() -> list[dict] | None:
+    def whole_stand_ins() -> list[dict[str, Any]] | None:
         new = [copy for copy in cluster.processes() if copy["dir"] not in before]
         return new if len(new) == 4 and all(copy["state"] == "up" for copy in new) else None
 
@@ -69,7 +70,7 @@ def rebuild(cluster: Cluster, clients: int) -> None:
     assert cluster.heal(600) and wait_for(lambda: {copy["dir"] for copy in cluster.processes()} == before, 600, every=0.5)
 
 
-def seconds(line: dict) -> float:
+def seconds(line: dict[str, Any]) -> float:
     return datetime.fromisoformat(line["timestamp"]).timestamp()
 
 

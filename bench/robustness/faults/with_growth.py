@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from random import Random
+from typing import Any
 
 import psycopg
 
@@ -52,12 +53,16 @@ class GrowthFault(Fault):
         self.rig.wipe(host)
         self.rig.names.remove(host)
 
+    def status_in_mid_move(self) -> dict[str, Any] | None:
+        status = self.rig.status()
+        is_moving = any(line.startswith("public.ballast is") for line in status.get("moving", []))
+        return status if is_moving and status["healthy"] else None
+
     def resize(self, change: Callable[[], None], fault: tuple[str, ...]) -> None:
         self.command("rebalance", f"--throttle={THROTTLE_PERCENT}")
         with ThreadPoolExecutor() as threads:
             changed = threads.submit(change)
-            is_moving = lambda status: any(line.startswith("public.ballast is") for line in status.get("moving", []))
-            status = wait_for(lambda: is_moving(status := self.rig.status()) and status["healthy"] and status, 60, every=0.2)
+            status = wait_for(self.status_in_mid_move, 60, every=0.2)
             self.line["missed"] = not status
             self.processes = (status or self.rig.await_health())["processes"]
             for host in self.rig.names[len(HOSTS) :]:
