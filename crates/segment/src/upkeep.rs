@@ -151,7 +151,7 @@ async fn fetch_all(server: &Server, condition: Condition) -> bool {
     };
     // A repair runs beside backfill, and is not shown.
     let tally = if is_backfill { &server.backfill } else { &Backfill::default() };
-    let fetched = tally.run(&wanted, server.backfill_rate, may_go_on, |file| fetch(file)).await;
+    let fetched = tally.run(&wanted, server.backfill_rate, may_go_on, fetch).await;
     if !may_go_on() {
         return false;
     }
