@@ -36,7 +36,7 @@ const LAYER_BYTES: usize = 16;
 /// Layers are chosen by a sample of this size.
 const SAMPLE_ROWS: usize = 96;
 /// Under a layer, it is quicker to decode every row than to find more than one in so many.
-const ROWS_PER_FOUND_ROW: usize = 8;
+const ROWS_PER_FOUND_ROW: usize = 6;
 
 /// What the writer of a sequence may use.
 #[derive(Clone, Copy, Default)]
@@ -194,18 +194,15 @@ fn likeliest_layer(values: &[i64], step: u64, packed_bytes: usize, forms: Forms)
 /// From a sorted sample, the range of values that is best set apart, and what the sequence would take then.
 fn best_split(sample: &[i64], step: u64, rows: usize, packed_bytes: usize) -> (usize, i64, i64) {
     let mut best = (usize::MAX, 0, 0);
-    let most_width = width_of(sample[sample.len() - 1].abs_diff(sample[0]) / step).min(56);
-    for width in (0..=most_width).step_by(most_width.div_ceil(16).max(1)) {
-        let span = step.saturating_mul((1 << width) - 1);
-        // The window slides on without shrinking, so it ends as long as the most values that one span holds.
-        let mut count = 0;
-        let mut low = sample[0];
-        for (last, value) in sample.iter().enumerate() {
-            if value.abs_diff(sample[last - count]) <= span {
-                low = sample[last - count];
-                count += 1;
-            }
-        }
+    for sixteenths in [2, 4, 6, 8, 11, 13, 15] {
+        // The narrowest range that holds so much of the sample, widened to all that its bits can tell apart.
+        let ranges = sample.iter().zip(&sample[(sample.len() - 1) * sixteenths / 16..]);
+        let least_span = ranges.clone().map(|(low, high)| high.abs_diff(*low)).min().unwrap_or(0);
+        let first = ranges.take_while(|(low, high)| high.abs_diff(**low) > least_span).count();
+        let low = sample[first];
+        let width = width_of(least_span / step);
+        let span = step.saturating_mul(!u64::MAX.unbounded_shl(width as u32));
+        let count = sample[first..].partition_point(|value| value.abs_diff(low) <= span);
         // A sample flatters the range that was chosen by it.
         let within = rows * (count - 1) / sample.len();
         let bytes = Bitmap::stored_bytes(within, rows) + within * width / 8 + packed_bytes * (rows - within) / rows;
@@ -216,6 +213,10 @@ fn best_split(sample: &[i64], step: u64, rows: usize, packed_bytes: usize) -> (u
 
 /// Takes a sequence off the front of `input`. `None` if that is ill-formed.
 pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>> {
+    // Layers are dealt out a register at a time only for values of four bytes or more.
+    if size_of::<T>() < 4 && !matches!(input.first(), Some(&(PACKED | CONSTANT))) {
+        return Some(decode::<i32>(input, rows)?.into_iter().map(|value| T::truncate(value.into())).collect());
+    }
     let mut out = Vec::new();
     decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
 }
