@@ -19,7 +19,7 @@ Bits a row, for 30 million events of `scattered`. Ours are the bytes that a scan
 | `weight_kg` | 17.6 | 18.6 | 18.1 | 16.0 | 18.1 |
 | `delay_minutes` | 3.1 | 17.1 | 4.5 | 3.5 | 3.5 |
 | `remark` | | 17.1 | 7.7 | 2.1 | 2.1 |
-| `invoice_line.invoice_id` | 21.5 | 26.3 | 22.1 | 21.5 | 7.2 |
+| `invoice_line.invoice_id` | | 26.3 | 22.1 | 21.5 | 7.2 |
 | `invoice_line.shipper_id` | 10.4 | 17.8 | 15.1 | 11.4 | 5.7 |
 | `invoice_line.amount` | 18.2 | 19.8 | 18.5 | 18.5 | 19.1 |
 
@@ -45,7 +45,10 @@ The segments' processor time for a cached query, as the deck's weighted mean ove
 
 | | Off | On | The load, off | The load, on |
 | --- | ---: | ---: | ---: | ---: |
-COSTS
+| `scattered` | 38.7 ms | 38.2 ms | 10.6 s | 13.8 s |
+| `kestrel` | 33.5 ms | 33.8 ms | 6.3 s | 7.8 s |
 
-The load's time includes making the rows. Sorting gathers every column once more, and each block is packed before its layers are tried.
-Two things were slower at first: `smallint` columns, which were dealt out a row at a time, and the choice of a split, whose sliding window was 5% of a load.
+So the cached close costs the same: short queries gain about a tenth, and `unbilled_deliveries`, which picks a tenth of the rows of columns in deltas and runs, loses 19 to 28%.
+A load costs a quarter more, making the rows included. Sorting gathers every column once more, and each block is packed before its layers are tried.
+
+Dealing `smallint` columns out a register at a time, and a quicker choice of splits, which was 5% of a load's profile, changed neither figure by more than the noise.

@@ -31,8 +31,8 @@ All rows but the first have the reading ahead that came at the same time, and di
 | Reserve a region of the file for each column | Needs sizes in advance, and leaves holes in the last file of each load. Not built. |
 | **Hold 32 MiB, and write the column that has most** | Fat columns leave by the megabyte, and lean ones lie whole. Nothing is written twice, and the footer needed no change. |
 
-The first form (808511d4) moved everything to the temporary file whenever memory was refused. Beside the ten joins that make `wide`, 2.1 GB of temporary files were written for 1.0 GB of data.
-Now any chunk of 512 KiB is written first, and the same load has 1.0 GB of them, the joins' own included.
+The ten joins that make `wide` leave the writer little memory, so the fallback shows there. For 1.0 GB of data they spill 1.2 GB themselves. The first form (808511d4) added 0.8 GB to that.
+Writing any chunk of 512 KiB before the rest are moved brought it to 0.7. Loads of `scattered` and `kestrel` used no temporary file.
 
 Chunks cannot be longer than a file allows. At 1 KB a row, 48 MiB is 50,000 rows, or 100 KB of a lean column. So a file of wide rows grows to 192 MiB, and compaction merges files of under 32,768 rows
 up to 48 MiB, where it left any of 4 MiB alone. Loads already made full files: 30 million events by INSERT gave each segment one of 49 MiB and one of 26.
@@ -65,7 +65,8 @@ Two things went wrong.
 
 - The first trial refused nearly every table. It filled NULLs with their neighbours before it moved the rows, so a sparse column seemed to lose all its runs.
 - In `wide`, the window took the memory with which the writer learns its vocabularies, and long texts grew by 11 to 15%. With the writer's needs first, the texts were 2 to 5% smaller than before, but no window was large enough to sort.
-  So the first 16 MiB of a window now come before the writer, and the rest after it.
+  So the first 16 MiB of a window now come before the writer, and the rest after it. The texts are then 11 to 14% larger, but the deck of a million rows reads 45 MB a query, against 61 without the order of time.
+  It read 58.5 MB in 1,854 requests before any of this, and now makes 598.
 
 ## Older files
 
