@@ -227,7 +227,6 @@ impl<W: Write> FileWriter<W> {
     pub(crate) fn finish_with(mut self, mut others: Contents) -> Result<(W, FileSummary)> {
         self.encode_block()?;
         let is_full = self.is_full();
-        self.write_stripes(true)?;
         let blocks = self.blocks();
         let string_bytes = self.columns.iter().flat_map(|column| column.string_bytes.iter().flatten());
         let is_small = string_bytes.map(|&bytes| bytes as usize).sum::<usize>() <= SMALL_FILE_STRING_BYTES;
@@ -240,6 +239,7 @@ impl<W: Write> FileWriter<W> {
             column.vocabulary = column.text.vocabulary().map(|bytes| push(&bytes)).transpose()?;
         }
         self.chunks.finish(&mut self.out)?;
+        self.write_stripes(true)?;
         for (position, column) in self.columns.iter_mut().enumerate() {
             column.extents_of_pieces().for_each(|extent| self.chunks.locate(position, extent));
         }
