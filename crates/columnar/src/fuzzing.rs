@@ -83,9 +83,9 @@ fn too_short() -> SqlError {
     SqlError::corrupted("the file is too short")
 }
 
-struct InMemory {
-    key: u64,
-    bytes: Vec<u8>,
+pub(crate) struct InMemory {
+    pub key: u64,
+    pub bytes: Vec<u8>,
 }
 
 impl FileBytes for InMemory {

@@ -37,6 +37,7 @@ mod key_index;
 mod mask;
 mod packed_blocks;
 mod patch;
+mod retention;
 mod scan;
 mod scramble;
 mod sketch;
@@ -54,7 +55,8 @@ pub use footer::forget_footers_of_removed_files;
 pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, LargeFilterBuilder, composite_key};
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
-    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, TopN, Total, live_rows, live_rows_as_written,
+    KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, Sharing, TopN, Total, live_rows,
+    live_rows_as_written,
 };
 pub use sketch::Sketch;
 pub use time_order::TimeSorter;

@@ -70,6 +70,8 @@ pub enum Rule {
     SubplanCopying,
     /// Adds up `CASE WHEN c THEN amount ELSE 0 END` or `coalesce(amount, 0)` without the zeros, at one scale.
     SumWithoutZeros,
+    /// Computes and carries a numeric of mixed scales as a decimal of one scale, beside the scale to show it with.
+    SplitScales,
     /// Computes several sums of one integer plus a constant from that integer's sum and count.
     SumOffsetFactoring,
     /// Makes an ordered `array_agg` of only the first rows of each group, if only its first elements are used.
@@ -124,6 +126,8 @@ pub enum Rule {
     JoinElimination,
     /// Computes a grouping key that is a function of the other keys for each group, instead of for each row.
     DependentKeyElimination,
+    /// Computes totals over whole partitions in another window that has the same partitions.
+    WindowMerging,
     /// Runs a slow statement again without the joins that small queries beside it show to have an empty input.
     EmptinessProbes,
     /// Reads a segment's mirror when its primary's host is busier, or its primary does not answer.
@@ -206,6 +210,8 @@ pub enum Rule {
     SingleStageDistinct,
     /// Counts the distinct values of a dense integer as the bits of a bitmap, with one group for each 64 values.
     BitmapDistinctCount,
+    /// Computes DISTINCT aggregates before the join to a dimension whose key and texts only name the groups.
+    DescriptionsLast,
     /// Combines partial groups again at the relays of a large cluster.
     RelayAggregation,
     /// Keeps only the first rows of a sort beneath a limit.
@@ -233,6 +239,8 @@ pub enum Rule {
     PiecewiseWindow,
     /// Reads a window's common partition keys apart from the rest, so that only their rows are sampled and cut.
     CommonKeyWindowSplit,
+    /// Reads a percentile's common keys apart from the rest, so that only their rows are counted by value.
+    CommonKeyGroupSplit,
     /// Counts the rows with each value before a huge group's percentiles or mode are found.
     WeightedPercentiles,
     /// Makes the values of a huge group that are far from its percentiles alike, so that they are counted together.
@@ -253,6 +261,10 @@ pub enum Rule {
     DictionaryFilter,
     /// Changes the order of a scan's filters by how many rows each is seen to reject.
     AdaptiveFilterOrder,
+    /// Has a scan whose order does not matter go to where another is reading from the disk, and wrap around.
+    SharedScans,
+    /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.
+    ScanEviction,
 
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
@@ -275,7 +287,7 @@ pub enum Rule {
     NullBuildKeySkipping,
     /// Groups or windows a table that is stored in the order of a key one range of that key at a time.
     ClusteredGrouping,
-    /// Finds the percentiles of a few groups by selection instead of by sorting.
+    /// Finds percentiles by selection instead of by sorting, for a few groups or for those of a partition that fits in memory.
     PercentileSelection,
     /// Sorts many groups one hash partition at a time, for aggregates that need their values in order.
     PartitionedSortAggregation,
@@ -285,6 +297,8 @@ pub enum Rule {
     PerfectHashGrouping,
     /// Finds the group of a batch's rows once, and adds them up in registers, when they all have the same keys.
     SingleGroupBatches,
+    /// Folds an aggregate of a CASE for only the rows that meet its condition.
+    ConditionalAggregates,
     /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.
     UncodedGroupKeys,
     /// Lets rows pass a partial aggregation for a while, after it has hardly reduced them.

@@ -16,10 +16,12 @@ use roaring::RoaringBitmap;
 
 use crate::Purge;
 use crate::dials::{FailedDial, Peer};
-use crate::layout::{Plan, PlannedMove, VersionedLayout};
+use crate::layout::{Plan, PlannedMove, Throttle, VersionedLayout};
 use crate::lineage::Lineage;
 use crate::membership::RouteTarget;
-use crate::messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+use crate::messages::{
+    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote,
+};
 use crate::outcomes::{Outcomes, TxnStatus};
 use crate::probes::ProbeTarget;
 use crate::state::layout_changes::LayoutChange;
@@ -45,7 +47,12 @@ model::formats! {
         #[since(V2)] 3 => generations: Option<model::config::Generations>,
         #[since(V4)] 4 => moves: Vec<PlannedMove>,
         #[since(V4)] 5 => retiring: Option<HostId>,
+        #[since(V4)] 6 => spare_segments: u16,
+        #[since(V4)] 7 => has_grown: bool,
+        #[since(V4)] 8 => throttle: Option<Throttle>,
     }
+
+    struct Throttle { 0 => percent: u8, 1 => is_paused: bool }
 
     struct PlannedMove { 0 => segment: SegmentId, 1 => from: HostId, 2 => to: HostId }
 
@@ -54,6 +61,8 @@ model::formats! {
         1 => racks: Vec<(HostId, String)>,
         2 => retiring: Option<HostId>,
         3 => moves: Vec<PlannedMove>,
+        #[since(V4)] 4 => width: Option<u16>,
+        #[since(V4)] 5 => trades: Vec<SegmentId>,
     }
 
     struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }
@@ -145,8 +154,10 @@ model::formats! {
         #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
         #[advisory(V4)] 86 => is_crowded: bool,
         #[skippable(V4)] 60 => is_disk_busy: bool,
+        #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
     }
 
+    struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }
     struct FailedDial { 0 => peer: Peer, 1 => failing_for: Duration }
     enum Peer { 0 => Copy(0 => place: Place), 1 => Coordinator(0 => coordinator: CoordinatorId) }
 
@@ -188,6 +199,7 @@ model::formats! {
         4 => MoveCoordinator { 0 => coordinator: CoordinatorId, 1 => from: HostId, 2 => to: HostId },
         #[since(V4)] 5 => Plan(0 => plan: Plan),
         #[since(V4)] 6 => BeginMove(0 => segment: SegmentId),
+        #[since(V4)] 7 => Throttle(0 => throttle: Throttle),
     }
 
     enum Command {

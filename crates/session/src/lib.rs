@@ -12,6 +12,7 @@
 //! |---|---|
 //! | `session` | [`Session`] and all of its methods |
 //! | `warehouse` | what the sessions of one coordinator share |
+//! | `spreading` | the mover, which spreads tables over the segments when hosts are added or retired |
 //! | `system_views` | the relations and functions over live state, such as `pg_stat_activity` |
 //! | `provisions` | what the binder needs from the leader, such as fresh ids |
 //! | `transaction` | a transaction's snapshot, work and savepoints |
@@ -28,6 +29,7 @@ mod provisions;
 mod role_changes;
 mod session;
 mod settings;
+mod spreading;
 mod system_views;
 mod temporary;
 mod transaction;

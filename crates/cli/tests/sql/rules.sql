@@ -118,6 +118,28 @@ SELECT id % 7, sum(coalesce(amount, 0)), sum(CASE WHEN d < 5 THEN amount ELSE 0 
 FROM fact GROUP BY ROLLUP (1);
 -- does not fire: sum_without_zeros
 SELECT sum(coalesce(amount, 1)), sum(DISTINCT coalesce(amount, 0)) FROM fact;
+-- fires: split_scales
+SELECT id % 7, sum(coalesce(amount, 0) + coalesce(sparse * 0.5, 0)), max(coalesce(amount, -1)) FROM fact GROUP BY 1;
+-- fires: split_scales
+SELECT count(*) FROM fact WHERE amount IN (3, 4.5, NULL);
+-- does not fire: split_scales
+SELECT sum(coalesce(amount / 3, 0)) FROM fact;
+-- fires: descriptions_last
+SELECT n.id, n.body, count(DISTINCT l.owner), count(*) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1, 2 ORDER BY 4 DESC, 1 LIMIT 9;
+-- does not fire: descriptions_last
+SELECT n.body, count(DISTINCT l.id % 5) FROM lopsided l JOIN notes n ON n.id = l.owner GROUP BY 1 ORDER BY 1 LIMIT 9;
+-- fires: window_merging
+SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot) FROM fact WHERE id < 3000;
+-- does not fire: window_merging
+SELECT id, sum(d) OVER (PARTITION BY hot ORDER BY id), count(sparse) OVER (PARTITION BY hot, d) FROM fact WHERE id < 3000;
+-- fires: common_key_group_split
+SELECT owner, percentile_disc(0.3) WITHIN GROUP (ORDER BY id), percentile_cont(0.5) WITHIN GROUP (ORDER BY id % 1000 DESC), count(*) FROM lopsided GROUP BY 1;
+-- does not fire: common_key_group_split
+SELECT g, percentile_disc(0.3) WITHIN GROUP (ORDER BY id) FROM long GROUP BY 1;
+-- fires: conditional_aggregates
+SELECT d, sum(CASE WHEN k < 300 THEN sparse ELSE 0 END), max(CASE WHEN d > 4 THEN -sparse ELSE -7 END), count(CASE WHEN k < 99 THEN tag END) FROM fact GROUP BY d;
+-- does not fire: conditional_aggregates
+SELECT d, sum(CASE WHEN k < 300 THEN sparse ELSE 1 END), count(CASE WHEN k < 99 THEN sparse ELSE 0 END) FROM fact GROUP BY d;
 -- fires: sum_offset_factoring
 SELECT d, sum(sparse + 1), sum(2 + sparse), sum(sparse - 3), sum(v + 1), sum(v - 2), sum(v + 9000000000000000000) FROM fact GROUP BY d;
 -- does not fire: sum_offset_factoring
@@ -564,6 +586,17 @@ SELECT count(*) FROM fact WHERE id % 10 = 3 AND 9 / right(tag, 1)::int = 3;
 SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
 -- does not fire: adaptive_filter_order
 SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
+SET ledgerline.force_cold_scans = on;
+-- fires: shared_scans
+SELECT g, count(*), sum(id) FROM long GROUP BY 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: shared_scans
+SELECT id FROM long WHERE id % 50000 = g;
+SET ledgerline.force_cold_scans = on;
+-- fires: scan_eviction
+SELECT sum(length(body)) FROM notes;
+-- does not fire: scan_eviction
+SELECT sum(b) FROM tiny;
 
 -- Operators.
 
@@ -679,7 +712,9 @@ SELECT count(*) FROM (SELECT day FROM fact LIMIT 3) few;
 -- fires: perfect_hash_grouping
 SELECT d, count(*) FROM fact GROUP BY d;
 -- does not fire: perfect_hash_grouping
-SELECT count(*), sum(n) FROM (SELECT v, count(*) AS n FROM fact GROUP BY v) groups;
+SELECT count(*), sum(n) FROM (SELECT v + d, count(*) AS n FROM fact GROUP BY 1) groups;
+-- fires: perfect_hash_grouping
+SELECT date_trunc('month', at), count(*) FROM fact GROUP BY 1;
 -- fires: single_group_batches
 SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
 -- does not fire: single_group_batches
