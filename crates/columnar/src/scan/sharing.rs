@@ -164,7 +164,8 @@ impl Scan {
         let may_jump =
             sharing.is_any_order_allowed && self.top_n.get().is_none() && self.rules.is_enabled(Rule::SharedScans);
         let Some(next) = next.filter(|_| may_jump) else { return Ok(()) };
-        let is_time_to_search = queue.visits.begun % queue.files.len().div_ceil(FILES_SEARCHED_FOR_EACH_VISIT) == 0;
+        let is_time_to_search =
+            queue.visits.begun.is_multiple_of(queue.files.len().div_ceil(FILES_SEARCHED_FOR_EACH_VISIT));
         let target = match RETENTION.short_budget() {
             _ if sharing.is_forced => Some(any_block(queue)),
             Some(_) if is_time_to_search => memory::charge_to_process(|| self.best_to_join(queue, &next)),
