@@ -13,10 +13,12 @@ mod outer_joins;
 mod prune;
 mod pushdown;
 mod repeatable;
+mod scales;
 mod set_operations;
 mod sum_offsets;
 mod sums;
 mod updates;
+mod window_totals;
 
 use expr::{Column, Context, Expr};
 use model::Rule;
@@ -34,10 +36,12 @@ pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
 pub use prune::{prune, prune_with_subqueries};
 pub use pushdown::Pushdown;
 pub use repeatable::{is_repeatable, may_read_twice};
+pub use scales::split as split_scales;
 pub use set_operations::as_joins as set_operations_as_joins;
 pub use sum_offsets::factor as factor_sum_offsets;
 pub use sums::without_zeros as sums_without_zeros;
 pub use updates::carry_only_changes;
+pub use window_totals::merge as merge_window_totals;
 
 use crate::scalar::{ColumnSet, ids, substitute};
 use crate::subquery_joins::is_subquery;

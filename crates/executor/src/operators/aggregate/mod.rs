@@ -6,11 +6,12 @@
 //!
 //! DISTINCT, `string_agg`, percentiles and `mode` need a group's values together, and one group may be larger
 //! than memory. An operator with any of these sorts instead ([`sorted`], perhaps [`by_buckets`]), unless they are just [`percentiles`] of a
-//! few groups. A bucket with only [`distinct`] counts and sums is hashed if it fits.
+//! few groups. A bucket with only [`distinct`] counts and sums and percentiles is hashed if it fits.
 
 mod accumulator;
 mod by_buckets;
 mod coder;
+mod conditional;
 mod distinct;
 pub(crate) mod fold;
 mod groups;
@@ -23,6 +24,7 @@ mod percentiles;
 mod records;
 #[cfg(test)]
 pub(crate) mod reference;
+mod selection;
 mod sorted;
 mod sum;
 mod table;
@@ -43,6 +45,7 @@ use self::hashed::{Hashed, HashedParts, MIN_PART_BYTES};
 pub(crate) use self::holistic::Concatenation;
 use self::partial::{Destination, Partial};
 use self::percentiles::Percentiles;
+use self::selection::Percentile;
 use self::sorted::SortedAggregation;
 pub(crate) use self::table::true_rows;
 use self::table::{AggregateSpec, Call, MIN_TABLE_BYTES};
@@ -155,20 +158,31 @@ impl Call {
     fn new(aggregate: &Aggregate, projection: &mut Projection) -> Result<Self> {
         let filter = aggregate.filter.as_ref();
         let signature = Signature::of(aggregate);
-        if aggregate.distinct && !aggregate.is_decomposable() {
-            let argument = Some(projection.add(&filtered(&aggregate.args[0], filter))?);
-            return Ok(Self { signature, argument, filter: None, distinct: true });
+        let percentile = Percentile::of(aggregate);
+        if !aggregate.is_decomposable() && (aggregate.distinct || percentile.is_some()) {
+            let value = if percentile.is_some() { &aggregate.order_by[0].expr } else { &aggregate.args[0] };
+            let argument = Some(projection.add(&filtered(value, filter))?);
+            return Ok(Self {
+                signature,
+                argument,
+                filter: None,
+                distinct: aggregate.distinct,
+                percentile,
+                otherwise: None,
+            });
         }
         Ok(Self {
             signature,
             argument: aggregate.args.first().map(|argument| projection.add(&guarded(argument, filter))).transpose()?,
             filter: filter.map(|filter| projection.add(filter)).transpose()?,
             distinct: false,
+            percentile: None,
+            otherwise: None,
         })
     }
 }
 
-/// A node whose aggregates are all folds, perhaps of DISTINCT values, made ready to run.
+/// A node whose aggregates are all folds, perhaps of DISTINCT values, or percentiles, made ready to run.
 struct Aggregation {
     /// Makes the keys, and then the arguments and filters.
     projection: Projection,
@@ -182,7 +196,12 @@ impl Aggregation {
     fn new(node: &Node, setup: &Setup) -> Result<Self> {
         let (keys, aggregates) = parts(node)?;
         let mut projection = Projection::of_columns(keys, node.inputs[0].column_ids(), &setup.context)?;
-        let calls = aggregates.iter().map(|(_, aggregate)| Call::new(aggregate, &mut projection));
+        let calls = aggregates.iter().map(|(_, aggregate)| match conditional::as_filtered(aggregate) {
+            Some((filtered, otherwise)) if setup.context.rules.try_fire(Rule::ConditionalAggregates) => {
+                Ok(Call { otherwise, ..Call::new(&filtered, &mut projection)? })
+            }
+            _ => Call::new(aggregate, &mut projection),
+        });
         let spec = AggregateSpec {
             keys: keys.iter().map(|key| key.ty.layout()).collect(),
             calls: calls.collect::<Result<_>>()?,
