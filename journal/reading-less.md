@@ -74,7 +74,7 @@ still pass about half of the blocks, so it pays only with a [key index](../docs/
 
 ## Measured
 
-All are single runs on a 32-core VM whose load average was over 100, so bytes mean more than rates. Answers were not checked unless it says so.
+All are single runs on a 32-core VM whose load average was over 100, so bytes mean more than rates. Answers were not checked.
 
 ```sh
 PGOPTIONS='-c ledgerline.disabled_rules=shared_scans' bench/benchmarks/cold.py BINARY scattered 100000000 --ratio 5 --mbps 400 --decks 3 --read-only
@@ -90,9 +90,16 @@ With long chunks and reading ahead, but before cascaded integers and the key ind
 
 Each needs the other. With admission as it is kept, turning `scan_eviction` off took 39.9 MB to 58.2. The 45.2 is of a build in which companions could spill more, which was then undone.
 
+With those two as well, both rules, 40 clients and the writer. DuckDB's best on these disks was 12,417 and 37,988 an hour, on another day, so twice its rate is not reached.
+
+| Disk | Queries an hour | MB read a query | KB a request | Short p95, s | Writer's p95, s |
+| --- | ---: | ---: | ---: | ---: | ---: |
+| 150 MB/s, 3 decks | 19,111 | 28.1 | 126 | 1.4 | 19 |
+
 ## What is left
 
 - A segment holds about 50 MB of its 70. Reads ahead, spill files and the pages that are left to the kernel take the rest.
 - Scans by key ranges, fetches and dictionaries are not counted or evicted.
 - Admission knows only a query's largest scan, and judges overlap by one date or time.
-- It has not been measured on `wide`, at 400 million events, or with a tenth cached.
+- The writer's statements can wait for seconds in the long lane.
+- It has not been measured on `wide`, at 400 million events, with a tenth cached, or with everything cached.
