@@ -44,10 +44,14 @@ mod write_gate;
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
-pub use layout::{Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, VersionedLayout, name_segments};
+pub use layout::{
+    Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, Throttle, VersionedLayout, name_segments,
+};
 pub use lineage::{CopyAhead, TermRecord, Watermark};
 pub use membership::{Incarnation, Member, Membership, Place, RouteTarget};
-pub use messages::{Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote};
+pub use messages::{
+    BackfillProgress, Compact, Declined, Heartbeat, LinkSpeed, LiveStorages, OpenTransactions, Prepare, Report, Vote,
+};
 pub use outage::Outage;
 pub use outcomes::TxnStatus;
 pub use probes::{ProbePlan, ProbeTarget};

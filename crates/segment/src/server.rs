@@ -16,6 +16,7 @@ use storage::{Identity, Recovered, Store};
 use tokio::sync::watch;
 
 use crate::archiving::NewFiles;
+use crate::backfill::Backfill;
 use crate::blocked::BlockedLinks;
 use crate::fetch::Fetcher;
 use crate::load::LoadGauge;
@@ -38,6 +39,7 @@ pub struct Server {
     pub replica: watch::Sender<Replica>,
     pub peers: Arc<Peers>,
     pub fetcher: Arc<Fetcher>,
+    pub backfill: Backfill,
     pub orphans: Orphans,
     pub probes: Probes,
     pub blocked: BlockedLinks,
@@ -93,6 +95,7 @@ impl Server {
             replica,
             peers,
             fetcher,
+            backfill: Backfill::default(),
             orphans: Orphans::default(),
             probes,
             blocked: BlockedLinks::default(),
@@ -181,6 +184,7 @@ impl Server {
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),
             blocked: self.blocked.hosts(),
             damaged: self.damaged.lock().clone(),
+            backfill: self.backfill.progress(),
             shed_floor: self.store.files().undo_log().shed_floor(),
             is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),

@@ -1,0 +1,244 @@
+//! The *mover*, which spreads tables over the cluster's width when that has changed. It runs beside the leader.
+//!
+//! A table goes through the states of [`Spreading`], one table at a time, since it is not co-located with any other meanwhile:
+//!
+//! 1. Under a brief exclusive lock it becomes `Moving`. So each transaction that placed rows the old way has ended.
+//! 2. Short transactions delete the rows that belong elsewhere, and insert them there (`partition`).
+//! 3. It becomes `Compacting`, and plans rely on its distribution again.
+//! 4. Its files are rewritten without the rows that left.
+//!
+//! Invariant: every commit leaves each row on exactly one segment, and what is left to do follows from the catalog and the
+//! rows. So any leader carries on, and nothing is undone after a failure.
+
+mod partition;
+mod queries;
+mod replicated;
+mod step;
+
+use std::cmp::Reverse;
+use std::collections::{BTreeSet, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use leader::{Leader, LeaderHandle, Leadership};
+use model::catalog::{Distribution, Relation, Spreading, Table};
+use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId};
+use tokio::time::sleep;
+
+use self::partition::Pacing;
+pub(crate) use self::step::Services;
+use self::step::Step;
+use crate::transaction::Transaction;
+
+const LOOK_EVERY: Duration = Duration::from_millis(500);
+/// New writers queue behind a request for an exclusive lock, so it is soon given up. It waits twice as long after a failure.
+const FIRST_LOCK_TIMEOUT: Duration = Duration::from_millis(250);
+const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
+/// A table rests for this many times its lock timeout after a failure.
+const REST_FACTOR: u32 = 2;
+
+/// What the mover remembers of a table, for as long as it leads and the width stays. It only saves work.
+#[derive(Default)]
+struct Memory {
+    failures: u32,
+    has_met_an_update: bool,
+    rests_until: Option<Instant>,
+    /// The partitions that need no more work in this state.
+    done: (Option<Spreading>, HashSet<StorageId>),
+    pacing: Pacing,
+}
+
+struct Mover<'a> {
+    services: &'a Services,
+    leader: &'a Arc<Leader>,
+    handle: &'a LeaderHandle,
+    /// The width for which the present work was chosen.
+    width: u16,
+    lock_timeout: Duration,
+}
+
+pub(crate) async fn spread_tables(services: Services) {
+    loop {
+        sleep(LOOK_EVERY).await;
+        let Leadership::Here(leader) = services.locator.coordinator().leadership() else { continue };
+        let Ok(handle) = services.locator.leader().await else { continue };
+        let work = async {
+            let mut memories = HashMap::new();
+            let mut width = 0;
+            loop {
+                if width != leader.layout().width() {
+                    width = leader.layout().width();
+                    memories.clear();
+                }
+                if !sweep(&services, &leader, &handle, width, &mut memories).await {
+                    sleep(LOOK_EVERY).await;
+                }
+            }
+        };
+        tokio::select! {
+            () = leader.deposed() => {}
+            () = work => {}
+        }
+    }
+}
+
+/// Works on each table that needs it and is not resting. Returns whether any came further.
+async fn sweep(
+    services: &Services,
+    leader: &Arc<Leader>,
+    handle: &LeaderHandle,
+    width: u16,
+    memories: &mut HashMap<ObjectId, Memory>,
+) -> bool {
+    let mut tables = leader.tables_to_spread();
+    let pending: HashSet<_> = tables.iter().map(|table| table.id).collect();
+    memories.retain(|id, _| pending.contains(id));
+    let is_resting = |table: &Table| memories.get(&table.id).is_some_and(|it| it.rests_until > Some(Instant::now()));
+    // A load that has a log of rejected rows waits for that, and no row has to move.
+    tables.retain(|table| !is_resting(table) && (leader.may_move_rows() || table.may_be_reject_log()));
+    if tables.iter().any(|table| table.spreading != Some(Spreading::Compacting)) {
+        tables.retain(|table| table.spreading != Some(Spreading::Compacting) || table.segments != width);
+    }
+    let Ok(tables) = in_order(services, handle, tables).await else { return false };
+    let mut has_advanced = false;
+    for id in tables {
+        let memory = memories.entry(id).or_default();
+        let lock_timeout = MAX_LOCK_TIMEOUT.min(FIRST_LOCK_TIMEOUT * (1 << memory.failures.min(8)));
+        let outcome = Mover { services, leader, handle, width, lock_timeout }.spread(id, memory).await;
+        has_advanced |= outcome.is_ok();
+        leader.note_spreading(|progress| progress.end(id, outcome.as_ref().err()));
+        if let Err(error) = outcome {
+            tracing::debug!(%error, table = id.0, "cannot go on spreading a table yet");
+            memory.failures += 1;
+            memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
+            memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
+        }
+    }
+    has_advanced
+}
+
+/// A join with a table that has been spread moves only the other, so large ones go first.
+async fn in_order(services: &Services, leader: &LeaderHandle, tables: Vec<Arc<Table>>) -> Result<Vec<ObjectId>> {
+    let mut ranked = Vec::new();
+    for table in tables {
+        let view = Transaction::without_session(leader.clone(), &services.broker.superuser_account()).view().await?;
+        let rows = services.dispatcher.statistics.of(&table, &view).await.map_or(0, |it| it.rows as u64);
+        // A replicated table serves joins only while it is as wide as the others.
+        let turn = match table.distribution {
+            _ if table.may_be_reject_log() => 0,
+            Distribution::Replicated if table.segments < leader.layout().width() => 1,
+            Distribution::Replicated => 3,
+            Distribution::Hashed(_) | Distribution::Random => 2,
+        };
+        ranked.push((turn, !table.is_moving(), Reverse(rows), table.id));
+    }
+    ranked.sort();
+    Ok(ranked.into_iter().map(|(.., id)| id).collect())
+}
+
+impl<'a> Mover<'a> {
+    /// Takes a table as far as `Compacting`, or from there to the end.
+    async fn spread(&self, id: ObjectId, memory: &mut Memory) -> Result<()> {
+        let latest = async || {
+            let snapshot = self.handle.snapshot().await?;
+            Ok::<_, SqlError>(snapshot.catalog().get(id).and_then(Relation::as_table).cloned())
+        };
+        let Some(mut table) = latest().await? else { return Ok(()) };
+        let to = self.leader.layout().proper_segments(&table);
+        if to != table.home_segments() {
+            // Queries of the table will need those segments.
+            if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
+                return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("segment {down} is not up")));
+            }
+            self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
+            self.change_width(&table, to, memory.has_met_an_update).await?;
+            memory.failures = 0;
+            let Some(moving) = latest().await?.filter(|table| table.is_moving()) else { return Ok(()) };
+            table = moving;
+        }
+        if memory.done.0 != table.spreading {
+            memory.done = (table.spreading, HashSet::new());
+        }
+        // A partition that comes later has its rows at their homes.
+        for (position, storage) in table.storages().enumerate() {
+            if memory.done.1.contains(&storage) {
+                continue;
+            }
+            self.leader.note_spreading(|progress| progress.begin(id, position, table.storages().len()));
+            let outcome = match table.spreading {
+                Some(Spreading::Moving { .. }) => self.empty_of_strays(&table, storage, &mut memory.pacing).await,
+                Some(Spreading::Compacting) => self.compact(&table, storage).await,
+                Some(Spreading::Pinned) | None => return Ok(()),
+            };
+            match outcome {
+                Ok(()) => _ = memory.done.1.insert(storage),
+                Err(error) if latest().await?.is_some_and(|now| now.storages().any(|it| it == storage)) => {
+                    return Err(error);
+                }
+                Err(_) => {}
+            }
+        }
+        self.redefine(&table, table.home_segments(), table.is_moving().then_some(Spreading::Compacting)).await
+    }
+
+    async fn change_width(&self, table: &Arc<Table>, to: u16, has_met_an_update: bool) -> Result<()> {
+        let from = if let Some(Spreading::Moving { from, .. }) = table.spreading { from } else { table.segments };
+        let widest = table.segments.max(to);
+        match table.distribution {
+            _ if table.external.is_some() => self.redefine(table, to, None).await,
+            _ if table.may_be_reject_log() => self.redefine(table, widest, None).await,
+            Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_met_an_update).await,
+            Distribution::Replicated => self.drop_copies(table, to).await,
+            _ => self.redefine(table, widest, Some(Spreading::Moving { from, to })).await,
+        }
+    }
+
+    async fn redefine(&self, table: &Arc<Table>, segments: u16, spreading: Option<Spreading>) -> Result<()> {
+        // Otherwise a writer that was bound by the old definition is right by the new one too.
+        let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
+        let mode = if is_incompatible { LockMode::Exclusive } else { LockMode::Modify };
+        let mut step = self.begin(table)?;
+        step.lock(&[(table.id, mode)], self.lock_timeout).await?;
+        step.commit_on(segments, spreading).await
+    }
+
+    /// It ends, since the files that it writes are too new to be rewritten again.
+    async fn compact(&self, table: &Arc<Table>, storage: StorageId) -> Result<()> {
+        let before = self.leader.begin().id();
+        let mut segments: BTreeSet<_> = (0..table.segments).map(SegmentId).collect();
+        while !segments.is_empty() {
+            self.check_may_go_on(table)?;
+            let began = Instant::now();
+            segments = self.leader.purge_some_files(table.id, storage, &segments, before).await?;
+            if !segments.is_empty() {
+                self.rest_after(began.elapsed()).await;
+            }
+        }
+        Ok(())
+    }
+
+    fn begin<'t>(&self, table: &'t Arc<Table>) -> Result<Step<'t>>
+    where
+        'a: 't,
+    {
+        self.check_may_go_on(table)?;
+        Ok(Step::begin(self.services, self.handle, table))
+    }
+
+    fn check_may_go_on(&self, table: &Table) -> Result<()> {
+        if (self.leader.may_move_rows() || table.may_be_reject_log()) && self.leader.layout().width() == self.width {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::QUERY_CANCELED, "it was interrupted"))
+    }
+
+    /// Keeps to the throttle.
+    async fn rest_after(&self, work: Duration) {
+        let began = Instant::now();
+        loop {
+            let percent = u32::from(self.leader.layout().throttle().percent);
+            let Some(left) = (work * (100 - percent) / percent).checked_sub(began.elapsed()) else { return };
+            sleep(left.min(LOOK_EVERY)).await;
+        }
+    }
+}
