@@ -95,6 +95,8 @@ With those two as well, both rules, 40 clients and the writer. DuckDB's best on 
 | Disk | Queries an hour | MB read a query | KB a request | Short p95, s | Writer's p95, s |
 | --- | ---: | ---: | ---: | ---: | ---: |
 | 150 MB/s, 3 decks | 19,111 | 28.1 | 126 | 1.4 | 19 |
+| 500 MB/s and 2,000 IOPS, 5 decks | 33,659 | 29.2 | 133 | 0.8 | 4 |
+| 150 MB/s, 2 decks, with neither rule | 13,522 | 40.2 | 175 | 1.1 | 19 |
 
 ## What is left
 
