@@ -60,12 +60,13 @@ Without the writer, islands alone take the first disk from 25,904 to 51,108, and
 The rest of the second disk's loss is probably the writer's: it commits more often, and in this build each of its four UPDATEs scanned a whole column.
 In one run that was looked at, 15 of the 16 slowest short queries began in the first two seconds, when nothing was cached. With all cached, the segments used 32 and 37 s of processor time
 for 400 queries before, and 37 and 34 s after.
+A run of six decks on the first disk gave 42,236 an hour with every answer right. Its short p95 was 1.6 s, and the writer's 4.9 s.
 
 ## Loads
 
 A load's files are not read through the queue, since a folder that hangs would hold its threads. Hints of 3 MiB ahead were meant to outnumber a process's scans.
 317 MB then loaded in 2.9 s alone and 13 s beside the close, at 150 MB/s. One reader feeds eight segments, so it competes with the scans of all their processes.
-The hints now reach 16 MiB.
+With hints of up to 16 MiB it takes 2.6 s alone and 7 s beside the close.
 
 ## Not done
 
