@@ -44,5 +44,7 @@ CASE and COALESCE now blend their branches without a jump for each row. That cam
 ## Wrong guesses, and what is left
 
 A sum of sums was first allowed to grow a thousandfold. That left the second sum of `price * quantity + tax` a `Numeric`, although it has the same terms as the first.
+Then any term whose type had 38 digits was taken for a sum. But `coalesce(a, 0) * coalesce(b, 0) * 10` of two `numeric(18,2)` has that type too, and a dozen of its largest values overflowed.
+So each column now has a second bound, as if its sums had one term each, and a sum may grow to 10¹¹ times that.
 
 Quotients, and columns that are declared plain `numeric`, are still `Numeric`s. A quotient by a constant such as `100.0` is exact for small dividends, and could be split too, with a shown scale above the held one.

@@ -66,6 +66,27 @@ impl Halves {
     }
 }
 
+/// A magnitude that values stay within.
+#[derive(Clone, Copy, Default)]
+struct Bound {
+    all_terms: f64,
+    /// What it would be if each sum that they come from had a single term.
+    one_term: f64,
+}
+
+impl Bound {
+    const UNKNOWN: Bound = Bound { all_terms: f64::INFINITY, one_term: f64::INFINITY };
+    const OF_COUNT: Bound = Bound { all_terms: SUM_GROWTH, one_term: 1.0 };
+
+    fn max(self, other: Bound) -> Bound {
+        Bound { all_terms: self.all_terms.max(other.all_terms), one_term: self.one_term.max(other.one_term) }
+    }
+
+    fn summed(self) -> Bound {
+        Bound { all_terms: (self.one_term * SUM_GROWTH).max(self.all_terms * FURTHER_SUM_GROWTH), ..self }
+    }
+}
+
 struct Splitter<'a> {
     columns: &'a mut Columns,
     context: &'a Context,
@@ -73,7 +94,7 @@ struct Splitter<'a> {
     whole: ColumnSet,
     halves: HashMap<ColumnId, Halves>,
     /// The type of a sum has all 38 digits, though its values have far fewer.
-    bounds: HashMap<ColumnId, f64>,
+    bounds: HashMap<ColumnId, Bound>,
 }
 
 impl Splitter<'_> {
@@ -110,19 +131,20 @@ impl Splitter<'_> {
         }
         let mut new = expr.clone();
         new.replace(&mut |part| Some(self.halves.get(&part.as_column()?.id)?.scaled().into_numeric()));
-        expr::split_scales(&mut new, &|id| self.bounds.get(&id).copied());
+        expr::split_scales(&mut new, &|id| Some(self.bounds.get(&id)?.all_terms));
         if new != *expr {
             self.context.rules.record(Rule::SplitScales);
             *expr = expr::simplify(new, self.context);
         }
     }
 
-    fn bound(&self, expr: &Expr) -> f64 {
-        expr::bound(expr, &|id| self.bounds.get(&id).copied())
+    fn bound(&self, expr: &Expr) -> Bound {
+        let by = |part: fn(&Bound) -> f64| expr::bound(expr, &|id| self.bounds.get(&id).map(part));
+        Bound { all_terms: by(|it| it.all_terms), one_term: by(|it| it.one_term) }
     }
 
-    fn set_bound(&mut self, column: Column, bound: f64) {
-        if column.ty.is_exact_number() && bound.is_finite() {
+    fn set_bound(&mut self, column: Column, bound: Bound) {
+        if column.ty.is_exact_number() && bound.all_terms.is_finite() {
             self.bounds.insert(column.id, bound);
         }
     }
@@ -131,7 +153,7 @@ impl Splitter<'_> {
         column.ty == Type::Numeric && !self.whole.contains(&column.id)
     }
 
-    fn add_halves(&mut self, column: Column, ty: Type, has_scale: bool, bound: f64) -> Halves {
+    fn add_halves(&mut self, column: Column, ty: Type, has_scale: bool, bound: Bound) -> Halves {
         self.context.rules.record(Rule::SplitScales);
         let name = self.columns.name(column.id).to_owned();
         let scale = has_scale.then(|| self.columns.add(format!("{name}_scale"), Type::Int2));
@@ -141,7 +163,7 @@ impl Splitter<'_> {
         halves
     }
 
-    fn add_halves_like(&mut self, column: Column, like: &Scaled, bound: f64) -> Halves {
+    fn add_halves_like(&mut self, column: Column, like: &Scaled, bound: Bound) -> Halves {
         self.add_halves(column, like.value.ty(), like.scale.is_some(), bound)
     }
 
@@ -163,7 +185,7 @@ impl Splitter<'_> {
     fn cte_scan(&mut self, columns: &mut Vec<(Column, ColumnId)>) {
         for (own, shared) in std::mem::take(columns) {
             let Some(shared) = self.halves.get(&shared).copied() else {
-                self.set_bound(own, self.bounds.get(&shared).copied().unwrap_or(f64::INFINITY));
+                self.set_bound(own, self.bounds.get(&shared).copied().unwrap_or(Bound::UNKNOWN));
                 columns.push((own, shared));
                 continue;
             };
@@ -181,13 +203,16 @@ impl Splitter<'_> {
             let scaled = scaled.collect::<Option<Vec<_>>>().filter(|all| !all.is_empty() && self.may_split(column));
             let values: Vec<Vec<Expr>> = match scaled.and_then(Scaled::unify) {
                 Some(all) => {
-                    let bound = all.iter().map(|it| self.bound(&it.value)).fold(0.0, f64::max);
+                    let bound = all.iter().map(|it| self.bound(&it.value)).fold(Bound::default(), Bound::max);
                     columns.extend(self.add_halves_like(column, &all[0], bound).columns());
                     all.into_iter().map(|it| [it.value].into_iter().chain(it.scale).collect()).collect()
                 }
                 None => {
                     columns.push(column);
-                    self.set_bound(column, sources.iter().map(|it| self.bound(&(*it).into())).fold(0.0, f64::max));
+                    self.set_bound(
+                        column,
+                        sources.iter().map(|it| self.bound(&(*it).into())).fold(Bound::default(), Bound::max),
+                    );
                     let whole =
                         |it: &Column| self.halves.get(&it.id).map_or((*it).into(), |it| it.scaled().into_numeric());
                     sources.iter().map(|source| vec![whole(source)]).collect()
@@ -232,19 +257,14 @@ impl Splitter<'_> {
         let bound = match (aggregate.function, &mut aggregate.args[..]) {
             (AggregateFunction::Count, args) => {
                 args.iter_mut().filter(|_| aggregate.order_by.is_empty()).for_each(by_value);
-                SUM_GROWTH
+                Bound::OF_COUNT
             }
-            (AggregateFunction::Sum, [term]) => self.bound_of_sum(term),
+            (AggregateFunction::Sum, [term]) => self.bound(term).summed(),
             (AggregateFunction::Min | AggregateFunction::Max | AggregateFunction::AnyValue, [arg]) => self.bound(arg),
-            _ => f64::INFINITY,
+            _ => Bound::UNKNOWN,
         };
         self.set_bound(result, bound);
         (result, aggregate)
-    }
-
-    fn bound_of_sum(&self, term: &Expr) -> f64 {
-        let is_sum = matches!(term.ty(), Type::Decimal { precision: Type::MAX_PRECISION, .. });
-        self.bound(term) * if is_sum { FURTHER_SUM_GROWTH } else { SUM_GROWTH }
     }
 
     /// The one argument of an aggregate, if the result may be split and the aggregate computed twice.
@@ -261,7 +281,8 @@ impl Splitter<'_> {
         let scaled = self.scaled_argument(result, aggregate)?;
         let (ty, bound) = match aggregate.function {
             Sum => {
-                let bound = Some(self.bound_of_sum(&scaled.value)).filter(|it| expr::fits(*it, scaled.held_scale()))?;
+                let bound = Some(self.bound(&scaled.value).summed());
+                let bound = bound.filter(|it| expr::fits(it.all_terms, scaled.held_scale()))?;
                 (Type::Decimal { precision: Type::MAX_PRECISION, scale: scaled.held_scale() }, bound)
             }
             Min | Max | AnyValue if scaled.scale.is_none() => (scaled.value.ty(), self.bound(&scaled.value)),
@@ -286,7 +307,7 @@ impl Splitter<'_> {
             self.scaled_argument(result, aggregate).filter(|_| matches!(aggregate.function, Min | Max | AnyValue))?;
         let ty = scaled.value.ty();
         let places = scaled.held_scale() + 2;
-        let bound = Some(self.bound(&scaled.value)).filter(|bound| expr::fits(bound + 1.0, places))?;
+        let bound = Some(self.bound(&scaled.value)).filter(|bound| expr::fits(bound.all_terms + 1.0, places))?;
         let cast = |input: Expr, to: Type| Expr::Cast { input: Box::new(input), to, explicit: true };
         let operator = |name: &str, left: Expr, right: Expr| expr::call(name, vec![left, right]).ok();
         let unit = Expr::Literal(Value::Int(1), Type::Decimal { precision: places, scale: places });
@@ -326,7 +347,7 @@ impl Splitter<'_> {
         let mut of_values = self.may_split(result).then(|| function.clone())?;
         let picked = picked(&mut of_values)?.into_iter().map(|expr| Scaled::of(expr)).collect::<Option<_>>()?;
         let picked = Scaled::unify(picked)?;
-        let bound = picked.iter().map(|it| self.bound(&it.value)).fold(0.0, f64::max);
+        let bound = picked.iter().map(|it| self.bound(&it.value)).fold(Bound::default(), Bound::max);
         let halves = self.add_halves_like(result, &picked[0], bound);
         let picking = |half: fn(&Scaled) -> Expr| {
             let mut function = function.clone();

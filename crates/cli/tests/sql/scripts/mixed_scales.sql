@@ -60,3 +60,10 @@ SELECT id, amount::text FROM kept;
 WITH RECURSIVE start AS MATERIALIZED (SELECT id, coalesce(price, 0) AS amount FROM sale WHERE id < 30),
 balance AS (SELECT * FROM start WHERE id = 1 UNION ALL SELECT s.id, b.amount + s.amount FROM balance b JOIN start s ON s.id = b.id + 1)
 SELECT id, amount::text FROM balance;
+
+-- A term whose type has all 38 digits is not itself a sum, and a few dozen of them pass those digits.
+CREATE TABLE vast (id int, a numeric(18,2), b numeric(18,2));
+INSERT INTO vast SELECT n, 9999999999999999.99, 9999999999999999.99 FROM generate_series(1, 500) n;
+SELECT sum(coalesce(a, 0) * coalesce(b, 0) * 10), sum(coalesce(a * b, 0) + coalesce(a, 0) + coalesce(b, 0)) FROM vast;
+SELECT sum(total + coalesce(a, 0) * coalesce(b, 0) * 10)
+FROM vast JOIN (SELECT id, sum(coalesce(a, 0)) AS total FROM vast GROUP BY id) totals USING (id);
