@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(46) {
+        let body = match dice.below(51) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -118,7 +118,6 @@ impl Scope<'_> {
                 let source = format!("SELECT {} FROM {}", dice.pick(&other.columns[1..3]).sql, other.sql);
                 format!("{id}, {} FROM {from} WHERE {} IN ({source}) {and}", key(), key())
             }
-            15 if dice.chance(70) => scope.tool_written(&outer, &other),
             15 => format!("{id}, sum({})::bigint FROM {from} GROUP BY 1", key()),
             16 | 17 => {
                 let moment = scope.column(|kind| matches!(kind, Date | Timestamp)).unwrap_or_else(|| scope.leaf(Date));
@@ -260,6 +259,8 @@ impl Scope<'_> {
             }
             39..=41 => self.nearest_row(&outer, &few),
             42..=44 => self.join_in_disguise(&outer, &few),
+            45 | 46 => scope.tool_written(&outer),
+            47..=49 => self.described_groups(&outer, &other),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
@@ -275,15 +276,14 @@ impl Scope<'_> {
     }
 
     /// The shapes that reporting tools write, over `facts`, which are in scope. It gives two integers, without its SELECT.
-    fn tool_written(&self, facts: &Relation, dimension: &Relation) -> String {
+    fn tool_written(&self, facts: &Relation) -> String {
         let dice = self.dice;
         let from = &facts.sql;
         let id = &facts.columns[0].sql;
         let key = || dice.pick(&facts.columns[..3]).sql;
         let function = || dice.pick(&["sum", "sum", "min", "max"]);
         let filter = self.filter(None);
-        // The last shape is rewritten only under an odd exaggeration, so it is drawn most often.
-        match dice.below(7) {
+        match dice.below(4) {
             0 => {
                 let amounts = format!(
                     "SELECT {} AS k, {} AS amount FROM {from}{filter} UNION ALL SELECT {id}, {} FROM {from}",
@@ -307,7 +307,7 @@ impl Scope<'_> {
                     key()
                 )
             }
-            3 => {
+            _ => {
                 let percentile = || format!("percentile_disc(0.{}) WITHIN GROUP (ORDER BY {})", dice.below(10), key());
                 let third = dice.pick(&["count(*)".to_owned(), format!("count(DISTINCT {})", key())]);
                 format!(
@@ -317,19 +317,26 @@ impl Scope<'_> {
                     percentile()
                 )
             }
-            _ => {
-                let [other_id, text] = [0, 3].map(|position| &dimension.columns[position].sql);
-                let join = dice.pick(&["JOIN", "LEFT JOIN", "RIGHT JOIN"]);
-                let foreign_key = key();
-                format!(
-                    "{other_id}, count(DISTINCT {}) + count(*) FROM {from} {join} {} ON {other_id} = {foreign_key} \
-                     GROUP BY 1, {}",
-                    key(),
-                    dimension.sql,
-                    dice.pick(&[text.clone(), format!("{text}, {foreign_key}")])
-                )
-            }
         }
+    }
+
+    /// The same for a DISTINCT count by a dimension's key, which may be repeated or NULL, and by its text.
+    fn described_groups(&self, facts: &Relation, dimension: &Relation) -> String {
+        let dice = self.dice;
+        let [foreign_key, counted, term] = [(); 3].map(|()| dice.pick(&facts.columns[..3]).sql);
+        let may_repeat = facts.rows * dimension.rows * self.repeats <= NESTED_LOOP_ROWS * 10.0;
+        let key = dice.pick(&dimension.columns[..if may_repeat { 3 } else { 1 }]).sql;
+        // The keys are given one type, since a join on a cast is not rewritten.
+        let facts = format!("SELECT {foreign_key}::bigint AS fk, {counted} AS x, {term} AS y FROM {}", facts.sql);
+        let dimension =
+            format!("SELECT {key}::bigint AS k, {} AS name FROM {}", dimension.columns[3].sql, dimension.sql);
+        let (join, fixed) = dice.pick(&[("JOIN", "k"), ("LEFT JOIN", "fk"), ("RIGHT JOIN", "k")]);
+        format!(
+            "{fixed}, (count(DISTINCT x) + {})::bigint FROM ({facts}) facts {join} ({dimension}) names ON k = fk \
+             GROUP BY 1, name{}",
+            dice.pick(&["count(*)", "sum(y % 9)", "max(y % 9)"]),
+            dice.clause(30, || ", k, fk".to_owned())
+        )
     }
 
     /// The select list and the rest of a query that asks for a nearest row, a running total or the last row.
