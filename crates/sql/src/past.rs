@@ -118,6 +118,12 @@ impl Binder<'_> {
 
     fn check_may_read_past(&self, relation: &Relation, past: &Past) -> Result<()> {
         let role = self.reader();
+        // The name was looked up among today's schemas, and the table's own may be gone, or have been another.
+        if let Some(schema) = past.catalog.schema_id(&relation.name().schema)
+            && !past.catalog.privileges(role, schema).contains(Privileges::USAGE)
+        {
+            return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(schema))));
+        }
         if !past.catalog.privileges(role, relation.id()).contains(Privileges::SELECT) {
             return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(relation.id()))));
         }

@@ -11,7 +11,7 @@ use sql::{Bound, Parameters, Parsed, Statement};
 use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
-use super::history::AS_OF;
+use super::history::{AS_OF, definer_of_another_moment};
 use super::statements::{Outcome, verb_name};
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
@@ -343,7 +343,7 @@ impl Session {
         if let Some(view) = &self.routines.scope.callers_view {
             return Ok(view.clone());
         }
-        let view = self.open_transaction().view_for(statement).await?;
+        let mut view = self.open_transaction().view_for(statement).await?;
         // The snapshot may have waited out an election.
         self.advisory.check_are_held().await?;
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
@@ -357,7 +357,10 @@ impl Session {
         }
         if self.is_in_the_past() {
             let text = self.settings.text(AS_OF).to_owned();
-            return Box::pin(self.view_as_of(&text, view)).await;
+            view = Box::pin(self.view_as_of(&text, view)).await?;
+        }
+        if self.routines.scope.definers_commit.is_some_and(|commit| view.past_commit() != Some(commit)) {
+            return Err(definer_of_another_moment());
         }
         Ok(view)
     }

@@ -17,6 +17,12 @@ pub(super) const AS_OF: &str = "ledgerline.as_of";
 /// A catalog takes about so many times the memory of its encoding.
 const MEMORY_PER_BYTE: usize = 4;
 
+/// Otherwise a function that has been dropped, or mended, could read and write the present with its owner's rights.
+pub(super) fn definer_of_another_moment() -> SqlError {
+    SqlError::denied("a SECURITY DEFINER function cannot run at another moment than that of its definition")
+        .hint("Set ledgerline.as_of in a statement of its own.")
+}
+
 impl Session {
     /// Whether `ledgerline.as_of` is set.
     pub(super) fn is_in_the_past(&self) -> bool {

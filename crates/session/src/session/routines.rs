@@ -12,7 +12,7 @@ use dispatch::{Delivery, Field, Fields, ReadView, Rows, Spool};
 use futures::future::BoxFuture;
 use memory::{Account, Reservation};
 use model::catalog::{Catalog, CatalogChange, Relation, Routine, Table, Volatility, changed_meanwhile};
-use model::{Batch, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
+use model::{Batch, CommitNumber, Notice, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::{Guard, TransactionStatus as Status};
 use plan::CopyOptions;
 use plan::logical::{Logical, Query};
@@ -20,6 +20,7 @@ use plpgsql::{Evaluator, Host, Notices, ON_DEMAND, ON_OPEN, Postponed, Reply, Ru
 use sql::{Bound, CallResult, Callee, Invocation, Parsed, Statement, Write};
 
 use super::Session;
+use super::history::{AS_OF, definer_of_another_moment};
 use super::portals::Names;
 use super::statements::{Outcome, Tag};
 use crate::copy_in::CopySource;
@@ -45,6 +46,8 @@ pub(super) struct Scope {
     pub body_owner: Option<RoleId>,
     /// Set if it is not volatile, and so must see what its caller sees. Otherwise each statement has a view of its own.
     pub callers_view: Option<ReadView>,
+    /// Set inside a SECURITY DEFINER function of an old commit, which may see no other.
+    pub definers_commit: Option<CommitNumber>,
     /// Set if it may write nothing.
     only_reads: bool,
     /// Set if one call stands for any number of them, so that nothing may vary in it.
@@ -184,9 +187,10 @@ impl Session {
         let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
         check_owner(&callee, &view)?;
         let catalog = view.catalog.clone();
+        let as_of = view.past_commit();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
-        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog).await?;
+        let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of).await?;
         let Some(fields) = output_fields(&callee) else { return Ok(Reply::default()) };
         let mut spool = Spool::new(self.memory.clone());
         spool.push(Batch::from_rows(&Vec::from_iter(fields.iter().map(|field| field.ty.layout())), &rows))?;
@@ -235,7 +239,7 @@ impl Session {
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
-            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog).await,
+            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.past_commit()).await,
             Err(error) => Err(error),
         };
         if let Some(was_silent) = was_silent {
@@ -295,6 +299,8 @@ impl Session {
         Ok(rows.next(1).await?.ok_or_else(|| SqlError::internal("a call's arguments gave no row"))?.row(0))
     }
 
+    /// `as_of` is the commit of `catalog`, if that is an old one.
+    ///
     /// If this is abandoned, [`Session::fail`] restores what it would have.
     async fn interpret(
         &mut self,
@@ -302,12 +308,23 @@ impl Session {
         mut arguments: Vec<Value>,
         mut scope: Scope,
         catalog: &Catalog,
+        as_of: Option<CommitNumber>,
     ) -> Result<(Vec<Vec<Value>>, Reservation)> {
         if scope.stack.len() >= MAX_NESTING {
             return Err(plpgsql::too_deep());
         }
         let Routine { id, is_security_definer, settings, .. } = &*callee.routine;
         let owner = catalog.access(*id).filter(|_| *is_security_definer).and_then(|it| catalog.roles().get(it.owner));
+        if *is_security_definer {
+            // The calling statement may have changed the setting since it found the function.
+            if as_of.is_some() != self.is_in_the_past() {
+                return Err(definer_of_another_moment());
+            }
+            scope.definers_commit = as_of;
+        }
+        if settings.iter().any(|(name, _)| name == AS_OF) {
+            scope.callers_view = None;
+        }
         scope.stack.push(*id);
         scope.body_owner = catalog.access(*id).map(|it| it.owner).or(scope.body_owner);
         scope.has_owners_rights |= is_security_definer;

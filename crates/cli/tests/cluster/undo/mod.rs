@@ -2,6 +2,7 @@
 
 mod faults;
 mod keeping;
+mod rights;
 mod statements;
 
 use std::path::{Path, PathBuf};

@@ -1,0 +1,68 @@
+//! Old schemas and old functions give a role no way around the rights of today.
+
+use super::*;
+
+#[tokio::test]
+async fn a_schema_that_is_gone_or_left_still_guards_its_past() {
+    let (_cluster, db) = with_payments(3).await;
+    db.run("CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk").await;
+    for schema in ["dropped", "remade", "left_behind", "open"] {
+        db.run(&format!("CREATE SCHEMA {schema}; CREATE TABLE {schema}.t AS SELECT 1 AS a, 2 AS secret")).await;
+        db.run(&format!("GRANT SELECT ON {schema}.t TO PUBLIC")).await;
+    }
+    db.run("GRANT USAGE ON SCHEMA open TO clerk").await;
+    let then = format!("FOR SYSTEM_TIME AS OF '{}'", now(&db).await);
+    db.run("DROP SCHEMA dropped, remade, open CASCADE").await;
+    db.run("CREATE SCHEMA remade; GRANT USAGE ON SCHEMA remade TO clerk").await;
+    db.run("ALTER TABLE left_behind.t DROP secret; ALTER TABLE left_behind.t SET SCHEMA public").await;
+    db.run("SET ROLE clerk").await;
+    for table in ["dropped.t", "remade.t", "public.t"] {
+        assert_eq!(state_of(&db, &format!("SELECT * FROM {table} {then}")).await, "42501", "{table}");
+        assert_eq!(state_of(&db, &format!("CREATE TABLE leak CLONE {table} {then}")).await, "42501", "{table}");
+    }
+    assert_eq!(db.value(&format!("SELECT secret FROM open.t {then}")).await, "2");
+}
+
+#[tokio::test]
+async fn a_definers_function_runs_only_at_its_own_moment() {
+    let (_cluster, db) = with_payments(3).await;
+    let define = async |name: &str, body: &str| {
+        let head = format!("CREATE OR REPLACE FUNCTION {name}(text) RETURNS bigint SECURITY DEFINER");
+        db.run(&format!("{head} LANGUAGE plpgsql AS $$ BEGIN {body}; END $$")).await;
+    };
+    let count = "RETURN (SELECT count(*) FROM payment)";
+    db.run("CREATE ROLE clerk").await;
+    define("mended", count).await;
+    define("dropped", "DELETE FROM payment; RETURN 0").await;
+    let first = now(&db).await;
+    define("mended", "RETURN 0").await;
+    db.run("DROP FUNCTION dropped; DELETE FROM payment WHERE id > 10").await;
+    define("newer", count).await;
+    let second = now(&db).await;
+    db.run("SET ROLE clerk").await;
+    for (from, function, to) in
+        [(&*first, "mended", ""), (&first, "mended", &second), (&first, "dropped", ""), ("", "newer", &first)]
+    {
+        let change = format!("set_config('ledgerline.as_of', '{to}', false)");
+        for sql in [format!("SELECT {change}, {function}('')"), format!("SELECT {function}({change})")] {
+            db.run(&format!("SET ledgerline.as_of = '{from}'")).await;
+            assert_eq!(state_of(&db, &sql).await, "42501", "{sql}");
+        }
+    }
+    db.run(&format!("SET ledgerline.as_of = '{first}'")).await;
+    assert_eq!(db.value("SELECT mended('')").await, "40000");
+    db.run("RESET ledgerline.as_of").await;
+    assert_eq!(db.value("SELECT newer('')").await, "10");
+}
+
+#[tokio::test]
+async fn a_function_that_sets_the_moment_reads_it_whatever_its_volatility() {
+    let (_cluster, db) = with_payments(3).await;
+    db.run("SELECT ledgerline.keep_snapshot('december')").await;
+    db.run("DELETE FROM payment").await;
+    for kind in ["VOLATILE", "STABLE", "STABLE SECURITY DEFINER"] {
+        let head = format!("CREATE OR REPLACE FUNCTION closed() RETURNS bigint LANGUAGE sql {kind}");
+        db.run(&format!("{head} SET ledgerline.as_of = 'december' AS 'SELECT count(*) FROM payment'")).await;
+        assert_eq!(db.value("SELECT closed(), count(*) FROM payment").await, "40000|0", "{kind}");
+    }
+}
