@@ -89,6 +89,11 @@ impl ReadView {
         self.past.as_ref()?.as_of
     }
 
+    /// The commit that `ledgerline.as_of` names. A snapshot that was only released has none.
+    pub fn as_of_commit(&self) -> Option<model::CommitNumber> {
+        self.as_of.as_ref().map(|past| past.commit)
+    }
+
     /// Whether a role may be shown a table's values, in statistics or in a message.
     pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
         self.catalog.privileges(role, table).contains(Privileges::SELECT)

@@ -359,7 +359,7 @@ impl Session {
             let text = self.settings.text(AS_OF).to_owned();
             view = Box::pin(self.view_as_of(&text, view)).await?;
         }
-        if self.routines.scope.definers_commit.is_some_and(|commit| view.past_commit() != Some(commit)) {
+        if self.routines.scope.definers_commit.is_some_and(|commit| view.as_of_commit() != Some(commit)) {
             return Err(definer_of_another_moment());
         }
         Ok(view)

@@ -187,7 +187,7 @@ impl Session {
         let scope = Scope { may_end_transaction, ..self.routines.scope.clone() };
         check_owner(&callee, &view)?;
         let catalog = view.catalog.clone();
-        let as_of = view.past_commit();
+        let as_of = view.as_of_commit();
         // Its snapshot would keep every replaced file on the disk for as long as the procedure runs.
         drop(view);
         let (rows, _memory) = self.interpret(&callee, arguments, scope, &catalog, as_of).await?;
@@ -239,7 +239,7 @@ impl Session {
         }
         let was_silent = is_silent.then(|| self.routines.notices.set_silent(true));
         let outcome = match self.arguments(arguments, view).await {
-            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.past_commit()).await,
+            Ok(arguments) => self.interpret(&callee, arguments, scope, &view.catalog, view.as_of_commit()).await,
             Err(error) => Err(error),
         };
         if let Some(was_silent) = was_silent {

@@ -78,6 +78,8 @@ async fn an_idle_snapshot_that_crowds_the_segments_is_read_as_history_and_stops_
         [cluster.connect().await, cluster.connect_at("h1").await, cluster.connect_at("h2").await];
     db.run("CREATE TABLE feed (id int, day int) DISTRIBUTED BY (id) PARTITION BY RANGE (day) (START (0) END (400) EVERY (1))").await;
     db.run("CREATE TABLE other AS SELECT generate_series(1, 1000) id").await;
+    db.run("CREATE FUNCTION others() RETURNS bigint LANGUAGE sql SECURITY DEFINER AS 'SELECT count(*) FROM other'")
+        .await;
     reader.run("CREATE TEMP TABLE own AS SELECT 1 AS one").await;
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT count(*) FROM other").await;
     let finisher = cluster.connect().await;
@@ -92,6 +94,7 @@ async fn an_idle_snapshot_that_crowds_the_segments_is_read_as_history_and_stops_
     eventually("the snapshots are released", async || writer.try_rows("SELECT 1").await.err()).await;
     await_retirement(&cluster, &db).await;
     assert_eq!(reader.value("SELECT count(*) FROM other, own").await, "1000");
+    assert_eq!(reader.value("SELECT others()").await, "1000");
     assert_eq!(state_of(&reader, "DELETE FROM other").await, "40001");
     assert_eq!(state_of(&finisher, "COMMIT").await, "40001");
     cluster.status().await.assert_within_memory_caps();
