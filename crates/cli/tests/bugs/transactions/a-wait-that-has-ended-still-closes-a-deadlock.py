@@ -1,7 +1,7 @@
 """A write on a standby is cancelled while it waits for a sequence, and the standby's packets to the leader are lost for a moment.
 
 Once its client has the error, the sequence's holder should be able to write the same table. Instead it got 40P01.
-Cause: the error was sent before the leader had heard of the rollback (crates/frontend/src/conversation.rs).
+Cause: the error was sent before the leader had heard of the rollback (crates/frontend/src/conversation/mod.rs).
 """
 
 import subprocess
