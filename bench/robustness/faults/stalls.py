@@ -314,9 +314,16 @@ def open_writes_outlast_cuts(rig):
         session.execute(f"INSERT INTO t {rows.format(100_001, 2_000_000)}")
 
     def inside_a_statement(cut):
-        incoming = [Path(it["dir"]) / "incoming" for it in rig.status()["processes"] if (it["host"], it["role"]) == (victim, "primary")]
+        primaries = [Path(it["dir"]) for it in rig.status()["processes"] if (it["host"], it["role"]) == (victim, "primary")]
+
+        def files():
+            return {file for folder in primaries for part in ("incoming", "files") for file in (folder / part).iterdir()}
+
+        before = files()
+        # A file is written only when it is full, so large ones would all come at the statement's end.
+        session.execute("SET LOCAL ledgerline.file_rows = 15000")
         inserted = in_background(session.execute, f"INSERT INTO t {rows.format(100_001, 2_000_000)}")
-        wait_for(lambda: any(any(folder.iterdir()) for folder in incoming), PROMISED_RECOVERY, every=0.005)
+        wait_for(lambda: files() - before, PROMISED_RECOVERY, every=0.005)
         cut()
         require(not inserted.done(), "the cut came too late")
         inserted.result()

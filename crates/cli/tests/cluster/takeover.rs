@@ -85,7 +85,9 @@ async fn begin_work(session: &Session, table: &str) {
 
 /// Running it twice, or on half of its rows, would change the checksum.
 fn long_statement(table: &str) -> String {
-    format!("INSERT INTO {table} SELECT n + m, ascii(md5((v + m)::text)) + v FROM {table}, generate_series(1, 8) m")
+    // The values must not compress so well that they would be kept in the log, and no file be written.
+    let value = "ascii(md5((v + m)::text)) + v + (n::bigint * n * m % 1000003)::int";
+    format!("INSERT INTO {table} SELECT n + m, {value} FROM {table}, generate_series(1, 8) m")
 }
 
 async fn checksum(session: &Session, table: &str) -> String {
