@@ -308,15 +308,18 @@ async fn a_primary_killed_in_the_middle_of_a_load_doubles_and_drops_nothing() {
     let (cluster, session, folder) = cluster_with_folder(3, 1).await;
     write(&folder, "rows.csv", csv(0..3_000_000));
     let primary = cluster.status().await.select(|copy| copy.role == Role::Primary && copy.segment == Some(0));
+    // A file is written only when it is full, so large ones would all come at the load's end.
+    session.run("SET ledgerline.file_rows = 60000").await;
     let kill_once_it_has_rows = async {
-        let has_written =
-            || fs::read_dir(primary.0[0].dir.join("incoming")).is_ok_and(|mut files| files.next().is_some());
-        eventually("the primary writes", async || has_written().then_some(())).await;
+        let has_file =
+            |folder| fs::read_dir(primary.0[0].dir.join(folder)).is_ok_and(|mut files| files.next().is_some());
+        eventually("the primary writes", async || (has_file("incoming") || has_file("files")).then_some(())).await;
         primary.kill();
     };
     tokio::join!(session.run("COPY t FROM 'rows.csv' CSV"), kill_once_it_has_rows);
     assert!(cluster.logs().iter().any(|(_, log)| log.contains("running a statement again")), "the kill came too late");
     assert_eq!(session.value(TALLY).await, "3000000|3000000|0|2999999");
+    session.run("RESET ledgerline.file_rows").await;
 
     let load_from_client = async || {
         // A stand-in may give its role back at any moment, and the kill would then hit a mirror.
