@@ -164,12 +164,10 @@ pub async fn up(options: &Options) -> Result<Status> {
         secrets::make_if_missing(&dir.join(CONFIG_FILE), &cluster.config)?;
     }
     let mut started = BTreeMap::new();
-    let mut outcome = start_and_wait(&dir, &cluster, &mut started).await;
-    if let Ok(status) = &outcome
-        && !new_hosts.is_empty()
-    {
-        outcome = add_and_start(&dir, status, new_hosts, &mut started).await;
-    }
+    let outcome = match start_and_wait(&dir, &cluster, &mut started).await {
+        Ok(status) => add_and_start(&dir, status, new_hosts, &mut started).await,
+        failure => failure,
+    };
     if outcome.is_err() && is_new {
         down(&dir).await?;
     }
@@ -285,15 +283,20 @@ async fn start_and_wait(dir: &Path, cluster: &ClusterFolder, started: &mut BTree
     wait_until_writable(dir, look).await
 }
 
+/// Half of the hosts must record each commit. So fewer are added at a time than there are, and started before the next.
 async fn add_and_start(
     dir: &Path,
-    status: &Status,
-    hosts: Vec<Host>,
+    mut status: Status,
+    mut hosts: Vec<Host>,
     started: &mut BTreeMap<HostId, Child>,
 ) -> Result<Status> {
-    let mut grown = grow::add_hosts(dir, status, hosts, TIME_LIMIT).await?;
-    grown.forget_retired_hosts();
-    start_and_wait(dir, &grown, started).await
+    while !hosts.is_empty() {
+        let count = usize::from(status.layout.host_count() - 1).clamp(1, hosts.len());
+        let mut grown = grow::add_hosts(dir, &status, hosts.drain(..count).collect(), TIME_LIMIT).await?;
+        grown.forget_retired_hosts();
+        status = start_and_wait(dir, &grown, started).await?;
+    }
+    Ok(status)
 }
 
 async fn wait_until_writable(dir: &Path, mut look: impl AsyncFnMut() -> Result<Status>) -> Result<Status> {

@@ -198,6 +198,39 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
 }
 
 #[tokio::test]
+async fn a_table_that_is_dropped_and_brought_back_between_two_steps_of_its_move_keeps_every_row() {
+    let cluster = start(4, 4, 1, &[]).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (n int, day int) PARTITION BY RANGE (day) (START (0) END (20) EVERY (1))").await;
+    session.run("INSERT INTO t SELECT n, n % 20 FROM generate_series(1, 20000) n").await;
+    let on_last_segment = "SELECT count(*) FROM t WHERE gp_segment_id = 3";
+    let at_first = session.value(on_last_segment).await;
+
+    // At this throttle the mover rests for long after each partition.
+    rebalance(&cluster, &["--throttle=1"]).await;
+    let meddle = async {
+        eventually("some rows have moved", async || (session.value(on_last_segment).await != at_first).then_some(()))
+            .await;
+        session.run("DROP TABLE t").await;
+        session.run("UNDROP TABLE t").await;
+        rebalance(&cluster, &["--throttle=100"]).await;
+    };
+    let (retired, ()) = tokio::join!(cluster.ledgerline(&["retire", "--host=h3", "--timeout=300"]), meddle);
+    retired.unwrap();
+    assert_eq!(session.rows("SELECT count(*), sum(n), max(gp_segment_id) FROM t").await, ["20000|200010000|2"]);
+}
+
+#[tokio::test]
+async fn one_command_more_than_doubles_the_hosts() {
+    let mut cluster = start(3, 8, 1, &[]).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n DISTRIBUTED BY (n)").await;
+    grow(&mut cluster, 8).await;
+    rebalance(&cluster, &["--throttle=100"]).await;
+    let found = cluster.connect().await.rows("SELECT count(*), sum(n), count(DISTINCT gp_segment_id) FROM t").await;
+    assert_eq!(found, ["1000|500500|8"]);
+}
+
+#[tokio::test]
 async fn a_move_waits_for_an_open_writer_without_holding_up_others_and_new_hosts_join_the_smallest_racks() {
     let mut cluster = start(3, 5, 1, &["--racks=3"]).await;
     let (open, other) = (cluster.connect().await, cluster.connect().await);

@@ -1,5 +1,6 @@
 //! One transaction of the mover, which has no session.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -68,13 +69,19 @@ impl<'a> Step<'a> {
         Ok(view)
     }
 
-    /// Its partitions may come and go faster than rows can be moved, so only a replicated table must keep those.
+    /// Its partitions may come and go faster than rows can be moved, so only a replicated table must keep them all. A moving
+    /// one must keep some: UNDROP brings it back under the same id, with its strays in storages that are all new.
     fn table_in(&self, view: &ReadView) -> Result<Arc<Table>> {
         let then = self.table;
+        let is_all_new = |now: &Table| {
+            let known: HashSet<_> = then.storages().collect();
+            now.storages().len() > 0 && !now.storages().any(|storage| known.contains(&storage))
+        };
         let is_alike = |now: &&Arc<Table>| {
             (now.segments, now.spreading, &now.distribution) == (then.segments, then.spreading, &then.distribution)
                 && (&now.columns, &now.indexes) == (&then.columns, &then.indexes)
                 && (then.distribution != Distribution::Replicated || now.storages().eq(then.storages()))
+                && !(then.is_moving() && is_all_new(now))
         };
         let now = view.catalog.get(then.id).and_then(Relation::as_table);
         now.filter(is_alike).cloned().ok_or_else(changed_meanwhile)
