@@ -1,7 +1,9 @@
 //! Growing and shrinking in service: `up --hosts`, `retire`, and the rows that move because of them.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use testbed::{Cluster, Role, Session, eventually};
 
 use crate::LEDGERLINE;
@@ -228,6 +230,29 @@ async fn one_command_more_than_doubles_the_hosts() {
     rebalance(&cluster, &["--throttle=100"]).await;
     let found = cluster.connect().await.rows("SELECT count(*), sum(n), count(DISTINCT gp_segment_id) FROM t").await;
     assert_eq!(found, ["1000|500500|8"]);
+}
+
+#[tokio::test]
+async fn a_table_moves_though_its_queue_of_writers_is_always_longer_than_the_mover_may_wait() {
+    let mut cluster = start(3, 4, 1, &[]).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n, 0 AS updates DISTRIBUTED BY (n)").await;
+    let (is_done, updates) = (Cell::new(false), Cell::new(0));
+    let writers = join_all((0..10).map(|_| cluster.connect())).await;
+    let write = async |writer: &Session| {
+        while !is_done.get() {
+            writer.run("BEGIN; UPDATE t SET updates = updates + 1; SELECT pg_sleep(0.4); COMMIT").await;
+            updates.set(updates.get() + 1);
+        }
+    };
+    let resize = async {
+        grow(&mut cluster, 4).await;
+        rebalance(&cluster, &[]).await;
+        is_done.set(true);
+    };
+    tokio::join!(join_all(writers.iter().map(write)), resize);
+    let found = session.rows("SELECT count(*), count(DISTINCT gp_segment_id), min(updates), max(updates) FROM t").await;
+    assert_eq!(found, [format!("1000|4|{0}|{0}", updates.get())]);
 }
 
 #[tokio::test]

@@ -198,7 +198,7 @@ impl<'a> Mover<'a> {
         let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
         let mode = if is_incompatible { LockMode::Exclusive } else { LockMode::Modify };
         let mut step = self.begin(table)?;
-        step.lock(&[(table.id, mode)], self.lock_timeout).await?;
+        step.lock_table(mode, self.lock_timeout).await?;
         step.commit_on(segments, spreading).await
     }
 

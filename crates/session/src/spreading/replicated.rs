@@ -18,19 +18,18 @@ impl Mover<'_> {
     pub(super) async fn add_copies(&self, table: &Arc<Table>, to: u16, keeps_updates_out: bool) -> Result<()> {
         let mut step = self.begin(table)?;
         if keeps_updates_out {
-            step.lock(&[(table.id, LockMode::Modify)], self.lock_timeout).await?;
+            step.lock_table(LockMode::Modify, self.lock_timeout).await?;
         }
         let view = step.view().await?;
         let late = Some(Recent { since: Since::Commit(view.snapshot.commit()), estimated_rows: LATE_ROWS });
         let copied = step.write(queries::replicate(table, None, to), table, view).await?[0];
 
-        let exclusive = [(table.id, LockMode::Exclusive)];
-        let mut locked = step.lock(&exclusive, self.lock_timeout).await;
+        let mut locked = step.lock_table(LockMode::Exclusive, self.lock_timeout).await;
         // The copying is worth a few more tries, unless it keeps others waiting.
         for _ in 1..if keeps_updates_out { 1 } else { LOCK_ATTEMPTS } {
             if locked.as_ref().is_err_and(|error| error.state == SqlState::LOCK_NOT_AVAILABLE) {
                 tokio::time::sleep(self.lock_timeout * REST_FACTOR).await;
-                locked = step.lock(&exclusive, self.lock_timeout).await;
+                locked = step.lock_table(LockMode::Exclusive, self.lock_timeout).await;
             }
         }
         locked?;
@@ -47,7 +46,7 @@ impl Mover<'_> {
 
     pub(super) async fn drop_copies(&self, table: &Arc<Table>, to: u16) -> Result<()> {
         let mut step = self.begin(table)?;
-        step.lock(&[(table.id, LockMode::Exclusive)], self.lock_timeout).await?;
+        step.lock_table(LockMode::Exclusive, self.lock_timeout).await?;
         let view = step.view().await?;
         step.write(queries::drop_copies(table, to)?, table, view).await?;
         step.commit_on(to, None).await

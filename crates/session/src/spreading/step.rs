@@ -17,6 +17,8 @@ use crate::written::Written;
 
 /// What `gp_stat_queries` shows as its application.
 const APPLICATION_NAME: &str = "ledgerline rebalance";
+/// A lock that waits only for DDL and LOCK TABLE does so this many times as long as one that holds up writers.
+const WEAK_LOCK_PATIENCE: u32 = 10;
 
 /// What the mover shares with its coordinator's sessions.
 pub(crate) struct Services {
@@ -42,7 +44,7 @@ impl<'a> Step<'a> {
     }
 
     /// Fails with 55P03 after `timeout`. In a deadlock, it is this transaction that fails.
-    pub async fn lock(&mut self, locks: &[(ObjectId, LockMode)], timeout: Duration) -> Result<()> {
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], timeout: Duration) -> Result<()> {
         for &(object, mode) in locks {
             let writer = self.transaction.writer().await?;
             if !writer.lock_sparing(object.into(), mode, Some(timeout), &self.locked).await? {
@@ -51,6 +53,13 @@ impl<'a> Step<'a> {
             self.locked.push(object);
         }
         Ok(())
+    }
+
+    /// Locks the whole table, and waits `timeout` for those who hold it. A busy table's queue may never be that short. So the
+    /// weakest lock comes first, which holds up no writer while it waits, and whose holder goes to the head of the queue.
+    pub async fn lock_table(&mut self, mode: LockMode, timeout: Duration) -> Result<()> {
+        self.lock(&[(self.table.id, LockMode::IntendAppend)], timeout * WEAK_LOCK_PATIENCE).await?;
+        self.lock(&[(self.table.id, mode)], timeout).await
     }
 
     /// Takes the locks of an UPDATE. Fails with 40001 if the partition has left the table.
