@@ -180,6 +180,11 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
     session.run("CREATE TABLE cloned CLONE child").await;
     session.run(trade).await;
     // Rolled back, since the table is to stay half moved.
+    session.run("BEGIN; TRUNCATE child; INSERT INTO child TABLE cloned").await;
+    assert_eq!(contents(&session).await, expected);
+    let plan = session.rows("EXPLAIN SELECT id, count(*) FROM child GROUP BY id").await.join("\n");
+    assert!(!plan.contains("Redistribute"), "{plan}");
+    session.run("ROLLBACK").await;
     session.run("BEGIN; ALTER TABLE child SET DISTRIBUTED REPLICATED").await;
     assert_eq!(contents(&session).await, expected);
     session.run("ROLLBACK; BEGIN; UPDATE child SET memo = memo || ''; UPDATE child SET id = id, day = 3 - day WHERE id < 500").await;

@@ -80,6 +80,7 @@ impl Definer<'_> {
 
     fn refill(&mut self, old: Arc<Table>, with_data: bool) -> Result<Statement> {
         let mut new = self.emptied(&old);
+        super::reshape::end_move(&mut new);
         new.materialized.as_mut().ok_or_else(|| SqlError::unsupported("REFRESH of a table"))?.is_populated = with_data;
         let new = Arc::new(new);
         let before = self.catalog.clone();

@@ -59,6 +59,12 @@ fn moves_rows(old: &Distribution, new: &Distribution) -> bool {
     old != new && (*new != Distribution::Random || *old == Distribution::Replicated)
 }
 
+/// New storages get every row at its home, so a move that was under way is over.
+pub(super) fn end_move(table: &mut Table) {
+    table.segments = table.home_segments();
+    table.spreading.take_if(|spreading| *spreading != Spreading::Pinned);
+}
+
 impl Definer<'_> {
     /// Replaces a table's definition, and ends the statement.
     pub(super) fn reshape(
@@ -81,9 +87,7 @@ impl Definer<'_> {
             for partition in &mut new.partitioning.partitions {
                 *partition = partition.rewritten_to(self.fresh_storage_for(&old.name));
             }
-            // The new storages get every row at its home, so a move that was under way is over.
-            new.segments = old.home_segments();
-            new.spreading.take_if(|spreading| *spreading != Spreading::Pinned);
+            end_move(&mut new);
             copy = Some(self.rewritten_rows(&old, &new, rows)?);
             new.columns.iter_mut().for_each(|column| column.missing = Value::Null);
         }

@@ -398,7 +398,8 @@ impl Definer<'_> {
                     true,
                 )?;
             }
-            let new = self.emptied(&old);
+            let mut new = self.emptied(&old);
+            super::reshape::end_move(&mut new);
             self.replace(Relation::Table(old), Relation::Table(Arc::new(new)))?;
         }
         Ok(self.defined("TRUNCATE TABLE"))
