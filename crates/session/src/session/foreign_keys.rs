@@ -36,6 +36,8 @@ pub(super) struct Agenda {
     /// As in PostgreSQL, older foreign keys act first. Deletes come before updates, which may take over their keys.
     actions: BTreeMap<(StatementNumber, KeyEvent, ObjectId), KeyChanges>,
     checks: Checks,
+    /// The changes that SET DEFAULT acts on. That the default was itself one of their keys is never deferred.
+    resets: Vec<KeyChanges>,
 }
 
 impl Agenda {
@@ -55,6 +57,7 @@ impl Agenda {
             if action != ReferentialAction::NoAction {
                 let rows = Recent { since: Since::OnlyStatement(first), estimated_rows };
                 let changes = KeyChanges { reference: reference.id(), event, rows };
+                self.resets.extend((action == ReferentialAction::SetDefault).then_some(changes));
                 self.actions.insert((first, event, reference.foreign.id), changes);
             }
         }
@@ -121,7 +124,13 @@ impl Session {
         for (id, mut due) in agenda.checks {
             let Some(reference) = Reference::find(&view.catalog, id) else { continue };
             due.was_deferred = view.work.pending_checks.is_deferred(id.1, reference.foreign.options.timing);
-            if !due.was_deferred {
+            if due.was_deferred {
+                let may_show = view.may_read(self.current_role(), reference.parent.id);
+                for reset in agenda.resets.iter().filter(|reset| reset.reference == id) {
+                    self.assert(reference.removed_keys_are_unused(reset.rows, Some(reset.event))?, may_show, &view)
+                        .await?;
+                }
+            } else {
                 self.check_foreign_key(&reference, due, &view).await?;
                 due.checked_at = (!has_locks && !reference.child.name.is_temporary()).then(|| view.snapshot.commit());
             }
@@ -189,7 +198,7 @@ impl Session {
             self.assert(reference.written_rows_have_keys(rows)?, view.may_read(role, reference.child.id), view).await?;
         }
         let Some(changes) = due.removed_keys else { return Ok(()) };
-        let assertion = reference.removed_keys_are_unused(changes)?;
+        let assertion = reference.removed_keys_are_unused(changes, None)?;
         let outcome = self.assert(assertion, view.may_read(role, reference.parent.id), view).await;
         if due.may_leave_rows { outcome } else { outcome.map_err(as_unseen_referrer) }
     }

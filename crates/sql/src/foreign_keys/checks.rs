@@ -8,7 +8,7 @@ use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::Columns;
 use plan::logical::{JoinKind, Logical, Recent};
 
-use super::{KeyChanges, Reference, stored_columns};
+use super::{KeyChanges, KeyEvent, Reference, stored_columns};
 use crate::assertion::{Assertion, scan};
 use crate::orphans::{all_equal, pick};
 use crate::scalar::{is_null, not};
@@ -44,10 +44,11 @@ impl Reference {
         self.all_present((rows.join(JoinKind::Semi, changes.plan, is_new), values), columns)
     }
 
-    /// That no row refers to a key which was deleted or changed, unless another row has that key now.
-    pub fn removed_keys_are_unused(&self, changes: Recent) -> Result<Assertion> {
+    /// That no row refers to a key which was deleted or changed, unless another row has that key now. With an `event`,
+    /// only the keys that went in that way are looked at.
+    pub fn removed_keys_are_unused(&self, changes: Recent, event: Option<KeyEvent>) -> Result<Assertion> {
         let mut columns = Columns::default();
-        let changes = self.key_transition()?.read(changes, None, &self.foreign.referenced, &mut columns)?;
+        let changes = self.key_transition()?.read(changes, event, &self.foreign.referenced, &mut columns)?;
         let gone = self.absent((changes.plan, changes.old), &mut columns)?;
         self.none_referenced(gone, columns)
     }

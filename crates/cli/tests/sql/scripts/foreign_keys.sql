@@ -179,3 +179,18 @@ SELECT count(*) FROM draft;
 
 CREATE TABLE repeated (id int PRIMARY KEY, above int REFERENCES repeated ON DELETE SET NULL (above, above));
 SELECT pg_get_constraintdef(oid) FROM pg_constraint WHERE conrelid = 'repeated'::regclass AND contype = 'f';
+
+-- SET DEFAULT fails at once if the default is the key that goes, though the foreign key is deferred.
+CREATE TABLE fallback (id int PRIMARY KEY);
+CREATE TABLE falls_back (id int DEFAULT 1 REFERENCES fallback ON DELETE SET DEFAULT DEFERRABLE INITIALLY DEFERRED);
+INSERT INTO fallback VALUES (1), (2), (3);
+INSERT INTO falls_back VALUES (1), (2), (3);
+BEGIN;
+DELETE FROM fallback WHERE id = 1;
+INSERT INTO fallback VALUES (1);
+COMMIT;
+BEGIN;
+MERGE INTO fallback USING (VALUES (1), (2)) s (i) ON id = i WHEN MATCHED AND i = 2 THEN DELETE WHEN MATCHED THEN UPDATE SET id = 9;
+INSERT INTO fallback VALUES (1);
+COMMIT;
+TABLE falls_back;
