@@ -22,6 +22,8 @@ apply as they are. They also give LIMIT n, OFFSET and ties for nothing. The wind
 
 Steps lose where both sides are large and the key is hot or absent, since they are then copied to every segment. A running sum of 1,000,000 rows with a tie-break took 3.6 s by steps,
 23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union, in 0.31 s. The nearest row of a table's own rows still takes steps.
+At first the union was taken whenever the outer side read that table anywhere. That caught `s JOIN r ON r.at = (SELECT max(at) FROM r ...)`, and put the window above
+every pair of the join: 100 million for 20,000 rows a side with a hot key. Beside a join, the union now needs the bound's outer value to come from the table's only scan.
 
 Subqueries are rewritten while they are decorrelated. Joins are rewritten later, where statistics show that the keys repeat, since on a foreign key the sort would be a loss.
 
@@ -61,7 +63,9 @@ A hot key cannot be split by hash, so its chunks each read the whole probe side.
 The first version sorted by 17-byte strings, and took 1.3 microseconds a row: `open-ended-period` at ten times its rows went from 3.9 s with plain chunks to 5.1 s.
 Sorting by numbers made that 3.7 s, which is still 45 times its cost at one size, where the sides are joined in a few chunks without a sort.
 Spilled bytes were linear and time was not: with no memory to borrow, the stripes ran out after an eighth of the rows, and the last took all the rest.
-Their number is now settled first. The spilling figures on this page are from before that.
+Their number is now settled first. The other spilling figures on this page are from before that.
+After it, on two segments with a lightly optimised build, 20,000 and 200,000 rows a side took 0.05 and 0.42 s for a float tolerance, 0.17 and 1.74 s for open numeric ranges,
+and 0.13 and 1.52 s for prefixes. Ranges of texts that share their first 100 bytes took 0.78 s, and then did not end in 5 s, since a stripe's extent keeps only 96.
 
 A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them, which made it 3.4 s.
 

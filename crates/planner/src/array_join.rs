@@ -53,7 +53,9 @@ fn join_on_elements(node: &mut Logical, columns: &mut Columns, environment: &Env
     })?;
     let keys = conjuncts.iter().filter_map(|conjunct| equated(conjunct, sides)).flatten().cloned().collect_vec();
     let is_keyed = |side: &Logical| !keys.is_empty() && has_few_rows_for_each(&keys, side, environment);
-    if is_keyed(left) || is_keyed(right) {
+    // The keys may be what keeps out the rows for which these would fail.
+    let is_guarded = !keys.is_empty() && (value.can_fail() || array.can_fail());
+    if is_guarded || is_keyed(left) || is_keyed(right) {
         return None;
     }
     let (owner, other) = if sides.of(array) == Some(Side::Build) { (right, left) } else { (left, right) };

@@ -16,15 +16,31 @@ use crate::scalar::{ids, only_if, rename};
 impl Correlation {
     /// Whether [`Self::merged_totals`] is possible, and likely to be better than steps.
     pub fn should_merge(&self, outer: &Logical, inner: &Logical) -> bool {
-        let mut tables = HashSet::new();
-        inner.visit(&mut |node| tables.extend(if let Logical::Scan(scan) = node { Some(scan.table.id) } else { None }));
         let names_rows = |node: &Logical| matches!(node, Logical::Scan(scan) if scan.columns.iter().any(|(_, source)| *source == ScanColumn::RowId));
         let own = ids(&inner.outputs());
         let has_one_type = |it: &Comparison| it.inner.ty() == it.outer.ty();
         self.others.iter().all(|it| Comparison::of(it, &own).is_some_and(|key| has_one_type(&key)))
             && self.parts.iter().all(has_one_type)
-            && contains(outer, &|node| matches!(node, Logical::Scan(scan) if tables.contains(&scan.table.id)))
+            && self.is_over_own_rows(outer, inner)
             && !(outer.is_volatile() || outer.has_at_most_one_row() || writes(outer) || contains(outer, &names_rows))
+    }
+
+    /// Whether the bound compares rows of one table. If the outer side has that table only to join it, as for
+    /// `r.at = (SELECT max(at) FROM r ...)`, the total is a key of that join, and a window above it would get every pair.
+    fn is_over_own_rows(&self, outer: &Logical, inner: &Logical) -> bool {
+        let mut tables = HashSet::new();
+        inner.visit(&mut |node| tables.extend(if let Logical::Scan(scan) = node { Some(scan.table.id) } else { None }));
+        let mut scans = Vec::new();
+        outer.visit(&mut |node| {
+            if matches!(node, Logical::Scan(scan) if tables.contains(&scan.table.id)) {
+                scans.push(ids(&node.outputs()));
+            }
+        });
+        if contains(outer, &|node| matches!(node, Logical::Join { .. })) {
+            matches!(&scans[..], [only] if self.parts[0].outer.columns().is_subset(only))
+        } else {
+            !scans.is_empty()
+        }
     }
 
     /// The outer rows, each with these aggregates over the inner rows that it admits.

@@ -232,3 +232,25 @@ fn a_common_value_is_not_hot_once_an_outer_join_has_made_nearly_all_rows_null() 
     // NULL is the only one. With the large shipper's share still counted, more than all of the rows would stay in place.
     assert!(plan.contains("Hot Keys: 1 left in place"), "{plan}");
 }
+
+#[test]
+fn the_latest_earlier_time_is_a_key_of_the_join_that_asks_for_it() {
+    let latest = "(SELECT max(m.paid_date) FROM payment m WHERE m.invoice_id = s.id AND m.paid_date < s.day)";
+    for rows in ["SELECT fiscal_month, day FROM calendar", "SELECT invoice_id, paid_date FROM payment"] {
+        for join in ["JOIN", "LEFT JOIN"] {
+            let plan = freight().explain(&format!(
+                "SELECT p.amount FROM ({rows}) s (id, day) {join} payment p ON p.invoice_id = s.id AND p.paid_date = {latest}"
+            ));
+            assert!(plan.lines().any(|line| line.contains("Hash Cond") && line.contains("p.paid_date")), "{plan}");
+        }
+    }
+}
+
+#[test]
+fn a_running_total_of_a_tables_own_rows_is_one_window_beside_a_join_too() {
+    let total = "(SELECT sum(m.amount) FROM payment m WHERE m.paid_date <= p.paid_date)";
+    for from in ["payment p", "payment p JOIN calendar ON day = p.paid_date"] {
+        let plan = freight().explain(&format!("SELECT {total} FROM {from}"));
+        assert!(plan.contains("is_inner"), "{plan}");
+    }
+}

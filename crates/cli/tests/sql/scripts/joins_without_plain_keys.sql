@@ -188,3 +188,10 @@ SELECT count(*) = 20000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE CAS
 SELECT count(*) = 60000 + 59999 FROM big a JOIN big b ON a.id = b.lo OR b.lo IS NULL;
 SELECT count(*), sum(s.id * r.id) FROM s JOIN r ON coalesce(r.t, s.t) <= s.t AND s.t <= coalesce(r.t + v, s.t);
 SELECT count(*), sum(s.id * r.id) FROM s LEFT JOIN r ON s.k = r.k AND r.t = ANY (ARRAY[s.t, s.u] || s.t);
+
+-- An array is not computed for the rows that a key leaves out.
+CREATE TABLE listed AS SELECT i % 3 AS k, CASE WHEN i % 3 = 2 THEN 'none' ELSE i || ',7' END AS ids FROM generate_series(1, 400) i;
+CREATE TABLE sought AS SELECT i % 2 AS k, i AS id FROM generate_series(1, 200) i;
+ANALYZE listed;
+ANALYZE sought;
+SELECT count(*) FROM sought JOIN listed ON sought.k = listed.k AND id = ANY (string_to_array(ids, ',')::int[]);
