@@ -18,8 +18,12 @@ pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks
     let ClusterFolder { config, layout, .. } = cluster;
     let present = layout.host_count();
     // SQL's functions add and retire hosts that `up` does not count, so the command that made a cluster still starts it.
-    let is_as_made =
-        |wanted: &u16| usize::from(*wanted) == cluster.hosts.len() && layout.width() == layout.segment_count();
+    // But a host whose segments another has taken over leaves a folder that counts for nothing.
+    let is_as_made = |wanted: &u16| {
+        usize::from(*wanted) == cluster.hosts.len()
+            && layout.width() == layout.segment_count()
+            && *wanted <= layout.width() / config.segments_per_host
+    };
     let Some(wanted) = wanted.filter(|wanted| *wanted != present && !is_as_made(wanted)) else { return Ok(Vec::new()) };
     if wanted < present {
         bail!(

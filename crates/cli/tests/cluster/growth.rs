@@ -228,6 +228,17 @@ async fn a_table_that_is_dropped_and_brought_back_between_two_steps_of_its_move_
 }
 
 #[tokio::test]
+async fn a_retired_hosts_folder_is_not_counted_among_the_hosts() {
+    let mut cluster = start(4, 6, 1, &[]).await;
+    cluster.ledgerline(&["retire", "--host=h3", "--timeout=300"]).await.unwrap();
+    grow(&mut cluster, 4).await;
+    grow(&mut cluster, 5).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (n int)").await;
+    assert_eq!(session.value("SELECT numsegments FROM gp_distribution_policy").await, "5");
+}
+
+#[tokio::test]
 async fn one_command_more_than_doubles_the_hosts() {
     let mut cluster = start(3, 8, 1, &[]).await;
     cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n DISTRIBUTED BY (n)").await;
