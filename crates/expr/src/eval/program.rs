@@ -8,11 +8,12 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, StringArray, UInt32Array, new_null_array};
+use arrow::array::{Array, ArrayRef, AsArray, NullArray, StringArray, UInt32Array, new_null_array};
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::UInt32Type;
 use model::batch::{concat, flat_bytes};
 use model::copying::take;
+use model::dictionary::TextDictionary;
 use model::{Result, Rule, SqlError, Value};
 
 use super::sharing::{Known, Repeated};
@@ -27,9 +28,11 @@ pub(super) struct CompiledProgram {
     /// The expressions of each step.
     nodes: Vec<Vec<Node>>,
     live: Vec<BTreeSet<ColumnId>>,
+    /// What a variable holds where it is not live.
+    dead: ArrayRef,
 }
 
-/// Some of a batch's rows. Only the variables that are live where they wait are sure to be theirs.
+/// Some of a batch's rows. They have values only for the variables that are live where they wait.
 #[derive(Clone)]
 struct Rows {
     /// Their positions in the batch.
@@ -49,6 +52,13 @@ impl Rows {
             *values = change(values)?;
         }
         Ok(Rows { positions: change(&self.positions)?, variables })
+    }
+
+    /// Fails if the variables together are too large for one batch, which is then tried in smaller pieces.
+    fn check_size(&self, live: &BTreeSet<ColumnId>) -> Result<()> {
+        let values = live.iter().map(|variable| &self.variables[variable.0 as usize]);
+        let bytes = values.filter(|values| TextDictionary::of(values).is_none()).map(|values| flat_bytes(values));
+        if self.len() > 1 { check_size(bytes.sum()) } else { Ok(()) }
     }
 
     fn concat(mut parts: Vec<Rows>, live: &BTreeSet<ColumnId>) -> Result<Rows> {
@@ -92,14 +102,14 @@ impl CompiledProgram {
             Compiler { input: &input, repeated: &Repeated::default(), per_value, ..*compiler }.compile_all(exprs)
         };
         let nodes = program.steps.iter().map(|step| compile(&step.action)).collect::<Result<_>>()?;
-        Ok(Self { program: program.clone(), nodes, live: program.live_variables() })
+        Ok(Self { program: program.clone(), nodes, live: program.live_variables(), dead: Arc::new(NullArray::new(0)) })
     }
 
     pub fn apply(&self, args: Vec<Datum>, input: &Input) -> Result<Datum> {
         let are_constant = args.iter().all(Datum::is_scalar);
         let rows = if are_constant { 1 } else { input.rows };
         let positions: ArrayRef = Arc::new(UInt32Array::from_iter_values(0..rows as u32));
-        let mut variables = vec![positions.clone(); self.program.variables.len()];
+        let mut variables = vec![self.dead.clone(); self.program.variables.len()];
         for variable in self.live[0].iter().map(|variable| variable.0 as usize) {
             variables[variable] = match self.program.inputs.iter().position(|input| input.0 as usize == variable) {
                 Some(argument) => args[argument].clone().into_array(rows)?,
@@ -140,7 +150,8 @@ impl Run<'_> {
             }
             return Ok(());
         }
-        let mut row = rows.clone();
+        // A slice would keep the other rows' values too, for as long as it waits.
+        let mut row = rows.map(&self.compiled.live[position], |array| take(array, &UInt32Array::from(vec![0])))?;
         for (variable, text) in [(handler.state, error.state.as_str()), (handler.message, &error.message)] {
             row.variables[variable.0 as usize] = Arc::new(StringArray::from(vec![text]));
         }
@@ -150,7 +161,7 @@ impl Run<'_> {
 
     /// Moves the rows on, or fails and moves none.
     fn act(&mut self, position: usize, rows: &Rows) -> Result<()> {
-        let CompiledProgram { program, nodes, live } = self.compiled;
+        let CompiledProgram { program, nodes, live, .. } = self.compiled;
         let known = Known::default();
         let input = Input { columns: &rows.variables, rows: rows.len(), known: &known, ..*self.caller };
         let nodes = &nodes[position];
@@ -159,6 +170,9 @@ impl Run<'_> {
                 let mut after = rows.clone();
                 if !action.is_needless(&live[position + 1]) {
                     after.variables[variable.0 as usize] = nodes[0].evaluate(&input)?.into_array(rows.len())?;
+                    if after.variables[variable.0 as usize].data_type().primitive_width().is_none() {
+                        after.check_size(&live[position + 1])?;
+                    }
                 }
                 self.send(position + 1, after);
             }
@@ -200,7 +214,14 @@ impl Run<'_> {
         rows.map(live, |array| take(array, &indices))
     }
 
-    fn send(&mut self, target: usize, rows: Rows) {
+    /// The rows let go of what they will not read again, which may be the values of many other rows.
+    fn send(&mut self, target: usize, mut rows: Rows) {
+        let mut live = self.compiled.live[target].iter().peekable();
+        for (variable, values) in (0..).map(ColumnId).zip(&mut rows.variables) {
+            if live.next_if_eq(&&variable).is_none() && !Arc::ptr_eq(values, &self.compiled.dead) {
+                values.clone_from(&self.compiled.dead);
+            }
+        }
         self.waiting.entry(target).or_default().push(rows);
     }
 }
