@@ -118,6 +118,11 @@ impl Guard {
         }
     }
 
+    /// Whether only the statement's time limit has stopped it.
+    pub fn has_timed_out(&self) -> bool {
+        self.interruption.borrow().is_none() && self.deadline.is_some_and(|deadline| Instant::now() >= deadline)
+    }
+
     /// Stops such work at its preemption points.
     pub fn watch<T>(&self, work: impl FnOnce() -> T) -> T {
         memory::watching(&|| self.check(), work)

@@ -106,3 +106,23 @@ async fn a_batch_is_run_as_few_statements_unless_that_is_switched_off() {
         assert!(replies.contains(&Reply::Row(vec![Some(b"t".to_vec())])), "{switch}: {replies:?}");
     }
 }
+
+#[tokio::test]
+async fn a_timeout_limits_each_statement_of_a_batch_and_not_their_sum() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (mut wire, mut holder) = tokio::join!(Wire::connect(cluster.port(), ""), Wire::connect(cluster.port(), ""));
+    wire.query("CREATE TABLE t (id int PRIMARY KEY, n int); SET statement_timeout = '5s'").await;
+    let slow = "INSERT INTO t VALUES ($1, $2 + length(pg_sleep(0.5)::text))";
+    let messages = [batch(slow, &rows(11, |n| [n, n]), false), vec![SYNC]].concat();
+    let stored =
+        |replies: &[Reply]| replies.iter().filter(|it| **it == Reply::Complete("INSERT 0 1".to_owned())).count();
+
+    holder.query("BEGIN; LOCK TABLE t").await;
+    let replies = exchange(&mut wire, &messages).await;
+    assert!(replies.iter().any(|reply| matches!(reply, Reply::Error { code, .. } if code == "57014")), "{replies:?}");
+    assert_eq!(stored(&replies), 0);
+
+    holder.query("COMMIT").await;
+    let replies = exchange(&mut wire, &messages).await;
+    assert_eq!(stored(&replies), 11, "{replies:?}");
+}

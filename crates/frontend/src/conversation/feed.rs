@@ -122,6 +122,11 @@ impl Conversation {
                         most_at_once = count / 2;
                         continue;
                     }
+                    // Halving would wait out the whole limit each time, if the first is held up by a lock.
+                    Fed::TimedOut => {
+                        most_at_once = 1;
+                        continue;
+                    }
                     Fed::Unfit => may_be_together = false,
                 }
             }

@@ -10,6 +10,8 @@ pub enum Fed {
     Done(Vec<&'static str>),
     /// One of the statements may be at fault, or two may have one key. Fewer may succeed.
     Failed,
+    /// Together they took longer than `statement_timeout`, which allows that much to each.
+    TimedOut,
     /// They must be run one by one.
     Unfit,
 }
@@ -50,7 +52,9 @@ impl Session {
             Ok(outcome) => self.tags_of(outcome, portals.len()).await,
             Err(error) => Err(error),
         };
-        if outcome.as_ref().is_err_and(|error| !is_of_session(error)) {
+        let is_cancelled = outcome.as_ref().is_err_and(|error| error.state == SqlState::QUERY_CANCELED);
+        let has_timed_out = is_cancelled && self.guard.has_timed_out();
+        if has_timed_out || outcome.as_ref().is_err_and(|error| !is_of_session(error)) {
             self.roll_back_to(savepoint);
         }
         self.open_transaction().release(savepoint);
@@ -59,6 +63,7 @@ impl Session {
                 portals.iter_mut().for_each(|portal| portal.progress = Progress::Done);
                 Ok(Fed::Done(tags))
             }
+            Err(_) if has_timed_out => Ok(Fed::TimedOut),
             Err(error) if is_of_session(&error) => Err(error),
             Err(error) if error.state == SqlState::FEATURE_NOT_SUPPORTED => Ok(Fed::Unfit),
             Err(_) => Ok(Fed::Failed),
