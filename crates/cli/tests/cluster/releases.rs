@@ -132,6 +132,9 @@ const WORK_OF_VERSION_3: &[&str] = &[
     "ALTER TABLE ONLY charge ALTER price SET DEFAULT 2",
     "ALTER TABLE charge ADD FOREIGN KEY (owner) REFERENCES owner ON DELETE SET NULL (owner) NOT VALID",
     "CREATE EXTERNAL TABLE inbox (n int) LOCATION ('a') FORMAT 'CSV' LOG ERRORS INTO freight.inbox_errors SEGMENT REJECT LIMIT 5",
+    "CREATE FUNCTION work.or_first(m int) RETURNS int LANGUAGE plpgsql STABLE AS
+        'BEGIN IF m IS NULL THEN RETURN (SELECT min(n) FROM freight.sorted); END IF; RETURN m; END'",
+    "SELECT sum(work.or_first(n::int)) FROM freight.sorted",
 ];
 
 /// The session is on a standby, so that what it asks of the leader is encoded too.
