@@ -18,6 +18,8 @@ PROMISES = {
     "orphans": "every foreign key refers to a row",
     "counters": "MERGE and ON CONFLICT lose and double nothing",
     "counters held twice": "no key is held twice",
+    "batches": "a driver's batch stores just the rows that it counts",
+    "batches held twice": "no key is held twice",
     "tickets": "a write that draws from a sequence is all or nothing",
     "tickets given twice": "a sequence gives no value twice",
     "serials": "a COPY into a serial column is all or nothing",

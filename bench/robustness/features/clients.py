@@ -34,6 +34,12 @@ class Write:
     def value(self, sql):
         return self.run(sql).fetchone()[0]
 
+    def run_many(self, sql: str, rows: list[tuple[int, int]]) -> int:
+        self.line["at"] = sql[:60]
+        with self.client.connection.cursor() as cursor:
+            cursor.executemany(sql, rows)
+            return cursor.rowcount
+
     def copy(self, table, rows):
         self.line["at"] = f"COPY {table}"
         with self.client.connection.cursor() as cursor:

@@ -5,15 +5,21 @@ A figure that counts what must never be there, such as a key that is held twice,
 """
 
 import time
+from typing import TYPE_CHECKING
 
 from promises.clients import now
 
 from . import volatile
 
+if TYPE_CHECKING:
+    from .clients import Write
+
 MARK_LINES = 32
 SOURCE_ROWS = 20_000
 # Keys that racing writers take at once, out of twice as many.
 CLAIM = 8
+# The keys of its own that a driver's batch has.
+BATCH = 100
 # Each coordinator rearranges one stretch of `feature_parts`. Loads go to the first half of every stretch.
 STRETCHES, STRETCH = range(3), 1000
 # Each second has this many rows of `feature_parents` to race for. The first of them is never deleted.
@@ -31,6 +37,7 @@ SCHEMA = f"""
     INSERT INTO feature_parents SELECT generate_series(0, {PARENTS - 1});
     CREATE TABLE feature_children (parent int REFERENCES feature_parents ON DELETE CASCADE, amount int) DISTRIBUTED BY (amount);
     CREATE TABLE feature_counters (id bigint PRIMARY KEY, amount bigint);
+    CREATE TABLE feature_batches (id bigint PRIMARY KEY, amount bigint);
     CREATE SEQUENCE feature_sequence;
     CREATE TABLE feature_tickets (id bigint DEFAULT nextval('feature_sequence'), amount int, line int) DISTRIBUTED BY (line);
     {volatile.SCHEMA};
@@ -70,6 +77,8 @@ FIGURES = {
     "orphans": "count(*) FROM feature_children WHERE parent + 1 NOT IN (SELECT id + 1 FROM feature_parents)",
     "counters": "sum(amount) FROM feature_counters",
     "counters held twice": "count(*) - count(DISTINCT id + 1) FROM feature_counters",
+    "batches": "sum(amount) FROM feature_batches",
+    "batches held twice": "count(*) - count(DISTINCT id + 1) FROM feature_batches",
     "tickets": "sum(amount) FROM feature_tickets",
     "tickets given twice": "count(*) - count(DISTINCT id) FROM feature_tickets",
     "parts": "sum(amount) FROM feature_parts",
@@ -162,6 +171,19 @@ def upsert(write):
     else:
         write.commit(f"""MERGE INTO feature_counters c USING ({rows}) s(id, amount) ON c.id = s.id
             WHEN MATCHED THEN UPDATE SET amount = c.amount + s.amount WHEN NOT MATCHED THEN INSERT VALUES (s.id, s.amount)""")
+
+
+def send_batch(write: "Write") -> None:
+    """The effect is what the statements' counts say. Under DO UPDATE, the key that comes twice splits the batch."""
+    actions = {"DO NOTHING": "DO NOTHING", "DO UPDATE": "(id) DO UPDATE SET amount = b.amount + excluded.amount"}
+    how, contested = write.choose("plain", *actions), contested_keys(write)
+    ids = [-write.number * BATCH - n for n in range(1, BATCH + 1)]
+    sql = "INSERT INTO feature_batches AS b VALUES (%s::bigint, %s)"
+    if how in actions:
+        ids += [*contested, ids[0]]
+        sql += f" ON CONFLICT {actions[how]}"
+    with write.transaction():
+        write.effects["batches"] = write.run_many(sql, [(each, write.number) for each in ids]) * write.number
 
 
 def draw_tickets(write):
@@ -316,6 +338,7 @@ WRITERS = {
     add_children: 0.6,
     delete_parent: 2,
     upsert: 1,
+    send_batch: 1,
     draw_tickets: 0.6,
     load_partitions: 1.5,
     rearrange_partitions: 2,
