@@ -56,7 +56,7 @@ pub use key_filter::{FilterTrial, KeptMembers, KeyFilter, KeyFilterBuilder, Larg
 pub use patch::{Changes, PatchPlan, Patcher};
 pub use scan::{
     KeyRanges, RoundEnd, Scan, ScanCursor, ScanRequest, ScanRound, Sharing, TopN, Total, live_rows,
-    live_rows_as_written,
+    live_rows_as_written, whole_scan,
 };
 pub use sketch::Sketch;
 pub use time_order::TimeSorter;

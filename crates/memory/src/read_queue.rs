@@ -74,11 +74,14 @@ impl Progress {
     }
 
     fn end_one(&self) {
-        let outstanding = &mut *self.0.lock();
+        let mut outstanding = self.0.lock();
         outstanding.requests -= 1;
         if outstanding.requests == 0 {
             outstanding.waiting = None;
-            outstanding.wakers.drain(..).for_each(Waker::wake);
+            let wakers = std::mem::take(&mut outstanding.wakers);
+            // Waking a task may drop it, and with it the batch, which takes this lock.
+            drop(outstanding);
+            wakers.into_iter().for_each(Waker::wake);
         }
     }
 }
@@ -464,6 +467,23 @@ mod tests {
         assert!(!batches.iter().any(|batch| batch.is_done()));
         rig.end_all(CONGESTED);
         assert!(batches.iter().all(|batch| batch.is_done()));
+    }
+
+    #[test]
+    fn a_task_may_look_at_its_batch_as_it_is_woken() {
+        struct Looks(Arc<Progress>);
+        impl Wake for Looks {
+            fn wake(self: Arc<Self>) {
+                assert_eq!(self.0.0.try_lock().map(|outstanding| outstanding.requests), Some(0));
+            }
+        }
+        let mut rig = Rig::new();
+        let batch = rig.submit(1, 1);
+        let task = Arc::new(Looks(batch.progress.clone()));
+        assert!(batch.poll(&Context::from_waker(&task.clone().into())).is_pending());
+        rig.begin();
+        rig.end_all(CONGESTED);
+        assert_eq!(Arc::strong_count(&task), 1);
     }
 
     #[test]

@@ -261,6 +261,8 @@ pub enum Rule {
     DictionaryFilter,
     /// Changes the order of a scan's filters by how many rows each is seen to reject.
     AdaptiveFilterOrder,
+    /// Requests the bytes that a scan will need from the disk in large pieces, and frees the worker until they have come.
+    ReadAhead,
     /// Has a scan whose order does not matter go to where another is reading from the disk, and wrap around.
     SharedScans,
     /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.

@@ -591,6 +591,12 @@ SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
 -- does not fire: adaptive_filter_order
 SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
 SET ledgerline.force_cold_scans = on;
+-- fires: read_ahead
+SELECT sum(id) FROM long WHERE g % 3 = 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: read_ahead
+SELECT sum(id) FROM long WHERE id < -5;
+SET ledgerline.force_cold_scans = on;
 -- fires: shared_scans
 SELECT g, count(*), sum(id) FROM long GROUP BY 1;
 SET ledgerline.force_cold_scans = on;

@@ -6,10 +6,11 @@
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 
-use memory::{Account, Reservation};
+use memory::Reservation;
 use model::{Layout, Result};
 use parking_lot::Mutex;
 
+use super::Scan;
 use super::requests::Parts;
 use crate::VisibleFile;
 use crate::encoding::{Entries, PagedDictionary};
@@ -62,7 +63,7 @@ impl Dictionaries {
     }
 
     /// Leaves the whole dictionary in `held`, which is the cursor's own, or nothing if the rows should fetch their pages.
-    pub fn provide(&self, demand: Demand, held: &mut Option<Arc<LoadedDictionary>>, memory: &Account) -> Result<()> {
+    pub fn provide(&self, demand: Demand, held: &mut Option<Arc<LoadedDictionary>>, scan: &Scan) -> Result<()> {
         let id = (demand.file, demand.dictionary.end_block);
         if held.as_ref().is_some_and(|loaded| loaded.id == id) {
             return Ok(());
@@ -75,23 +76,23 @@ impl Dictionaries {
         }
         slot.rows_fetched += demand.rows;
         if slot.loaded.is_none() && slot.rows_fetched >= demand.dictionary.pages.len() {
-            slot.loaded = self.load(id, &demand, memory)?;
+            slot.loaded = self.load(id, &demand, scan)?;
         }
         held.clone_from(&slot.loaded);
         Ok(())
     }
 
-    fn load(&self, id: DictionaryId, demand: &Demand, memory: &Account) -> Result<Option<Arc<LoadedDictionary>>> {
+    fn load(&self, id: DictionaryId, demand: &Demand, scan: &Scan) -> Result<Option<Arc<LoadedDictionary>>> {
         let bytes = demand.dictionary.loaded_bytes();
-        let mut reservation = memory.reservation();
+        let mut reservation = scan.memory.reservation();
         if self.held_bytes.load(Relaxed) + bytes <= MIN_BYTES {
             reservation.require(bytes)?;
         } else if !reservation.try_resize(bytes) {
             return Ok(None);
         }
-        let mut pages = Parts::of(demand.visible);
+        let mut pages = Parts::of(scan, demand.visible);
         demand.dictionary.pages.iter().for_each(|&page| pages.add(page));
-        memory.read_ahead(&pages.into_requests()).wait()?;
+        scan.memory.read_ahead(&pages.into_requests()).wait()?;
         let entries = demand.dictionary.load(&*demand.visible.bytes, demand.layout)?;
         self.held_bytes.fetch_add(reservation.size(), Relaxed);
         Ok(Some(Arc::new(LoadedDictionary { id, entries, reservation, scan_bytes: self.held_bytes.clone() })))

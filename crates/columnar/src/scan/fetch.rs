@@ -120,7 +120,7 @@ impl FetchAhead {
         let start = |block: u32| row_id(position, footer.block_starts[block as usize]);
         self.covered
             .extend(blocks.chunk_by(|a, b| a + 1 == *b).map(|run| start(run[0])..start(run[run.len() - 1] + 1)));
-        let mut parts = Parts::of(file);
+        let mut parts = Parts::of(scan, file);
         for column in columns() {
             parts.add_blocks(column, &blocks);
             column.vocabulary.into_iter().for_each(|extent| parts.add(extent));
@@ -140,7 +140,7 @@ fn by_file<'a>(scan: &'a Scan, mut ids: &'a [i64]) -> impl Iterator<Item = &'a [
 fn is_first_block_cached(scan: &Scan, ids: &[i64]) -> Result<bool> {
     let file = &scan.files[file_of(ids[0])];
     let stored = scan.stored_positions(file)?;
-    let mut parts = Parts::of(file);
+    let mut parts = Parts::of(scan, file);
     match PartialFooter::cached(file, &stored) {
         Some(footer) => {
             let first: Vec<u32> = blocks_of(&footer, ids).take(1).collect();

@@ -1,7 +1,7 @@
 //! Reads the rows of a table's files that pass a plan's filters, touching as little as it can.
 //!
 //! Zones rule out whole files and then blocks ([`prune`]), and Bloom filters rule out more ([`lookup`]). The blocks
-//! that are left are handed to the workers' cursors a few at a time, in stored order. For each, a [`cursor`] decodes
+//! that are left are handed to the workers' cursors a few at a time. For each, a [`cursor`] decodes
 //! the columns that its [`filter`]s need, and the other columns only at the rows that pass. Or else each cursor reads
 //! one of the [`ranges`] of a column. What is not cached is requested by [`read_ahead`], and a cursor yields until it comes.
 //!
@@ -196,13 +196,14 @@ impl Scan {
     fn unfiltered(
         files: Arc<[VisibleFile]>,
         columns: Vec<(Type, ColumnOrigin)>,
+        rules: Rules,
         memory: &Account,
     ) -> Result<Arc<Scan>> {
         let output = (0..columns.len()).collect();
         let dictionaries = Dictionaries::new(columns.len());
         let read_ahead = ReadAhead::new(columns.len());
         let memory = memory.clone();
-        let (filters, lookup, rules, queue, rows_unread, last_deletes, top_n, totals) = Default::default();
+        let (filters, lookup, queue, rows_unread, last_deletes, top_n, totals) = Default::default();
         Scan {
             files,
             columns,
@@ -439,8 +440,18 @@ fn rows_of(footer: &PartialFooter, blocks: &[u32]) -> u64 {
 /// Reads the live rows of some files in order, as batches of `columns`, for a [`crate::FileWriter`] to write anew.
 /// The cursor can instead [fetch](ScanCursor::fetch) rows by their ids.
 pub fn live_rows(files: Arc<[VisibleFile]>, columns: &[TableColumn], memory: &Account) -> Result<ScanCursor> {
+    Ok(whole_scan(files, columns, Rules::default(), memory)?.cursor())
+}
+
+/// The scan behind [`live_rows`], for a query that has rules of its own.
+pub fn whole_scan(
+    files: Arc<[VisibleFile]>,
+    columns: &[TableColumn],
+    rules: Rules,
+    memory: &Account,
+) -> Result<Arc<Scan>> {
     let columns = columns.iter().map(|column| (column.ty, ColumnOrigin::Stored(column.number, column.missing.clone())));
-    Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
+    Scan::unfiltered(files, columns.collect(), rules, memory)
 }
 
 /// Makes a cursor that fetches some columns of one file. Each comes with what it reads as if the file lacks it.
@@ -450,7 +461,7 @@ pub(crate) fn cursor_over(
     memory: &Account,
 ) -> Result<ScanCursor> {
     let columns = columns.map(|(number, ty, missing)| (ty, ColumnOrigin::Stored(number, missing)));
-    Ok(Scan::unfiltered([file.clone()].into(), columns.collect(), memory)?.cursor())
+    Ok(Scan::unfiltered([file.clone()].into(), columns.collect(), Rules::default(), memory)?.cursor())
 }
 
 /// Like [`live_rows`], for a caller without the catalog: the batches have the [`crate::FileSummary::columns`] of the
@@ -463,5 +474,5 @@ pub fn live_rows_as_written(files: Arc<[VisibleFile]>, memory: &Account) -> Resu
         }
     }
     let columns = columns.into_iter().map(|(number, ty)| (ty, ColumnOrigin::Stored(number, Value::Null)));
-    Ok(Scan::unfiltered(files, columns.collect(), memory)?.cursor())
+    Ok(Scan::unfiltered(files, columns.collect(), Rules::default(), memory)?.cursor())
 }

@@ -339,7 +339,7 @@ impl<'a> Place<'a> {
                 if let Some(Dictionary::Paged(dictionary, _)) = block.dictionary.filter(|_| block.zone.has_values()) {
                     let rows = positions.map_or(block.rows, <[u32]>::len);
                     let demand = Demand { column, file: *file, visible, dictionary, layout: block.layout, rows };
-                    self.scan.dictionaries.provide(demand, &mut state.dictionary, &self.scan.memory)?;
+                    self.scan.dictionaries.provide(demand, &mut state.dictionary, self.scan)?;
                     if let Some(loaded) = &state.dictionary {
                         block.dictionary = Some(Dictionary::Loaded(&loaded.entries));
                     }

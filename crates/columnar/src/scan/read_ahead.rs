@@ -174,7 +174,7 @@ impl Scan {
             if next.reads.as_ref().is_some_and(|reads| !reads.is_done()) {
                 return Ok(next.reads.clone());
             }
-            let mut parts = Parts::of(file);
+            let mut parts = Parts::of(self, file);
             if !std::mem::replace(&mut next.has_footer, true) {
                 if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
                     parts.add(file.summary.footer);
@@ -270,7 +270,7 @@ impl Scan {
         let mut requests = Vec::new();
         for file in positions.map(|position| &self.files[position]) {
             if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
-                let mut parts = Parts::of(file);
+                let mut parts = Parts::of(self, file);
                 parts.add(file.summary.footer);
                 requests.extend(parts.into_requests());
             }

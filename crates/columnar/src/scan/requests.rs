@@ -3,7 +3,9 @@
 use std::ops::Range;
 
 use memory::FileRange;
+use model::Rule;
 
+use super::Scan;
 use crate::VisibleFile;
 use crate::file::Extent;
 use crate::footer::ColumnIndex;
@@ -14,15 +16,16 @@ const REQUEST_COST_BYTES: u32 = 64 << 10;
 /// The cache holds whole pages, so parts that are nearer than this are asked about together.
 const PAGE_BYTES: u32 = 4 << 10;
 
-/// Some parts of one file.
+/// Some parts of one of a scan's files.
 pub(super) struct Parts<'a> {
+    scan: &'a Scan,
     file: &'a VisibleFile,
     ranges: Vec<Range<u32>>,
 }
 
 impl<'a> Parts<'a> {
-    pub fn of(file: &'a VisibleFile) -> Self {
-        Self { file, ranges: Vec::new() }
+    pub fn of(scan: &'a Scan, file: &'a VisibleFile) -> Self {
+        Self { scan, file, ranges: Vec::new() }
     }
 
     pub fn add(&mut self, extent: Extent) {
@@ -52,6 +55,9 @@ impl<'a> Parts<'a> {
     pub fn into_requests(mut self) -> Vec<FileRange> {
         self.join_within(PAGE_BYTES);
         self.ranges = self.ranges.iter().filter(|range| self.is_missing(range)).cloned().collect();
+        if !self.ranges.is_empty() {
+            self.scan.rules.record(Rule::ReadAhead);
+        }
         self.join_within(REQUEST_COST_BYTES);
         self.ranges.iter().filter_map(|range| self.on_disk(range)).collect()
     }
@@ -69,8 +75,10 @@ impl<'a> Parts<'a> {
         });
     }
 
+    /// Without the rule nothing is, so nothing is requested, and each block is read by the worker that needs it.
     fn is_missing(&self, range: &Range<u32>) -> bool {
-        self.on_disk(range).is_some_and(|range| !memory::is_ready_to_read(&range))
+        let is_uncached = || self.on_disk(range).is_some_and(|range| !memory::is_ready_to_read(&range));
+        self.scan.rules.is_enabled(Rule::ReadAhead) && (self.scan.sharing().is_forced || is_uncached())
     }
 
     fn on_disk(&self, range: &Range<u32>) -> Option<FileRange> {

@@ -46,7 +46,7 @@ static SCANS: Global<Mutex<HashMap<u64, Progress>>> = Global::new(Mutex::default
 pub struct Sharing {
     /// Whether its reader takes all of its rows before it outputs any.
     pub is_any_order_allowed: bool,
-    /// For tests: it evicts all that it reads, and jumps as often as it may.
+    /// For tests: it takes nothing to be cached, evicts all that it reads, and jumps as often as it may.
     pub is_forced: bool,
 }
 
@@ -137,7 +137,7 @@ impl Scan {
         self.membership.sharing.get_or_init(|| sharing);
     }
 
-    fn sharing(&self) -> Sharing {
+    pub(super) fn sharing(&self) -> Sharing {
         self.membership.sharing.get().copied().unwrap_or_default()
     }
 
@@ -411,8 +411,13 @@ mod tests {
 
     fn scan(file: &VisibleFile, columns: &[u16]) -> Arc<Scan> {
         let column = |&number: &u16| (Type::Int8, ColumnOrigin::Stored(ColumnNumber(number), Value::Null));
-        Scan::unfiltered([file.clone()].into(), columns.iter().map(column).collect(), &Account::standalone(1 << 20))
-            .unwrap()
+        Scan::unfiltered(
+            [file.clone()].into(),
+            columns.iter().map(column).collect(),
+            Rules::default(),
+            &Account::standalone(1 << 20),
+        )
+        .unwrap()
     }
 
     /// Takes morsels up to the first of a visit, and tells the others as it would if the cache were short.

@@ -114,7 +114,7 @@ impl Stripe {
     }
 
     fn parts<'a>(&self, scan: &'a Scan, index: &ColumnIndex, blocks: &[u32]) -> Parts<'a> {
-        let mut parts = Parts::of(&scan.files[self.file]);
+        let mut parts = Parts::of(scan, &scan.files[self.file]);
         parts.add_blocks(index, blocks);
         parts
     }
@@ -190,7 +190,7 @@ impl Stripe {
     }
 
     fn request(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> (Arc<PendingReads>, u64) {
-        let mut parts = Parts::of(&scan.files[self.file]);
+        let mut parts = Parts::of(scan, &scan.files[self.file]);
         for (column, index) in columns.iter().filter_map(|&column| Some((column, self.index(column)?))) {
             scan.expect_blocks(self.file, &self.footer, (column, index), blocks);
             parts.add_blocks(index, blocks);

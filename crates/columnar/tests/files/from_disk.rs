@@ -9,9 +9,10 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use expr::CompareOp;
-use ledgerline_columnar::{BlockChecksum, Encodings, FileBytes, VisibleFile};
+use ledgerline_columnar::{BlockChecksum, Encodings, FileBytes, RoundEnd, ScanRound, Sharing, VisibleFile};
 use memory::FileRange;
-use model::{Result, SqlError, Type, Value};
+use model::{Result, Rule, Rules, SqlError, Type, Value};
+use plan::ScanPosition;
 use plan::logical::ScanColumn;
 use rand::{Rng, SeedableRng};
 
@@ -112,8 +113,14 @@ impl Table {
     }
 }
 
+/// These tests measure what a scan brings into the cache, so it must leave that there. It would not once another test of
+/// this process had emptied the cache, which looks like a shortage.
+fn all_columns() -> Query {
+    Query { rules: Rules::without([Rule::ScanEviction].into_iter().collect()), ..Query::of(&TYPES) }
+}
+
 fn with_first(op: CompareOp, value: i128) -> Query {
-    Query::of(&TYPES).filter(compare(column(0, Type::Int8), op, Value::Int(value)))
+    all_columns().filter(compare(column(0, Type::Int8), op, Value::Int(value)))
 }
 
 #[test]
@@ -141,7 +148,7 @@ fn other_columns_are_fetched_only_for_blocks_in_which_rows_survive() {
 fn a_look_up_requests_its_page_of_the_key_index_ahead() {
     let Some(table) = Table::cold_with(2, Encodings::default()) else { return };
     let key = &table.rows[123_456][1];
-    let query = Query::of(&TYPES).filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone()));
+    let query = all_columns().filter(compare(column(1, Type::Int8), CompareOp::Eq, key.clone()));
     assert_eq!(query.rows(&table.files).unwrap(), table.rows_where(|row| row[1] == *key));
     assert!(table.misses() == 0 && table.cached_share() < 0.02, "{}", table.cached_share());
 }
@@ -168,10 +175,48 @@ fn cursors_give_each_row_once_though_the_cache_is_emptied_under_them() {
 }
 
 #[test]
+fn cursors_give_each_row_once_while_they_wait_jump_evict_and_stop_for_rounds() {
+    let Some(table) = Table::cold(3) else { return };
+    let mut query =
+        with_first(CompareOp::Lt, 200).filter(compare(column(1, Type::Int8), CompareOp::Lt, Value::Int(1 << 26)));
+    query.columns.push((Type::Int8, ScanColumn::RowId));
+    query.output.push(3);
+    query.rules = Rules::default();
+    let mut rows = Vec::new();
+    let mut position = Some(ScanPosition::START);
+    for end in [RoundEnd::AfterOneBlock; 20].into_iter().chain([RoundEnd::WithTheTable]) {
+        let round = ScanRound::new(position.unwrap(), end);
+        let scan = query.scan(&table.files);
+        scan.share(Sharing { is_any_order_allowed: true, is_forced: true });
+        scan.keep_round(round.clone()).unwrap();
+        std::thread::scope(|scope| {
+            let workers = [(); 4].map(|()| scope.spawn(|| rows_of(&drain(scan.cursor()).unwrap())));
+            rows.extend(workers.into_iter().flat_map(|worker| worker.join().unwrap()));
+        });
+        position = round.stop().map(|(position, _)| position);
+    }
+    rows.sort_by_key(|row| row[3].as_int());
+    rows.iter_mut().for_each(|row| row.truncate(3));
+    assert!(rows == table.rows_where(|row| matches!(row[..], [Value::Int(..200), Value::Int(..0x400_0000), _])));
+    let fired = query.rules.fired();
+    assert!([Rule::ReadAhead, Rule::SharedScans, Rule::ScanEviction].iter().all(|rule| fired.contains(*rule)));
+}
+
+#[test]
+fn without_the_rule_a_scan_requests_nothing_and_gives_the_same_rows() {
+    let Some(table) = Table::cold(2) else { return };
+    let rules = Rules::without([Rule::ReadAhead, Rule::ScanEviction].into_iter().collect());
+    let query = Query { rules, ..with_first(CompareOp::Lt, 20) };
+    assert!(query.rows(&table.files).unwrap() == table.rows_where(|row| matches!(row[0], Value::Int(..20))));
+    assert!(table.misses() > 0);
+    assert_eq!(query.memory.time_with_pending_reads(), Duration::ZERO);
+}
+
+#[test]
 fn a_fetch_requests_the_blocks_of_its_rows_and_a_dense_one_reads_on() {
     let Some(table) = Table::cold(2) else { return };
     let fetch = |chunks: &[&[i64]]| {
-        let mut cursor = Query::of(&TYPES).scan(&table.files).cursor();
+        let mut cursor = all_columns().scan(&table.files).cursor();
         for chunk in chunks {
             let mut rows = Vec::new();
             while rows.len() < chunk.len() {

@@ -11,7 +11,7 @@ use ledgerline_columnar::{
 };
 use memory::Account;
 use model::catalog::TableColumn;
-use model::{Batch, ColumnNumber, Result, Rule, Rules, SegmentId, StorageId, Type, Value};
+use model::{Batch, ColumnNumber, Result, Rules, SegmentId, StorageId, Type, Value};
 use parking_lot::Mutex;
 use plan::logical::ScanColumn;
 use plan::physical::TableRef;
@@ -136,6 +136,7 @@ pub struct Query {
     pub key_filters: Vec<(Vec<ColumnId>, Arc<KeyFilter>)>,
     pub output: Vec<usize>,
     pub memory: Account,
+    pub rules: Rules,
 }
 
 pub fn stored(number: usize, ty: Type, missing: Value) -> (Type, ScanColumn) {
@@ -162,6 +163,7 @@ impl Query {
             key_filters: Vec::new(),
             output: (0..types.len()).collect(),
             memory: account(),
+            rules: Rules::default(),
         }
     }
 
@@ -186,11 +188,7 @@ impl Query {
             plan: &plan,
             output: &self.output.iter().map(|&position| ColumnId(position as u32)).collect::<Vec<_>>(),
             segment: SegmentId(7),
-            // Some tests empty the page cache, and others in the same process then look at what a scan has left in it.
-            context: &Context {
-                rules: Rules::without([Rule::ScanEviction].into_iter().collect()),
-                ..Context::default()
-            },
+            context: &Context { rules: self.rules.clone(), ..Context::default() },
             key_filters: self.key_filters.clone(),
             memory: &self.memory,
         };

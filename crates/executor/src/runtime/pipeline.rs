@@ -69,8 +69,9 @@ impl Run {
                 let files = tables.files_to_read(&plan.table)?;
                 let columns: Vec<_> = plan.columns.iter().map(|(_, stored)| stored.clone()).collect();
                 let worker = |rows| {
-                    let cursor = columnar::live_rows(files.clone(), &columns, &setup.memory)?;
-                    fetch::fetch(node, plan, cursor, setup.memory.reservation(), rows)
+                    let scan = columnar::whole_scan(files.clone(), &columns, context.rules.clone(), &setup.memory)?;
+                    scan.share(Sharing { is_any_order_allowed: false, is_forced: self.local.tuning.force_cold_scans });
+                    fetch::fetch(node, plan, scan.cursor(), setup.memory.reservation(), rows)
                 };
                 input(0)?.into_iter().map(worker).collect()
             }
@@ -208,7 +209,7 @@ impl Run {
             let ready = self.filters.lock();
             plan.runtime_filters.iter().filter_map(|(id, key)| Some((key.clone(), ready.get(id)?.filter()))).collect()
         };
-        columnar::Scan::new(ScanRequest {
+        let scan = columnar::Scan::new(ScanRequest {
             files: tables.files_to_read(&plan.table)?,
             partitions: tables.partition_ends(plan)?,
             plan,
@@ -217,14 +218,15 @@ impl Run {
             context: &self.local.context,
             key_filters,
             memory: &self.local.meter(node).memory,
-        })
+        })?;
+        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id);
+        scan.share(Sharing { is_any_order_allowed, is_forced: self.local.tuning.force_cold_scans });
+        Ok(scan)
     }
 
     fn open_scan(&self, node: &Node, plan: &Scan, width: usize) -> Result<Vec<Rows>> {
         let scan = self.scan(node, plan)?;
         self.scans.lock().insert(node.id, (Arc::downgrade(&scan), scan.rows_unread()));
-        let is_any_order_allowed = self.local.unhurried_scans.contains(&node.id);
-        scan.share(Sharing { is_any_order_allowed, is_forced: self.local.tuning.force_cold_scans });
         let round = self.round.lock().clone();
         if let Some((_, round)) = round.filter(|(driving, _)| *driving == node.id) {
             scan.keep_round(round)?;
