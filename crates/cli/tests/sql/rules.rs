@@ -66,11 +66,14 @@ async fn each_rule_fires_when_it_should_and_changes_no_answer() {
             continue;
         };
         for (disabled, must_fire) in [(String::new(), fires), (rule.to_string(), false)] {
-            // A statement that is slow enough is planned again, and its second plan may not use the rule.
-            let also = (rule != Rule::Replanning).then(|| Rule::Replanning.to_string());
-            let all = also.into_iter().chain((!disabled.is_empty()).then(|| disabled.clone())).collect::<Vec<_>>();
-            ours.query(&format!("{settings} SET ledgerline.disabled_rules = '{}'", all.join(", "))).await;
+            ours.query(&format!("{settings} SET ledgerline.disabled_rules = '{disabled}'")).await;
             let mut problem = difference(&sql, &expected, &ours.query(&sql).await);
+            // A statement that is slow enough is planned again. That must not change its answer, but the second plan
+            // need not use the rule. So the claim is about the first, whose answer is checked too.
+            if problem.is_none() && rule != Rule::Replanning {
+                ours.query(&format!("SET ledgerline.disabled_rules = '{}, {disabled}'", Rule::Replanning)).await;
+                problem = difference(&sql, &expected, &ours.query(&sql).await);
+            }
             if problem.is_none() {
                 let fired = ours.rules_fired_by(&sql).await.expect("the query has just run");
                 problem = (fired.contains(rule) != must_fire).then(|| format!("These fired: {fired}"));

@@ -61,6 +61,8 @@ fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_br
             freight.plan(&sql).unwrap().plan.root.visit(&mut |node| {
                 let (Operator::Join(_), [probe, build]) = (&node.operator, &node.inputs[..]) else { return };
                 if let Some(table) = node.table_broadcast() {
+                    // One segment is sent all of the rows, whatever becomes of them.
+                    assert!(build.estimated_rows <= 10.0 * probe.estimated_rows, "{name}: {}", freight.explain(&sql));
                     // If the rows turn out not to suit, no more than its cap are broadcast as they are.
                     let most_broadcast = 192.0 * table.fallback.unwrap().cap as f64;
                     assert!(most_broadcast <= probe.estimated_rows, "{name}: {}", freight.explain(&sql));
