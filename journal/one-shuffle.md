@@ -118,6 +118,9 @@ A key with 1% of the build side and 0.05% of the probe side is hot on neither, y
 So the roles are [turned round](../crates/executor/src/worker/hot_keys.rs): a sender keeps a key's later build rows, and probe rows with that key are broadcast. The busiest segment made 14 million of the 60 million pairs, and not all.
 It takes 29% more processor time on the quiet VM, which I put down to more of its threads being busy at once. It serves only inner joins whose rows may lie anywhere.
 
+At first it served every such join, on the belief that a common hash always makes many pairs. That is not so if the rows are placed by only one of several keys, or if the matches are looked up by range.
+On 16 segments, with 1.6 million rows a side, a range join within 400 keys then moved 7.4 million probe rows, and a join on three keys 7.6 million. The factor grows with the cluster, so those joins no longer look.
+
 ## Two plans
 
 **A left join's copy of a key** is either NULL or equal to the key, and a row with a NULL key can lie anywhere. So the next join on that copy moves nothing.

@@ -7,6 +7,7 @@
 //! join's rows on any segments.
 
 use model::{Result, Rule};
+use plan::lookup::Sides;
 use plan::physical::{Gang, HotKeys, Join, JoinKind, Motion, Node, Operator, Routing, TableFallback};
 
 use crate::feedback::Trace;
@@ -94,14 +95,15 @@ impl Visitor<'_> {
     /// Only an inner join can do so, since a probe row then meets its matches on several segments.
     fn look_for_hot_keys(&mut self, node: &mut Node) -> Result<()> {
         let Environment { segments, options, .. } = *self.environment;
-        let (Operator::Join(Join { kind: JoinKind::Inner, .. }), [probe, build]) =
+        let (Operator::Join(join @ Join { kind: JoinKind::Inner, .. }), [probe, build]) =
             (&node.operator, &mut node.inputs[..])
         else {
             return Ok(());
         };
         let is_large = build.estimated_rows >= MIN_ROWS_FOR_HOT_KEYS * f64::from(segments) || options.exaggeration != 0;
-        if let (Some(probe), Some(build)) = (unset_hot_keys(probe), unset_hot_keys(build))
-            && is_large
+        if is_large
+            && tries_all_pairs_of_a_hash(join, build)
+            && let (Some(probe), Some(build)) = (unset_hot_keys(probe), unset_hot_keys(build))
             && self.environment.rules().is_enabled(Rule::ObservedHotKeys)
         {
             let exchange = self.motions.take()?;
@@ -112,6 +114,18 @@ impl Visitor<'_> {
         }
         Ok(())
     }
+}
+
+/// Whether a probe row is tried against every row that the redistribution `build` hashes alike. If the join has further
+/// keys, or looks its matches up, then a common hash makes few pairs, and copies of the probe rows would be all of the work.
+fn tries_all_pairs_of_a_hash(join: &Join, build: &Node) -> bool {
+    let Operator::Motion(Motion { routing: Routing::Redistribute { keys, .. }, .. }) = &build.operator else {
+        return false;
+    };
+    let columns = build.column_ids();
+    let sides = Sides(&|id| columns.contains(&id));
+    let is_looked_up = |residual| sides.band(residual).is_some() || sides.keys_of_arms(residual).is_some();
+    keys.len() == join.keys.len() && !join.residual.as_ref().is_some_and(is_looked_up)
 }
 
 /// The hot keys of a redistribution among all segments, if it has none.

@@ -336,6 +336,15 @@ SET ledgerline.broadcast = off;
 SET ledgerline.exaggeration = 2;
 -- fires: observed_hot_keys
 SELECT count(*), sum(k + low) FROM fact JOIN dim ON d = dim.grp + 1;
+-- A copy of a probe row would find few pairs: they are looked up by range, or by a key that does not place the rows.
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 2;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(a.v + b.k) FROM fact a JOIN fact b ON a.day = b.day AND a.k >= b.k AND a.k < b.k + 3;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 2;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(a.v + b.k) FROM fact a JOIN fact b ON a.day = b.day AND a.k = b.k;
 -- A row without a match would be output by every segment.
 SET ledgerline.broadcast = off;
 -- does not fire: observed_hot_keys
