@@ -249,7 +249,7 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
-    /// Skips the blocks whose Bloom filters lack the few values that a scan looks for.
+    /// Skips the blocks whose key indexes lack the few values that a scan looks for.
     BloomFilterPruning,
     /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
     TopNPruning,
