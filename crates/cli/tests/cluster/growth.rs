@@ -1,7 +1,9 @@
 //! Growing and shrinking in service: `up --hosts`, `retire`, and the rows that move because of them.
 
+use std::cell::Cell;
 use std::collections::BTreeMap;
 
+use futures::future::join_all;
 use testbed::{Cluster, Role, Session, eventually};
 
 use crate::LEDGERLINE;
@@ -178,6 +180,11 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
     session.run("CREATE TABLE cloned CLONE child").await;
     session.run(trade).await;
     // Rolled back, since the table is to stay half moved.
+    session.run("BEGIN; TRUNCATE child; INSERT INTO child TABLE cloned").await;
+    assert_eq!(contents(&session).await, expected);
+    let plan = session.rows("EXPLAIN SELECT id, count(*) FROM child GROUP BY id").await.join("\n");
+    assert!(!plan.contains("Redistribute"), "{plan}");
+    session.run("ROLLBACK").await;
     session.run("BEGIN; ALTER TABLE child SET DISTRIBUTED REPLICATED").await;
     assert_eq!(contents(&session).await, expected);
     session.run("ROLLBACK; BEGIN; UPDATE child SET memo = memo || ''; UPDATE child SET id = id, day = 3 - day WHERE id < 500").await;
@@ -195,6 +202,62 @@ async fn a_table_that_is_half_moved_keeps_its_keys_and_goes_on_moving_after_ever
     session.run("SET ledgerline.as_of = 'half'").await;
     assert_eq!(contents(&session).await, expected);
     cluster.assert_nothing_panicked();
+}
+
+#[tokio::test]
+async fn a_table_that_is_dropped_and_brought_back_between_two_steps_of_its_move_keeps_every_row() {
+    let cluster = start(4, 4, 1, &[]).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t (n int, day int) PARTITION BY RANGE (day) (START (0) END (20) EVERY (1))").await;
+    session.run("INSERT INTO t SELECT n, n % 20 FROM generate_series(1, 20000) n").await;
+    let on_last_segment = "SELECT count(*) FROM t WHERE gp_segment_id = 3";
+    let at_first = session.value(on_last_segment).await;
+
+    // At this throttle the mover rests for long after each partition.
+    rebalance(&cluster, &["--throttle=1"]).await;
+    let meddle = async {
+        eventually("some rows have moved", async || (session.value(on_last_segment).await != at_first).then_some(()))
+            .await;
+        session.run("DROP TABLE t").await;
+        session.run("UNDROP TABLE t").await;
+        rebalance(&cluster, &["--throttle=100"]).await;
+    };
+    let (retired, ()) = tokio::join!(cluster.ledgerline(&["retire", "--host=h3", "--timeout=300"]), meddle);
+    retired.unwrap();
+    assert_eq!(session.rows("SELECT count(*), sum(n), max(gp_segment_id) FROM t").await, ["20000|200010000|2"]);
+}
+
+#[tokio::test]
+async fn one_command_more_than_doubles_the_hosts() {
+    let mut cluster = start(3, 8, 1, &[]).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n DISTRIBUTED BY (n)").await;
+    grow(&mut cluster, 8).await;
+    rebalance(&cluster, &["--throttle=100"]).await;
+    let found = cluster.connect().await.rows("SELECT count(*), sum(n), count(DISTINCT gp_segment_id) FROM t").await;
+    assert_eq!(found, ["1000|500500|8"]);
+}
+
+#[tokio::test]
+async fn a_table_moves_though_its_queue_of_writers_is_always_longer_than_the_mover_may_wait() {
+    let mut cluster = start(3, 4, 1, &[]).await;
+    let session = cluster.connect().await;
+    session.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n, 0 AS updates DISTRIBUTED BY (n)").await;
+    let (is_done, updates) = (Cell::new(false), Cell::new(0));
+    let writers = join_all((0..10).map(|_| cluster.connect())).await;
+    let write = async |writer: &Session| {
+        while !is_done.get() {
+            writer.run("BEGIN; UPDATE t SET updates = updates + 1; SELECT pg_sleep(0.4); COMMIT").await;
+            updates.set(updates.get() + 1);
+        }
+    };
+    let resize = async {
+        grow(&mut cluster, 4).await;
+        rebalance(&cluster, &[]).await;
+        is_done.set(true);
+    };
+    tokio::join!(join_all(writers.iter().map(write)), resize);
+    let found = session.rows("SELECT count(*), count(DISTINCT gp_segment_id), min(updates), max(updates) FROM t").await;
+    assert_eq!(found, [format!("1000|4|{0}|{0}", updates.get())]);
 }
 
 #[tokio::test]
