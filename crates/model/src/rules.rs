@@ -249,7 +249,7 @@ pub enum Rule {
     // Scans, in `columnar::scan`.
     /// Skips the files, blocks and tests that the least and greatest values of a column decide.
     ZoneMapPruning,
-    /// Skips the blocks whose Bloom filters lack the few values that a scan looks for.
+    /// Skips the blocks whose key indexes lack the few values that a scan looks for.
     BloomFilterPruning,
     /// Skips the files, blocks and rows of a scan that come after all the rows that a top-N above it wants.
     TopNPruning,
@@ -261,6 +261,8 @@ pub enum Rule {
     DictionaryFilter,
     /// Changes the order of a scan's filters by how many rows each is seen to reject.
     AdaptiveFilterOrder,
+    /// Requests the bytes that a scan will need from the disk in large pieces, and frees the worker until they have come.
+    ReadAhead,
     /// Has a scan whose order does not matter go to where another is reading from the disk, and wrap around.
     SharedScans,
     /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.
