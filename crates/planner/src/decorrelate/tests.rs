@@ -1,23 +1,33 @@
 //! The shapes that keep subqueries cheap. Their answers are compared with PostgreSQL's by the SQL scripts.
 
+use model::{Rule, Rules};
 use plan::logical::{JoinKind, Logical};
 
 use super::decorrelate;
 
+/// Without steps, so that a subquery with one inequality needs a domain.
 fn decorrelated(query: &str) -> Logical {
+    decorrelated_by(Rules::without([Rule::AsOfJoin, Rule::RunningAggregate].into_iter().collect()), query)
+}
+
+fn decorrelated_by(rules: Rules, query: &str) -> Logical {
     let mut environment = sql::InMemory::new();
     environment.define("CREATE TABLE o (id int NOT NULL, k int); CREATE TABLE i (id int NOT NULL, k int)").unwrap();
     let mut query = environment.query(query).unwrap();
     let outputs = query.outputs.iter().map(|(_, column)| column.id).collect();
-    let context = expr::Context::default();
+    let context = expr::Context { rules, ..Default::default() };
     decorrelate(query.root, &outputs, super::Turns::default(), &mut query.columns, &context, crate::Options::default())
         .unwrap()
 }
 
 /// The scans, joins and `With`s of a decorrelated query, parents first.
 fn shape(query: &str) -> String {
+    shape_of(&decorrelated(query))
+}
+
+fn shape_of(plan: &Logical) -> String {
     let mut words = Vec::new();
-    decorrelated(query).visit(&mut |node| match node {
+    plan.visit(&mut |node| match node {
         Logical::Scan(scan) => words.push(scan.alias.clone()),
         Logical::With { .. } => words.push("With".to_owned()),
         Logical::Join { kind, right, .. } => {
@@ -109,4 +119,14 @@ fn nested_subqueries_are_not_copied_at_each_level() {
         |inner: String, level: usize| format!("SELECT id FROM i i{level} WHERE id > o.id AND k NOT IN ({inner})");
     let query = format!("SELECT FROM o WHERE k NOT IN ({})", (0..25).fold("SELECT 1".to_owned(), nest));
     assert!(shape(&query).split(' ').filter(|word| word.starts_with('i')).count() <= 4 * 25);
+}
+
+#[test]
+fn steps_read_the_outer_rows_once_and_leave_a_guarded_subquery_that_can_fail_its_domain() {
+    let shape = |query| shape_of(&decorrelated_by(Rules::default(), query));
+    assert_eq!(shape("SELECT (SELECT id FROM i WHERE i.k <= o.k ORDER BY k DESC LIMIT 1) FROM o"), "Left o i");
+    assert_eq!(shape("SELECT (SELECT count(*) FROM i WHERE i.k < o.k) FROM (SELECT k FROM o LIMIT 5) o"), "Left o i");
+    assert_eq!(shape("SELECT (SELECT count(*) FROM o i WHERE i.k < o.k) FROM (SELECT k FROM o LIMIT 5) o"), "o i");
+    let guarded = shape("SELECT CASE WHEN id = 1 THEN (SELECT sum(1 / id) FROM i WHERE i.k > o.k) END FROM o");
+    assert!(guarded.starts_with("With o Left"), "{guarded}");
 }
