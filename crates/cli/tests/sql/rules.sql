@@ -336,6 +336,15 @@ SET ledgerline.broadcast = off;
 SET ledgerline.exaggeration = 2;
 -- fires: observed_hot_keys
 SELECT count(*), sum(k + low) FROM fact JOIN dim ON d = dim.grp + 1;
+-- A copy of a probe row would find few pairs: they are looked up by range, or by a key that does not place the rows.
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 2;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(a.v + b.k) FROM fact a JOIN fact b ON a.day = b.day AND a.k >= b.k AND a.k < b.k + 3;
+SET ledgerline.broadcast = off;
+SET ledgerline.exaggeration = 2;
+-- does not fire: observed_hot_keys
+SELECT count(*), sum(a.v + b.k) FROM fact a JOIN fact b ON a.day = b.day AND a.k = b.k;
 -- A row without a match would be output by every segment.
 SET ledgerline.broadcast = off;
 -- does not fire: observed_hot_keys
@@ -590,6 +599,12 @@ SELECT count(*) FROM fact WHERE id % 10 = 3 AND 9 / right(tag, 1)::int = 3;
 SELECT max(fact.id + b) FROM fact JOIN tiny ON k = a WHERE d <> sparse;
 -- does not fire: adaptive_filter_order
 SELECT count(*) FROM fact WHERE d <> sparse AND id / (d + 1) = 3;
+SET ledgerline.force_cold_scans = on;
+-- fires: read_ahead
+SELECT sum(id) FROM long WHERE g % 3 = 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: read_ahead
+SELECT sum(id) FROM long WHERE id < -5;
 SET ledgerline.force_cold_scans = on;
 -- fires: shared_scans
 SELECT g, count(*), sum(id) FROM long GROUP BY 1;

@@ -1,5 +1,6 @@
 //! One transaction of the mover, which has no session.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,6 +17,8 @@ use crate::written::Written;
 
 /// What `gp_stat_queries` shows as its application.
 const APPLICATION_NAME: &str = "ledgerline rebalance";
+/// A lock that waits only for DDL and LOCK TABLE does so this many times as long as one that holds up writers.
+const WEAK_LOCK_PATIENCE: u32 = 10;
 
 /// What the mover shares with its coordinator's sessions.
 pub(crate) struct Services {
@@ -41,7 +44,7 @@ impl<'a> Step<'a> {
     }
 
     /// Fails with 55P03 after `timeout`. In a deadlock, it is this transaction that fails.
-    pub async fn lock(&mut self, locks: &[(ObjectId, LockMode)], timeout: Duration) -> Result<()> {
+    async fn lock(&mut self, locks: &[(ObjectId, LockMode)], timeout: Duration) -> Result<()> {
         for &(object, mode) in locks {
             let writer = self.transaction.writer().await?;
             if !writer.lock_sparing(object.into(), mode, Some(timeout), &self.locked).await? {
@@ -50,6 +53,13 @@ impl<'a> Step<'a> {
             self.locked.push(object);
         }
         Ok(())
+    }
+
+    /// Locks the whole table, and waits `timeout` for those who hold it. A busy table's queue may never be that short. So the
+    /// weakest lock comes first, which holds up no writer while it waits, and whose holder goes to the head of the queue.
+    pub async fn lock_table(&mut self, mode: LockMode, timeout: Duration) -> Result<()> {
+        self.lock(&[(self.table.id, LockMode::IntendAppend)], timeout * WEAK_LOCK_PATIENCE).await?;
+        self.lock(&[(self.table.id, mode)], timeout).await
     }
 
     /// Takes the locks of an UPDATE. Fails with 40001 if the partition has left the table.
@@ -68,13 +78,19 @@ impl<'a> Step<'a> {
         Ok(view)
     }
 
-    /// Its partitions may come and go faster than rows can be moved, so only a replicated table must keep those.
+    /// Its partitions may come and go faster than rows can be moved, so only a replicated table must keep them all. A moving
+    /// one must keep some: UNDROP brings it back under the same id, with its strays in storages that are all new.
     fn table_in(&self, view: &ReadView) -> Result<Arc<Table>> {
         let then = self.table;
+        let is_all_new = |now: &Table| {
+            let known: HashSet<_> = then.storages().collect();
+            now.storages().len() > 0 && !now.storages().any(|storage| known.contains(&storage))
+        };
         let is_alike = |now: &&Arc<Table>| {
             (now.segments, now.spreading, &now.distribution) == (then.segments, then.spreading, &then.distribution)
                 && (&now.columns, &now.indexes) == (&then.columns, &then.indexes)
                 && (then.distribution != Distribution::Replicated || now.storages().eq(then.storages()))
+                && !(then.is_moving() && is_all_new(now))
         };
         let now = view.catalog.get(then.id).and_then(Relation::as_table);
         now.filter(is_alike).cloned().ok_or_else(changed_meanwhile)
