@@ -2,7 +2,10 @@
 //!
 //! The victim has the primary of one segment and the mirror of another, so each fault tries both.
 
+use std::collections::HashSet;
 use std::fs;
+use std::path::PathBuf;
+use std::time::Duration;
 
 use bytes::Bytes;
 use futures::SinkExt;
@@ -56,9 +59,21 @@ async fn at_home(cluster: &Cluster) -> Status {
     cluster.await_status("the roles go home", |status| status.healthy && status.processes.iter().any(is_home)).await
 }
 
-async fn await_a_new_file(status: &Status) {
-    let incoming = copy(status, ITS_SEGMENT, Role::Primary).dir.join("incoming");
-    eventually("the primary writes", async || fs::read_dir(&incoming).ok()?.next().map(drop)).await;
+/// The files that the victim's primary has written, or is writing.
+fn files_of(status: &Status) -> HashSet<PathBuf> {
+    let dir = &copy(status, ITS_SEGMENT, Role::Primary).dir;
+    let entries = ["incoming", "files"].into_iter().flat_map(|folder| fs::read_dir(dir.join(folder)).unwrap());
+    entries.map(|entry| entry.unwrap().path()).collect()
+}
+
+async fn await_a_new_file(status: &Status, before: &HashSet<PathBuf>) {
+    let is_written = async || {
+        while files_of(status).is_subset(before) {
+            tokio::time::sleep(Duration::from_millis(1)).await;
+        }
+        Some(())
+    };
+    eventually("the primary writes", is_written).await;
 }
 
 fn retries(cluster: &Cluster) -> usize {
@@ -86,7 +101,7 @@ async fn begin_work(session: &Session, table: &str) {
 /// Running it twice, or on half of its rows, would change the checksum.
 fn long_statement(table: &str) -> String {
     // The values must not compress so well that they would be kept in the log, and no file be written.
-    let value = "ascii(md5((v + m)::text)) + v + (n::bigint * n * m % 1000003)::int";
+    let value = "ascii(md5((v + m)::text)) + v + (n::bigint * n * m * 7919 % 1000000007)::int";
     format!("INSERT INTO {table} SELECT n + m, {value} FROM {table}, generate_series(1, 8) m")
 }
 
@@ -129,8 +144,11 @@ async fn a_transaction_survives_a_fault_inside_a_statement() {
     let rest = |table: &str| format!("{}; COMMIT", long_statement(table));
     survive(rest, async |cluster, session, status, fault| {
         let before = retries(cluster);
+        // A file is written only when it is full, so a large one would come at the statement's end.
+        session.run("SET LOCAL ledgerline.file_rows = 20000").await;
+        let files = files_of(status);
         let strike = async {
-            await_a_new_file(status).await;
+            await_a_new_file(status, &files).await;
             fault.strike(status);
         };
         let rest = rest("work");

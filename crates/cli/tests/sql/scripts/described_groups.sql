@@ -9,7 +9,7 @@ INSERT INTO member SELECT member, name, CASE WHEN member % 20 = 0 THEN 'another 
 INSERT INTO member VALUES (NULL, 'nobody', NULL), (NULL, 'nobody', NULL), (30, md5('30'), 'street number 2');
 CREATE TABLE club (club int, title text) DISTRIBUTED BY (club);
 INSERT INTO club SELECT n % 9, 'the club that has the number ' || n % 9 FROM generate_series(0, 11) n;
-ANALYZE;
+ANALYZE visit, member, club;
 
 SELECT m.member, name, street, count(DISTINCT page), sum(DISTINCT page), count(*), count(paid), sum(paid)::text, sum(free)::text, sum(page), min(note),
     count(*) FILTER (WHERE page = 3)

@@ -6,7 +6,7 @@ SELECT n, CASE WHEN n % 10 < 7 THEN NULL WHEN n % 10 < 9 THEN 1 ELSE n % 5000 EN
     CASE WHEN n % 97 > 0 THEN date '2025-01-01' + n * 31 % 200 END, CASE WHEN n % 7 > 0 THEN n * 13 % 100003 * 0.25 END,
     n * 7 % 50021 / 8.0, 'note ' || n * 11 % 70001
 FROM generate_series(1, 12000) n;
-ANALYZE;
+ANALYZE skewed;
 -- This makes the planner cut partitions of any size, into pieces of a few rows.
 SET ledgerline.exaggeration = 1;
 

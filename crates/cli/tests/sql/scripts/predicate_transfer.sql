@@ -6,7 +6,7 @@ CREATE TABLE receipt (ref text, bill_id int, lot int) DISTRIBUTED BY (ref);
 INSERT INTO receipt SELECT CASE WHEN n % 17 > 0 THEN 'ref ' || n * 2 END, n, n % 9 FROM generate_series(1, 3000) n;
 CREATE TABLE lot (lot int, code int) DISTRIBUTED BY (lot);
 INSERT INTO lot SELECT n, n + 1 FROM generate_series(1, 20) n;
-ANALYZE;
+ANALYZE bill, receipt, lot;
 
 -- This setting asks for every filter and transfer that is sound.
 SET ledgerline.exaggeration = 3;

@@ -3,7 +3,7 @@ CREATE TABLE big (id int, a int) DISTRIBUTED BY (id);
 INSERT INTO big SELECT n, n % 7 FROM generate_series(1, 150000) n;
 CREATE TABLE small (k int, x int) DISTRIBUTED BY (k);
 INSERT INTO small VALUES (1, 10), (2, 20), (3, 0);
-ANALYZE;
+ANALYZE big, small;
 SET statement_timeout = '30s';
 
 -- A subquery waits for the limit whichever rules are disabled, unless the order depends on it.
