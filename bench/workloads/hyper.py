@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Deals closebench's deck to Hyper, and writes a record that `closebench.py check` reads.
 
-It takes closebench's options, and the steps `load` and `run`. It needs the package tableauhyperapi.
+Its options mean what closebench's do. It needs the package tableauhyperapi.
 Hyper has no timeout, and can take hours over a skewed semi join.
 """
 
@@ -26,8 +26,8 @@ from workloads import closebench
 
 def load(server: HyperProcess, path: Path, args: argparse.Namespace) -> None:
     with (
-        Connection(server.endpoint, path, CreateMode.CREATE_AND_REPLACE) as target,
         closebench.open_duckdb(closebench.reference(args)) as source,
+        Connection(server.endpoint, path, CreateMode.CREATE_AND_REPLACE) as target,
         tempfile.TemporaryDirectory(dir=args.cache) as folder,
     ):
         for statement in closebench.statements(args, "schema.sql"):
@@ -65,7 +65,17 @@ def run(server: HyperProcess, path: Path, args: argparse.Namespace) -> None:
 
 
 def main() -> None:
-    args = closebench.options(__doc__, ["load", "run"])
+    parser = argparse.ArgumentParser(description=__doc__)
+    add = parser.add_argument
+    add("steps", nargs="+", choices=["load", "run"])
+    add("--workload", type=Path, default=Path(__file__).parent / "kestrel")
+    add("--cache", type=Path, default=Path(tempfile.gettempdir()) / "closebench")
+    add("--record", type=Path, default=Path(tempfile.gettempdir()) / "closebench.jsonl")
+    add("--each-once", action="store_true")
+    add("--only", default="")
+    for name, default in {"rows": 1_000_000, "seed": 1, "draw": 1, "decks": 10, "clients": 40}.items():
+        add(f"--{name}", type=int, default=default)
+    args = parser.parse_args(namespace=argparse.Namespace(unstored=None))
     settings = {"log_config": "", "default_database_version": "4"}
     with HyperProcess(Telemetry.DO_NOT_SEND_USAGE_DATA_TO_TABLEAU, parameters=settings) as server:
         for step in args.steps:
