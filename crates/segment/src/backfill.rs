@@ -20,6 +20,8 @@ pub struct Backfill(Mutex<Option<Tally>>);
 
 struct Tally {
     began: Instant,
+    /// The first file goes at once, so the rate so far can be above this.
+    rate: ByteSize,
     bytes_done: u64,
     bytes_left: u64,
 }
@@ -29,7 +31,8 @@ impl Backfill {
     pub fn progress(&self) -> Option<BackfillProgress> {
         self.0.lock().as_ref().map(|tally| BackfillProgress {
             bytes_left: tally.bytes_left,
-            bytes_per_second: (tally.bytes_done as f64 / tally.began.elapsed().as_secs_f64().max(1e-3)) as u64,
+            bytes_per_second: ((tally.bytes_done as f64 / tally.began.elapsed().as_secs_f64().max(1e-3)) as u64)
+                .min(tally.rate.0),
         })
     }
 
@@ -42,7 +45,7 @@ impl Backfill {
         fetch: impl Fn(Arc<FileRecord>) -> F,
     ) -> usize {
         let bytes_left = files.iter().map(|file| file.length).sum();
-        *self.0.lock() = (bytes_left > 0).then(|| Tally { began: Instant::now(), bytes_done: 0, bytes_left });
+        *self.0.lock() = (bytes_left > 0).then(|| Tally { began: Instant::now(), rate, bytes_done: 0, bytes_left });
         let next_start = Mutex::new(Instant::now());
         let fetch_in_turn = async |file: Arc<FileRecord>| {
             let length = file.length;
