@@ -167,7 +167,8 @@ SELECT id, (u, name, f) IN ((1, 'n1', 1), (4, 'n4', 4), (1, 'n7', 7), (4, 'n10',
 SELECT id, (u, name, v) IN ((1, 'n1', 1), (4, 'n4', 4), (1, 'n7', 7), (4, 'n10', 1), (1, 'n13', 4), (4, 'n16', 7), (1, 'n19', 1), (4, 'n22', 4), (1, 'n2', 7), (4, 'n5', 1), (1, 'n8', 4), (4, 'n11', 7), (1, 'n14', 1), (4, 'n17', 4), (1, 'n20', 7), (4, 'n0', 1), (1, 'n3', 4), (4, 'n6', 7), (1, 'n9', 1), (4, 'n12', 4), (1, 'n15', 7), (4, 'n18', 1), (1, 'n21', 4)) FROM r;
 SELECT id FROM s WHERE t = 0 OR t = 2 OR t = 4 OR t = 6 OR t = 8 OR t = 10 OR t = 12 OR t = 14 OR t = 16 OR t = 18 OR t = 20 OR t = 22 OR t = 24 OR t = 26 OR t = 28 OR t = 30 OR t = 32 OR t = 34 OR t = 36 OR t = 38 OR u = 0;
 SELECT id FROM s WHERE (t <> 0 OR u <> 0) AND (t <> 7 OR u <> 1) AND (t <> 14 OR u <> 2) AND (t <> 21 OR u <> 3) AND (t <> 28 OR u <> 4) AND (t <> 35 OR u <> 5) AND (t <> 1 OR u <> 0) AND (t <> 8 OR u <> 1) AND (t <> 15 OR u <> 2) AND (t <> 22 OR u <> 3) AND (t <> 29 OR u <> 4) AND (t <> 36 OR u <> 5) AND (t <> 2 OR u <> 0) AND (t <> 9 OR u <> 1) AND (t <> 16 OR u <> 2) AND (t <> 23 OR u <> 3) AND (t <> 30 OR u <> 4) AND (t <> 37 OR u <> 5) AND (t <> 3 OR u <> 0) AND (t <> 10 OR u <> 1);
--- With spilling forced, these are too large for a few chunks.
+-- With spilling forced, these are too large for a few chunks. Without the rules, each would try billions of pairs.
+SET ledgerline.disabled_rules = '';
 CREATE TABLE big AS SELECT i AS id, i % 10 / 7 * (i % 100) AS k, nullif(i, 77) AS lo, lpad(i::text, 6, '0') AS code
 FROM generate_series(1, 60000) i;
 -- expect: true
@@ -186,6 +187,7 @@ FROM big a FULL JOIN big b ON a.id * 0 = b.id * 0 AND (a.lo = b.lo OR a.code = b
 SELECT count(*) = 20000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE CASE WHEN b.id % 3 = 0 THEN a.id = b.id ELSE a.code = b.code AND b.id % 3 = 1 END);
 -- expect: true
 SELECT count(*) = 60000 + 59999 FROM big a JOIN big b ON a.id = b.lo OR b.lo IS NULL;
+RESET ledgerline.disabled_rules;
 SELECT count(*), sum(s.id * r.id) FROM s JOIN r ON coalesce(r.t, s.t) <= s.t AND s.t <= coalesce(r.t + v, s.t);
 SELECT count(*), sum(s.id * r.id) FROM s LEFT JOIN r ON s.k = r.k AND r.t = ANY (ARRAY[s.t, s.u] || s.t);
 
