@@ -21,6 +21,10 @@ A set that succeeds must mean what the sequence would. That holds unless one sta
 
 psycopg prepares the same text again for each combination of its values' types, so statements are compared by their trees. JDBC programs often repeat a parameter in `DO UPDATE SET`, which becomes an array that is indexed by the row's number.
 
+## What it gained
+
+20,000 upserts by psycopg's `executemany` take [0.53 s, where PostgreSQL takes 0.40](runs/long-columns.md).
+
 ## What is left
 
 RETURNING, UPDATE and DELETE are not gathered. Many repeated keys under `DO UPDATE` make the sets small.

@@ -30,6 +30,10 @@ The binder cannot undo a half-bound query. So a body is first compiled in a bind
 - A function that is VOLATILE only by default was first treated as the pure expression that it is. Three scripts failed: a condition on its result sank beneath a join, and it then failed for rows that PostgreSQL never gives it. It now keeps its declared volatility.
 - With the rule switched off, a body with queries would have been refused, where a switch may change no answer. The switch now covers only the bodies that the interpreter can run.
 
+## What it gained
+
+On two million rows, the four functions of `bench/benchmarks/per_row.py` take [0.04 to 0.7 times PostgreSQL's time](runs/long-columns.md), counting every processor. A handler that one row in ten reaches is the dearest.
+
 ## What is left
 
 Recursion, queries in loops and notices still go to the interpreter, which is as slow as it was.
