@@ -21,6 +21,7 @@
 #[cfg(target_endian = "big")]
 compile_error!("column files are little-endian, and their bitmaps are used in place");
 
+mod block_maker;
 mod bloom;
 mod borrowing;
 mod chunks;
@@ -48,6 +49,7 @@ mod write_options;
 mod writer;
 mod zone;
 
+pub use block_maker::{BlockMaker, PreparedBlock, RawBlock};
 pub use deleted::{Deleted, RowSet, SettledDeletes};
 pub use encoding::Encodings;
 pub use file::{BlockChecksum, FileBytes, FileSummary, VisibleFile};
@@ -59,6 +61,5 @@ pub use scan::{
     live_rows_as_written, whole_scan,
 };
 pub use sketch::Sketch;
-pub use time_order::TimeSorter;
 pub use write_options::WriteOptions;
 pub use writer::{FILE_ROWS, FileWriter, MAX_FILE_BYTES};

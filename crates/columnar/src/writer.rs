@@ -15,11 +15,12 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS, concat, flat_bytes};
 use model::version::{self, FormatVersion};
 use model::{Batch, ColumnNumber, Layout, Result, SqlError, Type};
 
+use crate::block_maker::PreparedBlock;
 use crate::bloom::STRIPE_BLOCKS;
 use crate::borrowing::{borrow_spare, is_plentiful};
 use crate::chunks::{Chunks, Output};
 use crate::encoding::LARGE_BLOCK_BYTES;
-use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd};
+use crate::encoding::{EncodingContext, Encodings, PagedDictionary, PlainBlock, TextEncoder, Zstd, is_string};
 use crate::file::{ColumnSummary, Extent, FileSummary};
 use crate::footer::{BlockEntry, ColumnIndex, Footer};
 use crate::key_index::{KeyIndexBuilder, Stripes};
@@ -169,10 +170,7 @@ impl<W: Write> FileWriter<W> {
     }
 
     pub fn write(&mut self, batch: &Batch) -> Result<()> {
-        let layouts = batch.columns().iter().map(|column| Layout::of(column));
-        if !layouts.eq(self.columns.iter().map(|column| column.summary.ty.layout())) {
-            return Err(SqlError::internal("a batch does not have the columns of the file that it is written to"));
-        }
+        self.check_layouts(batch)?;
         let mut start = 0;
         while start < batch.rows() {
             let mut piece = batch.slice(start, (batch.rows() - start).min(self.block_rows - self.waiting.rows));
@@ -187,12 +185,36 @@ impl<W: Write> FileWriter<W> {
             let has_enough_text = self.waiting_string_bytes >= self.limits.block_string_bytes * 7 / 8;
             if self.waiting.rows == self.block_rows || has_enough_text {
                 self.encode_block()?;
-                if self.limits == Limits::FRUGAL && is_plentiful(&self.memory, 0) {
-                    self.limits = Limits::of(self.columns.len(), self.context.encodings);
-                }
+                self.relax_limits();
             }
         }
         self.account()
+    }
+
+    pub fn write_prepared(&mut self, block: &PreparedBlock) -> Result<()> {
+        let is_usable = block.encodings == self.context.encodings && block.rows.rows() == self.block_rows;
+        let Some(encoded) = block.encoded.as_ref().filter(|_| is_usable) else { return self.write(&block.rows) };
+        self.check_layouts(&block.rows)?;
+        self.encode_block()?;
+        self.waiting_string_bytes = string_bytes(&block.rows);
+        self.waiting.push(block.rows.flatten()?, 0)?;
+        self.encode_block_with(encoded)?;
+        self.relax_limits();
+        self.account()
+    }
+
+    fn check_layouts(&self, batch: &Batch) -> Result<()> {
+        let layouts = batch.columns().iter().map(|column| Layout::of(column));
+        if !layouts.eq(self.columns.iter().map(|column| column.summary.ty.layout())) {
+            return Err(SqlError::internal("a batch does not have the columns of the file that it is written to"));
+        }
+        Ok(())
+    }
+
+    fn relax_limits(&mut self) {
+        if self.limits == Limits::FRUGAL && is_plentiful(&self.memory, 0) {
+            self.limits = Limits::of(self.columns.len(), self.context.encodings);
+        }
     }
 
     /// Whether the file is as large as files should be, and the next rows should begin another.
@@ -297,6 +319,11 @@ impl<W: Write> FileWriter<W> {
     }
 
     fn encode_block(&mut self) -> Result<()> {
+        self.encode_block_with(&[])
+    }
+
+    /// `prepared` has the bytes of any columns that are encoded already.
+    fn encode_block_with(&mut self, prepared: &[Option<Vec<u8>>]) -> Result<()> {
         if self.waiting.rows == 0 {
             return Ok(());
         }
@@ -308,7 +335,7 @@ impl<W: Write> FileWriter<W> {
         let blocks_of = |file_bytes: usize| USUAL_RATIO * file_bytes / plain_bytes.max(1);
         self.context.blocks_per_file =
             (FILE_ROWS / waiting.rows).clamp(blocks_of(FILE_BYTES), blocks_of(MAX_FILE_BYTES));
-        let mut encoded = Vec::new();
+        let mut buffer = Vec::new();
         let mut dictionary_bytes: usize = self.columns.iter().map(|column| column.text.dictionary_bytes()).sum();
         // One column is put together at a time, so that it is encoded while it is in the cache.
         for (position, column) in self.columns.iter_mut().enumerate() {
@@ -317,11 +344,14 @@ impl<W: Write> FileWriter<W> {
             let plain = PlainBlock::new(&array);
             self.context.dictionary_room = self.limits.dictionary_bytes.saturating_sub(dictionary_bytes);
             dictionary_bytes -= column.text.dictionary_bytes();
-            encoded.clear();
-            plain.encode(&mut column.text, &mut self.context, &mut encoded);
+            let encoded = prepared.get(position).and_then(Option::as_ref).unwrap_or_else(|| {
+                buffer.clear();
+                plain.encode(&mut column.text, &mut self.context, &mut buffer);
+                &buffer
+            });
             dictionary_bytes += column.text.dictionary_bytes();
             column.store_finished_dictionary(position, number, &mut self.chunks)?;
-            column.add_block(&plain, self.chunks.push(position, Place::Block(number), &encoded)?);
+            column.add_block(&plain, self.chunks.push(position, Place::Block(number), encoded)?);
             self.chunks.order.add(position, plain.zone);
             self.sketch.count(position, &plain, column.text.new_entries());
             let distinct = || self.sketch.distinct_values(position);
@@ -356,7 +386,8 @@ impl<W: Write> FileWriter<W> {
         self.for_key_indexes.require(0)
     }
 
-    fn held_bytes(&self) -> usize {
+    /// What it holds besides its chunks and key indexes.
+    pub fn held_bytes(&self) -> usize {
         let column =
             |column: &ColumnWriter| column.text.held_bytes() + column.blocks.capacity() * size_of::<BlockEntry>();
         // Waiting strings are copied once more when their block is put together.
@@ -436,10 +467,6 @@ impl ColumnWriter {
         };
         (ColumnSummary { is_indexed: self.key_index.is_some(), ..self.summary }, index)
     }
-}
-
-fn is_string(layout: Layout) -> bool {
-    matches!(layout, Layout::Text | Layout::Bytes)
 }
 
 /// The bytes that the width of a row does not allow for: those of strings, and of long numerics.

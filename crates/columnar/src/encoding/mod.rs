@@ -135,12 +135,16 @@ impl<'a> PlainBlock<'a> {
     }
 
     pub fn encode(&self, text: &mut TextEncoder, context: &mut EncodingContext, out: &mut Vec<u8>) {
+        self.encode_with(context.encodings, |forms, out| text.encode(self.array, context, forms, out), out);
+    }
+
+    fn encode_with(&self, encodings: Encodings, encode_text: impl FnOnce(Forms, &mut Vec<u8>), out: &mut Vec<u8>) {
         let zone = self.zone;
         let exact = keys_are_values(Layout::of(self.array));
         if !zone.has_values() || (exact && zone.min == zone.max && zone.nulls == 0) {
             return;
         }
-        let Encodings { cascades, is_forced, .. } = context.encodings;
+        let Encodings { cascades, is_forced, .. } = encodings;
         let bitmap = |nulls: &NullBuffer| Bitmap::new(nulls.inner().bit_chunks().iter_padded().collect(), nulls.len());
         let validity = self.array.nulls().filter(|_| zone.nulls > 0).map(bitmap);
         match &validity {
@@ -150,9 +154,9 @@ impl<'a> PlainBlock<'a> {
         }
         let forms = Forms { cascades, is_forced, validity: validity.as_ref() };
         match self.planes.as_slice() {
-            [] => text.encode(self.array, context, forms, out),
+            [] => encode_text(forms, out),
             [plane] if exact => integers::encode_within(plane, (zone.min, zone.max), forms, out),
-            [plane] if context.encodings.decimal_floats => match Layout::of(self.array) {
+            [plane] if encodings.decimal_floats => match Layout::of(self.array) {
                 Layout::F32 => floats::encode::<f32>(plane, forms, out),
                 Layout::F64 => floats::encode::<f64>(plane, forms, out),
                 layout => unreachable!("{layout:?} does not have one plane"),
@@ -163,6 +167,19 @@ impl<'a> PlainBlock<'a> {
             numerics::append_long_entries(self.array, out);
         }
     }
+}
+
+/// What [`PlainBlock::encode`] would make of a column. It is `None` for strings, whose bytes depend on the blocks before.
+pub(crate) fn encode_if_fixed_width(array: &dyn Array, encodings: Encodings) -> Option<Vec<u8>> {
+    (!is_string(Layout::of(array))).then(|| {
+        let mut bytes = Vec::new();
+        PlainBlock::new(array).encode_with(encodings, |_, _| unreachable!("only strings have no plane"), &mut bytes);
+        bytes
+    })
+}
+
+pub(crate) fn is_string(layout: Layout) -> bool {
+    matches!(layout, Layout::Text | Layout::Bytes)
 }
 
 /// Splits values of a fixed width into 64-bit parts, most of which are small or constant.

@@ -14,7 +14,7 @@ mod window;
 use model::{ColumnNumber, Type};
 
 pub(crate) use blocks::{BlockOrder, Place};
-pub use window::TimeSorter;
+pub(crate) use window::{SortedRows, TimeSorter};
 
 /// The position of the column that holds the rows' time.
 fn time_column(columns: &[(ColumnNumber, Type)]) -> Option<usize> {

@@ -7,6 +7,8 @@
 //! Invariant: every row that is pushed comes out once, whatever the trials and the broker say.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::interleave;
@@ -46,7 +48,7 @@ const MAX_TIED_ROWS: usize = 4 * BATCH_ROWS;
 /// So many integer columns are tried for breaking ties, and weighed for what that saves.
 const MAX_TIE_BREAKERS: usize = 12;
 
-pub struct TimeSorter {
+pub(crate) struct TimeSorter {
     /// `None` if rows pass through as they come.
     time: Option<usize>,
     is_forced: bool,
@@ -56,19 +58,39 @@ pub struct TimeSorter {
     windows_until_trial: usize,
     /// After a trial that failed, so many rows pass through.
     rows_to_pass: usize,
-    ready: VecDeque<Ready>,
+    ready: VecDeque<SortedRows>,
     memory: Account,
     reservation: Reservation,
 }
 
-enum Ready {
-    AsItCame(Batch),
-    /// The rest of a window, by the batch and the row within it. The last is the next.
-    Sorted {
-        batches: Vec<Batch>,
-        places: Vec<(u32, u32)>,
-        rows_per_batch: usize,
-    },
+pub(crate) enum SortedRows {
+    AsTheyCame(Batch),
+    /// Those at these places in a window's order.
+    Of(Arc<SortedWindow>, Range<usize>),
+}
+
+pub(crate) struct SortedWindow {
+    batches: Vec<Batch>,
+    /// For each row in the order of arrival, its batch and its place there.
+    arrived: Vec<(u32, u32)>,
+    order: Vec<u32>,
+}
+
+impl SortedRows {
+    pub fn gather(self) -> Result<Batch> {
+        let (window, part) = match self {
+            SortedRows::AsTheyCame(batch) => return Ok(batch),
+            SortedRows::Of(window, part) => (window, part),
+        };
+        let places = window.order[part].iter().map(|&row| window.arrived[row as usize]);
+        let places: Vec<_> = places.map(|(batch, row)| (batch as usize, row as usize)).collect();
+        let column = |column: usize| {
+            let parts: Vec<&dyn Array> = window.batches.iter().map(|batch| &**batch.column(column)).collect();
+            Ok(interleave(&parts, &places)?)
+        };
+        let columns = (0..window.batches[0].columns().len()).map(column).collect::<Result<_>>()?;
+        Ok(Batch::new(columns, places.len()))
+    }
 }
 
 impl TimeSorter {
@@ -93,7 +115,7 @@ impl TimeSorter {
         if !is_held || batch.rows() > BATCH_ROWS {
             self.rows_to_pass = self.rows_to_pass.saturating_sub(batch.rows());
             self.flush();
-            self.ready.push_back(Ready::AsItCame(batch.clone()));
+            self.ready.push_back(SortedRows::AsTheyCame(batch.clone()));
             return Ok(());
         }
         self.waiting.push(batch.flatten()?, 0)?;
@@ -118,35 +140,23 @@ impl TimeSorter {
             Window { batches: &batches, time, block_rows: (LARGE_BLOCK_BYTES / row_bytes).clamp(1, BATCH_ROWS) };
         let is_large = self.is_forced || rows >= MIN_BLOCKS * window.block_rows;
         let Some(order) = is_large.then(|| self.order_of(&window)).flatten() else {
-            self.ready.extend(batches.into_iter().map(Ready::AsItCame));
+            self.ready.extend(batches.into_iter().map(SortedRows::AsTheyCame));
             return;
         };
         let rows_of = |(number, batch): (u32, &Batch)| (0..batch.rows() as u32).zip(std::iter::repeat(number));
         let arrived: Vec<_> = (0..).zip(&batches).flat_map(rows_of).map(|(row, batch)| (batch, row)).collect();
-        let places = order.iter().rev().map(|&row| arrived[row as usize]).collect();
         let rows_per_batch = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
-        self.ready.push_back(Ready::Sorted { batches, places, rows_per_batch });
+        let window = Arc::new(SortedWindow { batches, arrived, order });
+        let part = |start: usize| SortedRows::Of(window.clone(), start..rows.min(start + rows_per_batch));
+        self.ready.extend((0..rows).step_by(rows_per_batch).map(part));
     }
 
     /// The next of the rows that are ready.
-    pub fn pop(&mut self) -> Result<Option<Batch>> {
-        let (batches, mut places, rows_per_batch) = match self.ready.pop_front() {
-            Some(Ready::Sorted { batches, places, rows_per_batch }) => (batches, places, rows_per_batch),
-            Some(Ready::AsItCame(batch)) => return Ok(Some(batch)),
-            None if self.waiting.rows == 0 => return self.reservation.require(0).map(|()| None),
-            None => return Ok(None),
-        };
-        let next = places.drain(places.len().saturating_sub(rows_per_batch)..).rev();
-        let next: Vec<_> = next.map(|(batch, row)| (batch as usize, row as usize)).collect();
-        let column = |column: usize| {
-            let parts: Vec<&dyn Array> = batches.iter().map(|batch| &**batch.column(column)).collect();
-            Ok(interleave(&parts, &next)?)
-        };
-        let columns = (0..batches[0].columns().len()).map(column).collect::<Result<_>>()?;
-        if !places.is_empty() {
-            self.ready.push_front(Ready::Sorted { batches, places, rows_per_batch });
+    pub fn pop(&mut self) -> Result<Option<SortedRows>> {
+        if self.ready.is_empty() && self.waiting.rows == 0 {
+            self.reservation.require(0)?;
         }
-        Ok(Some(Batch::new(columns, next.len())))
+        Ok(self.ready.pop_front())
     }
 
     /// The numbers of a window's rows in the order in which to write them, unless they are best left as they are.
@@ -268,6 +278,23 @@ fn sort(times: &[i64], ties: Option<&[i64]>) -> Vec<u32> {
             *word |= key.abs_diff(min).unbounded_shr(lost_bits).unbounded_shl(ROW_BITS + free_bits);
         }
     }
-    words.sort_unstable();
+    radix_sort(&mut words, ROW_BITS + free_bits);
     words.iter().map(|word| (word % (1 << ROW_BITS)) as u32).collect()
+}
+
+/// A stable sort by the bits from `lowest_bit` up, one digit at a time.
+fn radix_sort(words: &mut Vec<u64>, lowest_bit: u32) {
+    const DIGIT_BITS: usize = 11;
+    let mut sorted = vec![0; words.len()];
+    for shift in (lowest_bit..u64::BITS).step_by(DIGIT_BITS) {
+        let digit = |word: u64| (word >> shift) as usize % (1 << DIGIT_BITS);
+        let mut places = [0u32; 1 << DIGIT_BITS];
+        words.iter().for_each(|&word| places[digit(word)] += 1);
+        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        for &word in words.iter() {
+            sorted[places[digit(word)] as usize] = word;
+            places[digit(word)] += 1;
+        }
+        std::mem::swap(words, &mut sorted);
+    }
 }

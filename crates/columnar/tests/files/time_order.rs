@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use expr::CompareOp;
-use ledgerline_columnar::{Encodings, TimeSorter, VisibleFile, WriteOptions};
+use ledgerline_columnar::{BlockMaker, Encodings, VisibleFile, WriteOptions};
 use memory::Account;
 use model::{Batch, Type, Value};
 use proptest::prelude::{ProptestConfig, any, proptest};
@@ -17,14 +17,14 @@ const DATED: [Type; 2] = [Type::Date, Type::Int8];
 
 fn load(types: &[Type], rows: &[Row], encodings: Encodings, memory: &Account) -> (VisibleFile, Arc<Copies>) {
     let options = WriteOptions { encodings, may_reorder: true, ..WriteOptions::default() };
-    let mut sorter = TimeSorter::new(&numbered(types), &options, memory);
+    let mut maker = BlockMaker::new(&numbered(types), &options, u32::MAX, memory);
     let mut sorted: Vec<Batch> = Vec::new();
     for batch in batches_of(types, rows).iter().map(Some).chain([None]) {
         match batch {
-            Some(batch) => sorter.push(batch).unwrap(),
-            None => sorter.flush(),
+            Some(batch) => maker.push(batch).unwrap(),
+            None => maker.flush(),
         }
-        sorted.extend(std::iter::from_fn(|| sorter.pop().unwrap()));
+        sorted.extend(std::iter::from_fn(|| maker.pop().unwrap()).map(|block| block.prepare().unwrap().rows));
     }
     write_batches_with(types, sorted, &options, memory)
 }

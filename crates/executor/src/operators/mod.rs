@@ -1,6 +1,7 @@
 //! The operators of a physical plan. None of them knows about phases, or opens its own inputs: the runtime does that.
 
 pub mod aggregate;
+mod appender;
 mod by_parts;
 pub mod export;
 pub(crate) mod fetch;

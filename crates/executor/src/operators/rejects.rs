@@ -12,7 +12,8 @@ use plan::logical::CopyIn;
 use plan::physical::Node;
 use plan::{RejectLimit, RejectLog};
 
-use crate::operators::write::{Appender, Target};
+use crate::operators::appender::Appender;
+use crate::operators::write::Target;
 use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
 

@@ -20,8 +20,9 @@ use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
+use crate::operators::appender::{Appender, Task};
 use crate::operators::sort::{Sorted, Sorter};
-use crate::operators::write::{Appender, Change, Target};
+use crate::operators::write::{Change, Target};
 
 pub const MAX_OPEN_FILES: usize = 4;
 /// A file is idle once so many rows have gone elsewhere since its last.
@@ -92,7 +93,7 @@ impl TableWriter {
         }
         self.rows_seen += batch.rows() as u64;
         if self.key.is_empty() {
-            return self.appender(0)?.expect("the only partition has a place").write(batch);
+            return self.appender(0)?.expect("the only partition has a place").push(batch);
         }
         let partitions = self.route(batch)?;
         let mut rows: Vec<u32> = (0..batch.rows() as u32).collect();
@@ -100,8 +101,8 @@ impl TableWriter {
         let mut unplaced = Vec::new();
         for rows in rows.chunk_by(|&a, &b| partitions[a as usize] == partitions[b as usize]) {
             match self.appender(partitions[rows[0] as usize])? {
-                Some(appender) if rows.len() == batch.rows() => appender.write(batch)?,
-                Some(appender) => appender.write(&batch.take(&UInt32Array::from(rows.to_vec()))?)?,
+                Some(appender) if rows.len() == batch.rows() => appender.push(batch)?,
+                Some(appender) => appender.push(&batch.take(&UInt32Array::from(rows.to_vec()))?)?,
                 None => unplaced.extend_from_slice(rows),
             }
         }
@@ -189,6 +190,10 @@ impl TableWriter {
 impl Change for TableWriter {
     fn apply(&mut self, batch: Batch) -> Result<Batch> {
         self.write(&batch).map(|()| batch)
+    }
+
+    fn next_task(&mut self) -> Result<Option<Task>> {
+        self.open.iter_mut().find_map(|file| file.appender.next_task().transpose()).transpose()
     }
 
     fn finish(&mut self) -> Result<bool> {

@@ -12,23 +12,25 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
-use columnar::{FileWriter, TimeSorter, WriteOptions};
+use columnar::WriteOptions;
 use expr::Evaluator;
 use futures::TryStreamExt;
-use memory::{Account, Reservation};
-use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, StorageId, Type};
+use memory::Reservation;
+use model::{Batch, Result, SegmentId, SqlError, StorageId};
 use plan::logical::Check;
 use plan::physical::{Node, Operator};
 use roaring::RoaringBitmap;
+use tokio::sync::MutexGuard;
 
+use crate::Tables;
 use crate::operator::Setup;
+use crate::operators::appender::Task;
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
 use crate::rowset::columns::{position, positions};
-use crate::stream::{self, Rows};
+use crate::stream::{self, Output, Rows};
 use crate::worker::site::SiteContext;
-use crate::{NewFile, Tables};
 
 #[derive(Clone)]
 pub struct Target {
@@ -47,13 +49,20 @@ impl Target {
     }
 }
 
-/// The memory guard may unwind either method, so they reach the store only through [`Tables`].
+/// The memory guard may unwind any method, so they reach the store only through [`Tables`].
 pub(super) trait Change: Send + 'static {
     /// Returns the rows that were changed.
     fn apply(&mut self, batch: Batch) -> Result<Batch>;
+    /// Work that earlier rows have left, and that may run beside any other call.
+    fn next_task(&mut self) -> Result<Option<Task>> {
+        Ok(None)
+    }
     /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
     fn finish(&mut self) -> Result<bool>;
 }
+
+/// The change, and the number of workers whose input has not ended.
+type Turn<'a, C> = MutexGuard<'a, (C, usize)>;
 
 fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<Rows>> {
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
@@ -64,10 +73,9 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
         let outputs = outputs.clone();
         stream::generate(|output| async move {
             while let Some(batch) = rows.try_next().await? {
-                let changed = {
-                    let (change, _) = &mut *shared.lock().await;
-                    memory::refusable(|| change.apply(batch))?
-                };
+                let mut turn = run_tasks(shared.lock().await, &output).await?;
+                let changed = memory::refusable(|| turn.0.apply(batch))?;
+                drop(run_tasks(turn, &output).await?);
                 output.emit(changed.project(&outputs)).await;
             }
             let (change, workers_left) = &mut *shared.lock().await;
@@ -79,6 +87,18 @@ fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<
         })
     };
     Ok(input.into_iter().map(worker).collect())
+}
+
+/// Runs a change's tasks until it has none, and lets other workers have the turn during each.
+async fn run_tasks<'a, C: Change>(mut turn: Turn<'a, C>, output: &Output) -> Result<Turn<'a, C>> {
+    let shared = MutexGuard::mutex(&turn);
+    while let Some(task) = memory::refusable(|| turn.0.next_task())? {
+        drop(turn);
+        memory::refusable(task);
+        output.still_working().await;
+        turn = shared.lock().await;
+    }
+    Ok(turn)
 }
 
 pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
@@ -123,63 +143,12 @@ impl Change for Insertion {
         self.sink.apply(batch.project(&self.stored)).map(|_| batch)
     }
 
+    fn next_task(&mut self) -> Result<Option<Task>> {
+        self.sink.next_task()
+    }
+
     fn finish(&mut self) -> Result<bool> {
         self.sink.finish()
-    }
-}
-
-/// Adds rows to one storage, in as many files as they fill.
-pub struct Appender {
-    target: Target,
-    storage: StorageId,
-    columns: Vec<(ColumnNumber, Type)>,
-    memory: Account,
-    sorter: TimeSorter,
-    file: Option<FileWriter<Box<dyn NewFile>>>,
-}
-
-impl Appender {
-    pub fn new(target: Target, storage: StorageId, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
-        let sorter = TimeSorter::new(&columns, &target.options, memory);
-        Self { target, storage, columns, memory: memory.clone(), sorter, file: None }
-    }
-
-    pub fn write(&mut self, batch: &Batch) -> Result<()> {
-        self.sorter.push(batch)?;
-        self.write_sorted()
-    }
-
-    pub fn finish(&mut self) -> Result<()> {
-        self.sorter.flush();
-        self.write_sorted()?;
-        self.finish_file()
-    }
-
-    fn write_sorted(&mut self) -> Result<()> {
-        while let Some(batch) = self.sorter.pop()? {
-            self.write_to_file(&batch)?;
-        }
-        Ok(())
-    }
-
-    fn write_to_file(&mut self, batch: &Batch) -> Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            None => {
-                let new = self.target.tables.create_file(self.storage)?;
-                let writer = FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?;
-                self.file.insert(writer.full_at(self.target.file_rows))
-            }
-        };
-        file.write(batch)?;
-        if file.is_full() { self.finish_file() } else { Ok(()) }
-    }
-
-    fn finish_file(&mut self) -> Result<()> {
-        let Some(writer) = self.file.take() else { return Ok(()) };
-        let (file, summary) = writer.finish()?;
-        self.target.wrote.store(true, Relaxed);
-        file.finish(summary)
     }
 }
 

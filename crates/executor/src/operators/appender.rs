@@ -1,0 +1,180 @@
+//! Adds rows to one storage, in as many files as they fill.
+//!
+//! A site's workers take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, and finishing a full
+//! file, which waits for the disk. A caller need not take any, since the appender runs those that are left.
+//!
+//! Invariant: blocks are written, and files are finished, in the order in which they were begun.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use columnar::{BlockMaker, FileWriter, PreparedBlock};
+use memory::{Account, Reservation};
+use model::batch::BATCH_BYTES;
+use model::{Batch, ColumnNumber, Result, SqlError, StorageId, Type};
+use parking_lot::Mutex;
+
+use crate::NewFile;
+use crate::operators::write::Target;
+
+/// So many blocks may be on their way to the file, if the memory for them can be borrowed.
+const MAX_BLOCKS: usize = 8;
+
+/// Work for a worker that has given up its turn. An error reaches the appender.
+pub(super) type Task = Box<dyn FnOnce() + Send>;
+
+pub struct Appender {
+    target: Target,
+    storage: StorageId,
+    columns: Vec<(ColumnNumber, Type)>,
+    memory: Account,
+    maker: BlockMaker,
+    /// In their order.
+    blocks: VecDeque<Deferred<PreparedBlock>>,
+    for_blocks: Reservation,
+    file: Option<FileWriter<Box<dyn NewFile>>>,
+    last_file: Option<Deferred<()>>,
+    /// Finishes `last_file`.
+    spare_task: Option<Task>,
+}
+
+impl Appender {
+    pub fn new(target: Target, storage: StorageId, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
+        Self {
+            maker: BlockMaker::new(&columns, &target.options, target.file_rows, memory),
+            target,
+            storage,
+            columns,
+            memory: memory.clone(),
+            blocks: VecDeque::new(),
+            for_blocks: memory.reservation(),
+            file: None,
+            last_file: None,
+            spare_task: None,
+        }
+    }
+
+    pub fn write(&mut self, batch: &Batch) -> Result<()> {
+        self.push(batch)?;
+        self.run_tasks()
+    }
+
+    /// Like [`Self::write`], but leaves the work to [`Self::next_task`].
+    pub(super) fn push(&mut self, batch: &Batch) -> Result<()> {
+        self.run_tasks()?;
+        self.maker.push(batch)
+    }
+
+    pub fn finish(&mut self) -> Result<()> {
+        self.run_tasks()?;
+        self.maker.flush();
+        self.run_tasks()?;
+        while !self.blocks.is_empty() {
+            self.write_first_block()?;
+        }
+        self.end_file()?;
+        self.await_last_file()
+    }
+
+    /// Writes the blocks that are ready, and returns the next task if there is one.
+    pub(super) fn next_task(&mut self) -> Result<Option<Task>> {
+        while let Some(first) = self.blocks.front()
+            && (first.is_done() || !self.has_room_for_a_block())
+        {
+            self.write_first_block()?;
+        }
+        self.for_blocks.require(self.for_blocks.size().min(self.blocks.len() * BATCH_BYTES))?;
+        if self.last_file.as_ref().is_some_and(Deferred::is_done) {
+            self.await_last_file()?;
+        }
+        if let Some(task) = self.spare_task.take() {
+            return Ok(Some(task));
+        }
+        let Some(raw) = self.maker.pop()? else { return Ok(None) };
+        let (block, task) = Deferred::new(|| raw.prepare());
+        self.blocks.push_back(block);
+        Ok(Some(task))
+    }
+
+    fn has_room_for_a_block(&mut self) -> bool {
+        self.blocks.len() < MAX_BLOCKS && self.for_blocks.try_resize(self.blocks.len() * BATCH_BYTES)
+    }
+
+    fn run_tasks(&mut self) -> Result<()> {
+        while let Some(task) = self.next_task()? {
+            task();
+        }
+        Ok(())
+    }
+
+    fn write_first_block(&mut self) -> Result<()> {
+        let block = self.blocks.pop_front().expect("there is a block").outcome()?;
+        let file = match &mut self.file {
+            Some(file) => file,
+            None => {
+                let new = self.target.tables.create_file(self.storage)?;
+                let writer = FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?;
+                self.file.insert(writer.full_at(self.target.file_rows))
+            }
+        };
+        file.write_prepared(&block)?;
+        if file.is_full() { self.end_file() } else { Ok(()) }
+    }
+
+    fn end_file(&mut self) -> Result<()> {
+        let Some(writer) = self.file.take() else { return Ok(()) };
+        self.await_last_file()?;
+        // The next file may begin before this one has given back its memory.
+        let mut for_next_file = self.memory.reservation();
+        let may_overlap = for_next_file.try_resize(writer.held_bytes());
+        self.target.wrote.store(true, Relaxed);
+        let (last_file, task) = Deferred::new(move || {
+            let _held = for_next_file;
+            let (file, summary) = writer.finish()?;
+            file.finish(summary)
+        });
+        self.last_file = Some(last_file);
+        self.spare_task = Some(task);
+        if may_overlap { Ok(()) } else { self.await_last_file() }
+    }
+
+    fn await_last_file(&mut self) -> Result<()> {
+        self.spare_task = None;
+        self.last_file.take().map_or(Ok(()), Deferred::outcome)
+    }
+}
+
+/// Work that is done once, by whoever comes to it first: the holder of its task, or the one who needs its outcome.
+struct Deferred<T>(Arc<Mutex<Progress<T>>>);
+
+struct Progress<T> {
+    work: Option<Box<dyn FnOnce() -> Result<T> + Send>>,
+    outcome: Option<Result<T>>,
+}
+
+impl<T> Progress<T> {
+    fn run(&mut self) {
+        if let Some(work) = self.work.take() {
+            self.outcome = Some(work());
+        }
+    }
+}
+
+impl<T: Send + 'static> Deferred<T> {
+    fn new(work: impl FnOnce() -> Result<T> + Send + 'static) -> (Self, Task) {
+        let progress = Arc::new(Mutex::new(Progress { work: Some(Box::new(work)), outcome: None }));
+        (Self(progress.clone()), Box::new(move || memory::lock_behind_reader(&progress).run()))
+    }
+
+    fn is_done(&self) -> bool {
+        self.0.try_lock().is_some_and(|progress| progress.work.is_none())
+    }
+
+    fn outcome(self) -> Result<T> {
+        let mut progress = memory::lock_behind_reader(&self.0);
+        // If another worker was refused memory in the middle of the work, this unwinds too.
+        memory::refusable(|| progress.run());
+        progress.outcome.take().unwrap_or_else(|| Err(SqlError::internal("a worker stopped in the middle of a write")))
+    }
+}
