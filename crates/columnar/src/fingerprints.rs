@@ -4,6 +4,8 @@
 //! hash are its *fingerprint*. A page lists the fingerprints of one block after another, and then says where each
 //! block's end, in unary: a zero for each fingerprint, and a one for each block.
 //!
+//! Neighbouring values share a page, so that a narrow range costs no more reads than one value does.
+//!
 //! A value that a stripe lacks meets its fingerprint in one page of sixteen, however many blocks the stripe has. With a
 //! Bloom filter of the same size for each block, it would pass in one *block* of two hundred.
 //!
@@ -21,12 +23,19 @@ const PAGE_ENTRIES: usize = 4096;
 const FORCED_PAGE_ENTRIES: usize = 32;
 /// With more, the page would tell something of the fingerprint.
 const MAX_PAGES: usize = 1 << 12;
+/// Members that differ only in so many low bits are neighbours.
+const NEIGHBOUR_BITS: u32 = 6;
 
 #[derive(Clone, Copy, PartialEq)]
 pub(crate) struct Hash(u32);
 
 impl Hash {
     fn of(member: i64) -> Hash {
+        let of_neighbours = Hash::alone(member >> NEIGHBOUR_BITS);
+        Hash(of_neighbours.0 << 16 | Hash::alone(member).0 >> 16)
+    }
+
+    fn alone(member: i64) -> Hash {
         Hash((scramble(member) >> 32) as u32)
     }
 
@@ -59,6 +68,8 @@ pub(crate) struct FingerprintStripe {
     /// In the order in which the pages list them.
     pub blocks: Vec<u32>,
     pub pages: Vec<Extent>,
+    /// It is false only in the files of early builds of version 4.
+    pub has_neighbours_together: bool,
 }
 
 impl FingerprintStripe {
@@ -86,7 +97,8 @@ impl FingerprintStripe {
                 page[2 * size + (filled + block) / 8] |= 1 << ((filled + block) % 8);
             }
         }
-        Ok(Self { blocks: numbers, pages: pages.iter().map(|page| append(page)).collect::<Result<_>>()? })
+        let pages = pages.iter().map(|page| append(page)).collect::<Result<_>>()?;
+        Ok(Self { blocks: numbers, pages, has_neighbours_together: true })
     }
 
     pub fn is_well_formed(&self, blocks: usize) -> bool {
@@ -99,8 +111,12 @@ impl FingerprintStripe {
         members.iter().filter(move |_| has_candidate).map(|&member| self.page_of(member))
     }
 
+    fn hash_of(&self, member: i64) -> Hash {
+        if self.has_neighbours_together { Hash::of(member) } else { Hash::alone(member) }
+    }
+
     fn page_of(&self, member: i64) -> Extent {
-        self.pages[Hash::of(member).page(self.pages.len())]
+        self.pages[self.hash_of(member).page(self.pages.len())]
     }
 
     /// Clears the flags of the stripe's blocks that hold none of some members. There is a flag for each block of the file.
@@ -114,7 +130,7 @@ impl FingerprintStripe {
         for in_page in members.chunk_by(|&a, &b| self.page_of(a) == self.page_of(b)) {
             let page = self.page_of(in_page[0]).read(file)?;
             for &member in in_page {
-                find(&page, Hash::of(member), &mut may_hold).ok_or_else(ill_formed)?;
+                find(&page, self.hash_of(member), &mut may_hold).ok_or_else(ill_formed)?;
             }
         }
         self.blocks.iter().zip(may_hold).for_each(|(&block, may_hold)| is_candidate[block as usize] &= may_hold);

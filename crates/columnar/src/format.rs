@@ -66,7 +66,7 @@ model::formats! {
 
     struct BloomStripe { 0 => first_block: u32, 1 => words: Vec<u16>, 2 => pages: Vec<Extent> }
 
-    struct FingerprintStripe { 0 => blocks: Vec<u32>, 1 => pages: Vec<Extent> }
+    struct FingerprintStripe { 0 => blocks: Vec<u32>, 1 => pages: Vec<Extent>, #[since(V4)] 2 => has_neighbours_together: bool }
 
     struct Encodings {
         0 => bloom_filters: bool,
