@@ -12,12 +12,15 @@ use std::time::{Duration, Instant};
 
 use nix::sys::stat::{major, minor};
 
+use crate::request_cost::ReadRate;
+
 /// One spinning disk does twice this, and idle processes with their trials do a fifth of it.
 const BUSY_REQUESTS_PER_SECOND: f64 = 50.0;
 /// A process gets only a share of the disk.
 const BUSY_OWN_READS_PER_SECOND: f64 = 16.0;
 /// A throttled disk works in bursts, and a flush that ends now began a while ago.
 const REMEMBERED: Duration = Duration::from_secs(3);
+pub(crate) const SECTOR_BYTES: u64 = 512;
 
 static DEVICE_COUNTERS: OnceLock<PathBuf> = OnceLock::new();
 static OWN_READS: AtomicU64 = AtomicU64::new(0);
@@ -38,30 +41,46 @@ pub(crate) fn note_read() {
 #[derive(Clone, Copy)]
 pub(crate) struct Completed {
     at: Instant,
-    by_the_device: Option<u64>,
+    by_the_device: Option<Counters>,
     own_reads: u64,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+struct Counters {
+    reads: u64,
+    bytes_read: u64,
+    writes: u64,
 }
 
 impl Completed {
     /// It touches no disk.
     pub fn now() -> Completed {
         let counters = DEVICE_COUNTERS.get().and_then(|path| std::fs::read_to_string(path).ok());
-        let by_the_device = counters.as_deref().and_then(reads_and_writes);
+        let by_the_device = counters.as_deref().and_then(Counters::parse);
         Completed { at: Instant::now(), by_the_device, own_reads: OWN_READS.load(Relaxed) }
     }
 
+    /// Returns a function from two readings of a counter to its rate.
+    fn rate_since(&self, earlier: &Completed) -> impl Fn(u64, u64) -> f64 {
+        |now, before| now.saturating_sub(before) as f64 / (self.at - earlier.at).as_secs_f64()
+    }
+
     fn is_busy_since(&self, earlier: &Completed) -> bool {
-        let rate = |now: u64, before: u64| now.saturating_sub(before) as f64 / (self.at - earlier.at).as_secs_f64();
+        let rate = self.rate_since(earlier);
         match self.by_the_device.zip(earlier.by_the_device) {
-            Some((now, before)) => rate(now, before) >= BUSY_REQUESTS_PER_SECOND,
+            Some((now, before)) => {
+                rate(now.reads + now.writes, before.reads + before.writes) >= BUSY_REQUESTS_PER_SECOND
+            }
             None => rate(self.own_reads, earlier.own_reads) >= BUSY_OWN_READS_PER_SECOND,
         }
     }
 }
 
-fn reads_and_writes(counters: &str) -> Option<u64> {
-    let field = |position| counters.split_whitespace().nth(position)?.parse::<u64>().ok();
-    Some(field(0)? + field(4)?)
+impl Counters {
+    fn parse(line: &str) -> Option<Counters> {
+        let field = |position| line.split_whitespace().nth(position)?.parse::<u64>().ok();
+        Some(Counters { reads: field(0)?, bytes_read: field(2)? * SECTOR_BYTES, writes: field(4)? })
+    }
 }
 
 #[derive(Default)]
@@ -71,6 +90,14 @@ pub(crate) struct Traffic {
 }
 
 impl Traffic {
+    /// What the device has read since the last look, if it has counters.
+    pub fn read_rate(&self, now: &Completed) -> Option<ReadRate> {
+        let earlier = self.last.as_ref()?;
+        let rate = now.rate_since(earlier);
+        let (now, before) = now.by_the_device.zip(earlier.by_the_device)?;
+        Some(ReadRate { bytes: rate(now.bytes_read, before.bytes_read), requests: rate(now.reads, before.reads) })
+    }
+
     /// Returns whether the disk has lately been busy.
     pub fn look(&mut self, now: Completed) -> bool {
         if self.last.replace(now).is_some_and(|earlier| now.is_busy_since(&earlier)) {
@@ -92,7 +119,8 @@ mod tests {
         requests.map(|requests| {
             at += Duration::from_secs(1);
             total += requests;
-            traffic.look(Completed { at, by_the_device: has_counters.then_some(total), own_reads: total })
+            let by_the_device = has_counters.then_some(Counters { reads: total, ..Counters::default() });
+            traffic.look(Completed { at, by_the_device, own_reads: total })
         })
     }
 
@@ -104,7 +132,10 @@ mod tests {
 
     #[test]
     fn the_kernels_line_gives_reads_and_writes() {
-        assert_eq!(reads_and_writes("  700  3  9000  50   42  1  800  20  0  60  70\n"), Some(742));
-        assert_eq!(reads_and_writes(""), None);
+        assert_eq!(
+            Counters::parse("  700  3  9000  50   42  1  800  20  0  60  70\n"),
+            Some(Counters { reads: 700, bytes_read: 4_608_000, writes: 42 })
+        );
+        assert_eq!(Counters::parse(""), None);
     }
 }

@@ -17,6 +17,7 @@ use parking_lot::Mutex;
 
 use crate::disk_traffic::{Completed, Traffic};
 use crate::disk_waits;
+use crate::request_cost::RequestCost;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
 /// Calls beyond this many at once go unwatched. If the disk is stuck, older ones show it.
@@ -137,11 +138,14 @@ pub fn is_disk_in_doubt() -> bool {
 pub async fn keep_watching<F: Future>(sleep: impl Fn(Duration) -> F) -> std::convert::Infallible {
     let mut ages = Ages::default();
     let mut traffic = Traffic::default();
+    let mut request_cost = RequestCost::default();
     loop {
         sleep(LOOK_EVERY).await;
         let calls = UNDER_WAY.iter().map(|slot| Call(slot.load(Relaxed))).filter(|call| *call != Call::default());
         ages.look(calls, is_blocked);
-        let is_busy = traffic.look(Completed::now());
+        let completed = Completed::now();
+        request_cost.look(traffic.read_rate(&completed));
+        let is_busy = traffic.look(completed);
         let mut findings = FINDINGS.lock();
         findings.is_busy = is_busy;
         findings.note_ages(&ages);

@@ -20,7 +20,7 @@
 //! Work that may be unwound for want of memory may also be stopped by a cancel, or made to wait: see `preemption`.
 //!
 //! Spill files are the lowest layer that uses the disk, so what all its users share is here too: `page_cache`, `read_queue`,
-//! `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
+//! `request_cost`, `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -49,6 +49,7 @@ mod paging;
 mod preemption;
 mod read_queue;
 mod refusal;
+mod request_cost;
 mod spill;
 mod spill_area;
 mod spill_extents;
@@ -74,6 +75,7 @@ pub use preemption::{
 };
 pub use read_queue::{PendingReads, REQUEST_BYTES, disk_backlog, is_ready_to_read};
 pub use refusal::{refusable, sharing_state};
+pub use request_cost::{is_disk_congested, request_cost_bytes};
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use spill_quota::KEPT_FOR_LOGS_BYTES;
 pub use stack::trim_stack;

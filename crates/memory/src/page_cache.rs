@@ -14,12 +14,11 @@ use nix::fcntl::{PosixFadviseAdvice, posix_fadvise};
 use nix::libc;
 use nix::sys::resource::{UsageWho, getrusage};
 
-use crate::{DiskWork, Global, disk_traffic, is_ready_to_read, time_waited_for_disk, wait_for_disk, watched};
+use crate::disk_traffic::{self, SECTOR_BYTES};
+use crate::{DiskWork, Global, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched};
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
 const SAFE_HINT_BYTES: u64 = 128 << 10;
-/// Reading this many bytes again costs less than one more request does on most disks.
-const MAX_ISLAND_BYTES: u64 = 128 << 10;
 /// It has this number on every architecture, since Linux 6.5.
 const SYS_CACHESTAT: libc::c_long = 451;
 
@@ -38,11 +37,18 @@ pub(crate) static PAGE_BYTES: Global<u64> =
 pub struct FileRange {
     pub(crate) file: Arc<File>,
     pub(crate) bytes: Range<u64>,
+    /// Parts that are read only because that saves a request, and are not to stay cached.
+    gaps: Option<Arc<[Range<u64>]>>,
 }
 
 impl FileRange {
     pub fn new(file: Arc<File>, bytes: Range<u64>) -> Self {
-        Self { file, bytes }
+        Self { file, bytes, gaps: None }
+    }
+
+    #[must_use]
+    pub fn with_gaps(self, gaps: &[Range<u64>]) -> Self {
+        Self { gaps: (!gaps.is_empty()).then(|| gaps.into()), ..self }
     }
 
     pub fn length(&self) -> u64 {
@@ -61,6 +67,12 @@ impl FileRange {
     /// Drops the pages that lie wholly within it.
     pub fn evict(&self) {
         advise(&self.file, self.bytes.clone(), PosixFadviseAdvice::POSIX_FADV_DONTNEED);
+    }
+
+    /// Drops every page that has any of its bytes.
+    pub fn evict_with_edges(&self) {
+        let start = self.bytes.start - self.bytes.start % *PAGE_BYTES;
+        self.with_bytes(start..self.bytes.end.next_multiple_of(*PAGE_BYTES)).evict();
     }
 
     /// Brings it into the cache, and waits for that. An error is left for whoever reads the bytes to find.
@@ -86,6 +98,16 @@ impl FileRange {
         }
     }
 
+    /// The whole pages of those of its gaps of which nothing is cached.
+    pub(crate) fn cold_gaps(&self) -> Vec<FileRange> {
+        let pages_of = |gap: &Range<u64>| {
+            let end = gap.end.min(self.bytes.end);
+            gap.start.max(self.bytes.start).next_multiple_of(*PAGE_BYTES)..end - end % *PAGE_BYTES
+        };
+        let gaps = self.gaps.iter().flat_map(|gaps| gaps.iter().map(pages_of)).filter(|gap| !gap.is_empty());
+        gaps.map(|gap| self.with_bytes(gap)).filter(|gap| gap.cached_bytes() == 0).collect()
+    }
+
     /// Drops the short runs of cached pages that lie between missing ones, since the kernel would end a request at each.
     ///
     /// They are common. A page that two reads share counts as used twice, and outlives its neighbours.
@@ -93,7 +115,7 @@ impl FileRange {
         let is_partly_cached = self.count_cached_pages().is_none_or(|cached| (1..self.pages()).contains(&cached));
         let Some(flags) = is_partly_cached.then(|| self.resident_pages()).flatten() else { return };
         let first = self.bytes.start / *PAGE_BYTES;
-        for pages in islands(&flags, (MAX_ISLAND_BYTES / *PAGE_BYTES) as usize) {
+        for pages in islands(&flags, (u64::from(request_cost_bytes()) / *PAGE_BYTES) as usize) {
             let offset = |page: usize| (first + page as u64) * *PAGE_BYTES;
             self.with_bytes(offset(pages.start)..offset(pages.end)).evict();
         }
@@ -104,7 +126,7 @@ impl FileRange {
     }
 
     pub(crate) fn with_bytes(&self, bytes: Range<u64>) -> FileRange {
-        FileRange { file: self.file.clone(), bytes }
+        FileRange { bytes, ..self.clone() }
     }
 
     fn pages(&self) -> u64 {
@@ -159,7 +181,6 @@ impl FileRange {
 
 /// How much this process has ever read that was not cached.
 pub fn bytes_read_from_disk() -> u64 {
-    const SECTOR_BYTES: u64 = 512;
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64 * SECTOR_BYTES)
 }
 

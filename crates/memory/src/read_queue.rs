@@ -26,7 +26,7 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::disk_waits::{Waiting, wait_for_disk};
 use crate::page_cache::PAGE_BYTES;
-use crate::{Account, FileRange, Global, charge_to_process, disk_traffic, preemption};
+use crate::{Account, FileRange, Global, charge_to_process, disk_traffic, preemption, request_cost};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
@@ -294,6 +294,10 @@ impl Queue {
         }
     }
 
+    fn is_shared(&self, serial: u64) -> bool {
+        self.under_way.iter().any(|request| request.serial == serial && request.waiting.len() > 1)
+    }
+
     /// `took` is `None` if the bytes were cached already, which says nothing of the disk.
     fn end(&mut self, serial: u64, took: Option<Duration>) -> Request {
         if let Some(took) = took {
@@ -372,11 +376,20 @@ fn serve() {
         rouse_a_thread(queue);
         let start = Instant::now();
         let was_cached = range.is_cached();
+        let gaps = range.cold_gaps();
         range.load();
         if !was_cached {
             disk_traffic::note_read();
         }
-        let request = QUEUE.lock().end(serial, (!was_cached).then(|| start.elapsed()));
+        let took = (!was_cached).then(|| start.elapsed());
+        if took >= Some(CONGESTED) {
+            request_cost::note_congestion();
+        }
+        // While the request is under way, nobody takes its gaps to be cached.
+        if !gaps.is_empty() && !QUEUE.lock().is_shared(serial) {
+            gaps.iter().for_each(FileRange::evict);
+        }
+        let request = QUEUE.lock().end(serial, took);
         BUSY_THREADS.fetch_sub(1, Relaxed);
         request.waiting.iter().for_each(|progress| progress.end_one());
     }

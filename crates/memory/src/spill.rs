@@ -14,12 +14,14 @@ use parking_lot::Mutex;
 
 use crate::broker::{Account, Meter};
 use crate::packing::{self, Compression, NarrowBatch};
+use crate::request_cost::is_disk_congested;
 use crate::spill_area::SpillArea;
 use crate::spill_quota::{SpillOwner, TemporaryFile};
 
 const HEADER_BYTES: usize = 8;
 /// While a process's spill files are no larger, they are likely to be gone before the kernel writes them out. Then
-/// compressing them costs more than the copies that it saves.
+/// compressing them costs more than the copies that it saves. Not so while tables are read from a busy disk, since
+/// each byte that is spilled then takes the place of one that was cached.
 const CACHED_BYTES: u64 = 512 << 20;
 
 impl Account {
@@ -45,7 +47,7 @@ impl SpillArea {
     fn pack(&self, batch: &NarrowBatch, out: &mut Vec<u8>) -> Result<()> {
         let start = out.len();
         out.extend([0; HEADER_BYTES]);
-        let may_reach_disk = self.used() > CACHED_BYTES;
+        let may_reach_disk = self.used() > CACHED_BYTES || is_disk_congested();
         packing::pack(batch, if may_reach_disk { Compression::Tight } else { Compression::None }, out)?;
         seal(&mut out[start..]);
         Ok(())

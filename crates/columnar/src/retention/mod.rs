@@ -221,6 +221,13 @@ impl<S: Cacheable> Retention<S> {
         }
     }
 
+    /// Counts a read of one block of a stripe. Returns whether that block is to stay, as it does from its second read on.
+    pub fn judge_block(&self, stripe_hash: u64, block: u32) -> bool {
+        let frequencies = &mut self.state.lock().frequencies;
+        let hash = scramble((stripe_hash ^ u64::from(block)) as i64);
+        frequencies.is_kept(stripe_hash) || frequencies.see(hash)
+    }
+
     /// Is told of a stripe that is about to be read. If the kernel has evicted that, it must earn its place again.
     pub fn expect(&self, hash: u64, is_cached: impl FnOnce() -> bool) {
         let is_kept = self.state.lock().frequencies.is_kept(hash);

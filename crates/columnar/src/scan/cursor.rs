@@ -25,6 +25,7 @@ use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
 use crate::footer::PartialFooter;
+use crate::retention::RETENTION;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
 const READ_BYTES: usize = 192 << 10;
@@ -209,6 +210,10 @@ impl ScanCursor {
         };
         morsel.blocks.clear();
         morsel.blocks.extend(blocks_of(&morsel.footer, ids).take(MORSEL_BLOCKS));
+        // A visit costs about as much as fetching one cached row does.
+        if RETENTION.short_budget().is_some() {
+            self.scan.add_to_recent_visit(&mut morsel, true);
+        }
         let needed = self.bytes_needed(&morsel);
         if needed > self.reservation.size() {
             self.reservation.require(needed)?;

@@ -11,7 +11,7 @@ use memory::PendingReads;
 use model::Result;
 
 use super::Scan;
-use super::requests::{Parts, is_dense};
+use super::requests::{Parts, is_dense, is_worth_requesting};
 use super::stripe::{stripe_around, stripe_length};
 use crate::footer::PartialFooter;
 
@@ -124,6 +124,10 @@ impl FetchAhead {
         for column in columns() {
             parts.add_blocks(column, &blocks);
             column.vocabulary.into_iter().for_each(|extent| parts.add(extent));
+            let mut dictionaries: Vec<_> = blocks.iter().filter_map(|&block| column.paged_dictionary(block)).collect();
+            dictionaries.dedup_by_key(|dictionary| dictionary.end_block);
+            dictionaries.retain(|dictionary| is_worth_requesting(dictionary, ids.len()));
+            dictionaries.iter().flat_map(|dictionary| &dictionary.pages).for_each(|&page| parts.add(page));
         }
         Ok(parts)
     }

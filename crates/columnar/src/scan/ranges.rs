@@ -19,6 +19,7 @@ use model::Result;
 use parking_lot::Mutex;
 use plan::BlockAddress;
 
+use super::sharing::visit_around;
 use super::{MORSEL_BLOCKS, Morsel, Scan, ScanCursor};
 use crate::footer::PartialFooter;
 use crate::zone::{Zone, order_keys};
@@ -157,20 +158,18 @@ fn cut(column: usize, mut blocks: Vec<Block>) -> Option<VecDeque<KeyRange>> {
 
 impl KeyRange {
     pub fn take_morsel(&mut self, scan: &Scan) -> Result<Option<Morsel>> {
-        let Some(&BlockAddress { file, .. }) = self.blocks.front() else { return Ok(None) };
-        let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(|address| address.file == file).count();
-        let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
-        let visible = &scan.files[file as usize];
+        let Some(&first) = self.blocks.front() else { return Ok(None) };
+        let file = first.file as usize;
+        let visible = &scan.files[file];
         let stored = scan.stored_positions(visible)?;
         let footer = PartialFooter::load(visible, &stored)?;
-        Ok(Some(Morsel {
-            file: file as usize,
-            footer,
-            stored,
-            deleted: scan.deleted_in(file as usize)?,
-            blocks,
-            visit: None,
-        }))
+        let visit = visit_around(visible, &footer, first.block);
+        let is_of_visit = |address: &&BlockAddress| address.file == first.file && visit.contains(&address.block);
+        let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(is_of_visit).count();
+        let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
+        let mut morsel = Morsel { file, footer, stored, deleted: scan.deleted_in(file)?, blocks, visit: None };
+        scan.add_to_recent_visit(&mut morsel, false);
+        Ok(Some(morsel))
     }
 
     pub fn has_all_of(&self, zone: Zone) -> bool {

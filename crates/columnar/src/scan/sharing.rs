@@ -10,6 +10,7 @@
 //!
 //! Invariant: no scan waits for another, and nothing but the page cache passes between them.
 
+use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -20,7 +21,7 @@ use model::{ColumnNumber, Result, Rule, Rules};
 use parking_lot::Mutex;
 use plan::BlockAddress;
 
-use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, Scan};
+use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
 use crate::VisibleFile;
 use crate::footer::{ColumnIndex, PartialFooter};
 use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe};
@@ -34,6 +35,7 @@ const MIN_STRIPE_BYTES: u64 = 32 << 10;
 /// A scan will read a block *soon* if it reads less than this part of the cache's budget first.
 const SOON_SHARE: f64 = 0.125;
 const MAX_UPCOMING_FILES: usize = 64;
+const MAX_RECENT_VISITS: usize = 4;
 /// A scan leaves one with which it is sharing only for one that would save it this many times as much.
 const LOYALTY: u64 = 2;
 /// A search for a scan to join looks through all the files, so a scan of more than so many does not make one at each visit.
@@ -61,6 +63,8 @@ pub(super) struct Membership {
 pub(super) struct Visits {
     current: Option<Arc<Visit>>,
     begun: usize,
+    /// Those of a scan by key ranges or a fetch, whose cursors go back and forth. The last used is at the back.
+    recent: VecDeque<Arc<Visit>>,
 }
 
 /// Some blocks of the file with this cache key.
@@ -92,6 +96,8 @@ pub(super) struct Visit {
     taken: AtomicU64,
     rules: Rules,
     is_forced: bool,
+    /// A fetch is the last that a query does with a block. What a scan has found may still be fetched.
+    is_of_a_fetch: bool,
 }
 
 impl Default for Membership {
@@ -207,30 +213,59 @@ impl Scan {
     /// Makes a morsel, which has just left the queue, part of a visit. Its blocks must all be of one.
     pub(super) fn add_to_visit(&self, queue: &mut Queue, morsel: &mut Morsel) {
         let Some(&first) = morsel.blocks.first() else { return };
-        let file = &self.files[morsel.file];
-        let place = Blocks { file: file.bytes.cache_key(), blocks: visit_around(file, &morsel.footer, first) };
+        let place = self.place_around(morsel, first);
         let visit = queue.visits.current.take().filter(|visit| visit.place == place).unwrap_or_else(|| {
-            let stored = |(column, number)| Some((number, morsel.stored.get(column).copied().flatten()?));
-            let visit = Arc::new(Visit {
-                scan: self.membership.id,
-                file: file.clone(),
-                footer: morsel.footer.clone(),
-                columns: self.stored_columns().filter_map(stored).collect(),
-                place,
-                taken: AtomicU64::new(0),
-                rules: self.rules.clone(),
-                is_forced: self.sharing().is_forced,
-            });
+            let visit = self.begin_visit(morsel, place, false);
             queue.visits.begun += 1;
             if let Some(budget) = RETENTION.short_budget() {
-                memory::charge_to_process(|| self.publish(queue, &visit, budget));
+                memory::charge_to_process(|| self.publish(&queue.files, &visit, budget));
             }
             visit
         });
-        let bits = morsel.blocks.iter().map(|block| 1 << (block - visit.place.blocks.start));
-        visit.taken.fetch_or(bits.sum(), Relaxed);
+        visit.take(&morsel.blocks);
         queue.visits.current = Some(visit.clone());
         morsel.visit = Some(visit);
+    }
+
+    /// The same for a morsel of a key range, or for the first block of a fetch's. No scan joins such a visit.
+    pub(super) fn add_to_recent_visit(&self, morsel: &mut Morsel, is_of_a_fetch: bool) {
+        let place = self.place_around(morsel, morsel.blocks[0]);
+        let mut queue = self.queue.lock();
+        let recent = &mut queue.visits.recent;
+        let known = recent.iter().position(|visit| visit.place == place).and_then(|position| recent.remove(position));
+        let visit = known.unwrap_or_else(|| {
+            let visit = self.begin_visit(morsel, place, is_of_a_fetch);
+            if let Some(budget) = RETENTION.short_budget() {
+                memory::charge_to_process(|| self.publish(&VecDeque::new(), &visit, budget));
+            }
+            visit
+        });
+        visit.take(if is_of_a_fetch { &morsel.blocks[..1] } else { &morsel.blocks });
+        recent.push_back(visit.clone());
+        // Ending a visit calls the kernel, so it outlives the lock.
+        let _oldest = (recent.len() > MAX_RECENT_VISITS).then(|| recent.pop_front());
+        drop(queue);
+        morsel.visit = Some(visit);
+    }
+
+    fn place_around(&self, morsel: &Morsel, block: u32) -> Blocks {
+        let file = &self.files[morsel.file];
+        Blocks { file: file.bytes.cache_key(), blocks: visit_around(file, &morsel.footer, block) }
+    }
+
+    fn begin_visit(&self, morsel: &Morsel, place: Blocks, is_of_a_fetch: bool) -> Arc<Visit> {
+        let stored = |(column, number)| Some((number, morsel.stored.get(column).copied().flatten()?));
+        Arc::new(Visit {
+            scan: self.membership.id,
+            file: self.files[morsel.file].clone(),
+            footer: morsel.footer.clone(),
+            columns: self.stored_columns().filter_map(stored).collect(),
+            place,
+            taken: AtomicU64::new(0),
+            rules: self.rules.clone(),
+            is_forced: self.sharing().is_forced,
+            is_of_a_fetch,
+        })
     }
 
     /// Must be called before some blocks of a column are requested from the disk, which would hide that they were missing.
@@ -256,7 +291,7 @@ impl Scan {
         }
     }
 
-    fn publish(&self, queue: &Queue, visit: &Visit, budget: u64) {
+    fn publish(&self, queued_files: &VecDeque<QueuedFile>, visit: &Visit, budget: u64) {
         let blocks = &visit.place.blocks;
         let sizes = visit.columns.iter().map(|&(number, position)| (number, length_of(&visit.runs(position, blocks))));
         let sizes: Vec<_> = sizes.collect();
@@ -265,7 +300,7 @@ impl Scan {
         let rows = f64::from(starts[blocks.end as usize] - starts[blocks.start as usize]);
         let mut rows_to_go = (rows * (SOON_SHARE * budget as f64 / bytes as f64).max(2.0)) as u64;
         let mut upcoming = Vec::new();
-        for queued in queue.files.iter().take(MAX_UPCOMING_FILES) {
+        for queued in queued_files.iter().take(MAX_UPCOMING_FILES) {
             let count = rows_to_go.div_ceil(visit.footer.block_rows(0).into()).min(u32::MAX.into()) as u32;
             let blocks = match &queued.blocks {
                 None => 0..count,
@@ -314,6 +349,10 @@ fn length_of(runs: &[Range<u64>]) -> u64 {
 }
 
 impl Visit {
+    fn take(&self, blocks: &[u32]) {
+        self.taken.fetch_or(blocks.iter().map(|block| 1 << (block - self.place.blocks.start)).sum(), Relaxed);
+    }
+
     fn runs(&self, position: usize, blocks: &Range<u32>) -> Vec<Range<u64>> {
         runs_of(self.footer.column(position), blocks)
     }
@@ -333,6 +372,16 @@ impl Visit {
         self.columns.iter().copied().filter(is_last).collect()
     }
 
+    /// Evicts the few blocks that were read of a column, unless they are read often.
+    fn release_blocks(&self, number: ColumnNumber, position: usize) {
+        let start = self.place.blocks.start;
+        let hash = stripe_hash(self.place.file, number, start);
+        let taken = self.place.blocks.clone().filter(|block| self.taken.load(Relaxed) >> (block - start) & 1 == 1);
+        let cold = taken.filter(|&block| !RETENTION.judge_block(hash, block));
+        let runs = cold.flat_map(|block| self.runs(position, &(block..block + 1)));
+        runs.filter_map(|run| self.file.bytes.on_disk(run)).for_each(|range| range.evict_with_edges());
+    }
+
     /// Evicts what was read of a column, unless it is worth keeping. Returns the bytes evicted.
     fn release(&self, number: ColumnNumber, position: usize) -> u64 {
         let taken = self.taken.load(Relaxed);
@@ -342,6 +391,9 @@ impl Visit {
         let whole = self.runs(position, &self.place.blocks);
         let bytes = length_of(&whole);
         if ((bytes as f32 * share) as u64) < MIN_STRIPE_BYTES && !self.is_forced {
+            if self.is_of_a_fetch && bytes >= MIN_STRIPE_BYTES {
+                self.release_blocks(number, position);
+            }
             return 0;
         }
         let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
@@ -424,7 +476,7 @@ mod tests {
     fn reach(scan: &Scan, block: u32) -> Arc<Visit> {
         let mut morsels = std::iter::from_fn(|| scan.take_morsel().unwrap());
         let visit = morsels.find(|morsel| morsel.blocks[0] == block).unwrap().visit.unwrap();
-        scan.publish(&scan.queue.lock(), &visit, BUDGET);
+        scan.publish(&scan.queue.lock().files, &visit, BUDGET);
         visit
     }
 

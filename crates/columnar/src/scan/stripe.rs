@@ -12,7 +12,7 @@ use memory::{PendingReads, REQUEST_BYTES};
 use parking_lot::Mutex;
 
 use super::Scan;
-use super::requests::{Parts, is_dense};
+use super::requests::{Parts, is_dense, is_worth_requesting};
 use crate::footer::{ColumnIndex, PartialFooter};
 
 const MIN_BLOCKS: u64 = 64;
@@ -195,9 +195,9 @@ impl Stripe {
             scan.expect_blocks(self.file, &self.footer, (column, index), blocks);
             parts.add_blocks(index, blocks);
             index.vocabulary.into_iter().for_each(|extent| parts.add(extent));
-            // With fewer rows than pages, each row fetches its own. A dictionary that has been loaded is not read again.
+            // A dictionary that has been loaded is not read again.
             let dictionaries = blocks.iter().filter_map(|&block| index.paged_dictionary(block));
-            for dictionary in dictionaries.filter(|dictionary| rows >= dictionary.pages.len()) {
+            for dictionary in dictionaries.filter(|dictionary| is_worth_requesting(dictionary, rows)) {
                 let id = (self.file as u64 + 1) << 32 | u64::from(dictionary.end_block);
                 if self.history[column].dictionary.swap(id, Relaxed) != id {
                     dictionary.pages.iter().for_each(|&page| parts.add(page));

@@ -118,7 +118,6 @@ impl Update {
     fn store(&mut self, changes: &Batch) -> Result<usize> {
         let ids = self.row_ids(changes);
         let file = file_of(ids[0]);
-        let ids = &ids[..ids.partition_point(|&id| file_of(id) == file)];
         let values = self.values(changes);
         if self.patch.is_none()
             && let Some(totals) = self.waiting.remove(&file)
@@ -126,6 +125,7 @@ impl Update {
             self.patch = self.begin_patch(file, totals)?;
         }
         let Some(patch) = &mut self.patch else { return self.move_rows(ids, &values) };
+        let ids = &ids[..ids.partition_point(|&id| file_of(id) == file)];
         let block_end = patch.patcher.block_end().filter(|_| patch.file == file);
         let count = block_end.map_or(0, |end| ids.partition_point(|&id| (id as u32) < end));
         if count == 0 {
@@ -176,7 +176,7 @@ impl Update {
         file.finish_patch(summary, position, changed_rows)
     }
 
-    /// Moves the first few of these rows to a new file, and returns how many.
+    /// Moves the first few of these rows to a new file, and returns how many. Those are all of one file.
     fn move_rows(&mut self, ids: &[i64], values: &Batch) -> Result<usize> {
         let cursor = match &mut self.cursor {
             Some(cursor) => cursor,

@@ -25,6 +25,8 @@ use super::scatter::Vocabularies;
 
 /// A store may keep this part of its query's share of memory. The rest is for whatever reads it, and for other operators.
 const SHARE_PER_STORE: usize = 4;
+/// It may keep so many such parts while the disk is congested, since a spill then costs far more than a copy.
+const PARTS_WHEN_CONGESTED: usize = 3;
 /// This much is spilled at a time, if there is so much, so that each partition gets a block that is worth reading.
 const SPILLED_BYTES: usize = 3 << 20;
 /// The shared file is written in pieces of this size.
@@ -118,7 +120,8 @@ impl PartitionStore {
             state.kept_bytes += charge(&batch);
             kept.batches.push_back(batch);
         }
-        let room = self.memory.share() / SHARE_PER_STORE;
+        let parts = if memory::is_disk_congested() { PARTS_WHEN_CONGESTED } else { 1 };
+        let room = self.memory.share() / SHARE_PER_STORE * parts;
         if state.kept_bytes <= room && may_hold(&mut kept.held, state.kept_bytes, 0)? {
             return Ok(());
         }
