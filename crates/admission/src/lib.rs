@@ -122,6 +122,7 @@ struct Queue<T> {
     forced_for: Option<u64>,
     /// The long query that last started in its turn, until its companions have started too.
     just_started: Option<Demand>,
+    passes: sharing::Passes,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -156,6 +157,7 @@ impl<T> Queue<T> {
             is_rarests_turn: None,
             forced_for: None,
             just_started: None,
+            passes: sharing::Passes::default(),
         }
     }
 
@@ -203,6 +205,7 @@ impl<T> Queue<T> {
 
     fn start(&mut self, place: u64, now: Instant) -> Option<T> {
         let (demand, waiter) = self.waiting.remove(&place)?;
+        self.note_pass(&demand);
         self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
