@@ -1,7 +1,7 @@
 //! Has the primaries rewrite untidy tables, each time as an ordinary transaction.
 //!
-//! The rewriting takes no lock. Only the commit does, the one that UPDATE takes, so that no delete is in flight against
-//! the files being replaced. Old snapshots keep the old files until the horizon passes.
+//! The rewriting takes no lock. The commit waits for whoever has locked the whole table, and for the commits that are
+//! in flight. Open transactions that have locked rows go on, and their deletes follow the rows. Old snapshots keep the old files until the horizon passes.
 //!
 //! The work on a file is wasted if an UPDATE patches it meanwhile. CLUSTER must end all the same, so after a step that
 //! raced with an UPDATE or a DELETE, it takes the lock before the next step begins.
@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use model::catalog::{Partitioning, Table};
+use model::version::{self, FormatVersion};
 use model::{CommitNumber, LockMode, Lockable, ObjectId, OwnWrites, Result, SegmentId, SqlError, SqlState};
 use model::{StatementNumber, StorageId, TxnId};
 use protocol::Compact;
@@ -30,6 +31,8 @@ const TABLES_AT_ONCE: usize = 4;
 const MAX_TURN: Duration = Duration::from_secs(10);
 /// A compaction that is stuck behind a long UPDATE gives up, rather than hold its snapshot and its place.
 const LOCK_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a sort waits for a moment without writers of rows, who can follow it only while its primary lasts.
+const GAP_TIMEOUT: Duration = Duration::from_millis(100);
 /// A sort whose temporary files do not fit would otherwise fill the disk again every second.
 const REST_AFTER_FULL_DISK: Duration = Duration::from_secs(600);
 /// Keeps VACUUM from chasing a table that is being written for ever.
@@ -248,12 +251,37 @@ impl Leader {
     }
 
     /// Returns false if the storage has left the table, or the part of it that was locked.
-    async fn lock_storage(&self, transaction: &Transaction, table: ObjectId, storage: StorageId) -> Result<bool> {
+    async fn lock_storage(
+        &self,
+        transaction: &Transaction,
+        table: ObjectId,
+        storage: StorageId,
+        mode: LockMode,
+    ) -> Result<bool> {
         let Some(locks) = self.locks_of(table, storage) else { return Ok(false) };
-        for &(object, mode) in &locks {
-            transaction.lock(object, mode).await?;
+        for &(object, of_update) in &locks {
+            transaction.lock(object, if mode.needs_row_locks() { of_update.by_rows() } else { of_update }).await?;
         }
         Ok(self.locks_of(table, storage) == Some(locks))
+    }
+
+    async fn lock_to_commit(
+        &self,
+        transaction: &Transaction,
+        table: ObjectId,
+        storage: StorageId,
+        effort: Effort,
+    ) -> Result<bool> {
+        let alone = self.lock_storage(transaction, table, storage, LockMode::Modify);
+        if !version::allows(FormatVersion::V4) || matches!(effort, Effort::Cluster { .. }) {
+            return alone.await;
+        }
+        if transaction.may_have_sorted
+            && let Ok(locked) = tokio::time::timeout(GAP_TIMEOUT, alone).await
+        {
+            return locked;
+        }
+        self.lock_storage(transaction, table, storage, LockMode::ModifyRows).await
     }
 
     fn begin_for(self: &Arc<Self>, caller: Caller) -> Transaction {
@@ -279,7 +307,7 @@ impl Leader {
             Effort::Cluster { turn, locks_first, .. } => {
                 self.locks.follow(turn, transaction.id());
                 if locks_first {
-                    caller.wait(self.lock_storage(&transaction, table, storage)).await?;
+                    caller.wait(self.lock_storage(&transaction, table, storage, LockMode::Modify)).await?;
                 }
             }
             Effort::Background | Effort::Vacuum | Effort::Purge(_) => {
@@ -303,15 +331,17 @@ impl Leader {
         if rewritten.is_empty() {
             return Ok(Step::default());
         }
+        transaction.is_compaction = true;
+        transaction.may_have_sorted = !table.clustering_key().is_empty();
         let timeout = if effort == Effort::Background { LOCK_TIMEOUT } else { Duration::MAX };
         let locked =
-            tokio::time::timeout(timeout, caller.wait(self.lock_storage(&transaction, table.id, storage))).await;
+            tokio::time::timeout(timeout, caller.wait(self.lock_to_commit(&transaction, table.id, storage, effort)))
+                .await;
         if !locked.map_err(|_| SqlError::interrupted("the table is being updated"))?? {
             return Ok(Step::default());
         }
         let has_raced = may_have_announced(modified_tables, &lock_names.concat());
         let writes = rewritten.iter().map(|segment| (*segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
-        transaction.may_have_sorted = !table.clustering_key().is_empty();
         transaction.commit(Changes { writes, storages: vec![storage], catalog: Vec::new() }).await?;
         Ok(Step { rewritten, has_raced })
     }

@@ -73,7 +73,7 @@ pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use local_log::LocalLog;
-pub use locks::HeldLocks;
+pub use locks::{Grant, HeldLocks, LockBatch, LockStatus, MAX_ROW_LOCKS};
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};

@@ -26,7 +26,7 @@ use tokio::sync::oneshot;
 use tokio::time::{Instant, timeout};
 
 use crate::routes::{RECHECK_INTERVAL, no_whole_copy};
-use crate::{HeldLocks, Leader};
+use crate::{Grant, HeldLocks, Leader, LockBatch, LockStatus};
 
 const REPREPARE_INTERVAL: Duration = Duration::from_millis(100);
 
@@ -59,6 +59,7 @@ impl Leader {
             leader: self.clone(),
             id: TxnId { term: self.term(), sequence },
             is_in_doubt: false,
+            is_compaction: false,
             may_have_sorted: false,
             has_started: false.into(),
             last_release: Mutex::default(),
@@ -77,6 +78,10 @@ impl Leader {
     /// Whether another transaction is waiting for a lock that this one holds.
     pub fn blocks_others(&self, txn: TxnId) -> bool {
         self.locks.blocks_others(txn)
+    }
+
+    pub fn list_locks(&self) -> Vec<LockStatus> {
+        self.locks.list()
     }
 
     /// The transaction that began after `count` others of its term.
@@ -110,6 +115,7 @@ pub struct Transaction {
     id: TxnId,
     /// Whether its record has been proposed, and neither applied nor rejected.
     is_in_doubt: bool,
+    pub(crate) is_compaction: bool,
     /// Whether it is a compaction of a table with a declared order.
     pub(crate) may_have_sorted: bool,
     /// Whether it has been let past [`Transaction::wait_out_drain`].
@@ -155,6 +161,11 @@ impl Transaction {
         self.leader.while_leading(self.leader.locks.acquire(self.id, object, mode)).await
     }
 
+    /// The same for many locks, which may be on rows.
+    pub async fn lock_all(&self, batch: &LockBatch) -> Result<Grant> {
+        self.leader.while_leading(self.leader.locks.acquire_all(self.id, batch)).await
+    }
+
     /// Names the locks that its session can do without, if that ends a deadlock. Its wait then fails with 40P01.
     pub fn offer(&self, spare: Vec<ObjectId>) {
         self.leader.locks.offer(self.id, spare);
@@ -182,11 +193,11 @@ impl Transaction {
     /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
     /// was written since then. Calls are numbered from one, so that one which comes again frees no later lock. Zero is
     /// from an older build, which never repeats one.
-    pub fn release_locks_since(&self, kept: &HeldLocks, number: u64) {
+    pub fn release_locks_since(&self, kept: &HeldLocks, kept_batches: u64, number: u64) {
         let mut last = self.last_release.lock();
         if number == 0 || number > *last {
             *last = number;
-            self.leader.locks.release_since(self.id, kept);
+            self.leader.locks.release_since(self.id, kept, kept_batches);
         }
     }
 
@@ -213,7 +224,11 @@ impl Transaction {
                 changes.writes.keys().for_each(|segment| leader.heartbeats.gate.lock().note_sort(*segment, *commit));
             }
             leader.written_storages.lock().extend(&changes.storages);
-            self.locks().modifiable().for_each(|table| _ = leader.modified_tables.send(table));
+            let modifying = [LockMode::ModifyRows, LockMode::Modify, LockMode::Exclusive];
+            self.locks().objects_in(&modifying).for_each(|table| _ = leader.modified_tables.send(table));
+            if let (false, Ok(commit)) = (changes.writes.is_empty(), &outcome) {
+                leader.locks.note_commit(id, *commit, self.is_compaction);
+            }
             // The client's next statement must find the locks free.
             drop(self);
             let outcome = match outcome {
@@ -233,6 +248,23 @@ impl Transaction {
         outcome.await.unwrap_or_else(|_| Err(outcome_unknown(id)))
     }
 
+    /// A prepare finds the transaction's rows where they are now, and sees only the deletes that have committed. So until
+    /// its own commit, nobody may move those rows, or delete any without its lock. Nothing else is awaited with a turn held.
+    async fn take_turns_to_commit(&self) -> Result<()> {
+        let held = self.locks();
+        let roots: BTreeSet<_> = {
+            let applied = self.leader.applied();
+            let root_of = |table| Some(applied.state.catalog().root_table(table)?.id);
+            held.objects_in(&[LockMode::ModifyRows]).filter_map(root_of).collect()
+        };
+        for root in roots {
+            let is_alone =
+                self.is_compaction || held.modes_of(Lockable::UnlockedRows(root)).contains(&LockMode::Append);
+            self.lock(Lockable::Commit(root), if is_alone { LockMode::Exclusive } else { LockMode::Share }).await?;
+        }
+        Ok(())
+    }
+
     /// Drops `answer` if the client should stop waiting while the record is still in doubt.
     async fn drive_commit(
         &mut self,
@@ -240,6 +272,9 @@ impl Transaction {
         answer: &mut Option<oneshot::Sender<Result<CommitNumber>>>,
     ) -> Result<CommitNumber> {
         let leader = self.leader.clone();
+        if !changes.writes.is_empty() {
+            self.take_turns_to_commit().await?;
+        }
         let first_asked_in = leader.applied().state.epoch();
         loop {
             let (prepared_in, digests) = leader.while_leading(self.prepare(changes, first_asked_in)).await?;

@@ -252,6 +252,7 @@ impl Attempt<'_> {
             tuning: self.tuning.for_plan(&plan),
             plan,
             plan_bytes,
+            row_naming: self.view.row_naming.clone(),
             minimum: need.minimum,
             most_workers: if self.hindsight.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),

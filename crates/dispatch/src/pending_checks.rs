@@ -26,6 +26,10 @@ pub struct UnconfirmedKeys {
     pub rows: u64,
     /// A later statement has deleted rows. It may have stored those of another transaction again as its own.
     pub has_deleted_since: bool,
+    /// Some of the new values are not locked, so another writer of those would not wait.
+    pub has_unlocked_values: bool,
+    /// The table's key lock, when the rows were written.
+    pub lock: ObjectId,
     /// Some rows have not been checked in a deferrable key.
     pub was_deferred: bool,
 }

@@ -75,6 +75,8 @@ pub struct ReadView {
     pub statements: Arc<AtomicU32>,
     /// Whether the mirrors follow the transaction's work, so that it outlasts a primary.
     pub is_mirrored: bool,
+    /// Set if the segments are to name the rows that the statement changes.
+    pub row_naming: Option<Arc<executor::RowNaming>>,
     /// The old commits at which the statement reads, if any.
     pub past: Option<Arc<PastReads>>,
     /// Set if all of it is of an old commit, whose definitions `catalog` then has.

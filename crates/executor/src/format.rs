@@ -4,12 +4,13 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
-use model::catalog::SequenceOperation;
+use model::catalog::{SequenceOperation, TableColumn};
 use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::operators::join::{Header, PackedColumnCoding, PackedColumnFormat, PerfectHash};
+use crate::row_locks::{LockKey, NamedTable, RowNaming};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
@@ -26,7 +27,12 @@ model::formats! {
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
+        #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
     }
+
+    struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }
+    struct NamedTable { 0 => root: ObjectId, 1 => storages: Vec<StorageId>, 2 => old: Vec<LockKey>, 3 => new: Vec<LockKey> }
+    struct LockKey { 0 => columns: Vec<TableColumn>, 1 => skips_nulls: bool }
 
     struct Tuning {
         0 => force_spill: bool,
@@ -47,6 +53,7 @@ model::formats! {
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
         #[since(V2)] 46 => exported: Vec<String>,
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
+        #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

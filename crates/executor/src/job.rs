@@ -5,11 +5,12 @@ use std::num::NonZeroU32;
 use std::sync::Arc;
 
 use model::call::Address;
-use model::{Batch, QueryId, Result, RuleSet, Site, StorageId};
+use model::{Batch, ObjectId, QueryId, Result, RuleSet, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
+use crate::row_locks::RowNaming;
 use crate::tables::Tables;
 
 /// What every site of a query is told.
@@ -27,6 +28,7 @@ pub struct Job {
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
+    pub row_naming: Option<Arc<RowNaming>>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -66,6 +68,8 @@ pub struct JobReport {
     pub storages_written: u32,
     /// Which ones. Empty below cluster version 4.
     pub storages: Vec<StorageId>,
+    /// The names that [`Job::row_naming`] asked for, each with its table. `None` if there were too many.
+    pub row_names: Option<Vec<(ObjectId, u64)>>,
     pub load: LoadCounters,
     /// The drafts that it wrote for an export.
     pub exported: Vec<String>,

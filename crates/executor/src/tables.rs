@@ -22,6 +22,11 @@ pub trait Tables: Send + Sync {
     /// The rows that have been given to [`Tables::delete`] so far.
     fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>>;
 
+    /// See [`crate::RowNaming::is_tentative`].
+    fn is_tentative(&self) -> bool {
+        false
+    }
+
     /// The files that a scan or a fetch reads.
     fn files_to_read(&self, table: &TableRef) -> Result<Arc<[VisibleFile]>> {
         let storages: Vec<_> = table.partitioning.storages().collect();

@@ -4,7 +4,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::{Demand, Recall};
-use coordinator::{Attestation, Changes, HeldLocks, ReadPreference};
+use coordinator::{Attestation, Changes, HeldLocks, LockBatch, ReadPreference};
 use model::catalog::{Position, Role, Sequence, Table};
 use model::{
     CommitNumber, CoordinatorId, HostId, LockMode, Lockable, ObjectId, RoleId, SegmentId, StorageId, Term, TxnId,
@@ -70,7 +70,9 @@ model::formats! {
     #[since(V2)] call Begin { 0 => link: LinkId, 1 => lease: LeaseId }
     #[since(V2)] call Lock { 0 => link: LinkId, 1 => txn: TxnId, 2 => object: Lockable, 3 => mode: LockMode, 4 => timeout: Option<Duration>, #[advisory(V3)] 5 => spare: Vec<ObjectId> }
     #[since(V2)] call Pair { 0 => link: LinkId, 1 => txn: TxnId, 2 => other: TxnId }
-    #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks, #[advisory(V3)] 3 => number: u64 }
+    #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks, #[advisory(V3)] 3 => number: u64, #[since(V4)] 4 => kept_batches: u64 }
+    #[since(V4)] call LockAll { 0 => link: LinkId, 1 => txn: TxnId, 2 => batch: LockBatch, 3 => spare: Vec<ObjectId> }
+    #[since(V4)] call ListLocks { 0 => link: LinkId }
     #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
     #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }
     #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }

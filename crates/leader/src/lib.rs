@@ -39,7 +39,8 @@ mod server;
 mod transaction;
 
 pub use coordinator::{
-    Change, Changes, Coordinator, CopyStatus, Event, HeldLocks, Leader, Leadership, ReadPreference, Route,
+    Change, Changes, Coordinator, CopyStatus, Event, Grant, HeldLocks, Leader, Leadership, LockStatus, MAX_ROW_LOCKS,
+    ReadPreference, Route,
 };
 pub use exports::Export;
 pub use handle::{Admitted, LeaderHandle, ReleasableSnapshot, Seat, Snapshot};
@@ -47,4 +48,4 @@ pub use leases::{Lease, coordinator_of};
 pub use locator::Locator;
 pub use requests::{FreshIds, IdCounts};
 pub use sequences::{CounterOperation, SequenceCaller, SequenceRef};
-pub use transaction::{LockFence, Transaction};
+pub use transaction::{LockFence, LockState, Transaction, Wait};

@@ -6,7 +6,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::{Demand, Recall, Ticket};
-use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
+use coordinator::{
+    Attestation, Caller, Changes, Grant, HeldLocks, LockBatch, LockStatus, ReadPreference, Roster, Route, Transaction,
+};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
@@ -239,6 +241,16 @@ requests! {
         Ok(tokio::time::timeout(timeout.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
     }
 
+    "leader.lock_all": LockAll { txn: TxnId, batch: LockBatch, spare: Vec<ObjectId> } -> Grant = |_, table| {
+        let transaction = table.transaction(txn)?;
+        let transaction = transaction.read().await;
+        let transaction = transaction.as_ref().ok_or_else(transaction_lost)?;
+        transaction.offer(spare);
+        transaction.lock_all(&batch).await
+    }
+
+    "leader.list_locks": ListLocks {} -> Vec<LockStatus> = |server, _| { Ok(server.leader.list_locks()) }
+
     /// Says that two transactions are of one session. A late one is refused, because `txn` has ended.
     "leader.pair": Pair { txn: TxnId, other: TxnId } -> () = |_, table| {
         table.transaction(other)?;
@@ -247,8 +259,9 @@ requests! {
     }
 
     /// It must be answered before a later [`Lock`] is sent, whose lock it would release. A repetition does nothing.
-    "leader.release_locks": ReleaseLocks { txn: TxnId, kept: HeldLocks, number: u64 } -> () = |_, table| {
-        table.transaction(txn)?.read().await.as_ref().ok_or_else(transaction_lost)?.release_locks_since(&kept, number);
+    "leader.release_locks": ReleaseLocks { txn: TxnId, kept: HeldLocks, number: u64, kept_batches: u64 } -> () = |_, table| {
+        let transaction = table.transaction(txn)?;
+        transaction.read().await.as_ref().ok_or_else(transaction_lost)?.release_locks_since(&kept, kept_batches, number);
         Ok(())
     }
 

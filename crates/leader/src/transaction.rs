@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering};
 use std::time::Duration;
 
-use coordinator::{Changes, HeldLocks, outcome_unknown};
+use coordinator::{Changes, Grant, HeldLocks, LockBatch, LockStatus, outcome_unknown};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
@@ -23,7 +23,7 @@ use crate::lease_table::{LeaseId, LinkId, transaction_lost};
 use crate::leases::Leases;
 use crate::link::{Link, is_transient};
 use crate::locator::RETRY_PAUSE;
-use crate::requests::{Begin, Commit, GetFreshIds, Lock, Pair, ReleaseLocks, Request, Resolve};
+use crate::requests::{Begin, Commit, GetFreshIds, ListLocks, Lock, LockAll, Pair, ReleaseLocks, Request, Resolve};
 use crate::{FreshIds, IdCounts, LeaderHandle, Lease};
 
 /// How long a commit whose answer was lost waits for some leader to say what became of it.
@@ -39,11 +39,37 @@ pub struct Transaction {
     id: TxnId,
     /// It is taken only as the transaction ends.
     lease: Option<Lease>,
-    locks: Mutex<HeldLocks>,
+    locks: Mutex<LockState>,
+    batches_made: AtomicU64,
     /// Yields whether every release of locks so far was answered. If one was not, it might yet free a later lock.
     releases: Mutex<Option<Shared<BoxFuture<'static, bool>>>>,
     releases_made: AtomicU64,
     changed_rows: BTreeMap<StorageId, u64>,
+}
+
+/// The locks that a transaction had at some moment. Only the leader lists those on rows.
+#[derive(Clone, Default, PartialEq)]
+pub struct LockState {
+    pub held: HeldLocks,
+    /// It had the rows of the batches up to this one.
+    pub last_batch: u64,
+}
+
+impl LockState {
+    #[must_use]
+    pub fn without(mut self, objects: &[ObjectId]) -> LockState {
+        self.held.retain(|locked, _| !matches!(locked, Lockable::Object(object) if objects.contains(&object)));
+        self
+    }
+}
+
+/// How a transaction waits for a batch of locks.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wait {
+    Never,
+    InTurn,
+    /// It is the one to get 40P01, if it is part of a deadlock.
+    GivingWay,
 }
 
 /// Keeps a request that is made under a transaction's locks from any leader that no longer has them.
@@ -71,10 +97,17 @@ impl LeaderHandle {
             id,
             lease: Some(lease),
             locks: Mutex::default(),
+            batches_made: AtomicU64::default(),
             releases: Mutex::default(),
             releases_made: AtomicU64::default(),
             changed_rows: BTreeMap::new(),
         })
+    }
+
+    /// Who holds each lock, and who waits for it. It needs cluster version 4.
+    pub async fn list_locks(&self) -> Result<Vec<LockStatus>> {
+        self.await_rollbacks().await;
+        Ok(self.ask(|link| ListLocks { link: link.id }).await?.0)
     }
 
     /// Begins a transaction that will only hold advisory locks. It can outlast a drain of the leader.
@@ -173,9 +206,31 @@ impl Transaction {
         let request = || Lock { link: self.link.id, txn: self.id, object, mode, timeout, spare: spare.to_vec() };
         let is_granted = self.ask(request).await?;
         if is_granted {
-            self.locks.lock().add(object, mode);
+            self.locks.lock().held.add(object, mode);
         }
         Ok(is_granted)
+    }
+
+    /// The same for many locks, which may be on rows. It needs cluster version 4.
+    pub async fn lock_all(
+        &self,
+        locks: &[(Lockable, LockMode)],
+        wait: Wait,
+        timeout: Option<Duration>,
+        spare: &[ObjectId],
+    ) -> Result<Grant> {
+        let number = self.batches_made.fetch_add(1, Ordering::Relaxed) + 1;
+        self.locks.lock().last_batch = number;
+        let timeout = if wait == Wait::Never { Some(Duration::ZERO) } else { timeout };
+        let batch = || LockBatch { locks: locks.to_vec(), number, gives_way: wait == Wait::GivingWay, timeout };
+        let grant =
+            self.ask(|| LockAll { link: self.link.id, txn: self.id, batch: batch(), spare: spare.to_vec() }).await?;
+        if let Grant::Granted { .. } = grant {
+            let held = &mut self.locks.lock().held;
+            let listed = locks.iter().filter(|(object, _)| !matches!(object, Lockable::Row { .. }));
+            listed.for_each(|&(object, mode)| held.add(object, mode));
+        }
+        Ok(grant)
     }
 
     /// Lets the search for deadlocks know that neither of the two can end while the other waits.
@@ -183,14 +238,24 @@ impl Transaction {
         self.ask(|| Pair { link: self.link.id, txn: self.id, other: other.id }).await
     }
 
-    pub fn locks(&self) -> HeldLocks {
+    pub fn locks(&self) -> LockState {
         self.locks.lock().clone()
+    }
+
+    /// Whether it holds an object, other than a row, in a mode that passes the test.
+    pub fn holds(&self, object: impl Into<Lockable>, test: impl Fn(LockMode) -> bool) -> bool {
+        self.locks.lock().held.modes_of(object).iter().copied().any(test)
     }
 
     /// Releases the locks that were taken after `kept` was recorded. The caller must not go on to commit anything that
     /// was written since then.
-    pub fn release_locks_since(&self, kept: &HeldLocks) {
-        self.locks.lock().clone_from(kept);
+    pub fn release_locks_since(&self, kept: &LockState) {
+        {
+            // A lock that it had then may have been given up since.
+            let mut locks = self.locks.lock();
+            locks.held.retain(|object, mode| kept.held.modes_of(object).contains(&mode));
+            locks.last_batch = kept.last_batch;
+        }
         let link = self.link.clone();
         let txn = self.id;
         let kept = kept.clone();
@@ -247,9 +312,11 @@ impl Transaction {
 }
 
 /// Repeats the request until it is answered, and returns whether it was. If not, the transaction has lost all of its locks.
-async fn release(link: &Link, txn: TxnId, kept: HeldLocks, number: u64) -> bool {
+async fn release(link: &Link, txn: TxnId, kept: LockState, number: u64) -> bool {
     loop {
-        match link.call(ReleaseLocks { link: link.id, txn, kept: kept.clone(), number }).await {
+        let request =
+            ReleaseLocks { link: link.id, txn, kept: kept.held.clone(), number, kept_batches: kept.last_batch };
+        match link.call(request).await {
             Err(error) if is_transient(&error) && !link.ended.is_cancelled() => sleep(RETRY_PAUSE).await,
             outcome => return outcome.is_ok(),
         }

@@ -49,6 +49,9 @@ crate::formats! {
         0 => Object(0 => object: ObjectId),
         1 => Advisory { 0 => key: i64, 1 => is_pair: bool },
         #[since(V3)] 220 => Compaction(0 => table: ObjectId),
+        #[since(V4)] 221 => Row { 0 => table: ObjectId, 1 => hash: u64 },
+        #[since(V4)] 222 => UnlockedRows(0 => table: ObjectId),
+        #[since(V4)] 223 => Commit(0 => table: ObjectId),
     }
     enum LockMode {
         0 => Append,
@@ -62,6 +65,8 @@ crate::formats! {
         #[since(V3)] 145 => Share,
         #[since(V3)] 146 => ShareRow,
         #[since(V3)] 147 => IntendShareUpdate,
+        #[since(V4)] 148 => ModifyRows,
+        #[since(V4)] 149 => IntendModifyRows,
     }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}

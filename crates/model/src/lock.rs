@@ -1,4 +1,4 @@
-//! Table locks. Readers take none: their snapshot keeps both the old definition and the old rows.
+//! What can be locked, and in which modes. Readers take none: their snapshot keeps both the old definition and the old rows.
 //!
 //! A lock on a table covers all of its partitions. Whoever locks only a partition takes an *intention* lock on the table,
 //! and on each branch between them. Intentions do not conflict with each other, so writers of different partitions do not.
@@ -15,6 +15,15 @@ pub enum Lockable {
     },
     /// The turn to compact a table.
     Compaction(ObjectId),
+    /// The rows of a table, with all of its partitions, whose values in some key have this hash.
+    Row {
+        table: ObjectId,
+        hash: u64,
+    },
+    /// Held by whoever has changed rows of a table with a lock on neither those nor the whole table.
+    UnlockedRows(ObjectId),
+    /// The turn to commit deletes from a table, held from the prepare on. Those who have locked their rows share it.
+    Commit(ObjectId),
 }
 
 impl From<ObjectId> for Lockable {
@@ -27,7 +36,7 @@ impl From<ObjectId> for Lockable {
 pub enum LockMode {
     /// INSERT and COPY. Keeps the table's definition as it is, and nothing else.
     Append,
-    /// UPDATE, DELETE and the last step of compaction: one at a time, beside any number of appenders.
+    /// An UPDATE or DELETE of any of the rows: one at a time, beside any number of appenders.
     Modify,
     /// DROP, TRUNCATE and ALTER.
     Exclusive,
@@ -43,6 +52,9 @@ pub enum LockMode {
     /// SHARE ROW EXCLUSIVE: one at a time, and no writer.
     ShareRow,
     IntendShareUpdate,
+    /// An UPDATE or DELETE that locks its rows, and the last step of compaction: any number, but no `Modify`.
+    ModifyRows,
+    IntendModifyRows,
 }
 
 impl LockMode {
@@ -53,19 +65,47 @@ impl LockMode {
         match self {
             Append | RowShare | IntendAppend => IntendAppend,
             Modify | IntendModify => IntendModify,
+            ModifyRows | IntendModifyRows => IntendModifyRows,
             ShareUpdate | IntendShareUpdate => IntendShareUpdate,
             Exclusive | Share | ShareRow | IntendExclusive => IntendExclusive,
         }
     }
 
     /// For an intention, the lock that it stands for on some partition. Any other mode is itself.
-    fn intended(self) -> LockMode {
+    #[must_use]
+    pub fn intended(self) -> LockMode {
         use LockMode::*;
         match self {
             IntendAppend => Append,
             IntendModify => Modify,
+            IntendModifyRows => ModifyRows,
             IntendShareUpdate => ShareUpdate,
             IntendExclusive => Exclusive,
+            other => other,
+        }
+    }
+
+    /// Whether its holder must also lock each row that it changes.
+    pub fn needs_row_locks(self) -> bool {
+        self.intended() == LockMode::ModifyRows
+    }
+
+    /// The mode that will do if the rows are locked too.
+    #[must_use]
+    pub fn by_rows(self) -> LockMode {
+        match self {
+            LockMode::Modify => LockMode::ModifyRows,
+            LockMode::IntendModify => LockMode::IntendModifyRows,
+            other => other,
+        }
+    }
+
+    /// The mode that does without row locks.
+    #[must_use]
+    pub fn escalated(self) -> LockMode {
+        match self {
+            LockMode::ModifyRows => LockMode::Modify,
+            LockMode::IntendModifyRows => LockMode::IntendModify,
             other => other,
         }
     }
@@ -78,7 +118,7 @@ impl LockMode {
             (Exclusive, _) | (_, Exclusive) => true,
             (RowShare, _) | (_, RowShare) | (Share, Share) => false,
             (Share | ShareRow, _) | (_, Share | ShareRow) => true,
-            (Modify, Modify) | (ShareUpdate, ShareUpdate) => true,
+            (Modify, Modify | ModifyRows) | (ModifyRows, Modify) | (ShareUpdate, ShareUpdate) => true,
             _ => false,
         }
     }

@@ -7,7 +7,7 @@
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use model::{ObjectId, QueryId};
+use model::{ObjectId, QueryId, TxnId};
 
 /// PostgreSQL's `track_activity_query_size`, made larger for analysts' long queries.
 const TEXT_BYTES: usize = 4096;
@@ -38,6 +38,9 @@ pub struct Activity {
     pub text: Arc<str>,
     pub query: Option<QueryId>,
     pub waits_for_lock: bool,
+    /// The latest transaction by which the leader knows the session, and the one that holds its advisory locks.
+    pub writer: Option<TxnId>,
+    pub lock_holder: Option<TxnId>,
     pub copy: Option<CopyProgress>,
 }
 
@@ -78,6 +81,8 @@ impl Activity {
             text: Arc::default(),
             query: None,
             waits_for_lock: false,
+            writer: None,
+            lock_holder: None,
             copy: None,
         }
     }

@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use executor::ListJobs;
 use leader::{CopyStatus, Event};
 use model::call::Address;
-use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId, TxnId};
 use segment_api::ProcessHealth;
 
 use crate::activity::{Activity, CopyKind, CopyProgress, TransactionStatus};
@@ -60,6 +60,8 @@ model::formats! {
         9 => query: Option<QueryId>,
         10 => waits_for_lock: bool,
         11 => copy: Option<CopyProgress>,
+        #[advisory(V4)] 16 => writer: Option<TxnId>,
+        #[advisory(V4)] 17 => lock_holder: Option<TxnId>,
     }
 
     struct CopyProgress {

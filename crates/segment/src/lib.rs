@@ -36,6 +36,7 @@ mod orphans;
 mod peers;
 mod probes;
 mod restoring;
+mod row_names;
 mod salvage;
 mod server;
 mod statements;

@@ -18,6 +18,7 @@ use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
+use crate::row_names::row_names;
 use crate::server::Server;
 use crate::{blocking, compaction, mirroring};
 
@@ -52,7 +53,9 @@ async fn run_share(
     job: Job,
     stamp: SegmentStamp,
 ) -> Result<JobReport> {
-    let tables = Arc::new(SegmentTables::at(server, stamp.clone()).await?);
+    let naming = job.row_naming.clone();
+    let is_tentative = naming.as_ref().is_some_and(|naming| naming.is_tentative);
+    let tables = Arc::new(SegmentTables { is_tentative, ..SegmentTables::at(server, stamp.clone()).await? });
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
     let mut report = executor.run(job, role).await?;
     if stamp.mirror.is_some() {
@@ -60,7 +63,16 @@ async fn run_share(
     }
     report.storages = tables.statement.storages_written();
     report.storages_written = report.storages.len() as u32;
-    let wrote = tables.statement.finish()?;
+    if let Some(naming) = naming.filter(|_| report.storages_written > 0) {
+        let statement = tables.statement.clone();
+        let broker = broker.clone();
+        let only_names = naming.only_names;
+        report.row_names = blocking(move || row_names(&statement, &naming, &broker)).await?;
+        if only_names {
+            return Ok(JobReport { wrote: false, ..report });
+        }
+    }
+    let wrote = if is_tentative { tables.statement.finish_tentatively() } else { tables.statement.finish() }?;
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
         if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
@@ -103,6 +115,7 @@ pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize
 /// A [`Statement`] whose files start on their way to the mirror as soon as each is written.
 pub struct SegmentTables {
     pub statement: Arc<Statement>,
+    is_tentative: bool,
     server: Arc<Server>,
     runtime: Handle,
 }
@@ -126,7 +139,7 @@ impl SegmentTables {
             Some(txn) => server.unless_ended(txn, || Statement::begin(store, stamp))?,
             None => Statement::begin(store, stamp)?,
         };
-        Ok(SegmentTables { statement, server: server.clone(), runtime: Handle::current() })
+        Ok(SegmentTables { statement, is_tentative: false, server: server.clone(), runtime: Handle::current() })
     }
 }
 
@@ -142,6 +155,10 @@ impl Tables for SegmentTables {
 
     fn deleted(&self, storage: StorageId) -> Result<BTreeMap<u32, RoaringBitmap>> {
         charge_to_process(|| self.statement.deleted(storage))
+    }
+
+    fn is_tentative(&self) -> bool {
+        self.is_tentative
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {

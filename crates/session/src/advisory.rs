@@ -9,7 +9,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use leader::{HeldLocks, LeaderHandle, LockFence, Transaction};
+use leader::{LeaderHandle, LockFence, LockState, Transaction};
 use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 
 /// Every release tells the leader all that is kept.
@@ -55,7 +55,7 @@ impl AdvisoryLocks {
     /// that it can spare.
     pub async fn lock(
         &mut self,
-        leader: &LeaderHandle,
+        (leader, session): (&LeaderHandle, &monitor::Handle),
         writer: Option<(&Transaction, &[ObjectId])>,
         lock: Lock,
         until: Until,
@@ -74,6 +74,7 @@ impl AdvisoryLocks {
                 self.pair_with(writer).await?;
             }
             let holder = self.holder.as_ref().expect("it has begun");
+            session.activity().lock_holder = Some(holder.id());
             let spare = writer.map_or(&[][..], |(_, spare)| spare);
             if !holder.lock_sparing(lock.key, lock.mode(), timeout, spare).await? {
                 self.release_the_rest();
@@ -145,8 +146,11 @@ impl AdvisoryLocks {
         if self.of_session.is_empty() && self.of_transaction.is_empty() {
             (self.holder, self.partner) = (None, None);
         } else {
-            let mut kept = HeldLocks::default();
-            self.of_session.keys().chain(self.of_transaction.keys()).for_each(|lock| kept.add(lock.key, lock.mode()));
+            let mut kept = LockState::default();
+            self.of_session
+                .keys()
+                .chain(self.of_transaction.keys())
+                .for_each(|lock| kept.held.add(lock.key, lock.mode()));
             holder.release_locks_since(&kept);
         }
     }

@@ -27,6 +27,7 @@ mod login;
 mod parsing;
 mod provisions;
 mod role_changes;
+mod row_naming;
 mod session;
 mod settings;
 mod spreading;

@@ -130,6 +130,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("ledgerline.force_replanning", "off", Kind::Bool),
     setting("ledgerline.force_resumption", "off", Kind::Bool),
     setting("ledgerline.batch_inserts", "on", Kind::Bool),
+    setting("ledgerline.row_locks", "on", Kind::Bool),
     setting("ledgerline.force_spill", "off", Kind::Bool),
     setting("ledgerline.grid_host_size", "0", Kind::Integer(0, u16::MAX as i64)),
     setting("ledgerline.grid_width", "0", Kind::Integer(0, u16::MAX as i64)),

@@ -8,10 +8,10 @@ use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 
 use dispatch::{ReadView, Storages, Work};
-use leader::{Changes, HeldLocks, LeaderHandle, ReleasableSnapshot, Snapshot};
+use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, Table};
-use model::{ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
+use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
 use crate::conflict_locks::ConflictLocks;
@@ -26,7 +26,7 @@ pub(crate) struct Savepoint {
     /// How many savepoints its session has made, this one included.
     pub number: u64,
     pub work: Arc<Work>,
-    pub locks: HeldLocks,
+    pub locks: LockState,
     pub settings: Settings,
     pub read_only: bool,
     pub _memory: Reservation,
@@ -54,6 +54,13 @@ pub(crate) struct Transaction {
     premises: Vec<(usize, Premise)>,
     /// Under REPEATABLE READ, the first statement's snapshot.
     snapshot: Option<ReleasableSnapshot>,
+    /// Keeps what compaction replaces, so that the segments can follow the rows that it has deleted without a table's lock.
+    /// If this is released, the transaction fails only if one of those rows has been moved.
+    pin: Option<ReleasableSnapshot>,
+    /// Whether it may have patched a file that only `pin` keeps.
+    needs_pin: bool,
+    /// Whether it has ever gone on without either lock. See [`Lockable::UnlockedRows`].
+    pub has_unlocked_rows: bool,
     has_read: bool,
     exports: Arc<Exports>,
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
@@ -89,6 +96,9 @@ impl Transaction {
             conflict_locks: ConflictLocks::default(),
             premises: Vec::new(),
             snapshot: None,
+            pin: None,
+            needs_pin: false,
+            has_unlocked_rows: false,
             has_read: false,
             exports: Arc::default(),
             writer: None,
@@ -169,8 +179,22 @@ impl Transaction {
         !self.work.statements.is_empty() || !self.work.catalog.is_empty()
     }
 
-    pub(crate) fn locks(&self) -> HeldLocks {
+    pub(crate) fn locks(&self) -> LockState {
         self.writer.as_ref().map(leader::Transaction::locks).unwrap_or_default()
+    }
+
+    /// Whether it holds an object, other than a row, in a mode that passes the test.
+    pub(crate) fn holds(&self, object: impl Into<Lockable>, test: impl Fn(LockMode) -> bool) -> bool {
+        self.writer.as_ref().is_some_and(|writer| writer.holds(object, test))
+    }
+
+    /// Call for a statement at this snapshot whose rows compaction may move, or has moved.
+    pub(crate) fn pin(&mut self, snapshot: &Snapshot, may_have_patched: bool) {
+        let is_released = |pin: &ReleasableSnapshot| pin.pinned().is_none() && !self.needs_pin;
+        if !self.has_fixed_snapshot() && self.pin.as_ref().is_none_or(is_released) {
+            self.pin = Some(snapshot.releasable());
+        }
+        self.needs_pin |= may_have_patched;
     }
 
     pub(crate) fn has_unconfirmed_keys(&self) -> bool {
@@ -266,6 +290,7 @@ impl Transaction {
             txn: self.id(),
             statements: self.statements.clone(),
             is_mirrored: false,
+            row_naming: None,
             past,
             as_of: None,
             past_memory: Vec::new(),
@@ -350,6 +375,7 @@ impl Transaction {
         } else {
             self.writer.take();
             self.snapshot = None;
+            self.pin = None;
             self.exports.lock().clear();
         }
         self.has_failed = true;
@@ -376,8 +402,8 @@ impl Transaction {
     /// Drops the tables made ON COMMIT DROP, and then has the leader commit all the work, if there is any.
     pub(crate) async fn commit(mut self) -> Result<()> {
         // The segments find conflicts by what has happened since the snapshot, so they must remember that until the end.
-        let pinned = self.snapshot.as_ref().map(ReleasableSnapshot::snapshot);
-        if matches!(pinned, Some(None)) && self.has_written() {
+        let pinned = self.snapshot.as_ref().or(self.pin.as_ref()).map(ReleasableSnapshot::snapshot);
+        if matches!(pinned, Some(None)) && self.has_written() && (self.has_fixed_snapshot() || self.needs_pin) {
             return Err(snapshot_released());
         }
         if !self.dropped_at_commit.is_empty() {

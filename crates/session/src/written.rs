@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use dispatch::Finished;
-use model::{SegmentId, Site, StatementNumber, StorageId};
+use model::{ObjectId, SegmentId, Site, StatementNumber, StorageId};
 
 #[derive(Default)]
 pub(crate) struct Written {
@@ -14,6 +14,12 @@ pub(crate) struct Written {
     pub rows: u64,
     /// The rows that a load left out.
     pub rejected: u64,
+    /// The names that the segments were asked to give its rows, each with its table.
+    pub row_names: BTreeSet<(ObjectId, u64)>,
+    /// Whether they were not asked, or there were too many.
+    pub has_unnamed_rows: bool,
+    /// Whether the transaction has locked all that there was to name.
+    pub are_rows_locked: bool,
 }
 
 impl Written {
@@ -25,6 +31,12 @@ impl Written {
             self.statements.push((finished.statement, segments));
         }
         self.storages.extend(finished.reports.iter().flat_map(|(_, report)| &report.storages));
+        for (_, report) in finished.reports.iter().filter(|(_, report)| report.wrote || report.storages_written > 0) {
+            match report.row_names.as_ref().filter(|_| self.row_names.len() <= leader::MAX_ROW_LOCKS) {
+                Some(names) => self.row_names.extend(names),
+                None => self.has_unnamed_rows = true,
+            }
+        }
         self.rows += rows;
         self.rejected += finished.reports.iter().map(|(_, report)| report.load.rejected).sum::<u64>();
     }

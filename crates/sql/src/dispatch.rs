@@ -79,6 +79,13 @@ impl Definer<'_> {
             crate::sequence_uses::spare_unread_rows(&mut query.root, most_rows);
         }
         let parameter_types = binder.parameter_types();
+        if binder.locks_rows
+            && matches!(&statement, Statement::Query(it) if crate::search_for_locked_rows(it).is_some())
+        {
+            for (_, mode) in &mut binder.locks {
+                *mode = mode.by_rows();
+            }
+        }
         // One order for all statements, so that two of them alone cannot deadlock. Sequences come last, since a write
         // locks one only when it calls `nextval` on it.
         let catalog = binder.environment.catalog();

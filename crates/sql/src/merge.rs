@@ -6,10 +6,9 @@ use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr};
 use model::catalog::{Table, Timing};
-use model::{Result, SqlError, SqlState};
+use model::{ColumnNumber, Result, SqlError, SqlState};
 use plan::logical::Logical;
 
-use crate::assertion::of_key;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
 use crate::scalar::is_null;
@@ -31,8 +30,8 @@ fn affected_twice() -> SqlError {
         .hint("Ensure that not more than one source row matches any one target row.")
 }
 
-/// Whether a condition holds for one row of the table at most, given a row of the source.
-fn fixes_a_key(table: &Table, target: &Source, on: &Expr) -> bool {
+/// The columns in which a condition allows one value only, given a row of the source.
+fn fixed_columns(table: &Table, target: &Source, on: &Expr) -> Vec<ColumnNumber> {
     let own: Vec<_> = target.fields.iter().chain(&target.hidden).map(|field| field.column.id).collect();
     let is_given = |value: &Expr| !value.is_volatile() && own.iter().all(|id| !value.columns().contains(id));
     let conjuncts = on.clone().into_conjuncts();
@@ -41,8 +40,12 @@ fn fixes_a_key(table: &Table, target: &Source, on: &Expr) -> bool {
         conjuncts.iter().any(|it| matches!(it, Expr::Compare(CompareOp::Eq, a, b) if fixes(a, b) || fixes(b, a)))
     };
     let row = columns_of(&target.fields);
+    table.columns.iter().zip(&row).filter(|(_, column)| is_fixed(column)).map(|(stored, _)| stored.number).collect()
+}
+
+fn includes_a_key(table: &Table, columns: &[ColumnNumber]) -> bool {
     let mut keys = table.enforced_keys().filter(|key| key.timing() == Timing::Immediate);
-    keys.any(|key| of_key(table, key, &row).iter().all(is_fixed))
+    keys.any(|key| key.columns.iter().all(|column| columns.contains(column)))
 }
 
 impl Joined<'_> {
@@ -67,9 +70,12 @@ impl Binder<'_> {
         self.level().sources.insert(0, target);
         let on = self.condition(Clause::On, on)?;
         let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
-        self.writes.is_one_row = source.has_at_most_one_row()
-            && !self.has_deferred(&on)
-            && fixes_a_key(table, &self.level().sources[0], &on);
+        let fixed = fixed_columns(table, &self.level().sources[0], &on);
+        self.writes.is_one_row =
+            source.has_at_most_one_row() && !self.has_deferred(&on) && includes_a_key(table, &fixed);
+        if inserts {
+            self.target_of(table).matched_by = Some(fixed);
+        }
         let rows = self.plan_join(source, scan, if inserts { Preserved::Left } else { Preserved::Neither }, on)?;
 
         let joined = Joined { table, clauses, address, sources: self.level().sources.clone() };

@@ -7,7 +7,8 @@
 //! [earlier writes](crate::earlier_writes), which are allowed for, and under REPEATABLE READ by what others have committed
 //! since. A proposed row that meets such a change fails with 40001: here if a row has gone, and in the session if one has come.
 //!
-//! Invariant: under READ COMMITTED, the statement holds the table's key lock from before its snapshot, so no conflicting row commits unseen.
+//! Invariant: under READ COMMITTED, no conflicting row commits unseen. The statement holds the table's key lock from before
+//! its snapshot. If it only shares that, it locks the keys that it has stored, and is run again if another had stored one.
 
 use std::sync::Arc;
 
@@ -103,7 +104,7 @@ impl Binder<'_> {
                 SqlError::unsupported("ON CONFLICT on one partition, with a key that lacks the partition key,");
             return Err(refusal.hint("Insert into the partitioned table."));
         }
-        self.lock(table.key_lock().unwrap_or(first.id), LockMode::Modify);
+        self.lock(table.key_lock().unwrap_or(first.id), LockMode::ModifyRows);
         if clause.arbiter != Arbiter::Any {
             self.require_on_rows(table.id, Privileges::SELECT);
         }
@@ -240,7 +241,7 @@ impl Binder<'_> {
         assignments: &[ast::Assignment],
         condition: Option<&ast::Expr>,
     ) -> Result<NewRows> {
-        self.lock(table.id, LockMode::Modify);
+        self.lock(table.id, LockMode::ModifyRows);
         self.require_on_rows(table.id, Privileges::UPDATE);
         let NewRows { mut plan, values, order } = rows;
         for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken) {

@@ -61,8 +61,8 @@ impl Binder<'_> {
         let partitions = &searched.partitioning.partitions;
         let is_few = !Arc::ptr_eq(&searched, table) && partitions.len() <= MAX_LOCKED_PARTITIONS;
         match partitions.iter().map(|partition| partition.id).collect::<Option<Vec<_>>>().filter(|_| is_few) {
-            Some(ids) => ids.into_iter().for_each(|id| self.lock(id, LockMode::Modify)),
-            None => self.lock(table.id, LockMode::Modify),
+            Some(ids) => ids.into_iter().for_each(|id| self.lock(id, LockMode::ModifyRows)),
+            None => self.lock(table.id, LockMode::ModifyRows),
         }
         searched
     }

@@ -228,7 +228,7 @@ impl Binder<'_> {
         )
     }
 
-    /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
+    /// FOR UPDATE or FOR SHARE. Whole tables are locked, unless the query turns out to be [simple](crate::for_update).
     /// `named` are the relations that FROM has led to. UPDATE on each is asked of the role that reads it.
     pub fn lock_rows_of(&mut self, from: &Logical, named: &[(ObjectId, RoleId)]) {
         let mut tables = Vec::new();

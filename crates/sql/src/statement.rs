@@ -191,6 +191,8 @@ pub struct Target {
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
+    /// For a MERGE that may insert, the columns that its ON equates with the source.
+    pub matched_by: Option<Vec<model::ColumnNumber>>,
     /// The enforced foreign keys in which the new rows may have new values.
     pub references: Vec<Reference>,
     /// The enforced foreign keys to keys that the statement may delete or change.

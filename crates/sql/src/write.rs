@@ -210,11 +210,17 @@ impl Binder<'_> {
         }
         let mode = match action {
             ast::WriteAction::Insert { .. } => LockMode::Append,
+            // It changes every row.
+            ast::WriteAction::Update { search, .. } | ast::WriteAction::Delete(search)
+                if search.condition.is_none() =>
+            {
+                LockMode::Modify
+            }
             // The partitions whose rows change are locked once it is known which they are.
             ast::WriteAction::Update { .. } | ast::WriteAction::Delete(_) if table.partitioning.is_declared() => {
-                LockMode::IntendModify
+                LockMode::IntendModifyRows
             }
-            _ => LockMode::Modify,
+            _ => LockMode::ModifyRows,
         };
         self.lock(table.id, mode);
         self.require_rights_for(&table, action);
@@ -364,6 +370,7 @@ impl Binder<'_> {
                 keys: Vec::new(),
                 arbiters: Vec::new(),
                 conflict_keys: Vec::new(),
+                matched_by: None,
                 references: Vec::new(),
                 referrers: Vec::new(),
                 may_cascade: false,

@@ -10,7 +10,7 @@
 use std::collections::{BTreeMap, HashSet};
 use std::sync::Arc;
 
-use columnar::{RowSet, VisibleFile};
+use columnar::{Deleted, RowSet, VisibleFile};
 use memory::PageFile;
 use model::{CommitNumber, Result, SqlError, SqlState};
 use roaring::{RoaringBitmap, RoaringTreemap};
@@ -21,6 +21,9 @@ use crate::write_set::TableWrites;
 use crate::{FileId, FileRecord};
 
 type Rows = BTreeMap<FileId, Arc<RowSet>>;
+
+/// Later than every commit.
+pub(crate) const LATEST: CommitNumber = CommitNumber(u64::MAX);
 
 /// Finds a file of the table in the manifest.
 pub(crate) type Lookup<'a> = &'a dyn Fn(FileId) -> Option<Entry>;
@@ -115,24 +118,29 @@ pub(crate) fn rows_at(
 /// since, and uses the disk only for a file that has changed since.
 pub(crate) fn check(lookup: Lookup, writes: &TableWrites, pages: &Arc<PageFile>) -> Result<()> {
     let committed = writes.deleted.iter().filter(|(file, _)| lookup(**file).is_some());
-    let since = Since { lookup, read_at: writes.read_at, follows_sorts: false, pages };
+    let since = Since { lookup, read_at: writes.read_at, through: LATEST, follows_sorts: false, pages };
     since.find_live(committed.map(|(file, rows)| (*file, rows.clone())).collect()).map(drop)
 }
 
-/// Makes a whole transaction's writes to a table apply to the manifest as it is now, or fails if they cannot. It may read
-/// the disk. The transaction's lock keeps the table's files and deletes as they are meanwhile.
-pub(crate) fn reconcile(lookup: Lookup, writes: &mut TableWrites, pages: &Arc<PageFile>) -> Result<()> {
+/// Makes a whole transaction's writes to a table apply to the manifest as of `through`, or fails if they cannot. It may
+/// read the disk. If that is [`LATEST`], the transaction's locks must keep its rows where they are meanwhile.
+pub(crate) fn reconcile(
+    lookup: Lookup,
+    writes: &mut TableWrites,
+    through: CommitNumber,
+    pages: &Arc<PageFile>,
+) -> Result<()> {
     if !writes.changes_rows() {
         return Ok(());
     }
-    let since = Since { lookup, read_at: writes.read_at, follows_sorts: true, pages };
+    let since = Since { lookup, read_at: writes.read_at, through, follows_sorts: true, pages };
     let own: HashSet<_> = writes.added.iter().map(|file| file.id).collect();
     let committed = writes.deleted.extract_if(.., |file, _| !own.contains(file)).collect();
     let still_live = since.find_live(committed)?;
     let mut deleted_meanwhile = MovedRows::default();
     for (file, moved) in &writes.replaced {
-        let entry = since.entry(*file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
-        let unseen = since.deletes(&entry);
+        let entry = lookup(*file).filter(|entry| entry.moved.is_none()).ok_or_else(concurrent_update)?;
+        let unseen = since.deletes(&entry)?;
         if !unseen.is_empty() {
             deleted_meanwhile.add(moved, &*RowSet::union(&unseen, pages)?)?;
         }
@@ -148,21 +156,24 @@ pub(crate) fn reconcile(lookup: Lookup, writes: &mut TableWrites, pages: &Arc<Pa
 struct Since<'a> {
     lookup: Lookup<'a>,
     read_at: Option<CommitNumber>,
+    /// Later commits are left out.
+    through: CommitNumber,
     follows_sorts: bool,
     pages: &'a Arc<PageFile>,
 }
 
 impl Since<'_> {
-    /// An entry whose settled deletes, which may be on the disk, need no look because the transaction saw them all.
-    /// So it is with any, while the transaction either pins its snapshot or holds the table's lock.
-    fn entry(&self, file: FileId) -> Option<Entry> {
-        (self.lookup)(file).filter(|entry| entry.settled_through() <= self.read_at)
-    }
-
-    /// The deletes that the transaction may not have seen.
-    fn deletes(&self, entry: &Entry) -> Vec<Arc<RowSet>> {
+    /// The deletes that the transaction may not have seen. Settled ones, which may be on the disk, are among them only
+    /// if it has neither kept its snapshot nor locked the whole table.
+    fn deletes(&self, entry: &Entry) -> Result<Vec<Arc<RowSet>>> {
         let seen = self.read_at.map_or(0, |read_at| entry.deletes_through(read_at).len());
-        entry.deletes[seen..].iter().map(|(_, rows)| rows.clone()).collect()
+        let recent = entry.deletes_through(self.through).iter().skip(seen);
+        let mut unseen: Vec<_> = recent.map(|(_, rows)| rows.clone()).collect();
+        if let Some(settled) = entry.settled.as_ref().filter(|settled| Some(settled.through) > self.read_at) {
+            let rows = Deleted { settled: Some(settled.rows.clone()), recent: Vec::new() }.load()?;
+            unseen.extend(rows.map(|rows| RowSet::new(Arc::unwrap_or_clone(rows))));
+        }
+        Ok(unseen)
     }
 
     /// Follows rows through any number of compactions and patches to the files that hold them now.
@@ -171,7 +182,10 @@ impl Since<'_> {
         while !sought.is_empty() {
             let mut moved_rows = MovedRows::default();
             while let Some((file, rows)) = sought.pop_first() {
-                let entry = self.entry(file).ok_or_else(concurrent_update)?;
+                let mut entry = (self.lookup)(file).ok_or_else(concurrent_update)?;
+                if entry.removed > Some(self.through) {
+                    (entry.successor, entry.moved) = (None, None);
+                }
                 // A successor has its file's earlier deletes too.
                 if let Some(successor) = &entry.successor
                     && !overlaps(&rows, std::slice::from_ref(&successor.changed))?
@@ -179,7 +193,7 @@ impl Since<'_> {
                     add_rows(&mut sought, successor.file, rows, self.pages)?;
                     continue;
                 }
-                if overlaps(&rows, &self.deletes(&entry))? {
+                if overlaps(&rows, &self.deletes(&entry)?)? {
                     return Err(concurrent_update());
                 }
                 match entry.moved {

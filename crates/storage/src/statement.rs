@@ -279,6 +279,26 @@ impl Statement {
         Ok(Some(files))
     }
 
+    /// The committed rows that it has deleted so far, by file. `None` if it has made a patch, which takes a whole file.
+    pub fn old_rows(&self, storage: StorageId) -> Result<Option<Vec<(VisibleFile, Arc<RowSet>)>>> {
+        let Some(TableWrites { mut deleted, .. }) = self.writes_unless_patched(storage) else { return Ok(None) };
+        let txn = self.own()?.txn;
+        deleted.retain(|file, _| file.txn != txn);
+        let Listing { ids, files } = if deleted.is_empty() { Listing::default() } else { self.listing(storage)? };
+        let with_rows = |(id, file): (_, &VisibleFile)| deleted.remove(id).map(|rows| (file.clone(), rows));
+        Ok(Some(ids.iter().zip(files.iter()).filter_map(with_rows).collect()))
+    }
+
+    /// The same for the rows that it has stored.
+    pub fn new_rows(&self, storage: StorageId) -> Option<Vec<(VisibleFile, Arc<RowSet>)>> {
+        let added = self.writes_unless_patched(storage)?.added;
+        Some(added.iter().map(|file| (self.view(file), RowSet::new(all_rows(file.summary.rows)))).collect())
+    }
+
+    fn writes_unless_patched(&self, storage: StorageId) -> Option<TableWrites> {
+        Some(self.writes.lock().get(&storage).cloned().unwrap_or_default()).filter(|writes| writes.patched.is_empty())
+    }
+
     /// The storages that it has written to so far.
     pub fn storages_written(&self) -> Vec<StorageId> {
         self.writes.lock().keys().copied().collect()
@@ -286,6 +306,15 @@ impl Statement {
 
     /// Hands the writes to the transaction, and returns whether there were any.
     pub fn finish(&self) -> Result<bool> {
+        self.hand_over(true)
+    }
+
+    /// The same for a statement that its session will run again if another has changed its rows meanwhile.
+    pub fn finish_tentatively(&self) -> Result<bool> {
+        self.hand_over(false)
+    }
+
+    fn hand_over(&self, checks_conflicts: bool) -> Result<bool> {
         let mut tables = std::mem::take(&mut *self.writes.lock());
         match std::mem::take(&mut *self.purpose.lock()) {
             Purpose::NewRows if tables.is_empty() => return Ok(false),
@@ -309,7 +338,7 @@ impl Statement {
         let check = |(storage, writes): (&StorageId, _)| {
             conflicts::check(&|file| self.store.entry(*storage, file), writes, self.store.pages())
         };
-        let checked = tables.iter().try_for_each(check);
+        let checked = tables.iter().filter(|_| checks_conflicts).try_for_each(check);
         // If the tenure has ended, that is the error to report, since the statement can be run again.
         self.with_transaction(|transaction, _| checked.and_then(|()| transaction.add(current, tables)))?;
         Ok(true)
@@ -378,22 +407,17 @@ impl Statement {
         }
         let mut listing = self.store.listing(storage, self.stamp.snapshot)?;
         if let Some(own) = &self.stamp.own
-            && let Some(earlier) = self.writes_of(&own.earlier, storage)?
+            && let Some(mut earlier) = self.writes_of(&own.earlier, storage)?
         {
-            listing = self.overlay(&listing, self.following_moves(storage, &listing, earlier)?)?;
+            // A compaction may have moved the rows that the transaction deleted at an earlier snapshot.
+            if earlier.read_at < Some(self.stamp.snapshot) {
+                let lookup = |file| self.store.entry(storage, file);
+                conflicts::reconcile(&lookup, &mut earlier, self.stamp.snapshot, self.store.pages())?;
+            }
+            listing = self.overlay(&listing, earlier)?;
         }
         listings.insert(storage, listing.clone());
         Ok(listing)
-    }
-
-    /// A REPEATABLE READ transaction checks its keys at the latest snapshot, where a compaction may have moved the rows
-    /// that it deleted.
-    fn following_moves(&self, storage: StorageId, committed: &Listing, mut own: TableWrites) -> Result<TableWrites> {
-        let listed = committed.ids.iter().copied().chain(own.added.iter().map(|file| file.id));
-        if !own.deleted.is_empty() && listed.filter(|id| own.deleted.contains_key(id)).count() < own.deleted.len() {
-            conflicts::reconcile(&|file| self.store.entry(storage, file), &mut own, self.store.pages())?;
-        }
-        Ok(own)
     }
 
     fn overlay(&self, committed: &Listing, mut own: TableWrites) -> Result<Listing> {
@@ -403,10 +427,6 @@ impl Statement {
         for (file, id) in files.iter_mut().zip(ids.iter()) {
             let Some(rows) = own.deleted.remove(id) else { continue };
             file.deleted.recent.push(rows);
-            // A later commit may have deleted the same rows, which must not count twice.
-            if own.read_at < Some(self.stamp.snapshot) {
-                file.deleted.recent = vec![RowSet::union(&file.deleted.recent, self.store.pages())?];
-            }
         }
         // The transaction deleted rows from a file that this snapshot no longer lists. If the file was compacted, those
         // rows would reappear in its replacement.
@@ -433,7 +453,7 @@ impl FileBuilder {
     }
 
     /// Adds a [patch](columnar::Patcher) of the file at a position in [`Statement::files`], and deletes that file's rows.
-    /// The statement must hold the table's lock and have the latest snapshot, or any change to the file would conflict.
+    /// Any delete from that file since the snapshot conflicts with it, so its transaction must lock the whole table.
     pub fn finish_patch(
         self,
         summary: FileSummary,

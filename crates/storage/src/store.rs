@@ -294,7 +294,7 @@ impl Store {
     }
 
     /// Gathers a transaction's work and queues it for the log. The caller has applied every commit that could conflict
-    /// with it, and the transaction's table locks keep others away until it ends. It may
+    /// with it, and the transaction's locks keep others away until it ends. It may
     /// [use the disk](Store::is_slow_to_prepare).
     pub fn prepare(&self, txn: TxnId, statements: &RoaringBitmap) -> Result<Arc<WriteSet>> {
         self.check_log()?;
@@ -309,7 +309,7 @@ impl Store {
         drop(state);
         let mut tables = counted.writes(|storage| !storage.is_scratch(), &self.pages)?;
         for (storage, writes) in &mut tables {
-            conflicts::reconcile(&|file| self.entry(*storage, file), writes, &self.pages)?;
+            conflicts::reconcile(&|file| self.entry(*storage, file), writes, conflicts::LATEST, &self.pages)?;
         }
         let mut writes = WriteSet { txn, statements: statements.clone(), tables, label: None };
         self.check_room_to_log(model::codec::checked_size(&writes)? as u64)?;

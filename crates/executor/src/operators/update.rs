@@ -19,12 +19,12 @@ use model::{Batch, ColumnNumber, Result, Rule, Rules, SqlError, StorageId};
 use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
-use crate::NewFile;
 use crate::operator::Setup;
 use crate::operators::sort::{Sorted, Sorter};
 use crate::operators::table_writer::TableWriter;
 use crate::operators::write::{Change, Target};
 use crate::rowset::block::Widths;
+use crate::{MAX_NAMED_ROWS, NewFile};
 
 /// Each patch adds to the transaction's write set, which is in memory and must fit in a message. Past this, rows are moved.
 const MAX_RECORD_BYTES: usize = 16 << 20;
@@ -47,6 +47,8 @@ pub(super) struct Update {
     sorted: Option<Sorted>,
     /// Sorted changes that are not yet stored.
     pending: Option<Batch>,
+    /// Whether the rows are so few that their session will lock them. A patch would have it lock the whole table.
+    locks_rows: bool,
     patch: Option<Patch>,
     /// What the patches so far have added to the write set.
     records: Reservation,
@@ -95,6 +97,7 @@ impl Update {
             waiting: BTreeMap::new(),
             sorted: None,
             pending: None,
+            locks_rows: false,
             patch: None,
             records: setup.memory.reservation(),
             cursor: None,
@@ -139,7 +142,8 @@ impl Update {
 
     fn begin_patch(&mut self, file: u32, totals: Changes) -> Result<Option<Patch>> {
         let options = &self.target.options;
-        let Some(old) = self.files.get(file as usize).filter(|_| self.rules.is_enabled(Rule::ColumnPatches)) else {
+        let may_patch = self.rules.is_enabled(Rule::ColumnPatches) && (!self.locks_rows || options.encodings.is_forced);
+        let Some(old) = self.files.get(file as usize).filter(|_| may_patch) else {
             return Ok(None);
         };
         let Some(plan) = PatchPlan::new(old, &self.changed, totals, options, &self.memory)? else { return Ok(None) };
@@ -210,6 +214,8 @@ impl Change for Update {
     fn finish(&mut self) -> Result<bool> {
         if let Some(sorter) = self.sorter.take() {
             self.sorted = Some(sorter.finish()?);
+            let rows: u64 = self.waiting.values().map(|totals| totals.rows).sum();
+            self.locks_rows = rows <= MAX_NAMED_ROWS && self.target.tables.is_tentative();
         }
         if let Some(changes) = self.pending.take().filter(|changes| changes.rows() > 0) {
             let stored = self.store(&changes)?;

@@ -91,7 +91,7 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
-        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, .. } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {

@@ -109,7 +109,7 @@ impl Session {
             let transaction = self.transaction.as_mut().expect("a statement has begun");
             let spare = transaction.conflict_locks.spare();
             let writer = transaction.begun_writer().map(|writer| (writer, &spare[..]));
-            match self.advisory.lock(&self.leader, writer, lock, until, timeout).await {
+            match self.advisory.lock((&self.leader, &self.handle), writer, lock, until, timeout).await {
                 Err(error) if transaction.spare_key_locks_after(&error) => {
                     transaction.writer().await?.await_releases().await?;
                 }

@@ -55,7 +55,7 @@ fn is_changed((object, mode): (ObjectId, LockMode), then: &Catalog, now: &Catalo
         Some(relation) => {
             let referrers =
                 |catalog| Catalog::foreign_keys_to(catalog, object).map(|(_, it)| it).filter(|it| it.is_enforced);
-            let may_alter = matches!(mode, LockMode::Exclusive | LockMode::Modify);
+            let may_alter = matches!(mode.escalated(), LockMode::Exclusive | LockMode::Modify);
             now.get(object) != Some(relation) || may_alter && referrers(then).ne(referrers(now))
         }
         // A schema, or an object that this transaction has made.

@@ -12,6 +12,7 @@ use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
 use super::history::{AS_OF, definer_of_another_moment};
+use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
@@ -148,14 +149,34 @@ impl Session {
             let view = self.view_for(parsed).await?;
             return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
         }
-        let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
-        if let Statement::Execute { name, arguments } = statement {
-            let prepared = self.prepared(&name)?;
-            let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
-            let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
-            (statement, view) = self.resolve(parsed, &arguments).await?;
-            super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
-        }
+        let mut locking = self.locking_by_rows();
+        let (statement, view) = loop {
+            let start = (self.portal_view.clone().map(Box::new), self.portal_names.clone(), self.notices.len());
+            let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
+            if let Statement::Execute { name, arguments } = statement {
+                let prepared = self.prepared(&name)?;
+                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+                let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
+                (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
+                super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
+            }
+            match (statement, view) {
+                (Statement::Write(write), Some(view)) if locking.is_tentative() => {
+                    if let Some((outcome, _)) = Box::pin(self.try_to_write(write, view, &mut locking)).await? {
+                        return Ok(outcome);
+                    }
+                }
+                (Statement::Query(query), Some(view)) if locking.is_tentative() => {
+                    if Box::pin(self.lock_selected_rows(&query, &view, &mut locking)).await? {
+                        break (Statement::Query(query), Some(view));
+                    }
+                }
+                resolved => break resolved,
+            }
+            self.portal_view = start.0.map(|view| *view);
+            self.portal_names = start.1;
+            self.notices.truncate(start.2);
+        };
         match view {
             Some(view) if let Some((owner, rest)) = statement.as_owner() => {
                 Box::pin(self.run_restricted(owner, &rest, view, client)).await
@@ -179,6 +200,16 @@ impl Session {
         &mut self,
         parsed: &Parsed,
         parameters: &[(Value, Type)],
+    ) -> Result<(Statement, Option<ReadView>)> {
+        self.resolve_locking(parsed, parameters, &mut Locking::default()).await
+    }
+
+    /// The same for a caller that can run a [tentative](Locking::is_tentative) statement.
+    pub(super) async fn resolve_locking(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        locking: &mut Locking,
     ) -> Result<(Statement, Option<ReadView>)> {
         let mut portal_names = self.portal_names.take();
         let session_statement = parsed.as_session_statement();
@@ -227,10 +258,13 @@ impl Session {
             if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
             }
+            if locking.escalate_for(&bound) {
+                locked = None;
+            }
             let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
             if needs_locks && !has_locks {
                 self.handle.activity().waits_for_lock = true;
-                self.take_locks(&bound.locks).await?;
+                Box::pin(self.lock_tables(&bound, &view, locking)).await?;
                 self.handle.activity().waits_for_lock = false;
                 locked.get_or_insert_default().extend(bound.locks.iter().copied());
                 if self.open_transaction().has_fixed_snapshot() {
@@ -346,6 +380,7 @@ impl Session {
         let mut view = self.open_transaction().view_for(statement).await?;
         // The snapshot may have waited out an election.
         self.advisory.check_are_held().await?;
+        self.handle.activity().lock_holder = self.advisory.holder();
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
         let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
@@ -448,7 +483,8 @@ impl Session {
     pub(super) async fn take_locks_once(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let timeout = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
-        self.open_transaction().writer().await?;
+        let txn = self.open_transaction().writer().await?.id();
+        self.handle.activity().writer = Some(txn);
         self.update_sequences_of_running_queries();
         let transaction = self.transaction.as_mut().expect("a statement has begun");
         let spare = transaction.conflict_locks.spare();
@@ -456,7 +492,7 @@ impl Session {
         self.advisory.pair_with(writer).await?;
         for &(object, mode) in locks {
             if !writer.lock_sparing(object.into(), mode, timeout, &spare).await? {
-                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+                return Err(lock_timed_out());
             }
         }
         Ok(())

@@ -169,22 +169,33 @@ impl Session {
         drop(view);
         // With the lock, no row can come too late for the action. A longer transaction would hold up the table's writers.
         if self.commits_next() {
-            self.wait_for_lock(child.id, LockMode::Modify).await?;
+            self.wait_for_lock(child.id, if self.locks_rows() { LockMode::ModifyRows } else { LockMode::Modify })
+                .await?;
             self.lock_foreign_keys_early(vec![(foreign.id, LockMode::ShareRow)]).await?;
         }
         let frame = self.enter_restricted(owner, &catalog).await?;
         // Leaving the frame restores every setting.
         let _ = self.settings.override_with(&[("search_path".to_owned(), ACTION_SEARCH_PATH.to_owned())], None);
-        let outcome = match Box::pin(self.resolve(&changes.action(), &[])).await {
-            Ok((Statement::Write(write), Some(view))) => Box::pin(self.store(write, view, agenda)).await.map(drop),
-            Ok(_) => Err(SqlError::internal("a referential action was bound as another statement")),
-            Err(error) => Err(error),
-        };
+        let outcome = self.store_action(changes, agenda).await;
         self.leave(frame);
         // The detail may have values of the referencing table.
         outcome.map_err(|error| {
             if may_show || error.detail.is_none() { error } else { SqlError::new(error.state, error.message.clone()) }
         })
+    }
+
+    async fn store_action(&mut self, changes: KeyChanges, agenda: &mut Agenda) -> Result<()> {
+        let mut locking = self.locking_by_rows();
+        loop {
+            let (Statement::Write(write), Some(view)) =
+                Box::pin(self.resolve_locking(&changes.action(), &[], &mut locking)).await?
+            else {
+                return Err(SqlError::internal("a referential action was bound as another statement"));
+            };
+            if Box::pin(self.store(write, view, agenda, &mut locking)).await?.is_some() {
+                return Ok(());
+            }
+        }
     }
 
     async fn check_foreign_key(

@@ -1,18 +1,22 @@
 //! Enforces unique keys, by queries that run in the transaction once its rows are stored.
 //!
 //! A check reads the latest snapshot, whatever the isolation level, and the transaction's own rows. It cannot see those
-//! of other open transactions. So writers do not wait for each other, and the first to commit wins: each takes the table's
-//! *key lock* before its COMMIT, and checks again if anything has committed since it last did. ON CONFLICT takes the lock
-//! before its snapshot instead, and needs no check unless it [gives the lock up](crate::conflict_locks).
+//! of other open transactions. So a statement that stores few keys [locks their values](super::row_locks) before its check.
 //!
-//! Invariant: a transaction that commits new values of a key has checked them against every earlier commit, and has held
-//! the key lock since the snapshot of that check.
+//! One that stores many cannot, and then the first to commit wins. Each writer takes the table's *key lock* before its COMMIT:
+//! shared if it has locked all of its values, and otherwise alone. It checks again if a conflict may have committed since it
+//! last did. ON CONFLICT takes the lock before its snapshot instead, and needs no check unless it
+//! [gives the lock up](crate::conflict_locks).
+//!
+//! Invariant: a transaction that commits new values of a key has checked them against every earlier commit that could have
+//! the same, and no other such commit is in flight.
 
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
 use dispatch::{Delivery, Fields, PendingChecks, ReadView, UnconfirmedKeys};
+use leader::{Grant, Wait};
 use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
 use plan::logical::Recent;
@@ -20,6 +24,7 @@ use sql::{Assertion, Target};
 
 use super::Session;
 use crate::conflict_locks::ConflictLock;
+use crate::row_naming::is_locked_by_value;
 use crate::written::Written;
 
 /// So many rows are checked in a moment.
@@ -37,6 +42,10 @@ fn is_local(table: &Table, key: &Index) -> bool {
 
 fn own_rows(estimated_rows: u64) -> Recent {
     Recent { since: Since::Statement(StatementNumber(0)), estimated_rows }
+}
+
+fn key_lock_mode(are_values_locked: bool) -> LockMode {
+    if are_values_locked { LockMode::ModifyRows } else { LockMode::Modify }
 }
 
 impl Session {
@@ -88,11 +97,16 @@ impl Session {
         let (Some(first), Some(key_lock)) = (first, table.key_lock().filter(|_| !keys.is_empty())) else {
             return Ok(false);
         };
+        let has_whole_lock = self.open_transaction().holds(key_lock, |mode| mode == LockMode::Modify);
+        let are_locked = written.are_rows_locked
+            && !has_whole_lock
+            && table.enforced_keys().filter(|key| keys.contains(&key.id)).all(is_locked_by_value);
         // A statement that is about to commit need check only once, if it can do so without holding others up.
-        let commits_next = self.commits_next() && !target.may_cascade && rows <= FEW_ROWS;
+        let commits_next = !are_locked && self.commits_next() && !target.may_cascade && rows <= FEW_ROWS;
         let has_lock = commits_next || !arbiters.is_empty();
-        if has_lock {
-            self.wait_for_lock(key_lock, LockMode::Modify).await?;
+        let mode = key_lock_mode(are_locked);
+        if has_lock && !self.open_transaction().holds(key_lock, |held| held == mode) {
+            self.wait_for_lock(key_lock, mode).await?;
         }
         let had_fixed_snapshot = self.open_transaction().has_fixed_snapshot();
         let view = self.open_transaction().latest_view().await?;
@@ -122,6 +136,8 @@ impl Session {
             let unconfirmed = self.pending_checks().keys.entry(root).or_default();
             unconfirmed.checked_at = unconfirmed.checked_at.or(checked_at);
             unconfirmed.rows += rows;
+            unconfirmed.has_unlocked_values |= !are_locked;
+            unconfirmed.lock = key_lock;
             unconfirmed.was_deferred |= has_deferred;
         }
         Ok(self.checks_incrementally())
@@ -138,7 +154,7 @@ impl Session {
 
     /// The last step before COMMIT.
     pub(super) async fn confirm_keys(&mut self) -> Result<()> {
-        if !self.open_transaction().has_unconfirmed_keys() {
+        if !self.open_transaction().has_unconfirmed_keys() || self.confirm_keys_by_locks().await? {
             return Ok(());
         }
         let unconfirmed = self.open_transaction().work.pending_checks.keys.clone();
@@ -146,9 +162,18 @@ impl Session {
         let table_of = |id: ObjectId| catalog.get(id).and_then(|relation| relation.as_table());
         let given_up = loop {
             let given_up = self.open_transaction().conflict_locks.given_up();
-            let mut locks: BTreeSet<_> = unconfirmed.keys().filter_map(|id| table_of(*id)?.key_lock()).collect();
-            locks.extend(given_up.iter().filter_map(|(id, it)| Some(table_of(*id)?.key_lock().unwrap_or(it.lock))));
-            let mut locks: Vec<_> = locks.into_iter().map(|lock| (lock, LockMode::Modify)).collect();
+            let mut locks = BTreeMap::new();
+            for (id, keys) in &unconfirmed {
+                locks.extend(
+                    table_of(*id)
+                        .and_then(|it| it.key_lock())
+                        .map(|lock| (lock, key_lock_mode(!keys.has_unlocked_values))),
+                );
+            }
+            for (id, given_up) in &given_up {
+                locks.extend(table_of(*id).map(|it| (it.key_lock().unwrap_or(given_up.lock), LockMode::Modify)));
+            }
+            let mut locks = Vec::from_iter(locks);
             locks.extend(super::foreign_keys::locks(&self.open_transaction().work.pending_checks.foreign_keys));
             match self.take_key_locks(locks).await {
                 Err(error) if self.open_transaction().spare_key_locks_after(&error) => {}
@@ -166,7 +191,7 @@ impl Session {
                 self.check_key(table, key, Some(own_rows(rows)), None, &view).await.map_err(as_unseen_conflict)?;
             }
         }
-        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since, was_deferred }) in unconfirmed {
+        for (id, UnconfirmedKeys { checked_at, rows, has_deleted_since, was_deferred, .. }) in unconfirmed {
             let Some(table) = table_of(id) else { continue };
             for key in table.enforced_keys() {
                 // A conflict is between a row of ours and one that has committed since, so either kind leads to it.
@@ -180,6 +205,28 @@ impl Session {
             }
         }
         self.confirm_foreign_keys(&view.work.pending_checks.foreign_keys, &view).await
+    }
+
+    /// Spares the last check if all the new values are locked, and no writer that had not locked its own has committed
+    /// since they were checked. Returns whether it did, and otherwise takes no lock.
+    async fn confirm_keys_by_locks(&mut self) -> Result<bool> {
+        let transaction = self.open_transaction();
+        let work = transaction.work.clone();
+        let PendingChecks { keys, foreign_keys, .. } = &work.pending_checks;
+        let has_more_to_do =
+            !foreign_keys.is_empty() || !work.catalog.is_empty() || !transaction.conflict_locks.given_up().is_empty();
+        if has_more_to_do || keys.values().any(|it| it.has_unlocked_values) {
+            return Ok(false);
+        }
+        let before = transaction.locks();
+        let locks: Vec<_> = keys.values().map(|it| (it.lock.into(), LockMode::ModifyRows)).collect();
+        let checked_at = keys.values().map(|it| it.checked_at).min().flatten();
+        let grant = self.lock_all(&locks, Wait::Never).await?;
+        let are_confirmed = matches!(grant, Grant::Granted { changed_at, .. } if Some(changed_at) <= checked_at);
+        if !are_confirmed {
+            self.open_transaction().writer().await?.release_locks_since(&before);
+        }
+        Ok(are_confirmed)
     }
 
     /// Holds none of them while it waits for another. ON CONFLICT takes a key lock early, and so out of any order.

@@ -39,6 +39,7 @@ mod reorganize;
 mod reshape;
 mod roles;
 mod routines;
+mod row_locks;
 mod sequences;
 mod setting_calls;
 mod statements;

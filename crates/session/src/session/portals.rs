@@ -62,6 +62,7 @@ fn cannot_be_run() -> SqlError {
 }
 
 /// How the names of a query or a write are looked up.
+#[derive(Clone)]
 pub(super) struct Names {
     pub role: RoleId,
     /// The setting.

@@ -14,6 +14,7 @@ use plan::{CopyOptions, CopyOrigin, RejectPolicy};
 use sql::{Fetch, Isolation, Statement, Target, TransactionMode, Write, WriteVerb};
 
 use super::foreign_keys::{Agenda, transition_storages};
+use super::row_locks::Locking;
 use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
 use crate::copy_in::{CopySource, Input, Load};
 use crate::settings::{self, Settings};
@@ -91,8 +92,9 @@ impl Session {
         let is_alone = !self.is_in_block() && !self.script_has_several && view.work.statements.is_empty();
         view.is_mirrored = !is_alone && self.settings.mirrors_statements();
         let mut disabled = self.settings.disabled_rules();
-        if self.transaction.as_ref().is_some_and(|transaction| transaction.isolation == Isolation::RepeatableRead) {
-            // A patch from an old snapshot would conflict with a change to any row of its file.
+        if self.transaction.as_ref().is_some_and(|it| it.isolation == Isolation::RepeatableRead || it.has_unlocked_rows)
+        {
+            // A patch from an old snapshot, or without the table's lock, would conflict with a change to any row of its file.
             disabled.insert(Rule::ColumnPatches);
         }
         let context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
@@ -237,8 +239,19 @@ impl Session {
     }
 
     pub(super) async fn write(&mut self, write: Write, view: ReadView) -> Result<(Outcome, Finished)> {
+        let outcome = self.try_to_write(write, view, &mut Locking::default()).await?;
+        outcome.ok_or_else(|| SqlError::internal("a write that had locked its tables did not count"))
+    }
+
+    /// `None` if it was tentative, and must be bound and run again.
+    pub(super) async fn try_to_write(
+        &mut self,
+        write: Write,
+        view: ReadView,
+        locking: &mut Locking,
+    ) -> Result<Option<(Outcome, Finished)>> {
         let mut agenda = Agenda::default();
-        let outcome = self.store(write, view, &mut agenda).await?;
+        let outcome = self.store(write, view, &mut agenda, locking).await?;
         Box::pin(self.enforce_foreign_keys(agenda)).await?;
         Ok(outcome)
     }
@@ -249,14 +262,17 @@ impl Session {
         write: Write,
         mut view: ReadView,
         agenda: &mut Agenda,
-    ) -> Result<(Outcome, Finished)> {
+        locking: &mut Locking,
+    ) -> Result<Option<(Outcome, Finished)>> {
         let Write { verb, changes, query, returning, targets, .. } = write;
         let transitions = transition_storages(&query);
         self.change_catalog(&view, changes)?;
         let may_miss_conflicts = !view.is_fresh && targets.iter().any(|target| !target.conflict_keys.is_empty());
-        if may_miss_conflicts {
+        if may_miss_conflicts || !view.is_fresh && locking.is_repeated() {
             view.later = Some(view.leader.snapshot().await?);
         }
+        view.row_naming = self.row_naming(&targets, &view, locking);
+        let tentative_at = locking.is_tentative().then(|| view.snapshot.clone());
         let before = targets.iter().any(|target| !target.orphans.is_empty()).then(|| view.clone());
         let may_see_keys = targets.iter().all(|target| view.may_read(self.current_role(), target.table.id));
         let mut dispatch = self.dispatch(query, view);
@@ -282,6 +298,11 @@ impl Session {
         };
         let mut written = Written::default();
         written.add(&finished, count);
+        match tentative_at {
+            Some(snapshot) if !Box::pin(self.lock_rows(&mut written, &snapshot, locking)).await? => return Ok(None),
+            Some(_) => {}
+            None => Box::pin(self.lock_new_keys(&mut written)).await?,
+        }
         for target in &targets {
             let (inserted, deleted) = finished.rows_changed_in(&target.table.name.name);
             let copies = if target.table.distribution == Distribution::Replicated { target.table.segments } else { 1 };
@@ -302,7 +323,7 @@ impl Session {
         if let Some(drafts) = drafts {
             Box::pin(self.publish(drafts)).await?;
         }
-        Ok((outcome, finished))
+        Ok(Some((outcome, finished)))
     }
 
     /// Returns the number of rows.
@@ -318,7 +339,8 @@ impl Session {
         };
         self.change_catalog(&view, changes)?;
         let transitions = transition_storages(&query);
-        let mut dispatch = self.dispatch(query, view);
+        let row_naming = self.row_naming(&targets, &view, &Locking::default());
+        let mut dispatch = self.dispatch(query, ReadView { row_naming, ..view });
         let gathered_bytes = self.settings.load_round_bytes() * u64::from(table.segments);
         let mut round_bytes = u64::MAX;
         if self.settings.mirrors_statements() {
@@ -333,7 +355,7 @@ impl Session {
             gathered_bytes,
             partitions: 0.into(),
         };
-        let written = if copy.origin == CopyOrigin::Client {
+        let mut written = if copy.origin == CopyOrigin::Client {
             self.handle().activity().begin_copy(CopyKind::FromClient, Some(table.id));
             load.read_client(client).await?
         } else {
@@ -344,6 +366,7 @@ impl Session {
         if let Some(policy) = &copy.rejects {
             self.settle_rejects(policy, &written)?;
         }
+        Box::pin(self.lock_new_keys(&mut written)).await?;
         self.open_transaction().record_write(&written, table.storages().collect(), written.rows);
         self.record_transitions(&transitions, &written, written.rows);
         let mut agenda = Agenda::default();
@@ -513,7 +536,7 @@ impl Session {
     pub(super) fn push_savepoint(&mut self, name: String) -> Result<()> {
         let locks = self.open_transaction().locks();
         let work = self.open_transaction().work.clone();
-        let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.bytes() + work.bytes())?;
+        let _memory = self.memory.keep(ENTRY_BYTES + self.settings.bytes() + locks.held.bytes() + work.bytes())?;
         self.savepoints_made += 1;
         let number = self.savepoints_made;
         let settings = self.settings.clone();

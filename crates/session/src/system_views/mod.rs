@@ -9,6 +9,7 @@ pub(crate) mod advisory_functions;
 mod cluster;
 pub(crate) mod history;
 pub(crate) mod layout;
+mod locks;
 pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
@@ -51,6 +52,7 @@ pub(crate) struct Live {
 pub(crate) const MODULES: &[Module<Live>] = &[
     pg_settings::MODULE,
     SESSIONS,
+    locks::MODULE,
     QUERIES,
     CLUSTER,
     SIZES,
@@ -76,6 +78,7 @@ pub(crate) struct Watcher {
     sizes: OnceCell<HashMap<ObjectId, TableSize>>,
     /// The sessions that a function may signal, listed once before the statement runs.
     sessions: OnceCell<Vec<SessionStatus>>,
+    locks: OnceCell<Vec<locks::SessionsLock>>,
 }
 
 impl Watcher {
@@ -88,6 +91,7 @@ impl Watcher {
             has_cancelled_itself: false.into(),
             sizes: OnceCell::new(),
             sessions: OnceCell::new(),
+            locks: OnceCell::new(),
         }
     }
 

@@ -28,7 +28,7 @@ impl KeyChanges {
 impl Binder<'_> {
     pub fn referential_action(&mut self, changes: &KeyChanges) -> Result<Statement> {
         let reference = Reference::find(&self.catalog, changes.reference).ok_or_else(changed_meanwhile)?;
-        self.lock(reference.child.id, LockMode::Modify);
+        self.lock(reference.child.id, LockMode::ModifyRows);
         let (verb, plan) = self.in_level(Level::default(), |binder| binder.change_referrers(&reference, changes))?;
         self.writes.targets.iter_mut().for_each(|target| target.may_cascade = true);
         let count = self.count_rows(plan);

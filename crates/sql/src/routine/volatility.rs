@@ -96,7 +96,7 @@ impl Binder<'_> {
         let is_replicated =
             |id| self.catalog.root_table(id).is_some_and(|it| it.distribution == Distribution::Replicated);
         self.levels.iter().rev().skip(1).any(|level| level.clause == Clause::Where)
-            && self.locks.iter().any(|(id, mode)| *mode == LockMode::Modify && is_replicated(*id))
+            && self.locks.iter().any(|(id, mode)| mode.escalated() == LockMode::Modify && is_replicated(*id))
     }
 
     /// Whether it may name a volatile built-in function.

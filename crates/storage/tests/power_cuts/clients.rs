@@ -4,7 +4,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 
 use ledgerline_storage::{Goal, Statement, WorkUpdate, WriteSet};
-use model::{CommitNumber, Epoch, OwnWrites, Result, Retry, SegmentStamp, SqlState, StatementNumber, TxnId};
+use model::{CommitNumber, Epoch, LockMode, OwnWrites, Result, Retry, SegmentStamp, SqlState, StatementNumber, TxnId};
 use protocol::{Command, CommitRecord, Member, Preparation, Readiness, Rejection, Vote};
 use rand::Rng;
 use rand::seq::{IteratorRandom, SliceRandom};
@@ -12,6 +12,7 @@ use roaring::RoaringBitmap;
 
 use crate::Bug;
 use crate::copy::SEGMENT;
+use crate::locks::{Granularity, Locks, Verdict};
 use crate::rows::{self, COLUMN, Row, Rows, TABLE};
 use crate::world::{Call, World};
 
@@ -21,15 +22,17 @@ const CROWD: usize = 256;
 
 pub struct Transaction {
     id: TxnId,
-    /// It keeps this to its end, as under REPEATABLE READ.
+    /// Its first, which it keeps pinned. Under READ COMMITTED that may be released, and then this is a later one.
     snapshot: CommitNumber,
+    is_read_committed: bool,
     is_mirrored: bool,
     /// The kinds of its remaining statements, the next one last.
     script: Vec<Kind>,
     next_attempt: StatementNumber,
     effects: Effects,
-    savepoint: Effects,
-    holds_lock: bool,
+    savepoint: (Effects, Locks),
+    granularity: Granularity,
+    pub locks: Locks,
     is_compaction: bool,
     first_tenure: Option<Epoch>,
     first_asked_in: Option<Epoch>,
@@ -42,6 +45,7 @@ struct Effects {
     attempts: RoaringBitmap,
     inserted: Rows,
     deleted: Rows,
+    has_patched: bool,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -54,8 +58,22 @@ enum Kind {
 
 enum Phase {
     Writing,
-    Preparing { prepared_in: Epoch, primary: Member, writes: Arc<WriteSet>, preparation: Preparation },
-    Proposed { record: CommitRecord, writes: Arc<WriteSet> },
+    /// An attempt has run tentatively, and these will be the effects if it counts.
+    Locking {
+        effects: Effects,
+        snapshot: CommitNumber,
+        has_patched: bool,
+    },
+    Preparing {
+        prepared_in: Epoch,
+        primary: Member,
+        writes: Arc<WriteSet>,
+        preparation: Preparation,
+    },
+    Proposed {
+        record: CommitRecord,
+        writes: Arc<WriteSet>,
+    },
 }
 
 impl Transaction {
@@ -67,10 +85,14 @@ impl Transaction {
         self.snapshot
     }
 
+    fn table_mode(&self) -> LockMode {
+        if self.granularity == Granularity::Table { LockMode::Modify } else { LockMode::ModifyRows }
+    }
+
     /// Whether this is the write set with which it may yet commit.
     pub fn is_preparing(&self, candidate: &WriteSet) -> bool {
         match &self.phase {
-            Phase::Writing => false,
+            Phase::Writing | Phase::Locking { .. } => false,
             Phase::Preparing { writes, .. } | Phase::Proposed { writes, .. } => std::ptr::eq(&**writes, candidate),
         }
     }
@@ -83,6 +105,7 @@ impl World {
         let outcome = match transaction.phase {
             Phase::Writing if !transaction.script.is_empty() => self.run_statements(client),
             Phase::Writing => self.prepare(client),
+            Phase::Locking { .. } => return self.lock_rows(client),
             Phase::Preparing { .. } => return self.collect_flushes(client),
             Phase::Proposed { .. } => return self.commit(client),
         };
@@ -111,22 +134,16 @@ impl World {
             script,
             next_attempt: StatementNumber(0),
             effects: Effects::default(),
-            savepoint: Effects::default(),
-            holds_lock: false,
+            savepoint: Default::default(),
+            is_read_committed: self.locks_rows && !is_compaction && self.random.random_bool(0.8),
+            granularity: if self.locks_rows { Granularity::Rows } else { Granularity::Table },
+            locks: Locks::default(),
             is_compaction,
             first_tenure: None,
             first_asked_in: None,
             phase: Phase::Writing,
         });
         self.next_sequence += 1;
-    }
-
-    /// The table's lock, which whatever deletes rows takes first, and a compaction just before it prepares.
-    fn try_lock(&mut self, client: usize) -> bool {
-        let is_free = self.transactions.iter().all(|open| !open.holds_lock);
-        let transaction = &mut self.transactions[client];
-        transaction.holds_lock |= is_free || self.bug == Some(Bug::PrepareWithoutTheLock);
-        transaction.holds_lock
     }
 
     /// A crowd's statements run in one step, or it would seldom get to be bundled.
@@ -140,13 +157,26 @@ impl World {
         let kind = *self.transactions[client].script.last().expect("a statement is left");
         let membership = self.state.membership(SEGMENT).clone();
         let Some(host) = self.host_of(membership.primary) else { return Ok(()) };
-        if matches!(kind, Kind::Delete | Kind::Patch) && !self.try_lock(client) {
+        let deletes = matches!(kind, Kind::Delete | Kind::Patch);
+        let granularity = self.transactions[client].granularity;
+        if deletes && !self.try_lock_table(client, self.transactions[client].table_mode()) {
+            if self.locks_rows && granularity == Granularity::Table && self.random.random_bool(0.2) {
+                self.transactions[client].granularity = Granularity::Unlocked;
+            }
             return Ok(());
         }
-        let Transaction { id, snapshot, is_mirrored, next_attempt, effects, .. } = &mut self.transactions[client];
+        let is_unlocked = deletes && granularity == Granularity::Unlocked;
+        let transaction = &mut self.transactions[client];
+        transaction.locks.has_unlocked_rows |= is_unlocked;
+        let kind = if deletes && transaction.locks.has_unlocked_rows { Kind::Delete } else { kind };
+        let snapshot = if transaction.is_read_committed { self.state.commit() } else { transaction.snapshot };
+        if transaction.is_read_committed && self.random.random_bool(0.1) && !transaction.effects.has_patched {
+            transaction.snapshot = snapshot;
+        }
+        let Transaction { id, is_mirrored, next_attempt, effects, .. } = &mut self.transactions[client];
         let current = std::mem::replace(next_attempt, next_attempt.next());
         let own = OwnWrites { txn: *id, current, earlier: effects.attempts.clone(), is_mirrored: *is_mirrored };
-        let (term, epoch, snapshot) = (self.term, membership.tenure, *snapshot);
+        let (term, epoch) = (self.term, membership.tenure);
         let stamp =
             SegmentStamp { term, epoch, snapshot, last_commit: snapshot, own: Some(own), mirror: None, past: None };
         let mut effects = effects.clone();
@@ -175,14 +205,46 @@ impl World {
             return Ok(());
         }
         transaction.first_tenure.get_or_insert(epoch);
+        if deletes && granularity == Granularity::Rows {
+            transaction.phase = Phase::Locking { effects, snapshot, has_patched: kind == Kind::Patch };
+        } else {
+            self.count_statement(client, effects);
+        }
+        Ok(())
+    }
+
+    fn lock_rows(&mut self, client: usize) {
+        let transaction = &mut self.transactions[client];
+        let Phase::Locking { effects, snapshot, has_patched } =
+            std::mem::replace(&mut transaction.phase, Phase::Writing)
+        else {
+            unreachable!("it is locking")
+        };
+        let rows = &(&effects.deleted - &transaction.effects.deleted) - &effects.inserted;
+        match self.try_lock_rows(client, &rows, snapshot, has_patched) {
+            Verdict::Counts => self.count_statement(client, effects),
+            Verdict::RunsAgain => self.count("statements run again"),
+            // A deadlock, or `lock_timeout`.
+            Verdict::Waits if self.random.random_bool(0.05) => drop(self.transactions.remove(client)),
+            Verdict::Waits => self.transactions[client].phase = Phase::Locking { effects, snapshot, has_patched },
+            Verdict::Escalates => {
+                let gives_way = self.random.random_bool(0.5) || self.has_other_row_locks(client);
+                self.transactions[client].granularity =
+                    if gives_way { Granularity::Unlocked } else { Granularity::Table };
+            }
+        }
+    }
+
+    fn count_statement(&mut self, client: usize, effects: Effects) {
+        let transaction = &mut self.transactions[client];
         transaction.script.pop();
         transaction.effects = effects;
         match self.random.random_range(0..10) {
-            0 => transaction.savepoint = transaction.effects.clone(),
-            1 => transaction.effects = transaction.savepoint.clone(),
+            0 => transaction.savepoint = (transaction.effects.clone(), transaction.locks.clone()),
+            1 if self.locks_rows => (transaction.effects, transaction.locks) = transaction.savepoint.clone(),
+            1 => transaction.effects = transaction.savepoint.0.clone(),
             _ => {}
         }
-        Ok(())
     }
 
     fn write(
@@ -205,6 +267,7 @@ impl World {
             }
             (Kind::Patch, &[old, ..]) if snapshot == self.state.commit() => {
                 self.count("patches");
+                effects.has_patched = true;
                 effects.deleted.insert(old);
                 effects.inserted.insert(new_rows[0]);
                 rows::patch(statement, old, new_rows[0])
@@ -266,7 +329,10 @@ impl World {
             return Ok(());
         }
         let Some(host) = self.host_of(self.state.membership(SEGMENT).primary) else { return Ok(()) };
-        if self.transactions[client].is_compaction && !self.try_lock(client) {
+        let is_compaction = self.transactions[client].is_compaction;
+        if is_compaction && !self.try_lock_table(client, self.transactions[client].table_mode())
+            || !self.try_take_turn_to_commit(client, is_compaction)
+        {
             return Ok(());
         }
         let prepared_in = self.state.epoch();
@@ -352,6 +418,15 @@ impl World {
             Err(Rejection::Superseded) => return,
             outcome => outcome.unwrap(),
         };
+        if self.has_other_row_locks(client) {
+            let committed = &self.transactions[client];
+            self.count(match committed.is_compaction {
+                true => "compactions beside row locks",
+                false if committed.locks.has_unlocked_rows => "unlocked deletes beside row locks",
+                false if committed.effects.deleted.is_empty() => "inserts beside row locks",
+                false => "deletes beside row locks",
+            });
+        }
         let Transaction { id, effects, first_tenure, .. } = self.transactions.remove(client);
         let rows = self.history.last().expect("it begins with an empty table") | &effects.inserted;
         assert!(effects.deleted.is_subset(&rows), "two transactions deleted one row, and both committed");

@@ -14,6 +14,7 @@ mod clients;
 mod copy;
 mod disk;
 mod history;
+mod locks;
 mod rows;
 mod staged;
 mod world;
@@ -38,6 +39,8 @@ pub enum Bug {
     DiscardWhileBehind,
     CountAnUnheardAttempt,
     PrepareWithoutTheLock,
+    CompactBesideACommit,
+    CommitUnlockedRowsBesideOthers,
 }
 
 fn simulate(seed: u64, bug: Option<Bug>) -> Tally {
@@ -80,6 +83,35 @@ fn the_promises_hold_when_write_sets_go_in_parts() {
         world.run()
     };
     assert_promises_hold(100, simulate, &["commits in parts"]);
+}
+
+fn simulate_with_row_locks(seed: u64, bug: Option<Bug>) -> Tally {
+    let mut world = World::new(seed, bug);
+    world.locks_rows = true;
+    world.history_floor = seed.is_multiple_of(4).then_some(model::CommitNumber(0));
+    world.run()
+}
+
+#[test]
+fn the_promises_hold_when_writers_lock_rows() {
+    let wanted = [
+        "deletes beside row locks",
+        "compactions beside row locks",
+        "unlocked deletes beside row locks",
+        "statements run again",
+    ];
+    assert_promises_hold(300, |seed| simulate_with_row_locks(seed, None), &wanted);
+}
+
+#[test]
+fn leaving_out_a_row_lock_or_the_turn_to_commit_is_caught() {
+    for (bug, symptom) in [
+        (Bug::PrepareWithoutTheLock, "deleted one row"),
+        (Bug::CommitUnlockedRowsBesideOthers, "deleted one row"),
+        (Bug::CompactBesideACommit, "wrong rows"),
+    ] {
+        assert_some_seed_fails(3000, symptom, |seed| simulate_with_row_locks(seed, Some(bug)));
+    }
 }
 
 fn simulate_with_history(seed: u64, bug: Option<Bug>) -> Tally {

@@ -71,6 +71,8 @@ pub struct World {
     pub part_bytes: usize,
     /// Whether most of a member's attempts to fetch a manifest come to nothing, until the faults end.
     pub has_slow_manifests: bool,
+    /// Whether transactions lock rows, and mostly take a snapshot for each statement.
+    pub locks_rows: bool,
     /// Set if the copies keep history.
     pub history_floor: Option<CommitNumber>,
     pub expires_history: bool,
@@ -93,6 +95,7 @@ impl World {
             short_tail_bytes: *[0, 1000, 1 << 20].choose(&mut random).unwrap(),
             part_bytes: Settings::default().part_bytes,
             has_slow_manifests: false,
+            locks_rows: false,
             history_floor: None,
             expires_history: false,
             may_lack_commits: false,

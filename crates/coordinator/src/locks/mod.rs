@@ -1,4 +1,4 @@
-//! Table locks and advisory locks, and the search for deadlocks among them.
+//! Locks on tables, on rows and on numbers of the application's, and the search for deadlocks among them.
 //!
 //! Each object has holders and a queue. A request waits for every holder and every earlier waiter that it conflicts
 //! with, so a stream of appenders cannot starve a DROP. All locks live in the leader's memory and end with its term,
@@ -9,6 +9,12 @@
 //! the queue. A compaction that is part of one gives way, and so does a waiter that can spare the lock by which it is part
 //! of it. Any other cycle costs the newest waiter its transaction.
 
+mod batch;
+mod held;
+mod rows;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, HashMap, HashSet, VecDeque};
 use std::time::{Duration, Instant};
 
@@ -16,45 +22,14 @@ use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
+pub use self::batch::{Grant, LockBatch};
+pub use self::held::{HeldLocks, LockStatus};
+pub use self::rows::MAX_ROW_LOCKS;
+use self::rows::{LockedRows, RecentCommits};
 use crate::LockHolders;
 
 /// A lock counts as polled for this long after it has refused a try.
 const POLL_REMEMBERED: Duration = Duration::from_secs(1);
-
-/// The locks that a transaction had at some moment.
-#[derive(Clone, Default, PartialEq)]
-pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
-
-impl HeldLocks {
-    pub fn bytes(&self) -> usize {
-        2 * self.0.len() * size_of::<(Lockable, Vec<LockMode>)>()
-    }
-
-    pub fn add(&mut self, object: Lockable, mode: LockMode) {
-        let modes = self.0.entry(object).or_default();
-        if !modes.contains(&mode) {
-            modes.push(mode);
-        }
-    }
-
-    pub fn iter(&self) -> impl Iterator<Item = (Lockable, LockMode)> {
-        self.0.iter().flat_map(|(object, modes)| modes.iter().map(|mode| (*object, *mode)))
-    }
-
-    #[must_use]
-    pub fn without(mut self, objects: &[ObjectId]) -> HeldLocks {
-        self.0.retain(|locked, _| !matches!(locked, Lockable::Object(object) if objects.contains(object)));
-        self
-    }
-
-    /// The tables whose rows the holder may update or delete.
-    pub(crate) fn modifiable(&self) -> impl Iterator<Item = ObjectId> {
-        self.0
-            .iter()
-            .filter(|(_, modes)| modes.contains(&LockMode::Modify) || modes.contains(&LockMode::Exclusive))
-            .filter_map(|(locked, _)| if let Lockable::Object(table) = locked { Some(*table) } else { None })
-    }
-}
 
 #[derive(Default)]
 pub struct LockManager {
@@ -66,15 +41,15 @@ impl LockManager {
     pub async fn acquire(&self, txn: TxnId, object: impl Into<Lockable>, mode: LockMode) -> Result<()> {
         let object = object.into();
         let (ticket, granted) = self.table.lock().request(txn, object, mode)?;
-        let _place = QueuePlace { manager: self, ticket, object };
-        granted.await.unwrap_or_else(|_| Err(SqlError::interrupted("a request for a lock was withdrawn or repeated")))
+        let _place = QueuePlace { manager: self, txn, ticket, object };
+        granted.await.unwrap_or_else(|_| Err(withdrawn()))
     }
 
     /// Returns whether it was granted at once. Nobody ever sees it waiting.
     pub fn try_acquire(&self, txn: TxnId, object: Lockable, mode: LockMode) -> bool {
         let mut table = self.table.lock();
         let (ticket, mut granted) = table.enqueue(txn, object, mode);
-        table.leave_queue(ticket, object);
+        table.leave_queue(txn, ticket, object);
         let is_granted = granted.try_recv().is_ok();
         if let Some(lock) = table.locks.get_mut(&object).filter(|_| !is_granted) {
             lock.refused_at = Some(Instant::now());
@@ -140,12 +115,32 @@ impl LockManager {
             let modes = table.locks.get(&object).and_then(|lock| lock.holders.get(&txn));
             (object, modes.into_iter().flatten().copied().collect())
         };
-        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().map(with_modes).collect())
+        HeldLocks(table.objects_of.get(&txn).into_iter().flatten().filter(|it| !is_row(it)).map(with_modes).collect())
+    }
+
+    /// Each object's holders, and then its waiters in their order. A row is listed only while somebody waits for it.
+    pub fn list(&self) -> Vec<LockStatus> {
+        let mut all = Vec::new();
+        for (&object, lock) in self.table.lock().locks.iter().filter(|(it, lock)| !is_row(it) || !lock.queue.is_empty())
+        {
+            for (&txn, modes) in &lock.holders {
+                all.extend(modes.iter().map(|&mode| LockStatus { txn, object, mode, is_granted: true }));
+            }
+            all.extend(lock.queue.iter().map(|&Waiter { txn, mode, .. }| LockStatus {
+                txn,
+                object,
+                mode,
+                is_granted: false,
+            }));
+        }
+        all
     }
 
     pub fn blocks_others(&self, txn: TxnId) -> bool {
         let table = self.table.lock();
-        let mut locks = table.objects_of.get(&txn).into_iter().flatten().filter_map(|object| table.locks.get(object));
+        let rows = table.awaited_rows.iter().filter(|row| table.rows.has(txn, **row));
+        let objects = table.objects_of.get(&txn).into_iter().flatten().chain(rows);
+        let mut locks = objects.filter_map(|object| table.locks.get(object));
         locks.any(|lock| (0..lock.queue.len()).any(|position| lock.conflicting_holders(position).any(|it| it == txn)))
     }
 
@@ -167,17 +162,19 @@ impl LockManager {
     }
 
     pub fn release_all(&self, txn: TxnId) {
-        self.release_since(txn, &HeldLocks::default());
+        self.release_since(txn, &HeldLocks::default(), 0);
         let mut table = self.table.lock();
         table.partners.retain(|a, b| *a != txn && *b != txn);
         table.giving_way.remove(&txn);
         table.spare.remove(&txn);
     }
 
-    /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded.
-    pub fn release_since(&self, txn: TxnId, kept: &HeldLocks) {
+    /// Gives up the locks that were taken after `kept` was noted, and weakens those that were upgraded. It keeps the
+    /// rows of the first so many batches.
+    pub fn release_since(&self, txn: TxnId, kept: &HeldLocks, kept_batches: u64) {
         let mut table = self.table.lock();
-        for object in table.objects_of.remove(&txn).unwrap_or_default() {
+        let objects = table.objects_of.remove(&txn).into_iter().flatten().filter(|it| !is_row(it));
+        for object in objects.chain(table.rows.remove_after(txn, kept_batches)) {
             let mut is_kept = false;
             table.update(object, |lock| {
                 let mut modes = lock.holders.remove(&txn).unwrap_or_default();
@@ -199,21 +196,26 @@ struct Ticket(u64);
 
 struct QueuePlace<'a> {
     manager: &'a LockManager,
+    txn: TxnId,
     ticket: Ticket,
     object: Lockable,
 }
 
 impl Drop for QueuePlace<'_> {
     fn drop(&mut self) {
-        self.manager.table.lock().leave_queue(self.ticket, self.object);
+        self.manager.table.lock().leave_queue(self.txn, self.ticket, self.object);
     }
 }
 
 #[derive(Default)]
 struct LockTable {
     locks: HashMap<Lockable, Lock>,
-    /// Everything that a transaction has asked for, whether or not it was granted.
+    /// Everything that a transaction has asked for, whether or not it was granted. A row is here only while it is awaited.
     objects_of: HashMap<TxnId, HashSet<Lockable>>,
+    rows: LockedRows,
+    /// The rows that have a queue.
+    awaited_rows: HashSet<Lockable>,
+    commits: RecentCommits,
     /// A session holds its advisory locks in a transaction of their own. This pairs it with the one that writes, both ways.
     partners: HashMap<TxnId, TxnId>,
     giving_way: HashSet<TxnId>,
@@ -253,8 +255,15 @@ impl LockTable {
                 return;
             }
             // Those in the queue may be waiting for this very holder, so it must not wait behind them.
-            let position = if lock.holders.contains_key(&txn) { 0 } else { lock.queue.len() };
-            lock.queue.insert(position, waiter);
+            let position = match lock.holders.get(&txn) {
+                None => None,
+                // Writers of rows overlap, and would never leave a gap if each could pass the whole queue.
+                Some(held) if mode.needs_row_locks() => {
+                    lock.queue.iter().position(|other| held.iter().any(|it| it.conflicts_with(other.mode)))
+                }
+                Some(_) => Some(0),
+            };
+            lock.queue.insert(position.unwrap_or(lock.queue.len()), waiter);
         });
         (ticket, granted)
     }
@@ -264,15 +273,22 @@ impl LockTable {
         let is_waiting = self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn);
         while is_waiting && let Some(cycle) = self.cycle_through(txn) {
             if !cycle.iter().any(|member| self.jump_queue(*member)) && !self.fail_one_that_gives_way(&cycle) {
-                self.leave_queue(ticket, object);
+                self.leave_queue(txn, ticket, object);
                 return Err(deadlock(&cycle));
             }
         }
         Ok((ticket, granted))
     }
 
-    fn leave_queue(&mut self, ticket: Ticket, object: Lockable) {
-        self.update(object, |lock| lock.queue.retain(|waiter| waiter.ticket != ticket));
+    fn leave_queue(&mut self, txn: TxnId, ticket: Ticket, object: Lockable) {
+        let mut still_waits = false;
+        self.update(object, |lock| {
+            lock.queue.retain(|waiter| waiter.ticket != ticket);
+            still_waits = lock.queue.iter().any(|waiter| waiter.txn == txn);
+        });
+        if let Some(objects) = self.objects_of.get_mut(&txn).filter(|_| is_row(&object) && !still_waits) {
+            objects.remove(&object);
+        }
     }
 
     /// Returns whether the cycle had one.
@@ -308,6 +324,11 @@ impl LockTable {
             } else {
                 position += 1;
             }
+        }
+        if lock.queue.is_empty() {
+            self.awaited_rows.remove(&object);
+        } else if is_row(&object) {
+            self.awaited_rows.insert(object);
         }
         if lock.holders.is_empty() {
             assert!(lock.queue.is_empty(), "nobody waits for a lock that nobody holds");
@@ -388,221 +409,18 @@ impl Lock {
     }
 }
 
+fn is_row(object: &Lockable) -> bool {
+    matches!(object, Lockable::Row { .. })
+}
+
+fn withdrawn() -> SqlError {
+    SqlError::interrupted("a request for a lock was withdrawn or repeated")
+}
+
 fn deadlock(cycle: &[TxnId]) -> SqlError {
     let waits = cycle.iter().zip(cycle.iter().cycle().skip(1));
     let waits: Vec<_> = waits.map(|(txn, next)| format!("Transaction {txn} waits for transaction {next}.")).collect();
     SqlError::new(SqlState::DEADLOCK_DETECTED, "deadlock detected")
         .detail(waits.join("\n"))
-        .hint("Run the transaction again. Transactions that write tables in the same order do not deadlock.")
-}
-
-#[cfg(test)]
-mod tests {
-    use futures::FutureExt;
-    use futures::future::BoxFuture;
-    use model::LockMode::{Append, Exclusive, Modify};
-    use model::Term;
-
-    use super::*;
-
-    type Request<'a> = BoxFuture<'a, Result<()>>;
-
-    fn txn(sequence: u64) -> TxnId {
-        TxnId { term: Term(1), sequence }
-    }
-
-    fn holds(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
-        assert_eq!(locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never(), Some(Ok(())));
-    }
-
-    fn waits(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) -> Request<'_> {
-        let mut request = locks.acquire(txn(sequence), ObjectId(object), mode).boxed();
-        assert_eq!((&mut request).now_or_never(), None);
-        request
-    }
-
-    fn deadlocks(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
-        let refusal = locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never().unwrap().unwrap_err();
-        assert_eq!(refusal.state, SqlState::DEADLOCK_DETECTED);
-    }
-
-    fn is_granted(request: &mut Request) -> bool {
-        request.now_or_never() == Some(Ok(()))
-    }
-
-    #[test]
-    fn appenders_share_a_table_with_one_modifier() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Append);
-        holds(&locks, 2, 7, Modify);
-        let mut second = waits(&locks, 3, 7, Modify);
-        holds(&locks, 4, 7, Append);
-        locks.release_all(txn(2));
-        assert!(is_granted(&mut second));
-    }
-
-    #[test]
-    fn writers_of_different_partitions_share_a_table_and_keep_out_a_writer_of_all() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Modify.intention());
-        holds(&locks, 2, 7, Modify.intention());
-        holds(&locks, 3, 7, Append);
-        let mut truncation = waits(&locks, 4, 7, Exclusive.intention());
-        locks.release_all(txn(3));
-        assert!(is_granted(&mut truncation));
-        let _all = waits(&locks, 5, 7, Modify);
-    }
-
-    #[test]
-    fn later_appenders_cannot_starve_a_drop_but_a_holder_passes_it() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Append);
-        let mut drop_table = waits(&locks, 2, 7, Exclusive);
-        let mut late = waits(&locks, 3, 7, Append);
-        holds(&locks, 1, 7, Modify);
-        locks.release_all(txn(1));
-        assert!(is_granted(&mut drop_table));
-        assert!(!is_granted(&mut late));
-    }
-
-    #[test]
-    fn a_cancelled_waiter_stops_blocking_those_behind_it() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Append);
-        let cancelled = waits(&locks, 2, 7, Exclusive);
-        let mut behind = waits(&locks, 3, 7, Append);
-        drop(cancelled);
-        assert!(is_granted(&mut behind));
-    }
-
-    #[test]
-    fn the_wait_that_closes_a_cycle_is_refused_and_the_others_go_on() {
-        let locks = LockManager::default();
-        (1..=3).for_each(|n| holds(&locks, n, n as u32, Modify));
-        let _first = waits(&locks, 1, 2, Modify);
-        let mut second = waits(&locks, 2, 3, Modify);
-        deadlocks(&locks, 3, 1, Modify);
-        locks.release_all(txn(3));
-        assert!(is_granted(&mut second));
-    }
-
-    #[test]
-    fn a_cycle_may_pass_from_a_transaction_to_its_partner() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Exclusive);
-        holds(&locks, 3, 8, Modify);
-        locks.pair(txn(1), txn(2));
-        locks.pair(txn(3), txn(4));
-        let _first = waits(&locks, 2, 8, Modify);
-        deadlocks(&locks, 4, 7, Exclusive);
-    }
-
-    #[test]
-    fn two_upgrades_of_one_table_deadlock() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Append);
-        holds(&locks, 2, 7, Append);
-        let _first = waits(&locks, 1, 7, Exclusive);
-        deadlocks(&locks, 2, 7, Exclusive);
-    }
-
-    #[test]
-    fn a_cycle_made_only_by_queue_order_costs_nobody_a_transaction() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Append);
-        holds(&locks, 3, 8, Modify);
-        let _drop_table = waits(&locks, 2, 7, Exclusive);
-        let mut queued_behind_drop = waits(&locks, 3, 7, Append);
-        let _closes_cycle = waits(&locks, 1, 8, Modify);
-        assert!(is_granted(&mut queued_behind_drop));
-    }
-
-    #[test]
-    fn a_repeated_request_keeps_its_place_when_the_first_is_dropped() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Modify);
-        let first = waits(&locks, 2, 7, Modify);
-        let _later = waits(&locks, 3, 7, Modify);
-        let mut repeated = waits(&locks, 2, 7, Modify);
-        drop(first);
-        locks.release_all(txn(1));
-        assert!(is_granted(&mut repeated));
-    }
-
-    #[test]
-    fn a_compaction_gives_way_to_the_wait_that_closes_its_cycle() {
-        let locks = LockManager::default();
-        locks.give_way(txn(2));
-        holds(&locks, 1, 8, Modify);
-        holds(&locks, 2, 7, Modify.intention());
-        let compaction = waits(&locks, 2, 8, Modify);
-        let mut user = waits(&locks, 1, 7, Modify);
-        assert_eq!(compaction.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
-        locks.release_all(txn(2));
-        assert!(is_granted(&mut user));
-    }
-
-    #[test]
-    fn a_waiter_that_can_spare_the_lock_in_a_cycle_gives_way_to_the_wait_that_closes_it() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Modify);
-        holds(&locks, 2, 8, Modify);
-        locks.offer(txn(1), vec![ObjectId(7)]);
-        let sparing = waits(&locks, 1, 8, Modify);
-        let _closes_cycle = waits(&locks, 2, 7, Modify);
-        assert_eq!(sparing.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
-    }
-
-    #[test]
-    fn a_cycle_may_pass_from_the_holder_of_a_turn_to_its_step_and_then_fails_whoever_awaits_the_turn() {
-        let locks = LockManager::default();
-        let turn = Lockable::Compaction(ObjectId(7));
-        let [cluster, step, vacuum, writer] = [1, 2, 3, 4];
-        assert!(locks.try_acquire(txn(cluster), turn, Exclusive));
-        holds(&locks, writer, 7, Modify);
-        holds(&locks, vacuum, 8, Modify);
-        locks.follow(txn(cluster), txn(step));
-        [step, vacuum].into_iter().for_each(|it| locks.give_way(txn(it)));
-        let mut behind = locks.acquire(txn(vacuum), turn, Exclusive).boxed();
-        assert_eq!((&mut behind).now_or_never(), None);
-        let _writer = waits(&locks, writer, 8, Modify);
-        let _step = waits(&locks, step, 7, Modify);
-        assert_eq!(behind.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
-    }
-
-    #[test]
-    fn a_sealed_table_names_its_advisory_locks_and_grants_them_to_nobody() {
-        let locks = LockManager::default();
-        let key = Lockable::Advisory { key: 1, is_pair: false };
-        assert!(locks.try_acquire(txn(1), key, Exclusive));
-        holds(&locks, 2, 7, Modify);
-        assert!(locks.seal() == [(txn(1), locks.held_by(txn(1)))]);
-        locks.release_all(txn(1));
-        assert!(!locks.try_acquire(txn(3), key, Exclusive));
-        assert!(locks.acquire(txn(3), key, Exclusive).now_or_never().unwrap().is_err());
-    }
-
-    #[test]
-    fn a_commit_keeps_its_sessions_locks_after_their_holder_has_ended() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Exclusive);
-        locks.pair(txn(2), txn(1));
-        let mut next = waits(&locks, 3, 7, Exclusive);
-        locks.share_partners_locks(txn(2));
-        locks.release_all(txn(1));
-        assert!(!is_granted(&mut next));
-        locks.release_all(txn(2));
-        assert!(is_granted(&mut next));
-    }
-
-    #[test]
-    fn nothing_is_kept_for_ended_transactions() {
-        let locks = LockManager::default();
-        holds(&locks, 1, 7, Exclusive);
-        drop(waits(&locks, 2, 7, Append));
-        locks.release_all(txn(2));
-        locks.release_all(txn(1));
-        let table = locks.table.lock();
-        assert!(table.locks.is_empty() && table.objects_of.is_empty());
-    }
+        .hint("Run the transaction again. Transactions that write tables and rows in the same order do not deadlock.")
 }

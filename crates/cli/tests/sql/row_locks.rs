@@ -1,0 +1,179 @@
+//! Writers of one table that run at the same time.
+
+use futures::future::join_all;
+use testbed::{Cluster, Session, eventually, sqlstate};
+
+use crate::keys::{assert_fails, two_sessions};
+
+const WAITERS: &str = "SELECT count(*) FROM pg_locks WHERE NOT granted AND pid IS NOT NULL AND locktype <> 'commit'";
+
+/// Runs `sql` once some session waits for a lock.
+async fn once_awaited(session: &Session, sql: &str) {
+    eventually("a session waits for a lock", async || (session.value(WAITERS).await == "1").then_some(())).await;
+    session.run(sql).await;
+}
+
+fn merge(table: &str, id: u32) -> String {
+    format!(
+        "MERGE INTO {table} USING (SELECT {id} AS i) s ON id = i \
+         WHEN MATCHED THEN UPDATE SET n = n + 1 WHEN NOT MATCHED THEN INSERT VALUES (i, 1)"
+    )
+}
+
+fn upsert(id: u32) -> String {
+    format!("INSERT INTO t VALUES ({id}, 1) ON CONFLICT (id) DO UPDATE SET n = t.n + 1")
+}
+
+#[tokio::test]
+async fn writers_wait_only_for_their_own_rows_and_then_see_the_new_ones() {
+    let (_cluster, first, second) = two_sessions().await;
+    for (table, shape) in [
+        ("keyless", "(id int, n int) DISTRIBUTED RANDOMLY"),
+        ("copied", "(id int PRIMARY KEY, n int) DISTRIBUTED REPLICATED"),
+        ("parted", "(id int UNIQUE, n int) PARTITION BY RANGE (id) (START (0) END (400) EVERY (200))"),
+    ] {
+        first.run(&format!("CREATE TABLE {table} {shape}; INSERT INTO {table} TABLE t")).await;
+    }
+    for table in ["t", "keyless", "copied", "parted"] {
+        for (session, id) in [(&first, 1), (&second, 11)] {
+            session.run(&format!("BEGIN; UPDATE {table} SET n = n + 1 WHERE id = {id}")).await;
+            session.run(&format!("DELETE FROM {table} WHERE id BETWEEN {id} + 1 AND {id} + 2")).await;
+            session.run(&[merge(table, id + 3), merge(table, id + 200)].join(";")).await;
+        }
+        second.run("COMMIT; BEGIN").await;
+        let again = format!("UPDATE {table} SET n = n + 1 WHERE id <= 3 RETURNING id, n");
+        assert_eq!(tokio::join!(second.rows(&again), once_awaited(&first, "COMMIT")).0, ["1|2"], "{table}");
+        let new_row = merge(table, 300);
+        second.run(&new_row).await;
+        tokio::join!(first.run(&new_row), once_awaited(&second, "COMMIT"));
+        assert_eq!(first.value(&format!("SELECT count(*), sum(n) FROM {table}")).await, "99|9", "{table}");
+    }
+    keys_are_locked_by_value(&first, &second).await;
+    waits_are_shown_and_can_end(&first, &second).await;
+}
+
+async fn keys_are_locked_by_value(first: &Session, second: &Session) {
+    first.run(&format!("BEGIN; {}; INSERT INTO t VALUES (501, 0)", upsert(500))).await;
+    second.run(&format!("{}; INSERT INTO t VALUES (503, 0)", upsert(502))).await;
+    let same = format!("{} RETURNING n", upsert(500));
+    assert_eq!(tokio::join!(second.value(&same), once_awaited(first, "COMMIT")).0, "2");
+
+    first.run("BEGIN; INSERT INTO t VALUES (600, 0)").await;
+    tokio::join!(assert_fails(second, "INSERT INTO t VALUES (600, 1)", "23505"), once_awaited(first, "COMMIT"));
+    first.run("BEGIN; INSERT INTO t VALUES (601, 0)").await;
+    tokio::join!(second.run("INSERT INTO t VALUES (601, 1)"), once_awaited(first, "ROLLBACK"));
+    first.run("BEGIN; DELETE FROM t WHERE id = 600").await;
+    tokio::join!(second.run("INSERT INTO t VALUES (600, 1)"), once_awaited(first, "COMMIT"));
+    assert_eq!(first.rows("SELECT * FROM t WHERE id >= 600 ORDER BY 1").await, ["600|1", "601|1"]);
+
+    // Values that are equal, though they are stored differently, have one lock. NULLs have none.
+    first.run("CREATE TABLE loose (a numeric, b jsonb, c float8, d interval, UNIQUE (a, b, c, d))").await;
+    first.run("BEGIN; INSERT INTO loose VALUES (1.0, '[2.0]', 0, '1 day'), (NULL, NULL, NULL, NULL)").await;
+    second.run("INSERT INTO loose DEFAULT VALUES").await;
+    let equal = "INSERT INTO loose VALUES (1.000, '[2]', '-0', '24 hours')";
+    tokio::join!(assert_fails(second, equal, "23505"), once_awaited(first, "COMMIT"));
+
+    // A load locks no values, so the first to commit wins.
+    first.run("BEGIN; INSERT INTO t VALUES (10001, 0)").await;
+    second.run("INSERT INTO t SELECT 10000 + i, 0 FROM generate_series(1, 6000) i").await;
+    assert_fails(first, "COMMIT", "23505").await;
+}
+
+async fn waits_are_shown_and_can_end(first: &Session, second: &Session) {
+    let touch = |id| format!("UPDATE t SET n = n + 1 WHERE id = {id}");
+    let (fifty, sixty) = (touch(50), touch(60));
+    let holder = first.value("SELECT pg_backend_pid()").await;
+    let waiter = second.value("SELECT pg_backend_pid()").await;
+    first.run(&format!("BEGIN; SELECT FROM t WHERE id = 50 FOR UPDATE; SAVEPOINT s; {sixty}")).await;
+    tokio::join!(second.run(&sixty), once_awaited(first, "ROLLBACK TO s"));
+    assert_fails(second, &format!("SET LOCAL lock_timeout = 10; {fifty}"), "55P03").await;
+    let watch = async {
+        once_awaited(first, "SELECT").await;
+        let rows = "SELECT pid, relation::regclass, granted, pg_blocking_pids(pid) FROM pg_locks WHERE locktype = 'tuple' ORDER BY 3";
+        assert_eq!(first.rows(rows).await, [format!("{waiter}|t|f|{{{holder}}}"), format!("{holder}|t|t|{{}}")]);
+        first.run(&format!("SELECT pg_cancel_backend({waiter})")).await;
+    };
+    tokio::join!(assert_fails(second, &fifty, "57014"), watch);
+
+    second.run(&format!("BEGIN; {sixty}")).await;
+    let close_the_cycle = async {
+        once_awaited(first, "SELECT").await;
+        assert_fails(first, &sixty, "40P01").await;
+        first.run("ROLLBACK").await;
+    };
+    tokio::join!(second.run(&fifty), close_the_cycle);
+    second.run("COMMIT").await;
+    assert_eq!(second.rows("SELECT n FROM t WHERE id IN (50, 60) ORDER BY id").await, ["1", "2"]);
+}
+
+#[tokio::test]
+async fn locked_rows_outlast_compaction_and_large_writers_escalate() {
+    let (cluster, first, second) = two_sessions().await;
+    first.run("INSERT INTO t SELECT i, 0 FROM generate_series(101, 12000) i; CREATE INDEX by_n ON t (n)").await;
+    let add = |first, last| format!("UPDATE t SET n = n + 1 WHERE id BETWEEN {first} AND {last}");
+    let totals = "SELECT count(*), sum(n) FROM t";
+    first.run(&format!("BEGIN; {}", add(1, 9))).await;
+    for round in 1..=2 {
+        second.run(&add(11, 40)).await;
+        second.run("VACUUM t").await;
+        assert_eq!(second.value("SELECT deleted_rows FROM gp_table_size WHERE relname = 't'").await, "0");
+        assert_eq!(first.value(totals).await, format!("12000|{}", 9 + 30 * round));
+    }
+    first.run("CREATE TABLE twin CLONE t; SET LOCAL ledgerline.force_encodings = on").await;
+    first.run(&format!("{}; COMMIT", add(1, 31))).await;
+    assert_eq!(second.value(totals).await, "12000|100");
+    assert_eq!(second.value("SELECT count(*), sum(n) FROM twin").await, "12000|69");
+
+    let (low, high) = (add(1, 5000), add(6001, 11000));
+    first.run(&format!("BEGIN; {}", add(1, 1))).await;
+    tokio::join!(second.run(&low), once_awaited(&first, "COMMIT"));
+    assert_eq!(second.value(totals).await, "12000|5101");
+
+    // Neither can have the whole table, so one goes on without locks.
+    first.run(&format!("BEGIN; {}", add(1, 1))).await;
+    second.run(&format!("BEGIN; {}", add(6001, 6001))).await;
+    let rest = format!("{high}; COMMIT");
+    tokio::join!(first.run(&low), once_awaited(&second, &rest));
+    first.run("COMMIT").await;
+    assert_eq!(second.value(totals).await, "12000|15103");
+
+    // If it then takes a row that the other has locked, the first to commit wins.
+    first.run(&format!("BEGIN; {}", add(7000, 7000))).await;
+    second.run(&format!("BEGIN; {}", add(6001, 6001))).await;
+    tokio::join!(assert_fails(&first, &low, "40001"), once_awaited(&second, &rest));
+    first.run("ROLLBACK").await;
+    assert_eq!(second.value(totals).await, "12000|20104");
+    racers_lose_no_update(&cluster, &first).await;
+}
+
+async fn racers_lose_no_update(cluster: &Cluster, session: &Session) {
+    session.run("DELETE FROM t WHERE id > 6; UPDATE t SET n = 0; CREATE TABLE keyless AS TABLE t").await;
+    let racer = async |number: u32| {
+        let racer = cluster.connect_at(["h0", "h1", "h2"][number as usize % 3]).await;
+        let mut added = 0;
+        for round in 0..16 {
+            let table = ["t", "keyless"][round as usize / 8];
+            let id = (number + round) % 3 + 1;
+            let touch = |id| format!("UPDATE {table} SET n = n + 1 WHERE id = {id}");
+            let (sql, rows) = match number {
+                0 => (format!("UPDATE {table} SET n = n + 1"), 6),
+                1 | 2 => (format!("UPDATE {table} SET n = n + 1 WHERE id IN ({id}, {id} + 1)"), 2),
+                3 => (merge(table, id), 1),
+                4 => (upsert(id), 1),
+                5 => (format!("VACUUM {table}"), 0),
+                _ => (format!("BEGIN; {}; {}; COMMIT", touch(id), touch(4 - id)), 2),
+            };
+            match racer.try_rows(&sql).await {
+                Ok(_) => added += rows,
+                Err(error) => assert!(matches!(sqlstate(&error), Some("40P01" | "40001")), "{sql}: {error:?}"),
+            }
+            racer.run("ROLLBACK").await;
+        }
+        added
+    };
+    let added: u32 = join_all((0..8).map(racer)).await.into_iter().sum();
+    assert_eq!(
+        session.value("SELECT count(*), sum(n) FROM (TABLE t UNION ALL TABLE keyless) both_").await,
+        format!("12|{added}")
+    );
+}

@@ -1,0 +1,115 @@
+//! Takes many locks at once, and says when what they cover was last changed.
+//!
+//! That lets a statement run first and lock afterwards: if nothing has changed since its snapshot, it is as if it had
+//! held the locks all along.
+//!
+//! Invariant: a commit is noted before its locks are released, so the next holder is always told of it.
+
+use std::time::Duration;
+
+use model::{CommitNumber, LockMode, Lockable, Result, TxnId};
+
+use super::{LockManager, QueuePlace, is_row, withdrawn};
+
+#[derive(Clone, Debug)]
+pub struct LockBatch {
+    /// They are taken in this order.
+    pub locks: Vec<(Lockable, LockMode)>,
+    /// A transaction numbers its batches from one, and releases its rows by those numbers.
+    pub number: u64,
+    /// Whether this wait is to fail, rather than another, if they deadlock.
+    pub gives_way: bool,
+    pub timeout: Option<Duration>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Grant {
+    /// Neither commit is earlier than the last that changed, or that only moved, any row that the locks cover.
+    Granted { changed_at: CommitNumber, moved_at: CommitNumber },
+    /// Some of the locks may have been granted.
+    TimedOut,
+    /// There is no room for so many row locks. None was taken.
+    TooMany,
+}
+
+/// Ends a batch's [`LockBatch::gives_way`].
+struct GivingWay<'a>(&'a LockManager, TxnId);
+
+impl Drop for GivingWay<'_> {
+    fn drop(&mut self) {
+        self.0.table.lock().giving_way.remove(&self.1);
+    }
+}
+
+impl LockManager {
+    /// Fails with 40P01 if it would deadlock. Dropping the future leaves the queue.
+    pub async fn acquire_all(&self, txn: TxnId, batch: &LockBatch) -> Result<Grant> {
+        if !self.reserve_rows(txn, batch) {
+            return Ok(Grant::TooMany);
+        }
+        let is_granted = if batch.timeout == Some(Duration::ZERO) {
+            batch.locks.iter().all(|&(object, mode)| self.try_acquire(txn, object, mode))
+        } else {
+            // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
+            let granted = tokio::task::unconstrained(self.acquire_in_order(txn, batch));
+            tokio::time::timeout(batch.timeout.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some()
+        };
+        Ok(if is_granted { self.grant_of(txn, batch) } else { Grant::TimedOut })
+    }
+
+    fn reserve_rows(&self, txn: TxnId, batch: &LockBatch) -> bool {
+        let rows = || batch.locks.iter().map(|(object, _)| *object).filter(is_row);
+        let mut table = self.table.lock();
+        let has_room = table.rows.has_room(txn, rows());
+        if has_room {
+            rows().for_each(|row| table.rows.add(txn, row, batch.number));
+        }
+        has_room
+    }
+
+    async fn acquire_in_order(&self, txn: TxnId, batch: &LockBatch) -> Result<()> {
+        let _giving_way = batch.gives_way.then(|| {
+            self.give_way(txn);
+            GivingWay(self, txn)
+        });
+        for &(object, mode) in &batch.locks {
+            let (ticket, granted) = {
+                let mut table = self.table.lock();
+                // A batch that was cancelled may go on for a moment after its rows have been released.
+                if is_row(&object) && !table.rows.has(txn, object) {
+                    return Err(withdrawn());
+                }
+                table.request(txn, object, mode)?
+            };
+            let _place = QueuePlace { manager: self, txn, ticket, object };
+            granted.await.unwrap_or_else(|_| Err(withdrawn()))?;
+        }
+        Ok(())
+    }
+
+    fn grant_of(&self, txn: TxnId, batch: &LockBatch) -> Grant {
+        let table = &mut *self.table.lock();
+        let mut changed_at = CommitNumber::default();
+        let mut moved_at = CommitNumber::default();
+        for &(object, mode) in &batch.locks {
+            let mut last = table.commits.changed_at(object, mode);
+            if let Lockable::Row { table: root, .. } = object {
+                let without_lock = table.commits.changed_at(Lockable::UnlockedRows(root), mode);
+                last = table.rows.changed_at(txn, object, last).max(without_lock);
+            } else {
+                moved_at = moved_at.max(table.commits.moved_at(object, mode));
+            }
+            changed_at = changed_at.max(last);
+        }
+        Grant::Granted { changed_at, moved_at }
+    }
+
+    /// Call before the transaction's locks are released.
+    pub fn note_commit(&self, txn: TxnId, commit: CommitNumber, is_compaction: bool) {
+        let held = self.held_by(txn);
+        let table = &mut *self.table.lock();
+        for (object, mode) in held.iter().chain(table.rows.of(txn).map(|row| (row, LockMode::Exclusive))) {
+            table.commits.note(object, mode, commit, is_compaction);
+        }
+    }
+}

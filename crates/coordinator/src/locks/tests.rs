@@ -1,0 +1,287 @@
+
+use futures::FutureExt;
+use futures::future::BoxFuture;
+use model::LockMode::{Append, Exclusive, Modify};
+use model::{CommitNumber, Term};
+
+use super::*;
+
+type Request<'a> = BoxFuture<'a, Result<()>>;
+
+fn txn(sequence: u64) -> TxnId {
+    TxnId { term: Term(1), sequence }
+}
+
+fn holds(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
+    assert_eq!(locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never(), Some(Ok(())));
+}
+
+fn waits(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) -> Request<'_> {
+    let mut request = locks.acquire(txn(sequence), ObjectId(object), mode).boxed();
+    assert_eq!((&mut request).now_or_never(), None);
+    request
+}
+
+fn deadlocks(locks: &LockManager, sequence: u64, object: u32, mode: LockMode) {
+    let refusal = locks.acquire(txn(sequence), ObjectId(object), mode).now_or_never().unwrap().unwrap_err();
+    assert_eq!(refusal.state, SqlState::DEADLOCK_DETECTED);
+}
+
+fn is_granted(request: &mut Request) -> bool {
+    request.now_or_never() == Some(Ok(()))
+}
+
+#[test]
+fn appenders_share_a_table_with_one_modifier() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Append);
+    holds(&locks, 2, 7, Modify);
+    let mut second = waits(&locks, 3, 7, Modify);
+    holds(&locks, 4, 7, Append);
+    locks.release_all(txn(2));
+    assert!(is_granted(&mut second));
+}
+
+#[test]
+fn writers_of_different_partitions_share_a_table_and_keep_out_a_writer_of_all() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Modify.intention());
+    holds(&locks, 2, 7, Modify.intention());
+    holds(&locks, 3, 7, Append);
+    let mut truncation = waits(&locks, 4, 7, Exclusive.intention());
+    locks.release_all(txn(3));
+    assert!(is_granted(&mut truncation));
+    let _all = waits(&locks, 5, 7, Modify);
+}
+
+#[test]
+fn later_appenders_cannot_starve_a_drop_but_a_holder_passes_it() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Append);
+    let mut drop_table = waits(&locks, 2, 7, Exclusive);
+    let mut late = waits(&locks, 3, 7, Append);
+    holds(&locks, 1, 7, Modify);
+    locks.release_all(txn(1));
+    assert!(is_granted(&mut drop_table));
+    assert!(!is_granted(&mut late));
+}
+
+#[test]
+fn a_cancelled_waiter_stops_blocking_those_behind_it() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Append);
+    let cancelled = waits(&locks, 2, 7, Exclusive);
+    let mut behind = waits(&locks, 3, 7, Append);
+    drop(cancelled);
+    assert!(is_granted(&mut behind));
+}
+
+#[test]
+fn the_wait_that_closes_a_cycle_is_refused_and_the_others_go_on() {
+    let locks = LockManager::default();
+    (1..=3).for_each(|n| holds(&locks, n, n as u32, Modify));
+    let _first = waits(&locks, 1, 2, Modify);
+    let mut second = waits(&locks, 2, 3, Modify);
+    deadlocks(&locks, 3, 1, Modify);
+    locks.release_all(txn(3));
+    assert!(is_granted(&mut second));
+}
+
+#[test]
+fn a_cycle_may_pass_from_a_transaction_to_its_partner() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Exclusive);
+    holds(&locks, 3, 8, Modify);
+    locks.pair(txn(1), txn(2));
+    locks.pair(txn(3), txn(4));
+    let _first = waits(&locks, 2, 8, Modify);
+    deadlocks(&locks, 4, 7, Exclusive);
+}
+
+#[test]
+fn two_upgrades_of_one_table_deadlock() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Append);
+    holds(&locks, 2, 7, Append);
+    let _first = waits(&locks, 1, 7, Exclusive);
+    deadlocks(&locks, 2, 7, Exclusive);
+}
+
+#[test]
+fn a_cycle_made_only_by_queue_order_costs_nobody_a_transaction() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Append);
+    holds(&locks, 3, 8, Modify);
+    let _drop_table = waits(&locks, 2, 7, Exclusive);
+    let mut queued_behind_drop = waits(&locks, 3, 7, Append);
+    let _closes_cycle = waits(&locks, 1, 8, Modify);
+    assert!(is_granted(&mut queued_behind_drop));
+}
+
+#[test]
+fn a_repeated_request_keeps_its_place_when_the_first_is_dropped() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Modify);
+    let first = waits(&locks, 2, 7, Modify);
+    let _later = waits(&locks, 3, 7, Modify);
+    let mut repeated = waits(&locks, 2, 7, Modify);
+    drop(first);
+    locks.release_all(txn(1));
+    assert!(is_granted(&mut repeated));
+}
+
+#[test]
+fn a_compaction_gives_way_to_the_wait_that_closes_its_cycle() {
+    let locks = LockManager::default();
+    locks.give_way(txn(2));
+    holds(&locks, 1, 8, Modify);
+    holds(&locks, 2, 7, Modify.intention());
+    let compaction = waits(&locks, 2, 8, Modify);
+    let mut user = waits(&locks, 1, 7, Modify);
+    assert_eq!(compaction.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+    locks.release_all(txn(2));
+    assert!(is_granted(&mut user));
+}
+
+#[test]
+fn a_waiter_that_can_spare_the_lock_in_a_cycle_gives_way_to_the_wait_that_closes_it() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Modify);
+    holds(&locks, 2, 8, Modify);
+    locks.offer(txn(1), vec![ObjectId(7)]);
+    let sparing = waits(&locks, 1, 8, Modify);
+    let _closes_cycle = waits(&locks, 2, 7, Modify);
+    assert_eq!(sparing.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+}
+
+#[test]
+fn a_cycle_may_pass_from_the_holder_of_a_turn_to_its_step_and_then_fails_whoever_awaits_the_turn() {
+    let locks = LockManager::default();
+    let turn = Lockable::Compaction(ObjectId(7));
+    let [cluster, step, vacuum, writer] = [1, 2, 3, 4];
+    assert!(locks.try_acquire(txn(cluster), turn, Exclusive));
+    holds(&locks, writer, 7, Modify);
+    holds(&locks, vacuum, 8, Modify);
+    locks.follow(txn(cluster), txn(step));
+    [step, vacuum].into_iter().for_each(|it| locks.give_way(txn(it)));
+    let mut behind = locks.acquire(txn(vacuum), turn, Exclusive).boxed();
+    assert_eq!((&mut behind).now_or_never(), None);
+    let _writer = waits(&locks, writer, 8, Modify);
+    let _step = waits(&locks, step, 7, Modify);
+    assert_eq!(behind.now_or_never().unwrap().unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+}
+
+#[test]
+fn a_sealed_table_names_its_advisory_locks_and_grants_them_to_nobody() {
+    let locks = LockManager::default();
+    let key = Lockable::Advisory { key: 1, is_pair: false };
+    assert!(locks.try_acquire(txn(1), key, Exclusive));
+    holds(&locks, 2, 7, Modify);
+    assert!(locks.seal() == [(txn(1), locks.held_by(txn(1)))]);
+    locks.release_all(txn(1));
+    assert!(!locks.try_acquire(txn(3), key, Exclusive));
+    assert!(locks.acquire(txn(3), key, Exclusive).now_or_never().unwrap().is_err());
+}
+
+#[test]
+fn a_commit_keeps_its_sessions_locks_after_their_holder_has_ended() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Exclusive);
+    locks.pair(txn(2), txn(1));
+    let mut next = waits(&locks, 3, 7, Exclusive);
+    locks.share_partners_locks(txn(2));
+    locks.release_all(txn(1));
+    assert!(!is_granted(&mut next));
+    locks.release_all(txn(2));
+    assert!(is_granted(&mut next));
+}
+
+#[test]
+fn nothing_is_kept_for_ended_transactions() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, Exclusive);
+    drop(waits(&locks, 2, 7, Append));
+    locks.release_all(txn(2));
+    locks.release_all(txn(1));
+    let table = locks.table.lock();
+    assert!(table.locks.is_empty() && table.objects_of.is_empty());
+}
+
+fn row(hash: u64) -> (Lockable, LockMode) {
+    (Lockable::Row { table: ObjectId(7), hash }, Exclusive)
+}
+
+fn batch(number: u64, locks: impl IntoIterator<Item = (Lockable, LockMode)>) -> LockBatch {
+    LockBatch { locks: locks.into_iter().collect(), number, gives_way: false, timeout: None }
+}
+
+/// The last commit that changed what it has locked.
+async fn takes(locks: &LockManager, sequence: u64, batch: LockBatch) -> u64 {
+    match locks.acquire_all(txn(sequence), &LockBatch { timeout: Some(Duration::ZERO), ..batch }).await {
+        Ok(Grant::Granted { changed_at, .. }) => changed_at.0,
+        other => panic!("{other:?}"),
+    }
+}
+
+#[tokio::test]
+async fn the_next_holder_of_a_row_is_told_who_changed_it_and_no_other_is() {
+    let locks = LockManager::default();
+    assert_eq!(takes(&locks, 1, batch(1, [row(1)])).await, 0);
+    let same = batch(1, [row(1)]);
+    let mut second = locks.acquire_all(txn(2), &same).boxed();
+    assert!((&mut second).now_or_never().is_none());
+    locks.note_commit(txn(1), CommitNumber(5), false);
+    locks.release_all(txn(1));
+    assert!(matches!(second.await, Ok(Grant::Granted { changed_at: CommitNumber(5), .. })));
+    assert_eq!(takes(&locks, 2, batch(1, [row(1)])).await, 5, "a repeated request has the same answer");
+    assert_eq!(takes(&locks, 3, batch(1, [row(2)])).await, 0);
+}
+
+#[tokio::test]
+async fn a_savepoint_keeps_the_rows_of_earlier_batches_only() {
+    let locks = LockManager::default();
+    takes(&locks, 1, batch(1, [row(1)])).await;
+    takes(&locks, 1, batch(2, [row(1), row(2)])).await;
+    locks.release_since(txn(1), &HeldLocks::default(), 1);
+    assert!(!locks.try_acquire(txn(2), row(1).0, Exclusive));
+    takes(&locks, 2, batch(1, [row(2)])).await;
+    [1, 2].into_iter().for_each(|it| locks.release_all(txn(it)));
+    let table = locks.table.lock();
+    assert!(table.locks.is_empty() && table.objects_of.is_empty() && table.rows.of(txn(1)).next().is_none());
+}
+
+#[tokio::test]
+async fn a_wait_for_the_whole_table_gives_way_to_a_wait_for_a_row() {
+    let locks = LockManager::default();
+    [1, 2].into_iter().for_each(|it| holds(&locks, it, 7, LockMode::ModifyRows));
+    takes(&locks, 1, batch(1, [row(1)])).await;
+    let whole = LockBatch { gives_way: true, ..batch(2, [(ObjectId(7).into(), Modify)]) };
+    let mut escalation = locks.acquire_all(txn(1), &whole).boxed();
+    assert!((&mut escalation).now_or_never().is_none());
+    let one = batch(1, [row(1)]);
+    let mut closes_cycle = locks.acquire_all(txn(2), &one).boxed();
+    assert!((&mut closes_cycle).now_or_never().is_none());
+    assert_eq!(escalation.await.unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+}
+
+#[test]
+fn writers_that_insert_first_cannot_starve_a_writer_of_the_whole_table() {
+    let locks = LockManager::default();
+    holds(&locks, 1, 7, LockMode::ModifyRows);
+    let _whole = waits(&locks, 2, 7, Modify);
+    holds(&locks, 1, 7, LockMode::ModifyRows);
+    holds(&locks, 3, 7, Append);
+    let _behind = waits(&locks, 3, 7, LockMode::ModifyRows);
+}
+
+#[tokio::test]
+async fn row_locks_are_bounded_for_each_transaction_and_in_all_but_a_few_are_always_had() {
+    let locks = LockManager::default();
+    let many = |first: u64, count| batch(1, (first << 32..).take(count).map(row));
+    assert_eq!(locks.acquire_all(txn(1), &many(1, MAX_ROW_LOCKS + 1)).await, Ok(Grant::TooMany));
+    for sequence in 1..=4 {
+        takes(&locks, sequence, many(sequence, MAX_ROW_LOCKS)).await;
+    }
+    assert_eq!(locks.acquire_all(txn(5), &many(5, 100)).await, Ok(Grant::TooMany));
+    takes(&locks, 5, many(5, 10)).await;
+}

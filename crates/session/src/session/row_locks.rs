@@ -1,0 +1,273 @@
+//! Lets writers of different rows of one table run at once.
+//!
+//! Which rows a statement changes is known only once it has run. So it shares its tables, runs *tentatively*, and then locks
+//! the rows that the segments have named. If another has changed one of them since its snapshot, the attempt is forgotten,
+//! and the statement runs again with those locks held. With too many rows, it *escalates* to the tables' locks instead.
+//!
+//! Two transactions that share a table cannot both escalate. One of them then goes on with its rows *unlocked*, and commits
+//! alone, so that the segments find any row that both have changed. docs/protocol.md has the argument.
+//!
+//! Invariant: an attempt counts only if no transaction has changed its rows between its snapshot and its locks, or else
+//! the segments will fail its commit.
+
+use std::sync::Arc;
+
+use dispatch::{Delivery, ReadView};
+use executor::RowNaming;
+use leader::{Grant, LockState, Wait};
+use model::version::{self, FormatVersion};
+use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
+use plan::logical::{Logical, Query};
+use sql::{Bound, Statement, Target, WriteVerb};
+
+use super::Session;
+use crate::row_naming;
+use crate::written::Written;
+
+/// A statement whose rows have been changed under it so often locks its tables.
+const MAX_ATTEMPTS: u32 = 8;
+
+/// How one statement locks, through all of its attempts. By default, it locks whole tables.
+#[derive(Default)]
+pub(super) struct Locking {
+    is_by_rows: bool,
+    /// What its transaction held before it.
+    before: Option<LockState>,
+    /// Those of this attempt's locks that are enough only with locks on the rows.
+    shared: Vec<(ObjectId, LockMode)>,
+    failed_attempts: u32,
+    holds_rows_of_earlier_attempt: bool,
+}
+
+impl Locking {
+    pub fn is_tentative(&self) -> bool {
+        !self.shared.is_empty()
+    }
+
+    pub fn is_repeated(&self) -> bool {
+        self.failed_attempts > 0
+    }
+
+    /// Turns to whole tables if the statement cannot be run twice. Returns whether it has just done so.
+    pub fn escalate_for(&mut self, bound: &Bound) -> bool {
+        let must_escalate = self.is_by_rows && !is_repeatable(bound);
+        self.is_by_rows &= !must_escalate;
+        must_escalate
+    }
+}
+
+fn is_repeatable(bound: &Bound) -> bool {
+    if bound.call.is_some() || bound.called_names.iter().any(|name| name == "set_config") {
+        return false;
+    }
+    match &bound.statement {
+        _ if !bound.locks.iter().any(|(_, mode)| mode.needs_row_locks()) => true,
+        Statement::Explain { analyze: false, .. } => true,
+        Statement::Query(query) => !query.root.has_effect(),
+        Statement::Write(write) => {
+            use WriteVerb::{Delete, Insert, Merge, Select, Update};
+            matches!(write.verb, Insert | Update | Delete | Merge | Select)
+                && write.changes.is_empty()
+                && !write.query.root.has_effect()
+                // No other session can wait for a temporary table.
+                && !write.targets.iter().all(|target| target.table.name.is_temporary())
+        }
+        _ => false,
+    }
+}
+
+fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockMode)> {
+    locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
+}
+
+pub(super) fn lock_timed_out() -> SqlError {
+    SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout")
+}
+
+impl Session {
+    pub(super) fn locks_rows(&self) -> bool {
+        version::allows(FormatVersion::V4) && self.settings.is_on("ledgerline.row_locks")
+    }
+
+    /// For a statement whose caller will run it again if need be.
+    pub(super) fn locking_by_rows(&self) -> Locking {
+        Locking { is_by_rows: self.locks_rows(), ..Locking::default() }
+    }
+
+    /// Takes the locks that a statement needs before its snapshot. It was bound in `view`.
+    pub(super) async fn lock_tables(&mut self, bound: &Bound, view: &ReadView, locking: &mut Locking) -> Result<()> {
+        let locks = &bound.locks;
+        locking.shared.clear();
+        if !locks.iter().any(|(_, mode)| mode.needs_row_locks()) {
+            return self.take_locks(locks).await;
+        }
+        if locking.is_by_rows {
+            locking.before.get_or_insert_with(|| self.open_transaction().locks());
+            self.take_locks(locks).await?;
+            let transaction = self.open_transaction();
+            let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
+            if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole))
+            {
+                locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
+            }
+            return Ok(());
+        }
+        let root_of = |object| view.catalog.root_table(object).map(|root| root.id);
+        let (tables, others): (Vec<_>, Vec<_>) =
+            locks.iter().partition(|(object, mode)| mode.needs_row_locks() && root_of(*object).is_some());
+        let transaction = self.open_transaction();
+        if bound.locks_rows || !tables.iter().any(|(table, _)| transaction.holds(*table, LockMode::needs_row_locks)) {
+            return self.take_locks(&escalated(locks)).await;
+        }
+        let before = transaction.locks();
+        match self.lock_all(&escalated(&tables), Wait::GivingWay).await {
+            Err(error) if error.state == SqlState::DEADLOCK_DETECTED => {
+                self.open_transaction().writer().await?.release_locks_since(&before);
+                self.take_locks(&tables).await?;
+                let roots = tables.iter().filter_map(|(table, _)| root_of(*table));
+                let marks: Vec<_> = roots.map(|root| (Lockable::UnlockedRows(root), LockMode::Append)).collect();
+                self.lock_all(&marks, Wait::InTurn).await?;
+                self.open_transaction().has_unlocked_rows = true;
+                self.open_transaction().pin(&view.snapshot, false);
+            }
+            outcome => _ = outcome?,
+        }
+        self.take_locks(&escalated(&others)).await
+    }
+
+    /// What the segments are to name of a write's rows.
+    pub(super) fn row_naming(
+        &mut self,
+        targets: &[Target],
+        view: &ReadView,
+        locking: &Locking,
+    ) -> Option<Arc<RowNaming>> {
+        let is_tentative = locking.is_tentative();
+        let locks_keys = self.locks_rows();
+        let transaction = self.open_transaction();
+        let has_keys_to_lock = |target: &Target| {
+            let lacks_all = |lock| !transaction.holds(lock, |mode| mode == LockMode::Modify);
+            !target.keys.is_empty()
+                && !target.table.name.is_temporary()
+                && target.table.key_lock().is_some_and(lacks_all)
+        };
+        let named = targets.iter().filter(|target| is_tentative || locks_keys && has_keys_to_lock(target));
+        let of_target = |target: &Target| {
+            row_naming::of_target(target, view.catalog.root_table(target.root).unwrap_or(&target.table), is_tentative)
+        };
+        let tables: Vec<_> = named.map(of_target).collect();
+        // At a fixed snapshot, running again would not mend a conflict, so the segments are to report it at once.
+        let is_tentative = is_tentative && !transaction.has_fixed_snapshot();
+        (!tables.is_empty()).then(|| Arc::new(RowNaming { tables, is_tentative, only_names: false }))
+    }
+
+    /// Locks the rows that FOR UPDATE will read in `view`. Returns false if it must be bound and run again.
+    pub(super) async fn lock_selected_rows(
+        &mut self,
+        query: &Query,
+        view: &ReadView,
+        locking: &mut Locking,
+    ) -> Result<bool> {
+        let search =
+            sql::search_for_locked_rows(query).ok_or_else(|| SqlError::internal("a query cannot lock its rows"))?;
+        let mut tables = Vec::new();
+        search.root.visit(&mut |node| {
+            if let Logical::Delete { table, .. } = node {
+                tables.push(row_naming::of_old_rows(table, view.catalog.root_table(table.id).unwrap_or(table)));
+            }
+        });
+        // The segments cannot tell that a row which was only read has been changed without its lock.
+        let guards: Vec<_> = tables.iter().map(|table| (Lockable::UnlockedRows(table.root), LockMode::Share)).collect();
+        self.lock_all(&guards, Wait::InTurn).await?;
+        let row_naming = Some(Arc::new(RowNaming { tables, is_tentative: true, only_names: true }));
+        let bound_memory = self.bound_memory.clone();
+        let dispatch = self.dispatch(search, ReadView { row_naming, ..view.clone() });
+        self.bound_memory = bound_memory;
+        let mut found = Written::default();
+        found.add(&dispatch.run(&Delivery::Keep, None).await?, 0);
+        self.lock_rows(&mut found, &view.snapshot, locking).await
+    }
+
+    /// Locks the new keys of a statement that is not tentative, if they are few. They are checked afterwards.
+    pub(super) async fn lock_new_keys(&mut self, written: &mut Written) -> Result<()> {
+        self.lock_named_rows(written, Wait::InTurn).await.map(drop)
+    }
+
+    /// Locks the rows of an attempt that ran at `snapshot`. Returns false if it does not count, and the statement must be
+    /// bound and run again.
+    pub(super) async fn lock_rows(
+        &mut self,
+        written: &mut Written,
+        snapshot: &leader::Snapshot,
+        locking: &mut Locking,
+    ) -> Result<bool> {
+        // Each attempt locks its rows in one order, but two attempts together do not.
+        let wait = if locking.holds_rows_of_earlier_attempt { Wait::GivingWay } else { Wait::InTurn };
+        let is_fixed = self.open_transaction().has_fixed_snapshot();
+        match self.lock_named_rows(written, wait).await {
+            // At a fixed snapshot, the second attempt has had the segments say whether the change was to its rows.
+            Ok(Grant::Granted { changed_at, .. })
+                if changed_at <= snapshot.commit() || is_fixed && locking.is_repeated() =>
+            {
+                if !written.statements.is_empty() {
+                    self.open_transaction().pin(snapshot, false);
+                }
+                return Ok(true);
+            }
+            Ok(Grant::Granted { .. }) if locking.failed_attempts < MAX_ATTEMPTS => {
+                locking.failed_attempts += 1;
+                locking.holds_rows_of_earlier_attempt = true;
+                return Ok(false);
+            }
+            Ok(_) => {
+                if let Grant::Granted { changed_at, moved_at } =
+                    self.lock_all(&escalated(&locking.shared), Wait::Never).await?
+                    && (changed_at <= snapshot.commit() || is_fixed)
+                {
+                    if moved_at > snapshot.commit() && !written.statements.is_empty() {
+                        self.open_transaction().pin(snapshot, true);
+                    }
+                    return Ok(true);
+                }
+                locking.is_by_rows = false;
+            }
+            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && wait == Wait::GivingWay => {}
+            Err(error) => return Err(error),
+        }
+        locking.failed_attempts += 1;
+        locking.holds_rows_of_earlier_attempt = false;
+        let before = locking.before.as_ref().expect("a tentative statement has taken locks");
+        self.open_transaction().writer().await?.release_locks_since(before);
+        Ok(false)
+    }
+
+    async fn lock_named_rows(&mut self, written: &mut Written, wait: Wait) -> Result<Grant> {
+        let row = |(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive);
+        let rows: Vec<_> = std::mem::take(&mut written.row_names).into_iter().map(row).collect();
+        let grant = match written.has_unnamed_rows {
+            true => Grant::TooMany,
+            false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },
+            false => self.lock_all(&rows, wait).await?,
+        };
+        written.are_rows_locked = matches!(grant, Grant::Granted { .. });
+        Ok(grant)
+    }
+
+    /// Only a try comes back as timed out. A wait that does fails with 55P03.
+    pub(super) async fn lock_all(&mut self, locks: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
+        let timeout = self.settings.timeout("lock_timeout");
+        self.take_locks_once(&[]).await?;
+        let was_waiting = std::mem::replace(&mut self.handle.activity().waits_for_lock, true);
+        let outcome = loop {
+            let transaction = self.open_transaction();
+            let spare = transaction.conflict_locks.spare();
+            match transaction.writer().await?.lock_all(locks, wait, timeout, &spare).await {
+                Err(error) if wait == Wait::InTurn && transaction.spare_key_locks_after(&error) => {}
+                Ok(Grant::TimedOut) if wait != Wait::Never => break Err(lock_timed_out()),
+                outcome => break outcome,
+            }
+        };
+        self.handle.activity().waits_for_lock = was_waiting;
+        outcome
+    }
+}
