@@ -6,7 +6,7 @@ from collections import Counter
 
 from promises.check import AFTERMATH, ROLLED_BACK, Timeline, Verdict, check_errors, check_rollbacks, code_of, is_acknowledged
 
-from . import volatile, work
+from . import row_locks, volatile, work
 
 # What a figure that is off would breach.
 PROMISES = {
@@ -33,6 +33,7 @@ PROMISES = {
     "view": "a REFRESH is all or nothing",
     "turns": "a write under an advisory lock is all or nothing",
     "turns taken twice": "two holders of an advisory lock never both commit",
+    **row_locks.PROMISES,
 }
 NO_SUCH_SNAPSHOT = {"22023", "42704"}
 IO_ERROR = "58030"

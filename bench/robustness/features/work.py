@@ -9,7 +9,7 @@ from typing import TYPE_CHECKING
 
 from promises.clients import now
 
-from . import volatile
+from . import row_locks, volatile
 
 if TYPE_CHECKING:
     from .clients import Write
@@ -41,6 +41,7 @@ SCHEMA = f"""
     CREATE SEQUENCE feature_sequence;
     CREATE TABLE feature_tickets (id bigint DEFAULT nextval('feature_sequence'), amount int, line int) DISTRIBUTED BY (line);
     {volatile.SCHEMA};
+    {row_locks.SCHEMA};
     CREATE TABLE feature_parts (id bigint, place int, amount int, PRIMARY KEY (id, place)) DISTRIBUTED BY (id) PARTITION BY RANGE (place) ({PARTITIONS});
     CREATE TABLE feature_altered AS SELECT n AS id, 0 AS amount FROM feature_source DISTRIBUTED BY (id);
     CREATE TABLE feature_called (id int, amount int) DISTRIBUTED BY (id);
@@ -93,6 +94,7 @@ FIGURES = {
     "turns miscounted": """sum((SELECT count(*) FROM feature_turns e WHERE e.turn <= t.turn)) - count(*) * (count(*) + 1) / 2
         FROM (SELECT DISTINCT turn FROM feature_turns) t""",
     **volatile.FIGURES,
+    **row_locks.FIGURES,
 }
 # Marks come as runs of numbers that have equally many lines.
 EVERYTHING = """
@@ -349,4 +351,5 @@ WRITERS = {
     export_and_load: 2,
     take_turn: 0.5,
     **volatile.WRITERS,
+    **row_locks.WRITERS,
 }

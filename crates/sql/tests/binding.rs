@@ -67,6 +67,7 @@ fn writes_lock_their_table_and_reads_do_not() {
     assert_eq!(modes("SELECT * FROM load"), []);
     assert_eq!(modes("INSERT INTO load TABLE load"), [LockMode::Append]);
     assert_eq!(modes("DELETE FROM load"), [LockMode::Modify]);
+    assert_eq!(modes("DELETE FROM load WHERE true"), [LockMode::ModifyRows]);
     assert_eq!(modes("TRUNCATE load"), [LockMode::Exclusive]);
 }
 

@@ -157,8 +157,11 @@ async fn keys_hold_across_partitions_as_they_come_and_go() {
     first.run(&format!("DELETE FROM staging WHERE id = 1; {exchange}")).await;
     first.run("INSERT INTO p VALUES (1, 15) ON CONFLICT (id) DO UPDATE SET day = excluded.day").await;
     first.run("BEGIN; INSERT INTO p_1_prt_1 VALUES (3, 1)").await;
-    second.run("INSERT INTO p_1_prt_2 VALUES (3, 11)").await;
-    assert_fails(&first, "COMMIT", "23505").await;
+    tokio::join!(
+        assert_fails(&second, "INSERT INTO p_1_prt_2 VALUES (3, 11)", "23505"),
+        crate::keys::commit_once_awaited(&first)
+    );
+    second.run("UPDATE p SET day = 11 WHERE id = 3").await;
     first.run("ALTER TABLE p SPLIT PARTITION FOR (11) AT (13) INTO (PARTITION a, PARTITION b)").await;
     assert_eq!(first.rows("SELECT * FROM p ORDER BY id").await, ["1|15", "2|12", "3|11"]);
     assert_fails(&first, "DELETE FROM p", "23503").await;

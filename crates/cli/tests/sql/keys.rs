@@ -5,6 +5,9 @@ use testbed::{Cluster, Reply, Session, Wire, eventually, sqlstate};
 
 use crate::LEDGERLINE;
 
+/// Has a session's statements lock as those of thousands of rows do.
+pub const AS_IF_LARGE: &str = "SET ledgerline.row_locks = off";
+
 pub async fn two_sessions() -> (Cluster, Session, Session) {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (first, second) = (cluster.connect_at("h1").await, cluster.connect().await);
@@ -31,8 +34,9 @@ pub async fn commit_once_awaited(session: &Session) {
 }
 
 #[tokio::test]
-async fn of_two_writers_of_one_key_the_first_to_commit_wins_and_neither_waits() {
+async fn of_a_load_and_another_writer_of_one_key_the_first_to_commit_wins_and_neither_waits() {
     let (_cluster, first, second) = two_sessions().await;
+    first.run(AS_IF_LARGE).await;
     // The larger load is checked again from the other writer's rows, and the smaller from its own.
     for (start, rows) in [(1_000, 1), (2_000, 120_000)] {
         first.run(&format!("BEGIN; INSERT INTO t SELECT {start} + i, 1 FROM generate_series(1, {rows}) i")).await;
@@ -150,6 +154,7 @@ async fn writers_race_for_a_key_through_a_partition_and_through_its_table() {
     let (_cluster, first, second) = two_sessions().await;
     first.run("CREATE TABLE p (id int PRIMARY KEY) PARTITION BY RANGE (id) (START (0) END (20) EVERY (10))").await;
     first.run("CREATE TABLE staging (LIKE p)").await;
+    second.run(AS_IF_LARGE).await;
     for (id, own, other, then) in [
         (1, "p", "p_1_prt_1", "COMMIT"),
         (2, "p_1_prt_1", "p", "COMMIT"),
@@ -170,6 +175,7 @@ async fn a_commit_that_waits_for_the_key_lock_checks_a_partition_that_was_added_
     let (_cluster, adding, waiting) = two_sessions().await;
     adding.run("CREATE TABLE sale (id int PRIMARY KEY, day int) PARTITION BY LIST (day)").await;
     adding.run("CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)").await;
+    adding.run(AS_IF_LARGE).await;
     adding.run("BEGIN; CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2)").await;
     adding.run("INSERT INTO sale VALUES (7, 2) ON CONFLICT DO NOTHING").await;
     waiting.run("BEGIN; INSERT INTO sale VALUES (7, 1)").await;
@@ -456,6 +462,8 @@ async fn a_wait_for_a_sequence_ends_with_lock_timeout_or_a_deadlock() {
 async fn on_conflict_gives_up_its_key_lock_to_end_a_deadlock_and_fails_only_if_the_keys_meet() {
     let (cluster, first, second) = two_sessions().await;
     let watcher = cluster.connect().await;
+    first.run(AS_IF_LARGE).await;
+    second.run(AS_IF_LARGE).await;
     first.run("CREATE TABLE u (id int PRIMARY KEY); CREATE TABLE plain AS SELECT 0 AS n").await;
     let upsert = |table: &str, id: u32| format!("INSERT INTO {table} (id) VALUES ({id}) ON CONFLICT DO NOTHING");
     // `first` waits before `second` closes the cycle. Each commits as soon as it can.

@@ -1,4 +1,3 @@
-
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use model::LockMode::{Append, Exclusive, Modify};
