@@ -28,6 +28,7 @@ mod snapshot;
 pub mod statistics;
 pub mod strings;
 mod types;
+pub mod units;
 mod value;
 pub mod version;
 pub mod vocabulary;

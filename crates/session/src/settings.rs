@@ -9,6 +9,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use model::catalog::{Role, Roles};
+use model::units::{KILOBYTES, MILLISECONDS};
+use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
 
 use crate::identity::Identity;
@@ -21,6 +23,8 @@ pub(crate) enum Kind {
     Bool,
     Integer(i64, i64),
     Milliseconds,
+    /// A size, or -1 for no limit.
+    Kilobytes,
     TimeZone,
     DateStyle,
     /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
@@ -35,6 +39,7 @@ impl Kind {
         match *self {
             Kind::Integer(least, most) => Some((least, most)),
             Kind::Milliseconds => Some((0, i32::MAX.into())),
+            Kind::Kilobytes => Some((-1, i32::MAX.into())),
             _ => None,
         }
     }
@@ -108,6 +113,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("statement_timeout", "0", Kind::Milliseconds),
     // It only affects the order of rows that have none.
     setting("synchronize_seqscans", "on", Kind::Bool),
+    setting("temp_file_limit", "-1", Kind::Kilobytes),
     reported("TimeZone", "UTC", Kind::TimeZone),
     setting("xmloption", "content", Kind::Only(&["content"])),
     // Switches for tests and experiments. None changes an answer.
@@ -306,7 +312,8 @@ impl Settings {
         let describe = |&Definition { name, default, ref kind, .. }: &'static Definition| {
             let key = name.to_lowercase();
             let plain = |value: &str| match kind {
-                Kind::Milliseconds => milliseconds(value).unwrap_or(0).to_string(),
+                Kind::Milliseconds => MILLISECONDS.parse(value).unwrap_or(0).to_string(),
+                Kind::Kilobytes if let Some(kilobytes) = KILOBYTES.parse(value) => kilobytes.to_string(),
                 _ => value.to_owned(),
             };
             let layers = [(&self.local, "session"), (&self.session, "session"), (&self.startup, "client")];
@@ -333,7 +340,12 @@ impl Settings {
 
     /// `None` for zero, which means no limit.
     pub(crate) fn timeout(&self, name: &str) -> Option<Duration> {
-        milliseconds(self.text(name)).filter(|&ms| ms > 0).map(Duration::from_millis)
+        MILLISECONDS.parse(self.text(name)).filter(|&ms| ms > 0).map(Duration::from_millis)
+    }
+
+    /// In bytes.
+    pub(crate) fn temp_file_limit(&self) -> Option<u64> {
+        KILOBYTES.parse(self.text("temp_file_limit")).map(|kilobytes| kilobytes << 10)
     }
 
     pub(crate) fn search_path(&self, user: &str, temp_schema: &str) -> Vec<String> {
@@ -439,6 +451,7 @@ impl Settings {
 pub(crate) fn is_for_superusers(name: &str) -> bool {
     // It chooses what the names in another role's SECURITY DEFINER function mean.
     name.eq_ignore_ascii_case("plpgsql.variable_conflict")
+        || name.eq_ignore_ascii_case("temp_file_limit")
         || definition(name).is_some_and(|definition| {
             definition.name.starts_with("ledgerline.") && definition.name != "ledgerline.as_of"
         })
@@ -482,7 +495,12 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             number if (least..=most).contains(&number) => Ok(number.to_string()),
             _ => Err(unsupported().hint(format!("Use a value from {least} to {most}."))),
         },
-        Kind::Milliseconds => milliseconds(value).map(spell_milliseconds).ok_or_else(invalid),
+        Kind::Milliseconds => MILLISECONDS.parse(value).map(|time| MILLISECONDS.spell(time)).ok_or_else(invalid),
+        Kind::Kilobytes if value.trim() == "-1" => Ok("-1".to_owned()),
+        Kind::Kilobytes => {
+            version::require(FormatVersion::V4, definition.name)?;
+            KILOBYTES.parse(value).map(|size| KILOBYTES.spell(size)).ok_or_else(invalid)
+        }
         Kind::Rules => Ok(value.parse::<RuleSet>()?.to_string()),
         Kind::DateStyle => match letters.replacen("iso", "", 1).as_str() {
             "" if letters.is_empty() => Err(unsupported()),
@@ -506,20 +524,6 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
 fn is_identifier(word: &str) -> bool {
     let may_start = |c: char| c.is_ascii_alphabetic() || c == '_' || !c.is_ascii();
     word.starts_with(may_start) && word.chars().all(|c| may_start(c) || c.is_ascii_digit() || c == '$')
-}
-
-const TIME_UNITS: [(&str, u64); 5] = [("d", 86_400_000), ("h", 3_600_000), ("min", 60_000), ("s", 1000), ("ms", 1)];
-
-fn milliseconds(text: &str) -> Option<u64> {
-    let (number, unit) = text.trim().split_at(text.trim().find(char::is_alphabetic).unwrap_or(text.trim().len()));
-    let factor = if unit.is_empty() { 1 } else { TIME_UNITS.iter().find(|(name, _)| *name == unit)?.1 };
-    let milliseconds = (number.trim().parse::<f64>().ok()? * factor as f64).round();
-    (0.0..=f64::from(i32::MAX)).contains(&milliseconds).then_some(milliseconds as u64)
-}
-
-fn spell_milliseconds(milliseconds: u64) -> String {
-    let unit = TIME_UNITS.iter().find(|(_, factor)| milliseconds > 0 && milliseconds.is_multiple_of(*factor));
-    unit.map_or("0".to_owned(), |(name, factor)| format!("{}{name}", milliseconds / factor))
 }
 
 fn unrecognized(name: &str) -> SqlError {

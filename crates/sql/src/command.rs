@@ -63,6 +63,7 @@ pub(crate) enum Command {
     },
     CloneTable(Box<CloneTable>),
     Undrop(Name),
+    ResourceGroup(ResourceGroupCommand),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),
@@ -428,6 +429,12 @@ pub(crate) enum RoleCommand {
     },
 }
 
+pub(crate) enum ResourceGroupCommand {
+    Create { name: String, attributes: Vec<(String, String)> },
+    Alter { name: String, attribute: (String, String) },
+    Drop { name: String, if_exists: bool },
+}
+
 pub(crate) enum RoleOption {
     Superuser(bool),
     Inherit(bool),
@@ -435,6 +442,7 @@ pub(crate) enum RoleOption {
     CreateDatabase(bool),
     Login(bool),
     ConnectionLimit(i32),
+    ResourceGroup(Option<String>),
     /// In the clear, or as a verifier.
     Password(Option<String>),
     ValidUntil(String),

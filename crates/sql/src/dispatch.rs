@@ -209,6 +209,7 @@ impl Definer<'_> {
             Command::Truncate { names, restarts_identity, cascade } => {
                 self.truncate(names, *restarts_identity, *cascade)?
             }
+            Command::ResourceGroup(command) => self.resource_group_command(command)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
         })

@@ -147,7 +147,12 @@ impl Binder<'_> {
     }
 
     fn system_relation(&self, name: &QualifiedName) -> Option<&'static Heading> {
-        self.environment.context().system.as_ref()?.relation(name)
+        let system = self.environment.context().system.as_ref()?;
+        // Greenplum has some of its views there. It is no real schema, since pg_dump would take that for a user's.
+        if name.schema == "gp_toolkit" && name.name.starts_with("gp_") {
+            return system.relation(&QualifiedName { schema: "pg_catalog".to_owned(), name: name.name.clone() });
+        }
+        system.relation(name)
     }
 
     fn system_scan(&mut self, heading: &Heading, alias: Option<&str>) -> (Logical, Source) {

@@ -1,6 +1,7 @@
 //! The formats of the catalog and its changes, which the Raft log and its snapshots store.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use imbl::OrdMap;
 
@@ -13,6 +14,7 @@ use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
 use crate::catalog::own_columns::OwnColumns;
 use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
+use crate::catalog::resource_groups::{ResourceGroup, ServiceTerms, Tenant};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 use crate::catalog::sequences::{
@@ -238,6 +240,7 @@ crate::formats! {
         #[since(V2)] 92 => DropRoutine(0 => object_id: ObjectId),
         #[since(V2)] 140 => Repartition(0 => change: Repartition),
         #[since(V2)] 155 => SetCounter(0 => counter: Counter, 1 => position: Option<Position>),
+        #[since(V4)] 200 => ReplaceResourceGroup { 0 => old: Option<Arc<ResourceGroup>>, 1 => new: Option<Arc<ResourceGroup>> },
     }
 
     struct Routine {
@@ -298,10 +301,28 @@ crate::formats! {
         9 => valid_until: Option<i64>,
         10 => member_of: Vec<RoleMembership>,
         11 => settings: Vec<(String, String)>,
+        #[since(V4)] 20 => resource_group: Option<RoleId>,
     }
 
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }
-    struct Roles { 0 => by_id: OrdMap<RoleId, Arc<Role>>, 1 => names: OrdMap<String, RoleId> }
+
+    struct Roles {
+        0 => by_id: OrdMap<RoleId, Arc<Role>>,
+        1 => names: OrdMap<String, RoleId>,
+        #[since(V4)] 2 => resource_groups: OrdMap<RoleId, Arc<ResourceGroup>>,
+    }
+
+    struct ResourceGroup {
+        0 => id: RoleId,
+        1 => name: String,
+        2 => weight: u32,
+        3 => concurrency: Option<u32>,
+        4 => statement_timeout: Option<Duration>,
+        5 => temp_file_limit: Option<u64>,
+    }
+
+    struct Tenant { 0 => role: RoleId, 1 => group: RoleId, 2 => weight: u32 }
+    struct ServiceTerms { 0 => tenant: Tenant, 1 => short_work: Duration, 2 => is_write: bool, 3 => temp_file_limit: Option<u64> }
 
     struct Partitioning {
         0 => key: Vec<ColumnNumber>,

@@ -20,6 +20,7 @@ mod partitions;
 mod past;
 mod premises;
 mod removal;
+mod resource_groups;
 mod restored;
 mod roles;
 mod routines;
@@ -43,6 +44,7 @@ pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitio
 pub use past::{Moment, Past};
 pub use premises::Premise;
 pub use removal::Removal;
+pub use resource_groups::{ResourceGroup, ServiceTerms, Tenant};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
@@ -373,6 +375,11 @@ pub enum CatalogChange {
         new: Grants,
     },
     DropRole(RoleId),
+    /// Creates, alters or drops one, while it is still `old`.
+    ReplaceResourceGroup {
+        old: Option<Arc<ResourceGroup>>,
+        new: Option<Arc<ResourceGroup>>,
+    },
     Comment(Subject, Option<Arc<str>>),
     CreateRoutine(Arc<Routine>, Access),
     ReplaceRoutine {
@@ -585,6 +592,9 @@ impl Catalog {
             | CatalogChange::ReplaceAccess { .. }
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
+            CatalogChange::ReplaceResourceGroup { old, new } => {
+                self.roles.replace_resource_group(old.as_ref(), new.as_ref())
+            }
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
             CatalogChange::CreateRoutine(routine, access) => {
                 self.insert_routine(routine).and(self.set_access(routine.id, access))

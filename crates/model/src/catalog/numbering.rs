@@ -34,6 +34,7 @@ impl Newest {
             }
             CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
+            CatalogChange::ReplaceResourceGroup { new: Some(group), .. } => self.role = self.role.max(group.id),
             _ => {}
         }
     }

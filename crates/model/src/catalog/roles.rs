@@ -10,6 +10,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+use super::ResourceGroup;
 use crate::scram::Verifier;
 use crate::{Result, RoleId, SqlError, SqlState};
 
@@ -49,6 +50,8 @@ pub struct Role {
     pub can_create_databases: bool,
     pub can_log_in: bool,
     pub connection_limit: Option<u32>,
+    /// `None` means one of the built-in groups.
+    pub resource_group: Option<RoleId>,
     pub password: Option<Verifier>,
     /// When the password stops working, in microseconds since 1970.
     pub valid_until: Option<i64>,
@@ -77,6 +80,7 @@ impl Role {
             can_create_databases: false,
             can_log_in: false,
             connection_limit: None,
+            resource_group: None,
             password: None,
             valid_until: None,
             member_of: Vec::new(),
@@ -94,6 +98,7 @@ impl Role {
 pub struct Roles {
     pub(super) by_id: OrdMap<RoleId, Arc<Role>>,
     pub(super) names: OrdMap<String, RoleId>,
+    pub(super) resource_groups: OrdMap<RoleId, Arc<ResourceGroup>>,
 }
 
 impl Default for Roles {
@@ -114,6 +119,7 @@ impl Default for Roles {
         Self {
             by_id: all().map(|role| (role.id, Arc::new(role.clone()))).collect(),
             names: all().map(|role| (role.name.clone(), role.id)).collect(),
+            resource_groups: OrdMap::new(),
         }
     }
 }
@@ -210,6 +216,9 @@ impl Roles {
     pub(super) fn insert(&mut self, role: &Arc<Role>) -> Result<()> {
         if self.names.insert(role.name.clone(), role.id).is_some() {
             return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, format!("role \"{}\" already exists", role.name)));
+        }
+        if role.resource_group.is_some_and(|group| self.resource_group(group).is_none()) {
+            return Err(super::access_changed_meanwhile());
         }
         self.by_id.insert(role.id, role.clone());
         for membership in &role.member_of {

@@ -29,7 +29,11 @@ pub(crate) const MODULE: Module<Live> = Module {
         for shown in live.settings.current.lock().describe() => {
             name: Text = shown.name,
             setting: Text = &shown.value,
-            unit: Text = matches!(shown.kind, Kind::Milliseconds).then_some("ms"),
+            unit: Text = match shown.kind {
+                Kind::Milliseconds => Some("ms"),
+                Kind::Kilobytes => Some("kB"),
+                _ => None,
+            },
             category: Text = NULL,
             short_desc: Text = NULL,
             extra_desc: Text = NULL,
@@ -40,7 +44,7 @@ pub(crate) const MODULE: Module<Live> = Module {
             },
             vartype: Text = match shown.kind {
                 Kind::Bool => "bool",
-                Kind::Integer(..) | Kind::Milliseconds => "integer",
+                Kind::Integer(..) | Kind::Milliseconds | Kind::Kilobytes => "integer",
                 Kind::Isolation => "enum",
                 _ => "string",
             },

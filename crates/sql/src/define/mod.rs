@@ -18,6 +18,7 @@ mod ownership;
 mod partitions;
 mod reject_log;
 mod reshape;
+mod resource_groups;
 mod roles;
 mod routine;
 mod sequence;

@@ -163,6 +163,17 @@ impl Definer<'_> {
                 return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message));
             }
             RoleOption::ConnectionLimit(limit) => role.connection_limit = u32::try_from(*limit).ok(),
+            RoleOption::ResourceGroup(name) => {
+                self.require_superuser_if(true, "assign resource groups")?;
+                version::require(FormatVersion::V4, "a resource group")?;
+                let group = name.as_ref().map(|name| self.catalog.roles().resource_group_named(name)).transpose()?;
+                if role.id == RoleId::BOOTSTRAP
+                    && group.iter().any(|group| *group != self.catalog.roles().resource_group_of(role.id))
+                {
+                    return Err(SqlError::denied(format!("role \"{}\" must remain in admin_group", role.name)));
+                }
+                role.resource_group = group.map(|group| group.id);
+            }
             RoleOption::Password(None) => role.password = None,
             RoleOption::Password(Some(password)) => role.password = self.verifier(password)?,
             RoleOption::ValidUntil(text) => {
@@ -236,7 +247,7 @@ impl Definer<'_> {
         }
     }
 
-    fn require_superuser_if(&self, is_needed: bool, action: &str) -> Result<()> {
+    pub(super) fn require_superuser_if(&self, is_needed: bool, action: &str) -> Result<()> {
         match is_needed && !self.is_superuser() {
             true => Err(SqlError::denied(format!("must be superuser to {action}"))),
             false => Ok(()),

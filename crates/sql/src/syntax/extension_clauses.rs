@@ -1,6 +1,6 @@
 //! What a statement's Greenplum clauses said, on its way from [`super::extensions`] to [`super::lower`].
 
-use crate::command::{DistributedBy, RejectClause};
+use crate::command::{DistributedBy, RejectClause, RoleOption};
 use crate::partition_command::PartitionBy;
 
 #[derive(Default)]
@@ -11,6 +11,7 @@ pub(super) struct Extensions {
     pub partition_by: Option<PartitionBy>,
     pub fills_missing_fields: bool,
     pub rejects: Option<RejectClause>,
+    pub resource_group: Option<RoleOption>,
     /// The locations of the unique keys that are NOT ENFORCED.
     pub key_hints: Vec<i32>,
     /// Each FOR SYSTEM_TIME that no table has taken yet, with the location at which it stood.

@@ -10,7 +10,7 @@ use plan::RejectLimit;
 
 use super::extension_clauses::Extensions;
 use super::reader::Reader;
-use super::{DistributedBy, RejectClause, Text, partition_clauses, syntax_error};
+use super::{DistributedBy, RejectClause, Text, partition_clauses, resource_groups, syntax_error};
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 enum Kind {
@@ -54,7 +54,7 @@ const CLAUSES: &[(Kind, Place, &str, Read)] = &[
     (Kind::Copy, Place::Top, "log errors", reject_clause),
     (Kind::Copy, Place::Top, "segment reject", reject_clause),
     (Kind::Role, Place::Top, "resource queue", refuse),
-    (Kind::Role, Place::Top, "resource group", refuse),
+    (Kind::Role, Place::Top, "resource group", resource_groups::role_clause),
     // These only describe a function, or say to run it where Ledgerline would anyway.
     (Kind::Routine, Place::Top, "no sql", skip),
     (Kind::Routine, Place::Top, "contains sql", skip),

@@ -17,6 +17,7 @@ mod lower;
 mod partition_clauses;
 mod reader;
 mod redact;
+mod resource_groups;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
@@ -51,7 +52,7 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
 }
 
 fn parse_statement(mut text: Text) -> Result<Command> {
-    if let Some(command) = history_clauses::statement(&text) {
+    if let Some(command) = history_clauses::statement(&text).or_else(|| resource_groups::statement(&text)) {
         return command;
     }
     if let Some(external) = external_clauses::take_from(&mut text)? {

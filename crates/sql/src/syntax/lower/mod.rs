@@ -133,8 +133,10 @@ impl Lowering<'_> {
             Kind::AlterOwnerStmt(alter) => self.set_owner(alter),
             Kind::DropStmt(drop) => self.drop_objects(drop),
 
-            Kind::CreateRoleStmt(create) => roles::create(create).map(Command::Role),
-            Kind::AlterRoleStmt(alter) => roles::alter(alter).map(Command::Role),
+            Kind::CreateRoleStmt(create) => {
+                roles::create(create, self.extensions.resource_group.take()).map(Command::Role)
+            }
+            Kind::AlterRoleStmt(alter) => roles::alter(alter, self.extensions.resource_group.take()).map(Command::Role),
             Kind::AlterRoleSetStmt(alter) => roles::set(alter).map(Command::Role),
             Kind::DropRoleStmt(drop) => roles::drop(drop).map(Command::Role),
             Kind::GrantStmt(grant) => grants::on_objects(grant).map(Command::Grant),

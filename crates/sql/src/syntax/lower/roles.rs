@@ -24,13 +24,14 @@ pub(super) fn role_names(roles: &[Node]) -> Result<Vec<RoleName>> {
     roles.iter().map(|role| role_name(contents!(role, RoleSpec)?)).collect()
 }
 
-pub(super) fn create(create: &raw::CreateRoleStmt) -> Result<RoleCommand> {
+pub(super) fn create(create: &raw::CreateRoleStmt, resource_group: Option<RoleOption>) -> Result<RoleCommand> {
     let is_user = create.stmt_type() == raw::RoleStmtType::RolestmtUser;
-    Ok(RoleCommand::Create { name: create.role.clone(), is_user, options: role_options(&create.options)? })
+    let options = role_options(&create.options, resource_group)?;
+    Ok(RoleCommand::Create { name: create.role.clone(), is_user, options })
 }
 
-pub(super) fn alter(alter: &raw::AlterRoleStmt) -> Result<RoleCommand> {
-    let options = role_options(&alter.options)?;
+pub(super) fn alter(alter: &raw::AlterRoleStmt, resource_group: Option<RoleOption>) -> Result<RoleCommand> {
+    let options = role_options(&alter.options, resource_group)?;
     refuse(options.iter().any(|option| matches!(option, RoleOption::Members(_))), "ALTER GROUP ... USER")?;
     Ok(RoleCommand::Alter { role: role_name(required(&alter.role)?)?, options })
 }
@@ -57,12 +58,12 @@ pub(super) fn drop(drop: &raw::DropRoleStmt) -> Result<RoleCommand> {
     })
 }
 
-fn role_options(nodes: &[Node]) -> Result<Vec<RoleOption>> {
+fn role_options(nodes: &[Node], resource_group: Option<RoleOption>) -> Result<Vec<RoleOption>> {
     let given = options(nodes)?;
     if !given.iter().map(|(name, _)| name).all_unique() {
         return Err(syntax_error("conflicting or redundant options"));
     }
-    let mut lowered = Vec::new();
+    let mut lowered = Vec::from_iter(resource_group);
     for (name, value) in given {
         let is_on = || Ok::<_, SqlError>(contents!(required(&value)?, Boolean)?.boolval);
         let roles = || role_names(items(required(&value)?));
