@@ -163,8 +163,8 @@ model::formats! {
     #[since(V3)] call GetFinalLocks { 0 => term: Term }
     struct Attestation { 0 => term: Term, 1 => fence: Fence }
     newtype HeldLocks(BTreeMap<Lockable, Vec<LockMode>>)
-    struct LockBatch { 0 => locks: Vec<(Lockable, LockMode)>, 1 => number: u64, 2 => gives_way: bool, 3 => timeout: Option<std::time::Duration> }
-    enum Grant { 0 => Granted { 0 => changed_at: CommitNumber, 1 => moved_at: CommitNumber }, 1 => TimedOut, 2 => TooMany }
+    struct LockBatch { 0 => locks: Vec<(Lockable, LockMode)>, 1 => number: u64, 2 => gives_way: bool, 3 => timeout: Option<std::time::Duration>, 4 => spares_rows_after: Option<u64> }
+    enum Grant { 0 => Granted { 0 => changed_at: CommitNumber, 1 => moved_at: CommitNumber }, 1 => TimedOut, 2 => TooMany, 3 => GaveWay }
     struct LockStatus { 0 => txn: TxnId, 1 => object: Lockable, 2 => mode: LockMode, 3 => is_granted: bool }
     enum ReadPreference { 0 => Primary, 1 => LessBusy, 2 => Mirror }
     struct Route { 0 => address: Address, 1 => host: HostId, 2 => epoch: Epoch, 3 => term: Term, 4 => target: RouteTarget; lease }

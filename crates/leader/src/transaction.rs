@@ -70,6 +70,8 @@ pub enum Wait {
     InTurn,
     /// It is the one to get 40P01, if it is part of a deadlock.
     GivingWay,
+    /// In turn, unless giving up the rows of the batches after this one would end a deadlock.
+    SparingRowsAfter(u64),
 }
 
 /// Keeps a request that is made under a transaction's locks from any leader that no longer has them.
@@ -222,7 +224,14 @@ impl Transaction {
         let number = self.batches_made.fetch_add(1, Ordering::Relaxed) + 1;
         self.locks.lock().last_batch = number;
         let timeout = if wait == Wait::Never { Some(Duration::ZERO) } else { timeout };
-        let batch = || LockBatch { locks: locks.to_vec(), number, gives_way: wait == Wait::GivingWay, timeout };
+        let spares_rows_after = if let Wait::SparingRowsAfter(batch) = wait { Some(batch) } else { None };
+        let batch = || LockBatch {
+            locks: locks.to_vec(),
+            number,
+            gives_way: wait == Wait::GivingWay,
+            spares_rows_after,
+            timeout,
+        };
         let grant =
             self.ask(|| LockAll { link: self.link.id, txn: self.id, batch: batch(), spare: spare.to_vec() }).await?;
         if let Grant::Granted { .. } = grant {

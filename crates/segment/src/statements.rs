@@ -67,7 +67,13 @@ async fn run_share(
         let statement = tables.statement.clone();
         let broker = broker.clone();
         let only_names = naming.only_names;
-        report.row_names = blocking(move || row_names(&statement, &naming, &broker)).await?;
+        report.row_names = blocking(move || {
+            if only_names && !is_tentative {
+                statement.check_deleted_rows_are_live()?;
+            }
+            row_names(&statement, &naming, &broker)
+        })
+        .await?;
         if only_names {
             return Ok(JobReport { wrote: false, ..report });
         }

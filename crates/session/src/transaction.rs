@@ -11,6 +11,7 @@ use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, Table};
+use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
@@ -213,14 +214,15 @@ impl Transaction {
         !spare.is_empty()
     }
 
-    /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already.
-    pub(crate) fn check_may_lock_rows(&self) -> Result<()> {
+    /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already, which only a
+    /// simple query can find out.
+    pub(crate) fn check_may_lock_rows(&self, is_simple: impl Fn() -> bool) -> Result<()> {
         if self.read_only {
             let message = "cannot execute SELECT FOR UPDATE in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }
-        if self.has_fixed_snapshot() {
-            let refusal = SqlError::unsupported("FOR UPDATE or FOR SHARE under REPEATABLE READ");
+        if self.has_fixed_snapshot() && !(version::allows(FormatVersion::V4) && is_simple()) {
+            let refusal = SqlError::unsupported("FOR UPDATE or FOR SHARE in such a query under REPEATABLE READ");
             return Err(refusal.hint("Begin the transaction with LOCK TABLE ... IN EXCLUSIVE MODE instead."));
         }
         Ok(())

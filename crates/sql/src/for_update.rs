@@ -5,7 +5,7 @@
 //!
 //! Invariant: at one snapshot, the DELETE finds every row that the query reads.
 
-use expr::{Aggregate, Column};
+use expr::{Aggregate, Column, Expr};
 use model::Type;
 use model::catalog::Distribution;
 use plan::logical::{Logical, Query, ScanColumn};
@@ -16,8 +16,11 @@ pub fn search_for_locked_rows(query: &Query) -> Option<Query> {
     while let Logical::Project { input, .. } | Logical::Sort { input, .. } = node {
         node = input;
     }
-    let Logical::Filter { input, predicate } = node else { return None };
-    let Logical::Scan(scan) = &**input else { return None };
+    let (node, predicate) = match node {
+        Logical::Filter { input, predicate } => (&**input, predicate.clone()),
+        unfiltered => (unfiltered, Expr::TRUE),
+    };
+    let Logical::Scan(scan) = node else { return None };
     if predicate.is_volatile() || predicate.needs_coordinator() || scan.table.distribution == Distribution::Replicated {
         return None;
     }
@@ -31,7 +34,7 @@ pub fn search_for_locked_rows(query: &Query) -> Option<Query> {
     if table.storages().any(|storage| storage.split_moment().is_some()) {
         return None;
     }
-    let input = Box::new(Logical::Scan(scan).filter(predicate.clone()));
+    let input = Box::new(Logical::Scan(scan).filter(predicate));
     let found = Logical::Delete { input, table, segment_id, row_id, if_repeated: None };
     let root = found.aggregate(Vec::new(), vec![(count, Aggregate::count_rows())]);
     Some(Query { root, outputs: vec![("count".to_owned(), count)], columns })

@@ -114,11 +114,11 @@ pub(crate) fn rows_at(
     rows
 }
 
-/// Fails if a committed row that these writes delete has been deleted since. It passes a row that has been sorted
-/// since, and uses the disk only for a file that has changed since.
-pub(crate) fn check(lookup: Lookup, writes: &TableWrites, pages: &Arc<PageFile>) -> Result<()> {
+/// Fails if a committed row that these writes delete has been deleted since. Unless it `follows_sorts`, it passes a
+/// row that has been sorted since. It uses the disk only for a file that has changed since.
+pub(crate) fn check(lookup: Lookup, writes: &TableWrites, follows_sorts: bool, pages: &Arc<PageFile>) -> Result<()> {
     let committed = writes.deleted.iter().filter(|(file, _)| lookup(**file).is_some());
-    let since = Since { lookup, read_at: writes.read_at, through: LATEST, follows_sorts: false, pages };
+    let since = Since { lookup, read_at: writes.read_at, through: LATEST, follows_sorts, pages };
     since.find_live(committed.map(|(file, rows)| (*file, rows.clone())).collect()).map(drop)
 }
 

@@ -295,6 +295,13 @@ impl Statement {
         Some(added.iter().map(|file| (self.view(file), RowSet::new(all_rows(file.summary.rows)))).collect())
     }
 
+    /// Fails if another has deleted any of the rows that it has so far, wherever those have been moved. May read the disk.
+    pub fn check_deleted_rows_are_live(&self) -> Result<()> {
+        self.writes.lock().iter().try_for_each(|(storage, writes)| {
+            conflicts::check(&|file| self.store.entry(*storage, file), writes, true, self.store.pages())
+        })
+    }
+
     fn writes_unless_patched(&self, storage: StorageId) -> Option<TableWrites> {
         Some(self.writes.lock().get(&storage).cloned().unwrap_or_default()).filter(|writes| writes.patched.is_empty())
     }
@@ -336,7 +343,7 @@ impl Statement {
         // The deciding check for conflicts runs at prepare. Checking here too makes most conflicts fail the
         // statement instead of the commit, as they do in PostgreSQL.
         let check = |(storage, writes): (&StorageId, _)| {
-            conflicts::check(&|file| self.store.entry(*storage, file), writes, self.store.pages())
+            conflicts::check(&|file| self.store.entry(*storage, file), writes, false, self.store.pages())
         };
         let checked = tables.iter().filter(|_| checks_conflicts).try_for_each(check);
         // If the tenure has ended, that is the error to report, since the statement can be run again.

@@ -125,7 +125,7 @@ async fn for_update_waits_for_other_changes_and_then_sees_them() {
     assert_eq!(tokio::join!(second.value(read), change).0, "7");
     for (sql, state) in [
         (format!("BEGIN READ ONLY; {read}"), "25006"),
-        (format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {read}"), "0A000"),
+        (format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {read} LIMIT 1"), "0A000"),
         (format!("CREATE VIEW v AS {read}"), "0A000"),
         (format!("CREATE ROLE r; GRANT SELECT ON t TO r; SET ROLE r; {read}"), "42501"),
     ] {

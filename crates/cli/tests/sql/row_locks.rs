@@ -50,6 +50,26 @@ async fn writers_wait_only_for_their_own_rows_and_then_see_the_new_ones() {
     }
     keys_are_locked_by_value(&first, &second).await;
     waits_are_shown_and_can_end(&first, &second).await;
+    an_old_snapshot_fails_only_for_a_row_that_has_changed(&first, &second).await;
+}
+
+async fn an_old_snapshot_fails_only_for_a_row_that_has_changed(first: &Session, old: &Session) {
+    for sql in [
+        "UPDATE t SET n = 0 WHERE id = ?",
+        "SELECT FROM t WHERE id = ? FOR UPDATE",
+        "DECLARE c CURSOR FOR SELECT FROM t WHERE id = ? FOR UPDATE",
+    ] {
+        let of = |id| format!("BEGIN ISOLATION LEVEL REPEATABLE READ; {}", sql.replace('?', id));
+        let same = of("70");
+        first.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 70").await;
+        tokio::join!(assert_fails(old, &same, "40001"), once_awaited(first, "COMMIT"));
+        old.run("ROLLBACK").await;
+        first.run("BEGIN; UPDATE t SET n = n + 1 WHERE id = 70").await;
+        tokio::join!(old.run(&same), once_awaited(first, "ROLLBACK"));
+        old.run("COMMIT; BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT 1").await;
+        first.run("UPDATE t SET n = n + 1 WHERE id = 70").await;
+        old.run(&format!("{}; COMMIT", of("71"))).await;
+    }
 }
 
 async fn keys_are_locked_by_value(first: &Session, second: &Session) {
@@ -165,7 +185,10 @@ async fn racers_lose_no_update(cluster: &Cluster, session: &Session) {
             };
             match racer.try_rows(&sql).await {
                 Ok(_) => added += rows,
-                Err(error) => assert!(matches!(sqlstate(&error), Some("40P01" | "40001")), "{sql}: {error:?}"),
+                // Only those that take two rows in turn can deadlock.
+                Err(error) => {
+                    assert!(number > 5 && matches!(sqlstate(&error), Some("40P01" | "40001")), "{sql}: {error:?}")
+                }
             }
             racer.run("ROLLBACK").await;
         }

@@ -19,6 +19,8 @@ pub struct LockBatch {
     pub number: u64,
     /// Whether this wait is to fail, rather than another, if they deadlock.
     pub gives_way: bool,
+    /// Set if its session would give up the rows of all batches after this one, to end a deadlock.
+    pub spares_rows_after: Option<u64>,
     pub timeout: Option<Duration>,
 }
 
@@ -30,14 +32,18 @@ pub enum Grant {
     TimedOut,
     /// There is no room for so many row locks. None was taken.
     TooMany,
+    /// It was in a deadlock by a row that it can spare, and is to release those.
+    GaveWay,
 }
 
-/// Ends a batch's [`LockBatch::gives_way`].
+/// Ends what a batch has offered to do in a deadlock.
 struct GivingWay<'a>(&'a LockManager, TxnId);
 
 impl Drop for GivingWay<'_> {
     fn drop(&mut self) {
-        self.0.table.lock().giving_way.remove(&self.1);
+        let mut table = self.0.table.lock();
+        table.giving_way.remove(&self.1);
+        table.spare_rows.remove(&self.1);
     }
 }
 
@@ -50,11 +56,23 @@ impl LockManager {
         let is_granted = if batch.timeout == Some(Duration::ZERO) {
             batch.locks.iter().all(|&(object, mode)| self.try_acquire(txn, object, mode))
         } else {
+            let _giving_way = self.offer_for(txn, batch);
             // Once a task has used up its turn, Tokio reports even a granted lock as pending, unless told not to.
             let granted = tokio::task::unconstrained(self.acquire_in_order(txn, batch));
-            tokio::time::timeout(batch.timeout.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some()
+            let was_taken_up = || batch.spares_rows_after.is_some() && !self.table.lock().spare_rows.contains_key(&txn);
+            match tokio::time::timeout(batch.timeout.unwrap_or(Duration::MAX), granted).await {
+                Ok(Err(_)) if was_taken_up() => return Ok(Grant::GaveWay),
+                outcome => outcome.ok().transpose()?.is_some(),
+            }
         };
         Ok(if is_granted { self.grant_of(txn, batch) } else { Grant::TimedOut })
+    }
+
+    fn offer_for(&self, txn: TxnId, batch: &LockBatch) -> GivingWay<'_> {
+        let mut table = self.table.lock();
+        table.giving_way.extend(batch.gives_way.then_some(txn));
+        table.spare_rows.extend(batch.spares_rows_after.map(|after| (txn, after)));
+        GivingWay(self, txn)
     }
 
     fn reserve_rows(&self, txn: TxnId, batch: &LockBatch) -> bool {
@@ -68,10 +86,6 @@ impl LockManager {
     }
 
     async fn acquire_in_order(&self, txn: TxnId, batch: &LockBatch) -> Result<()> {
-        let _giving_way = batch.gives_way.then(|| {
-            self.give_way(txn);
-            GivingWay(self, txn)
-        });
         for &(object, mode) in &batch.locks {
             let (ticket, granted) = {
                 let mut table = self.table.lock();

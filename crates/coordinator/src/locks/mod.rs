@@ -221,6 +221,8 @@ struct LockTable {
     giving_way: HashSet<TxnId>,
     /// The locks that a waiter's session would give up if its wait failed, in order to wait again.
     spare: HashMap<TxnId, Vec<ObjectId>>,
+    /// Each waiter's [`LockBatch::spares_rows_after`], until that offer is taken up.
+    spare_rows: HashMap<TxnId, u64>,
     is_sealed: bool,
     last_ticket: Ticket,
 }
@@ -300,11 +302,18 @@ impl LockTable {
         };
         // Each member waits for the next.
         let mut pairs = waits.iter().zip(waits.iter().cycle().skip(1));
+        let can_spare_row =
+            |txn, row| self.spare_rows.get(&txn).is_some_and(|after| self.rows.batch_of(txn, row) > Some(*after));
+        let sparing_rows =
+            pairs.clone().find(|((wanted, _), next)| can_spare_row(waiter(**next), *wanted)).map(|(_, next)| next);
         let sparing = pairs.find(|((wanted, _), next)| can_spare(**next, *wanted)).map(|(_, next)| next);
         // CLUSTER keeps its turn when a step fails, and would only close the same cycle again.
         let giving_way = waits.iter().filter(|wait| self.giving_way.contains(&waiter(**wait)));
         let compaction = giving_way.min_by_key(|(object, _)| !matches!(object, Lockable::Compaction(_)));
-        let Some(&(object, position)) = compaction.or(sparing) else { return false };
+        let Some(&(object, position)) = sparing_rows.or(compaction).or(sparing) else { return false };
+        if let Some(txn) = sparing_rows.map(|wait| waiter(*wait)) {
+            self.spare_rows.remove(&txn);
+        }
         self.update(object, |lock| _ = lock.queue.remove(position).map(|it| it.wake.send(Err(deadlock(cycle)))));
         true
     }

@@ -56,6 +56,10 @@ impl LockedRows {
         self.of.get(&txn).is_some_and(|rows| rows.contains_key(&row))
     }
 
+    pub fn batch_of(&self, txn: TxnId, row: Lockable) -> Option<u64> {
+        Some(self.of.get(&txn)?.get(&row)?.batch)
+    }
+
     pub fn of(&self, txn: TxnId) -> impl Iterator<Item = Lockable> {
         self.of.get(&txn).into_iter().flat_map(HashMap::keys).copied()
     }

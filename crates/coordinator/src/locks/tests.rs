@@ -211,7 +211,7 @@ fn row(hash: u64) -> (Lockable, LockMode) {
 }
 
 fn batch(number: u64, locks: impl IntoIterator<Item = (Lockable, LockMode)>) -> LockBatch {
-    LockBatch { locks: locks.into_iter().collect(), number, gives_way: false, timeout: None }
+    LockBatch { locks: locks.into_iter().collect(), number, gives_way: false, spares_rows_after: None, timeout: None }
 }
 
 /// The last commit that changed what it has locked.
@@ -261,6 +261,20 @@ async fn a_wait_for_the_whole_table_gives_way_to_a_wait_for_a_row() {
     let mut closes_cycle = locks.acquire_all(txn(2), &one).boxed();
     assert!((&mut closes_cycle).now_or_never().is_none());
     assert_eq!(escalation.await.unwrap_err().state, SqlState::DEADLOCK_DETECTED);
+}
+
+#[tokio::test]
+async fn a_statement_gives_up_its_own_rows_to_end_a_deadlock_but_not_those_of_an_earlier_one() {
+    for (spares_rows_after, gives_way) in [(Some(0), true), (Some(1), false)] {
+        let locks = LockManager::default();
+        takes(&locks, 1, batch(1, [row(1)])).await;
+        takes(&locks, 2, batch(1, [row(2)])).await;
+        let second_row = LockBatch { spares_rows_after, ..batch(2, [row(2)]) };
+        let mut waiting = locks.acquire_all(txn(1), &second_row).boxed();
+        assert!((&mut waiting).now_or_never().is_none());
+        assert_eq!(locks.acquire_all(txn(2), &batch(2, [row(1)])).now_or_never().is_none(), gives_way);
+        assert_eq!(waiting.now_or_never(), gives_way.then_some(Ok(Grant::GaveWay)));
+    }
 }
 
 #[test]

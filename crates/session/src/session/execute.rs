@@ -151,7 +151,9 @@ impl Session {
         }
         let mut locking = self.locking_by_rows();
         let (statement, view) = loop {
-            let start = (self.portal_view.clone().map(Box::new), self.portal_names.clone(), self.notices.len());
+            let portal_view = self.portal_view.clone().map(Box::new);
+            let portal_names = self.portal_names.clone();
+            let earlier_notices = self.notices.len();
             let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
             if let Statement::Execute { name, arguments } = statement {
                 let prepared = self.prepared(&name)?;
@@ -173,10 +175,13 @@ impl Session {
                 }
                 resolved => break resolved,
             }
-            self.portal_view = start.0.map(|view| *view);
-            self.portal_names = start.1;
-            self.notices.truncate(start.2);
+            self.portal_view = portal_view.map(|view| *view);
+            self.portal_names = portal_names;
+            self.notices.truncate(earlier_notices);
         };
+        if let Some((query, view)) = statement.query().zip(view.as_ref()).filter(|_| locking.may_select_changed_rows) {
+            Box::pin(self.check_selected_rows(query, view)).await?;
+        }
         match view {
             Some(view) if let Some((owner, rest)) = statement.as_owner() => {
                 Box::pin(self.run_restricted(owner, &rest, view, client)).await
@@ -251,7 +256,14 @@ impl Session {
                 }
                 // No other session can see or change a temporary table.
                 if !bound.locks.iter().all(|(table, _)| self.is_own_temporary(*table, &view)) {
-                    self.open_transaction().check_may_lock_rows()?;
+                    let is_simple = || match &bound.statement {
+                        Statement::Query(query) | Statement::Declare { query, .. } => {
+                            bound.call.is_none() && sql::search_for_locked_rows(query).is_some()
+                        }
+                        _ => false,
+                    };
+                    self.open_transaction().check_may_lock_rows(is_simple)?;
+                    locking.may_select_changed_rows = self.open_transaction().has_fixed_snapshot();
                 }
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();

@@ -25,7 +25,7 @@ use crate::row_naming;
 use crate::written::Written;
 
 /// A statement whose rows have been changed under it so often locks its tables.
-const MAX_ATTEMPTS: u32 = 8;
+const MAX_ATTEMPTS: u32 = 32;
 
 /// How one statement locks, through all of its attempts. By default, it locks whole tables.
 #[derive(Default)]
@@ -36,7 +36,8 @@ pub(super) struct Locking {
     /// Those of this attempt's locks that are enough only with locks on the rows.
     shared: Vec<(ObjectId, LockMode)>,
     failed_attempts: u32,
-    holds_rows_of_earlier_attempt: bool,
+    /// Whether it has FOR UPDATE and an old snapshot.
+    pub may_select_changed_rows: bool,
 }
 
 impl Locking {
@@ -78,6 +79,10 @@ fn is_repeatable(bound: &Bound) -> bool {
 
 fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockMode)> {
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
+}
+
+fn search_of(query: &Query) -> Result<Query> {
+    sql::search_for_locked_rows(query).ok_or_else(|| SqlError::internal("a query cannot lock its rows"))
 }
 
 pub(super) fn lock_timed_out() -> SqlError {
@@ -168,8 +173,7 @@ impl Session {
         view: &ReadView,
         locking: &mut Locking,
     ) -> Result<bool> {
-        let search =
-            sql::search_for_locked_rows(query).ok_or_else(|| SqlError::internal("a query cannot lock its rows"))?;
+        let search = search_of(query)?;
         let mut tables = Vec::new();
         search.root.visit(&mut |node| {
             if let Logical::Delete { table, .. } = node {
@@ -179,13 +183,26 @@ impl Session {
         // The segments cannot tell that a row which was only read has been changed without its lock.
         let guards: Vec<_> = tables.iter().map(|table| (Lockable::UnlockedRows(table.root), LockMode::Share)).collect();
         self.lock_all(&guards, Wait::InTurn).await?;
-        let row_naming = Some(Arc::new(RowNaming { tables, is_tentative: true, only_names: true }));
+        let mut found =
+            self.search(search, view.clone(), RowNaming { tables, is_tentative: true, only_names: true }).await?;
+        self.lock_rows(&mut found, &view.snapshot, locking).await
+    }
+
+    /// Fails with 40001 if a row that FOR UPDATE has locked is no longer as the old snapshot of `view` has it.
+    pub(super) async fn check_selected_rows(&mut self, query: &Query, view: &ReadView) -> Result<()> {
+        let view = ReadView { later: Some(view.leader.snapshot().await?), ..view.clone() };
+        self.search(search_of(query)?, view, RowNaming { tables: Vec::new(), is_tentative: false, only_names: true })
+            .await
+            .map(drop)
+    }
+
+    async fn search(&mut self, search: Query, view: ReadView, naming: RowNaming) -> Result<Written> {
         let bound_memory = self.bound_memory.clone();
-        let dispatch = self.dispatch(search, ReadView { row_naming, ..view.clone() });
+        let dispatch = self.dispatch(search, ReadView { row_naming: Some(Arc::new(naming)), ..view });
         self.bound_memory = bound_memory;
         let mut found = Written::default();
         found.add(&dispatch.run(&Delivery::Keep, None).await?, 0);
-        self.lock_rows(&mut found, &view.snapshot, locking).await
+        Ok(found)
     }
 
     /// Locks the new keys of a statement that is not tentative, if they are few. They are checked afterwards.
@@ -201,43 +218,34 @@ impl Session {
         snapshot: &leader::Snapshot,
         locking: &mut Locking,
     ) -> Result<bool> {
-        // Each attempt locks its rows in one order, but two attempts together do not.
-        let wait = if locking.holds_rows_of_earlier_attempt { Wait::GivingWay } else { Wait::InTurn };
+        let before = locking.before.as_ref().expect("a tentative statement has taken locks");
         let is_fixed = self.open_transaction().has_fixed_snapshot();
-        match self.lock_named_rows(written, wait).await {
-            // At a fixed snapshot, the second attempt has had the segments say whether the change was to its rows.
-            Ok(Grant::Granted { changed_at, .. })
-                if changed_at <= snapshot.commit() || is_fixed && locking.is_repeated() =>
-            {
-                if !written.statements.is_empty() {
-                    self.open_transaction().pin(snapshot, false);
-                }
-                return Ok(true);
+        let has_written = !written.statements.is_empty();
+        let grant = self.lock_named_rows(written, Wait::SparingRowsAfter(before.last_batch)).await?;
+        // At a fixed snapshot, the second attempt has had the segments say whether the change was to its rows.
+        if matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit() || is_fixed && locking.is_repeated())
+        {
+            if has_written {
+                self.open_transaction().pin(snapshot, false);
             }
-            Ok(Grant::Granted { .. }) if locking.failed_attempts < MAX_ATTEMPTS => {
-                locking.failed_attempts += 1;
-                locking.holds_rows_of_earlier_attempt = true;
-                return Ok(false);
-            }
-            Ok(_) => {
-                if let Grant::Granted { changed_at, moved_at } =
-                    self.lock_all(&escalated(&locking.shared), Wait::Never).await?
-                    && (changed_at <= snapshot.commit() || is_fixed)
-                {
-                    if moved_at > snapshot.commit() && !written.statements.is_empty() {
-                        self.open_transaction().pin(snapshot, true);
-                    }
-                    return Ok(true);
-                }
-                locking.is_by_rows = false;
-            }
-            Err(error) if error.state == SqlState::DEADLOCK_DETECTED && wait == Wait::GivingWay => {}
-            Err(error) => return Err(error),
+            return Ok(true);
         }
         locking.failed_attempts += 1;
-        locking.holds_rows_of_earlier_attempt = false;
-        let before = locking.before.as_ref().expect("a tentative statement has taken locks");
-        self.open_transaction().writer().await?.release_locks_since(before);
+        locking.is_by_rows = grant != Grant::TooMany && locking.failed_attempts < MAX_ATTEMPTS;
+        if grant == Grant::TooMany
+            && let Grant::Granted { changed_at, moved_at } =
+                self.lock_all(&escalated(&locking.shared), Wait::Never).await?
+            && (changed_at <= snapshot.commit() || is_fixed)
+        {
+            if has_written && moved_at > snapshot.commit() {
+                self.open_transaction().pin(snapshot, true);
+            }
+            return Ok(true);
+        }
+        // Otherwise it keeps the rows, which its next attempt is likely to need.
+        if grant == Grant::GaveWay || !locking.is_by_rows {
+            self.open_transaction().writer().await?.release_locks_since(before);
+        }
         Ok(false)
     }
 
@@ -262,7 +270,7 @@ impl Session {
             let transaction = self.open_transaction();
             let spare = transaction.conflict_locks.spare();
             match transaction.writer().await?.lock_all(locks, wait, timeout, &spare).await {
-                Err(error) if wait == Wait::InTurn && transaction.spare_key_locks_after(&error) => {}
+                Err(error) if wait != Wait::GivingWay && transaction.spare_key_locks_after(&error) => {}
                 Ok(Grant::TimedOut) if wait != Wait::Never => break Err(lock_timed_out()),
                 outcome => break outcome,
             }
