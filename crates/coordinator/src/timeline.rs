@@ -25,7 +25,8 @@ const CHECK_INTERVAL: Duration = Duration::from_secs(1);
 const RETRY_INTERVAL: Duration = Duration::from_secs(5);
 const READ_TIMEOUT: Duration = Duration::from_secs(30);
 /// A snapshot is never released before it is so many checks old.
-const YOUNG_FOR_CHECKS: usize = 5;
+const YOUNG_FOR_CHECKS: usize = 8;
+const RELEASE_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 /// Each step of the floor has the copies rewrite a chunk, so it takes only so many in the time that history is kept.
 const FLOOR_STEPS: u32 = 1000;
 
@@ -146,7 +147,7 @@ impl Leader {
     async fn release_old_snapshots(&self) -> Infallible {
         let mut recent_commits = VecDeque::new();
         loop {
-            sleep(CHECK_INTERVAL).await;
+            sleep(RELEASE_CHECK_INTERVAL).await;
             let state = &self.applied().state;
             recent_commits.push_back(state.commit());
             let Some(young) = (recent_commits.len() > YOUNG_FOR_CHECKS).then(|| recent_commits.pop_front()).flatten()

@@ -32,6 +32,7 @@ use std::time::Duration;
 use nix::libc;
 use tikv_jemallocator::Jemalloc;
 
+use crate::code::Code;
 use crate::owners::QueryAllocations;
 use crate::{heap, owners, refusal};
 
@@ -48,6 +49,9 @@ const LOOKS_BEFORE_REST: u64 = 2;
 const LOOKS_BETWEEN_BUSY_PURGES: u64 = 120;
 /// The caches of a pool of threads could hold this part of the cap if all were full. They are seldom half so.
 const CAP_PER_THREAD_CACHES: usize = 8;
+/// Near the cap, the program's own pages are given back if they are more than this part of it. They are then counted as
+/// that much at least, since they return without the allocator's knowing.
+const CAP_PER_CODE: usize = 2;
 const OVERDRAFT_PER_ROOM: usize = 4;
 /// When there is no room at all, a query with little or no overdraft waits so many times for the others to let go.
 const MAX_PAUSES: usize = 100;
@@ -58,6 +62,12 @@ static ALLOCATOR: Guarded = Guarded;
 
 struct ResidentLimits {
     statm: File,
+    code: Code,
+    /// What was resident of files at the last look.
+    code_bytes: AtomicUsize,
+    has_given_back_code: AtomicBool,
+    /// Set once a second. What returns sooner is in use, and giving that back would only hide it from a look.
+    may_give_back_code: AtomicBool,
     page_bytes: usize,
     cap_bytes: usize,
     shed_above: usize,
@@ -103,6 +113,10 @@ pub(crate) fn watch(cap_bytes: usize) {
         let shed_above = cap_bytes - margin(cap_bytes);
         let limits = LIMITS.get_or_init(|| ResidentLimits {
             statm,
+            code: Code::find(page_bytes as usize),
+            code_bytes: AtomicUsize::new(0),
+            has_given_back_code: AtomicBool::new(false),
+            may_give_back_code: AtomicBool::new(true),
             page_bytes: page_bytes as usize,
             cap_bytes,
             shed_above,
@@ -194,7 +208,9 @@ impl ResidentLimits {
         let mut fields = line[..length].split(|&byte| byte == b' ').skip(1);
         let [resident, code] = [(); 2].map(|()| fields.next().map_or(0, number) * self.page_bytes);
         let heap = heap::committed_bytes();
-        let footprint = resident.max(code + OVERHEAD_BYTES + heap);
+        self.code_bytes.store(code, Relaxed);
+        let expected = if self.has_given_back_code.load(Relaxed) { self.cap_bytes / CAP_PER_CODE } else { 0 };
+        let footprint = resident.max(code + OVERHEAD_BYTES + heap) + expected.saturating_sub(code);
         self.beside_heap.store(footprint - heap, Relaxed);
         footprint
     }
@@ -238,11 +254,20 @@ impl ResidentLimits {
 
     /// Purges if that is still needed, and returns how far into the margin the live data would be.
     fn shed(&self, turn: &MutexGuard<()>, about_to_take: usize) -> usize {
-        let over = (self.footprint() + about_to_take).saturating_sub(self.shed_above);
+        let measure = || (self.footprint() + about_to_take).saturating_sub(self.shed_above);
+        let mut over = measure();
         if over == 0 && !self.has_grown_much() {
             return 0;
         }
         let freed = heap::freed_bytes();
+        if over > freed
+            && self.code_bytes.load(Relaxed) > self.cap_bytes / CAP_PER_CODE
+            && self.may_give_back_code.swap(false, Relaxed)
+        {
+            self.code.give_back();
+            self.has_given_back_code.store(true, Relaxed);
+            over = measure();
+        }
         if freed >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above || self.has_grown_much() {
             self.purge(turn);
         }
@@ -259,6 +284,7 @@ impl ResidentLimits {
         let mut quiet_looks = 0;
         for look in 1_u64.. {
             std::thread::sleep(IDLE_LOOK_EVERY);
+            self.may_give_back_code.store(true, Relaxed);
             let is_busy = HAS_BEGUN_A_QUERY.swap(false, Relaxed) || RUNNING_QUERIES.load(Relaxed) > 0;
             quiet_looks = if is_busy { 0 } else { quiet_looks + 1 };
             let is_at_rest = quiet_looks >= LOOKS_BEFORE_REST;

@@ -34,6 +34,7 @@ compile_error!("the memory guard stops a query by unwinding it, so Ledgerline ca
 
 mod broker;
 mod caching;
+mod code;
 mod disk_traffic;
 mod disk_waits;
 mod disk_watch;

@@ -28,6 +28,8 @@ const SCRUB_EVERY: Duration = Duration::from_secs(30);
 const MIN_SLEEP: Duration = Duration::from_millis(20);
 const SAMPLE_BYTES: u64 = 1 << 30;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// While writers wait for it, the store is tidied so many times as often.
+const TIDIES_UNDER_PRESSURE: u32 = 4;
 const MAX_UNTRIED: Duration = Duration::from_secs(3);
 const MAX_PAUSE: Duration = Duration::from_secs(16);
 const RETRY_MANIFEST_AFTER: Duration = Duration::from_millis(100);
@@ -232,7 +234,12 @@ fn pace_at(rate: ByteSize) -> impl FnMut(u64) {
 
 async fn tidy(server: &Arc<Server>) -> Result<Infallible> {
     loop {
-        sleep(LOOK_EVERY).await;
+        for _ in 0..TIDIES_UNDER_PRESSURE {
+            sleep(LOOK_EVERY / TIDIES_UNDER_PRESSURE).await;
+            if server.store.holds_writers_back() {
+                break;
+            }
+        }
         let store = server.store.clone();
         let (untidy, mut damaged) =
             blocking(move || store.tidy().map(|()| (store.untidy(), store.damaged_storages()))).await?;

@@ -27,8 +27,8 @@ const LARGE_AND_WIDE_BYTES: u64 = MAX_FILE_BYTES as u64 / 4;
 const OLD_CHUNKS_BYTES: u64 = 1 << 20;
 pub(crate) const MIN_FREE_BYTES_TO_REWRITE: u64 = 1 << 30;
 /// A file this small costs more to open than to rewrite.
-const TINY_BYTES: u64 = 64 << 10;
-const FILES_WORTH_MERGING: usize = 8;
+pub(crate) const TINY_BYTES: u64 = 64 << 10;
+pub(crate) const FILES_WORTH_MERGING: usize = 8;
 /// A file is rewritten once one row in this many is deleted.
 const ROWS_PER_DELETED_ROW: u64 = 4;
 /// The same for a table whose rows have just been spread over more segments.

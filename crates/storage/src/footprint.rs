@@ -8,7 +8,8 @@
 
 use model::{Result, SqlError, SqlState};
 
-use crate::manifest::Manifest;
+use crate::compaction::{FILES_WORTH_MERGING, TINY_BYTES};
+use crate::manifest::{Entry, Manifest};
 use crate::write_set::TableWrites;
 
 const TABLE_BYTES: usize = 600;
@@ -48,6 +49,13 @@ impl Footprint {
             footprint.add(entry.removed.is_some().into(), entry.deletes.len());
         }
         footprint
+    }
+
+    /// The tiny files that compaction is sure to merge.
+    pub fn mergeable_in(manifest: &Manifest) -> Footprint {
+        let is_tiny = |entry: &&Entry| entry.removed.is_none() && entry.file.summary.bytes <= TINY_BYTES;
+        let mergeable = |storage| manifest.entries_of(storage).iter().filter(is_tiny).skip(FILES_WORTH_MERGING).count();
+        Footprint { files: manifest.storages().map(mergeable).sum(), ..Footprint::default() }
     }
 
     pub fn is_in_the_way(&self, spare_bytes: usize) -> bool {

@@ -31,6 +31,7 @@ mod long_records;
 mod manifest;
 mod past;
 mod permutation;
+mod pressure;
 mod quarantine;
 mod recovery;
 mod retiring;

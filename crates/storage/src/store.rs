@@ -31,6 +31,7 @@ use crate::footprint::Footprint;
 use crate::log::{Reader, Record};
 use crate::log_writer::{LogTask, LogWriter, Progress, Work};
 use crate::manifest::{Entry, Listing, Manifest};
+use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
 use crate::retiring::Retirement;
 use crate::scrub::ScrubState;
@@ -93,7 +94,7 @@ struct State {
     retirable: Option<(CommitNumber, HashMap<StorageId, CommitNumber>)>,
     /// Counts the manifests that have been adopted.
     adoptions: u64,
-    is_crowded: bool,
+    pressure: Pressure,
     inline_bytes: usize,
     /// What the write sets that were rolled back since the last checkpoint would take in a replay.
     rolled_back_bytes: usize,
@@ -155,7 +156,7 @@ impl Store {
             sweep: 0,
             retirable: None,
             adoptions: 0,
-            is_crowded: false,
+            pressure: Pressure::within(usize::MAX),
             inline_bytes: 0,
             rolled_back_bytes: 0,
             unapplied_bytes: 0,
@@ -190,7 +191,10 @@ impl Store {
 
     /// From now on, refuses the statements that would leave a process of this size without room for queries.
     pub fn keep_within(&self, memory_cap_bytes: usize) {
-        self.state.lock().footprint_limit_bytes = Footprint::limit_within(memory_cap_bytes);
+        let mut state = self.state.lock();
+        state.footprint_limit_bytes = Footprint::limit_within(memory_cap_bytes);
+        state.pressure = Pressure::within(memory_cap_bytes);
+        state.review_footprint();
     }
 
     pub fn identity(&self) -> Identity {
@@ -364,7 +368,13 @@ impl Store {
 
     /// Whether, at the last [`Store::tidy`], what only old snapshots see took memory that writes may soon need.
     pub fn is_crowded(&self) -> bool {
-        self.state.lock().is_crowded
+        self.state.lock().pressure.is_crowded
+    }
+
+    /// Whether a statement that has written should [wait](crate::pressure) for a later [`Store::tidy`].
+    pub fn holds_writers_back(&self) -> bool {
+        let state = self.state.lock();
+        state.pressure.holds_back(state.footprint)
     }
 
     pub fn has_prepared(&self) -> bool {
@@ -658,8 +668,9 @@ impl Store {
         };
         let mut retirement = Retirement::of(manifest, horizon, dropped);
         let adoptions = state.adoptions;
+        let interval = if state.pressure.is_crowded { Duration::ZERO } else { self.chunk_interval };
         drop(state);
-        if !self.files.undo_log().keep(&mut retirement, &self.files, self.chunk_interval)? {
+        if !self.files.undo_log().keep(&mut retirement, &self.files, interval)? {
             return Ok(());
         }
         let state = &mut *self.state.lock();
@@ -694,11 +705,7 @@ impl Store {
             .settle(&self.pages, |storage, file, rows| self.state.lock().logged.manifest.settle(storage, file, rows))?;
         let mut state = self.state.lock();
         state.inline_bytes = state.count_inline_bytes();
-        state.footprint = state.count_footprint();
-        let spare_bytes = state.footprint.spare_bytes(state.footprint_limit_bytes);
-        let is_in_the_way = |footprint: Footprint| footprint.is_in_the_way(spare_bytes);
-        state.is_crowded =
-            is_in_the_way(state.footprint) && is_in_the_way(Footprint::obsolete_in(&state.logged.manifest));
+        state.review_footprint();
         state.unapplied_bytes = state.count_unapplied_bytes();
         let is_due = self.progress.borrow().is_due_for_rewrite || state.rolled_back_bytes > MAX_ROLLED_BACK_BYTES;
         if is_due && !self.is_rewriting(&state) {
@@ -936,10 +943,11 @@ impl State {
         self.rolled_back_bytes = 0;
     }
 
-    fn count_footprint(&self) -> Footprint {
+    fn review_footprint(&mut self) {
         let mut footprint = Footprint::of(&self.logged.manifest);
         self.work.values().for_each(|work| work.add_to(&mut footprint));
-        footprint
+        self.footprint = footprint;
+        self.pressure.review(&self.logged.manifest, footprint, footprint.spare_bytes(self.footprint_limit_bytes));
     }
 
     fn count_unapplied_bytes(&self) -> usize {

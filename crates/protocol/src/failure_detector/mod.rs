@@ -49,6 +49,8 @@ pub const PROBE_SILENCE: Duration = Duration::from_secs(2);
 /// A longer gap between decisions means that the leader itself was held up, and the silence was its own.
 const MAX_ATTENTIVE_GAP: Duration = Duration::from_millis(1500);
 const TIDY_EVERY: Duration = Duration::from_secs(2);
+/// Writers may be waiting for the horizon to move.
+const CROWDED_TIDY_EVERY: Duration = Duration::from_millis(250);
 
 #[derive(Debug, Default)]
 pub struct FailureDetector {
@@ -380,7 +382,7 @@ impl FailureDetector {
     /// Raises the horizon, and forgets the links that both members have flushed. An idle cluster proposes nothing.
     fn tidy(&mut self, now: Duration, state: &ClusterState, oldest_snapshot: Option<CommitNumber>) -> Option<Command> {
         let (then, settled) = self.last_tidy;
-        if now < then + TIDY_EVERY {
+        if now < then + CROWDED_TIDY_EVERY || (now < then + TIDY_EVERY && !self.is_crowded(state)) {
             return None;
         }
         self.last_tidy = (now, state.commit());
