@@ -73,7 +73,7 @@ pub use layout::GetLayout;
 pub use leader::Leader;
 pub use leadership::{Coordinator, Leadership};
 pub use local_log::LocalLog;
-pub use locks::{Grant, HeldLocks, LockBatch, LockStatus, MAX_ROW_LOCKS};
+pub use locks::{Grant, HeldLocks, LockBatch, LockHolders, LockStatus, MAX_ROW_LOCKS};
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
@@ -81,7 +81,6 @@ pub use rebalance::{CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};
-pub use succession::LockHolders;
 pub use timeline::PAGE_SEGMENT;
 pub use transaction::{Changes, Transaction, outcome_unknown};
 pub use version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};

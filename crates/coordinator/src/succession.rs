@@ -15,13 +15,10 @@ use tokio::sync::watch;
 
 use crate::drain::is_on_draining_host;
 use crate::raft::{Peers, ReplicatedLog};
-use crate::{HeldLocks, Leader};
+use crate::{Leader, LockHolders};
 
 /// How long a new leader waits for its predecessor.
 const PREDECESSOR_TIMEOUT: Duration = Duration::from_secs(3);
-
-/// Each transaction that holds advisory locks, with those locks.
-pub type LockHolders = Vec<(TxnId, HeldLocks)>;
 
 /// Asks a coordinator for the advisory locks that were held when a term ended. There are none unless it led that term.
 pub(crate) struct GetFinalLocks {

@@ -8,6 +8,9 @@ use model::{LockMode, Lockable, ObjectId, TxnId};
 #[derive(Clone, Default, PartialEq)]
 pub struct HeldLocks(pub(crate) BTreeMap<Lockable, Vec<LockMode>>);
 
+/// Each transaction that holds advisory locks, with those locks.
+pub type LockHolders = Vec<(TxnId, HeldLocks)>;
+
 /// One transaction's hold on an object, or its wait for one.
 #[derive(Clone, Copy, Debug)]
 pub struct LockStatus {

@@ -23,10 +23,9 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 
 pub use self::batch::{Grant, LockBatch};
-pub use self::held::{HeldLocks, LockStatus};
+pub use self::held::{HeldLocks, LockHolders, LockStatus};
 pub use self::rows::MAX_ROW_LOCKS;
 use self::rows::{LockedRows, RecentCommits};
-use crate::LockHolders;
 
 /// A lock counts as polled for this long after it has refused a try.
 const POLL_REMEMBERED: Duration = Duration::from_secs(1);
