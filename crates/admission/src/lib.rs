@@ -240,7 +240,8 @@ impl<T> Queue<T> {
         let mut due = self
             .waiting
             .iter()
-            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally));
+            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally))
+            .filter(|(place, (demand, _))| lane != Lane::Long || !self.awaits_next_pass(**place, demand, tally));
         let first = due.next()?;
         let (&oldest, (oldest_demand, _)) = first;
         let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));

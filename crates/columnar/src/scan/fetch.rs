@@ -47,6 +47,8 @@ pub(super) struct FetchAhead {
     covered: Vec<Range<i64>>,
     /// The file and the block at which the last request for one file ended.
     last: Option<(usize, u32)>,
+    /// The last id whose block was looked for again just before it was read.
+    checked: Option<i64>,
 }
 
 impl FetchAhead {
@@ -54,10 +56,13 @@ impl FetchAhead {
     pub fn request(&mut self, scan: &Scan, ids: &[i64]) -> Result<Option<Arc<PendingReads>>> {
         let next = self.covered.get(self.covered.partition_point(|range| range.end <= ids[0]));
         if next.is_some_and(|range| range.contains(&ids[0])) {
-            return Ok(None);
+            // A long batch's first pages may have been evicted before its last had come.
+            let is_in_doubt = self.has_missed && self.checked.replace(ids[0]) != Some(ids[0]);
+            let requests = if is_in_doubt { first_block(scan, ids)?.into_requests() } else { Vec::new() };
+            return Ok((!requests.is_empty()).then(|| Arc::new(scan.memory.read_ahead(&requests))));
         }
         let files = |ids| by_file(scan, ids).take(MAX_FILES_AHEAD);
-        if !self.has_missed && is_first_block_cached(scan, ids)? {
+        if !self.has_missed && first_block(scan, ids)?.are_cached() {
             let file = file_of(ids[0]);
             self.covered.clear();
             self.covered.push(row_id(file, 0)..row_id(file + 1, 0));
@@ -141,7 +146,8 @@ fn by_file<'a>(scan: &'a Scan, mut ids: &'a [i64]) -> impl Iterator<Item = &'a [
     })
 }
 
-fn is_first_block_cached(scan: &Scan, ids: &[i64]) -> Result<bool> {
+/// What must be read next for the first of these ids.
+fn first_block<'a>(scan: &'a Scan, ids: &[i64]) -> Result<Parts<'a>> {
     let file = &scan.files[file_of(ids[0])];
     let stored = scan.stored_positions(file)?;
     let mut parts = Parts::of(scan, file);
@@ -152,5 +158,5 @@ fn is_first_block_cached(scan: &Scan, ids: &[i64]) -> Result<bool> {
         }
         None => parts.add(file.summary.footer),
     }
-    Ok(parts.are_cached())
+    Ok(parts)
 }
