@@ -508,6 +508,17 @@ mod tests {
     }
 
     #[test]
+    fn a_gap_stays_cached_only_if_some_of_it_was() {
+        const PART: u64 = 64 << 10;
+        let Some(whole) = cold_file(5 * PART) else { return };
+        let parts = [0, 1, 2, 3, 4].map(|number| whole.with_bytes(number * PART..(number + 1) * PART));
+        whole.with_bytes(3 * PART..3 * PART + 1).load();
+        let request = whole.with_gaps(&[parts[1].bytes.clone(), parts[3].bytes.clone()]);
+        Account::standalone(0).read_ahead(&[request]).wait().unwrap();
+        assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, PART, PART]);
+    }
+
+    #[test]
     fn batches_from_many_threads_all_arrive() {
         let Some(whole) = cold_file(16 * MIB) else { return };
         thread::scope(|scope| {

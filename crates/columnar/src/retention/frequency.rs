@@ -6,7 +6,6 @@
 /// Two megabytes of counters. A terabyte has about as many stripes, of which queries read a small part.
 const COUNTERS: usize = 1 << 20;
 const FLAGS: usize = 1 << 22;
-const BLOCKS_SEEN: usize = 1 << 16;
 /// What one read of a whole stripe adds to its count.
 const WHOLE_READ: f32 = 64.0;
 
@@ -14,13 +13,11 @@ pub(super) struct Frequencies {
     counts: Vec<u16>,
     /// A bit for each stripe that was last left in the cache.
     kept: Vec<u64>,
-    /// Some bits of the hash of the single block that last fell in each place.
-    seen: Vec<u16>,
 }
 
 impl Frequencies {
     pub fn new() -> Self {
-        Self { counts: vec![0; COUNTERS], kept: vec![0; FLAGS / 64], seen: vec![0; BLOCKS_SEEN] }
+        Self { counts: vec![0; COUNTERS], kept: vec![0; FLAGS / 64] }
     }
 
     pub fn reads(&self, hash: u64) -> f32 {
@@ -33,12 +30,6 @@ impl Frequencies {
         for counter in counters(hash) {
             self.counts[counter] = self.counts[counter].max(count);
         }
-    }
-
-    /// Notes a read of a single block, and returns whether that was read lately too.
-    pub fn see(&mut self, hash: u64) -> bool {
-        let tag = (hash >> 48) as u16;
-        std::mem::replace(&mut self.seen[hash as usize % BLOCKS_SEEN], tag) == tag
     }
 
     pub fn halve(&mut self) {

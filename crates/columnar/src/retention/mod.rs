@@ -14,6 +14,7 @@
 //! No answer depends on any of this.
 
 mod frequency;
+mod single_blocks;
 #[cfg(test)]
 mod tests;
 
@@ -21,14 +22,16 @@ use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use foldhash::HashMap;
-use memory::Global;
+use memory::{FileRange, Global};
 use parking_lot::Mutex;
 
 use crate::FileBytes;
 use crate::scramble::scramble;
 use frequency::Frequencies;
+use single_blocks::SingleBlocks;
 
 const MAX_SAMPLE: usize = 2048;
 /// A stripe that is cached is ahead by so many reads. Otherwise a scan would trade each stripe that it has yet to reach for
@@ -71,6 +74,10 @@ pub(crate) struct Stripe {
 }
 
 impl Stripe {
+    pub fn on_disk(&self) -> impl Iterator<Item = FileRange> {
+        self.runs.iter().filter_map(|run| self.file.on_disk(run.clone()))
+    }
+
     pub fn activate(&self) {
         const BUFFER_BYTES: usize = 64 << 10;
         let mut buffer = vec![0; BUFFER_BYTES];
@@ -89,7 +96,7 @@ impl Cacheable for Stripe {
     }
 
     fn evict(&self) {
-        self.runs.iter().filter_map(|run| self.file.on_disk(run.clone())).for_each(|range| range.evict());
+        self.on_disk().for_each(|range| range.evict());
     }
 }
 
@@ -118,6 +125,8 @@ pub(crate) struct Retention<S> {
 
 struct State<S> {
     frequencies: Frequencies,
+    /// Each with its stripe's hash.
+    single_blocks: SingleBlocks<(u64, S)>,
     /// The stripes whose hashes begin with `sample_bits` zeros. Each stands for two to the power of that many.
     sample: HashMap<u64, Sampled<S>>,
     sample_bits: u32,
@@ -179,6 +188,7 @@ impl<S> Default for Retention<S> {
     fn default() -> Self {
         let state = State {
             frequencies: Frequencies::new(),
+            single_blocks: SingleBlocks::new(),
             sample: HashMap::default(),
             sample_bits: 0,
             sample_bytes: 0,
@@ -221,11 +231,13 @@ impl<S: Cacheable> Retention<S> {
         }
     }
 
-    /// Counts a read of one block of a stripe. Returns whether that block is to stay, as it does from its second read on.
-    pub fn judge_block(&self, stripe_hash: u64, block: u32) -> bool {
-        let frequencies = &mut self.state.lock().frequencies;
-        let hash = scramble((stripe_hash ^ u64::from(block)) as i64);
-        frequencies.is_kept(stripe_hash) || frequencies.see(hash)
+    /// Notes a read of one block of a stripe. Returns the blocks, read a while ago, that are now to be evicted.
+    pub fn judge_block(&self, stripe_hash: u64, number: u32, block: impl FnOnce() -> S) -> Vec<S> {
+        let State { frequencies, single_blocks, .. } = &mut *self.state.lock();
+        let now = Instant::now();
+        single_blocks.note_read(scramble((stripe_hash ^ u64::from(number)) as i64), now, || (stripe_hash, block()));
+        let expired = std::iter::from_fn(|| single_blocks.next_expired(now));
+        expired.filter(|(stripe_hash, _)| !frequencies.is_kept(*stripe_hash)).map(|(_, block)| block).collect()
     }
 
     /// Is told of a stripe that is about to be read. If the kernel has evicted that, it must earn its place again.

@@ -372,14 +372,20 @@ impl Visit {
         self.columns.iter().copied().filter(is_last).collect()
     }
 
-    /// Evicts the few blocks that were read of a column, unless they are read often.
+    /// Has the few blocks that were read of a column evicted soon, unless they are in demand.
     fn release_blocks(&self, number: ColumnNumber, position: usize) {
         let start = self.place.blocks.start;
         let hash = stripe_hash(self.place.file, number, start);
         let taken = self.place.blocks.clone().filter(|block| self.taken.load(Relaxed) >> (block - start) & 1 == 1);
-        let cold = taken.filter(|&block| !RETENTION.judge_block(hash, block));
-        let runs = cold.flat_map(|block| self.runs(position, &(block..block + 1)));
-        runs.filter_map(|run| self.file.bytes.on_disk(run)).for_each(|range| range.evict_with_edges());
+        for block in taken {
+            let bytes =
+                || Stripe { file: self.file.bytes.clone(), runs: self.runs(position, &(block..block + 1)).into() };
+            RETENTION
+                .judge_block(hash, block, bytes)
+                .iter()
+                .flat_map(Stripe::on_disk)
+                .for_each(|range| range.evict_with_edges());
+        }
     }
 
     /// Evicts what was read of a column, unless it is worth keeping. Returns the bytes evicted.

@@ -61,6 +61,17 @@ fn equality_a_list_and_a_few_join_keys_read_little_of_an_unordered_key() {
 }
 
 #[test]
+fn neighbouring_keys_share_a_page_of_the_index() {
+    let (file, copies) = write(&[Type::Int8], &keys(Type::Int8, 0..ROWS));
+    let files = [file];
+    let first = key(Type::Int8, 123_456).as_int().unwrap() / 64 * 64;
+    let bound = |op, value| compare(column(0, Type::Int8), op, Value::Int(value));
+    let query = Query::of(&[Type::Int8]).filter(bound(CompareOp::GtEq, first)).filter(bound(CompareOp::Lt, first + 64));
+    assert_eq!(query.rows(&files).unwrap(), keys(Type::Int8, [123_456]));
+    assert!(copies.reads.lock().len() < 12, "{:?}", copies.reads.lock());
+}
+
+#[test]
 fn a_look_up_reads_one_page_of_the_index_and_seldom_a_needless_block() {
     let (file, copies) = write(&[Type::Int8], &keys(Type::Int8, 0..2 * ROWS));
     let files = [file];

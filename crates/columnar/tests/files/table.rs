@@ -92,6 +92,10 @@ pub fn write_batches_with(
 ) -> (VisibleFile, Arc<Copies>) {
     let mut writer = FileWriter::with_options(Vec::new(), &numbered(types), options, memory).unwrap();
     batches.into_iter().for_each(|batch| writer.write(&batch).unwrap());
+    finish(writer)
+}
+
+pub fn finish(writer: FileWriter<Vec<u8>>) -> (VisibleFile, Arc<Copies>) {
     let (bytes, summary) = writer.finish().unwrap();
     assert_eq!(summary.bytes, bytes.len() as u64);
     let copies = Copies::new(bytes.clone(), bytes);

@@ -4,9 +4,9 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use expr::CompareOp;
-use ledgerline_columnar::{BlockMaker, Encodings, VisibleFile, WriteOptions};
+use ledgerline_columnar::{BlockMaker, Encodings, FileWriter, VisibleFile, WriteOptions};
 use memory::Account;
-use model::{Batch, Type, Value};
+use model::{Type, Value};
 use proptest::prelude::{ProptestConfig, any, proptest};
 use rand::prelude::*;
 
@@ -18,15 +18,37 @@ const DATED: [Type; 2] = [Type::Date, Type::Int8];
 fn load(types: &[Type], rows: &[Row], encodings: Encodings, memory: &Account) -> (VisibleFile, Arc<Copies>) {
     let options = WriteOptions { encodings, may_reorder: true, ..WriteOptions::default() };
     let mut maker = BlockMaker::new(&numbered(types), &options, u32::MAX, memory);
-    let mut sorted: Vec<Batch> = Vec::new();
+    let mut writer = FileWriter::with_options(Vec::new(), &numbered(types), &options, memory).unwrap();
     for batch in batches_of(types, rows).iter().map(Some).chain([None]) {
         match batch {
             Some(batch) => maker.push(batch).unwrap(),
             None => maker.flush(),
         }
-        sorted.extend(std::iter::from_fn(|| maker.pop().unwrap()).map(|block| block.prepare().unwrap().rows));
+        while let Some(block) = maker.pop().unwrap() {
+            writer.write_prepared(&block.prepare().unwrap()).unwrap();
+        }
     }
-    write_batches_with(types, sorted, &options, memory)
+    finish(writer)
+}
+
+#[test]
+fn blocks_that_are_prepared_apart_make_the_same_file() {
+    let types = [Type::Int8, Type::Text, Type::Float8];
+    let row = |row: i64| {
+        let price = if row % 3 == 0 { Value::Null } else { Value::Float((noise(row) % 1000) as f64 / 100.0) };
+        vec![Value::Int((row / 7).into()), Value::Text(format!("depot {}", noise(row) % 50)), price]
+    };
+    let rows: Vec<Row> = (0..14_000).map(row).collect();
+    assert!(load(&types, &rows, Encodings::default(), &account()).1.own == write(&types, &rows).1.own);
+}
+
+#[test]
+fn narrow_and_wide_rows_stay_in_their_order() {
+    let types = [Type::Int8, Type::Text];
+    let text = |row: i128| "x".repeat(if row / 5000 % 2 == 0 { 1 } else { 300 });
+    let rows: Vec<Row> = (0..32_000).map(|row| vec![Value::Int(row), Value::Text(text(row))]).collect();
+    let (file, _) = load(&types, &rows, Encodings::default(), &account());
+    assert!(Query::of(&types).rows(&[file]).unwrap() == rows);
 }
 
 fn dated(day: i64, key: i64) -> Row {
