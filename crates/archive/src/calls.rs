@@ -101,3 +101,39 @@ impl Call for RestoreFiles {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
     const CANCELLABLE: bool = true;
 }
+
+/// Makes the changes of some manifests to a follower's files, as a statement of the stamp's transaction.
+pub struct FollowFiles {
+    pub source: RestoreSource,
+    /// Those of every segment of the archive whose files this one takes.
+    pub manifests: Vec<ManifestRef>,
+    /// Whether they begin with a base, so that a file which they do not name has gone.
+    pub is_whole: bool,
+    /// The archive's ids of the storages that tables will have, in ascending order.
+    pub storages: Vec<StorageId>,
+    /// Those of which it takes only the files of the segment with its own number, in ascending order.
+    pub replicated: Vec<StorageId>,
+    pub salt: u64,
+    pub segments: u16,
+    pub stamp: SegmentStamp,
+}
+
+impl Call for FollowFiles {
+    /// The follower's storages that it wrote to, each with the number of rows that came or went.
+    type Reply = Vec<(StorageId, u64)>;
+    const NAME: &'static str = "follow_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+    const CANCELLABLE: bool = true;
+}
+
+/// Has a segment [set aside](storage::Store::set_aside_files_after) what a rollback is about to give up.
+pub struct SetAsideFiles {
+    pub after: CommitNumber,
+    pub stamp: SegmentStamp,
+}
+
+impl Call for SetAsideFiles {
+    type Reply = ();
+    const NAME: &'static str = "set_aside_files";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}

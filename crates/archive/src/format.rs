@@ -12,10 +12,11 @@ use crate::calls::{
     ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable,
 };
 use crate::ownership::Marker;
-use crate::{Base, Increment, ManifestRef, Record};
+use crate::{Base, Fence, FollowFiles, Increment, ManifestRef, Record, SetAsideFiles};
 
 model::formats! {
     struct Marker { 0 => cluster: ClusterId }
+    struct Fence { 0 => cluster: ClusterId, 1 => at: SystemTime }
 
     struct Record {
         0 => number: u64,
@@ -27,6 +28,8 @@ model::formats! {
         6 => gaps: u64,
         7 => increment: Option<Increment>,
         8 => base: Option<Base>,
+        #[since(V4)] 9 => is_final: bool,
+        #[since(V4)] 10 => has_staged: bool,
     }
 
     struct Increment { 0 => after: CommitNumber, 1 => commits: Vec<DatedCommit>, 2 => manifests: Vec<ManifestRef> }
@@ -58,6 +61,19 @@ model::formats! {
         4 => files_done: u32,
         5 => stamp: SegmentStamp,
     }
+
+    #[since(V4)] call FollowFiles {
+        0 => source: RestoreSource,
+        1 => manifests: Vec<ManifestRef>,
+        2 => is_whole: bool,
+        3 => storages: Vec<StorageId>,
+        4 => replicated: Vec<StorageId>,
+        5 => salt: u64,
+        6 => segments: u16,
+        7 => stamp: SegmentStamp,
+    }
+
+    #[since(V4)] call SetAsideFiles { 0 => after: CommitNumber, 1 => stamp: SegmentStamp }
 
     struct RestoredTable { 0 => table: Table, 1 => storages: Vec<(StorageId, StorageId)> }
 

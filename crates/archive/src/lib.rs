@@ -8,7 +8,8 @@
 //! manifests/N/catalog-CHECKSUM  a base's catalog
 //! files/SEGMENT/ID              a column file, byte for byte
 //! floors/N                      the records before N have been given up
-//! leases/N-CLUSTER              that cluster is restoring from the base in record N
+//! leases/N-CLUSTER              that cluster is restoring from the base in record N, or following from there
+//! fence                         names the follower that has been promoted
 //! ```
 //!
 //! | Module | Does |
@@ -17,13 +18,16 @@
 //! | `sealed`, `ownership` | puts a version and a checksum on each value; says whose archive it is |
 //! | `log`, `manifests`, `data_files` | the three kinds of contents |
 //! | `snapshot`, `verify`, `prune` | what is done with them |
+//! | `catch_up`, `fence` | what a follower reads next, and how it stops the old cluster |
 //! | `calls` | what the leader asks of the segments |
 //!
 //! Invariant: a record is written after all that it names, and only if no record has its number. So the log is one
 //! history, and each record of it is complete.
 
 mod calls;
+mod catch_up;
 mod data_files;
+mod fence;
 mod format;
 mod log;
 mod manifests;
@@ -35,6 +39,9 @@ mod snapshot;
 mod verify;
 
 pub use calls::{ArchiveEarly, ArchiveFiles, FilesRestored, MeasureHeldBack, PruneFiles, RestoreFiles, RestoredTable};
+pub use calls::{FollowFiles, SetAsideFiles};
+pub use catch_up::{CatchUp, NetChange};
+pub use fence::Fence;
 pub use log::{Base, Increment, Record, printed};
 pub use manifests::{ArchivedFile, ManifestRef};
 pub use objects::Archive;

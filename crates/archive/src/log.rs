@@ -20,7 +20,7 @@ use crate::sealed::{blocking, seal};
 use crate::{Archive, ManifestRef};
 
 const RECORDS_AT_ONCE: usize = 8;
-const LATEST: &str = "latest";
+pub(crate) const LATEST: &str = "latest";
 
 #[derive(Clone, Debug)]
 pub struct Record {
@@ -37,6 +37,10 @@ pub struct Record {
     pub gaps: u64,
     pub increment: Option<Increment>,
     pub base: Option<Base>,
+    /// Whether the cluster had seen a fence, so that no client can have committed anything later.
+    pub is_final: bool,
+    /// Whether a restore was filling storages, which a later record may give to a table without adding their files.
+    pub has_staged: bool,
 }
 
 #[derive(Clone, Debug)]
@@ -106,7 +110,7 @@ impl Archive {
         Ok(())
     }
 
-    async fn find_record(&self, number: u64) -> Result<Option<Record>> {
+    pub(crate) async fn find_record(&self, number: u64) -> Result<Option<Record>> {
         let name = record_name(number);
         match self.find::<Record>(&name, None).await? {
             Some(record) if record.number != number => Err(self.damaged(&name, "holds another record")),

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use columnar::RowSet;
+use futures::stream::BoxStream;
 use futures::{StreamExt, TryStreamExt, stream};
 use memory::PageFile;
 use model::{CommitNumber, Result, SegmentId, StorageId, codec};
@@ -84,6 +85,11 @@ impl Archive {
         self.read(&manifest.name(), Some(manifest.checksum)).await
     }
 
+    pub(crate) fn manifests(&self, names: &[ManifestRef]) -> BoxStream<'_, Result<(ManifestRef, Vec<FileChange>)>> {
+        let read = move |manifest| async move { self.manifest(manifest).await.map(|changes| (manifest, changes)) };
+        stream::iter(names.to_vec()).map(read).buffered(MANIFESTS_AT_ONCE).boxed()
+    }
+
     /// The objects of the files that a manifest adds.
     pub(crate) async fn data_files_in(&self, manifest: ManifestRef) -> Result<Vec<Arc<FileRecord>>> {
         let mut files = Vec::new();
@@ -106,13 +112,21 @@ impl Archive {
     ) -> Result<Vec<ArchivedFile>> {
         let storages = storages.into_iter().map(|storage| (storage, Vec::new())).collect();
         let mut replay = Replay { archive: self.clone(), commit, pages, storages, record: 0, touched: BTreeSet::new() };
-        let read = |manifest| async move { self.manifest(manifest).await.map(|changes| (manifest, changes)) };
-        let mut manifests = stream::iter(manifests.to_vec()).map(read).buffered(MANIFESTS_AT_ONCE);
+        let mut manifests = self.manifests(manifests);
         while let Some((manifest, changes)) = manifests.try_next().await? {
             replay = blocking(move || replay.apply(manifest, changes).map(|()| replay)).await?;
         }
         Ok(replay.storages.into_values().flatten().filter(|file| file.is_visible).collect())
     }
+}
+
+pub(crate) fn add_deletes(deleted: &mut Vec<Arc<RowSet>>, rows: Arc<RowSet>, pages: &Arc<PageFile>) -> Result<()> {
+    rows.place(pages);
+    deleted.push(rows);
+    if deleted.len() == MAX_DELETES {
+        *deleted = vec![RowSet::union(deleted, pages)?];
+    }
+    Ok(())
 }
 
 struct Replay {
@@ -148,13 +162,7 @@ impl Replay {
             }
             let file = files.get_mut(position).filter(|found| found.record.id == file).ok_or_else(misfit)?;
             match event {
-                FileEvent::RowsDeleted(rows) if has_happened => {
-                    rows.place(&self.pages);
-                    file.deleted.push(rows);
-                    if file.deleted.len() == MAX_DELETES {
-                        file.deleted = vec![RowSet::union(&file.deleted, &self.pages)?];
-                    }
-                }
+                FileEvent::RowsDeleted(rows) if has_happened => add_deletes(&mut file.deleted, rows, &self.pages)?,
                 FileEvent::Removed if has_happened => file.is_visible = false,
                 _ => {}
             }

@@ -12,7 +12,6 @@ use crate::sealed::blocking;
 use crate::{Archive, Increment, ManifestRef, Record, printed};
 
 pub struct ArchivedSnapshot {
-    /// It lacks the temporary tables, whose sessions are not restored.
     pub catalog: Catalog,
     /// Those of a base, and then of each increment, for all segments.
     pub manifests: Vec<ManifestRef>,
@@ -65,7 +64,14 @@ impl Archive {
         Ok(last)
     }
 
+    /// Its catalog lacks the temporary tables, whose sessions are not restored.
     pub async fn snapshot(&self, source: &RestoreSource) -> Result<ArchivedSnapshot> {
+        let ArchivedSnapshot { catalog, manifests } = self.replay(source).await?;
+        Ok(ArchivedSnapshot { catalog: blocking(move || catalog.without_temporary_schemas()).await?, manifests })
+    }
+
+    /// Like [`Archive::snapshot`], with the whole catalog, to which later DDL applies.
+    pub(crate) async fn replay(&self, source: &RestoreSource) -> Result<ArchivedSnapshot> {
         let (base, mut through) = self.base(source.base).await?;
         let mut catalog = self.catalog(source.base, &base).await?;
         let mut manifests = base.manifests;
@@ -76,12 +82,11 @@ impl Archive {
             manifests.extend(&increment.manifests);
             through = record.through;
         }
-        let catalog = blocking(move || catalog.without_temporary_schemas()).await?;
         Ok(ArchivedSnapshot { catalog, manifests })
     }
 
     /// Applies the DDL of an increment's commits, up to `through`.
-    async fn catalog_after(
+    pub(crate) async fn catalog_after(
         &self,
         catalog: Catalog,
         record: u64,

@@ -10,7 +10,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail};
 use archive::{Archive, printed};
 use coordinator::{
-    AdvanceRestore, Backup, CancelRestore, GetClusterStatus, PruneArchive, RestoreReport, SetArchive, StopArchive,
+    AdvanceRestore, Backup, CancelRestore, GetClusterStatus, PruneArchive, RestoreMode, RestoreReport, SetArchive,
+    StopArchive, Unfence,
 };
 use indicatif::HumanBytes;
 use interconnect::Network;
@@ -20,7 +21,7 @@ use model::catalog::{DEFAULT_SCHEMA, QualifiedName};
 use model::config::{ArchiveSettings, ClusterConfig};
 use model::version::FormatVersion;
 use model::{ByteSize, MAX_NAME_BYTES, SegmentId, Value};
-use protocol::TableChoice;
+use protocol::{RestoreSource, TableChoice};
 
 use crate::folder::ClusterFolder;
 use crate::leader;
@@ -62,7 +63,8 @@ pub struct RestoreOptions {
     /// Give the restored table this name
     #[arg(long = "as", value_name = "NAME", value_parser = parse_name, requires = "table")]
     new_name: Option<QualifiedName>,
-    #[arg(long, hide = true)]
+    /// Go on taking what the archive gains, read-only, until `ledgerline promote`
+    #[arg(long, conflicts_with_all = ["at", "table", "cancel"])]
     follow: bool,
 }
 
@@ -85,6 +87,12 @@ pub enum ArchiveCommand {
     },
     /// Stop archiving, and leave the archive as it is
     Stop {
+        /// The folder given to `up`, or to `host` on any machine
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Take writes again though a follower has been promoted, and stop archiving
+    Unfence {
         /// The folder given to `up`, or to `host` on any machine
         #[arg(long)]
         dir: PathBuf,
@@ -150,13 +158,13 @@ fn parse_moment(text: &str) -> Result<SystemTime> {
 }
 
 /// A running cluster whose version has archives.
-struct Client {
+pub struct Client {
     config: ClusterConfig,
     network: Arc<Network>,
 }
 
 impl Client {
-    async fn connect(dir: &Path) -> Result<Client> {
+    pub async fn connect(dir: &Path) -> Result<Client> {
         let cluster = ClusterFolder::open(dir)?;
         let client = Client { network: cluster.network()?, config: ClusterConfig::clone(&cluster.config) };
         let version = client.version().await?;
@@ -171,7 +179,7 @@ impl Client {
     }
 
     /// Waits for the answer for as long as the cluster has a leader, and asks again after a failover.
-    async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
+    pub async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
         let leaderless = async {
             loop {
                 tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
@@ -205,9 +213,6 @@ pub async fn backup(options: &BackupOptions) -> Result<()> {
 }
 
 pub async fn restore(options: RestoreOptions) -> Result<()> {
-    if options.follow {
-        bail!("following an archive is not supported");
-    }
     let client = Client::connect(&options.dir).await?;
     let Some(location) = options.from else {
         let was_unfinished = client.request(&CancelRestore).await?;
@@ -215,10 +220,24 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         return Ok(());
     };
     let table = options.table.map(|name| TableChoice { new_name: options.new_name.unwrap_or(name.clone()), name });
-    let request = AdvanceRestore { location, table, at: options.at, run: rand::random() };
+    let mode = if options.follow { RestoreMode::Follow } else { RestoreMode::Plain };
+    drive_restore(&client, AdvanceRestore { location, table, at: options.at, run: rand::random(), mode }).await?;
+    if options.follow {
+        println!("The cluster goes on following the archive, and is read-only until `ledgerline promote`.");
+    }
+    Ok(())
+}
+
+pub fn describe(snapshot: &RestoreSource) -> String {
+    format!("{} (commit {})", printed(snapshot.moment), snapshot.commit)
+}
+
+/// Asks for each step of a restore, and shows its progress.
+pub async fn drive_restore(client: &Client, request: AdvanceRestore) -> Result<()> {
     let mut report = client.request(&request).await?;
-    let snapshot = format!("{} (commit {})", printed(report.source.moment), report.source.commit);
-    println!("Restoring to {snapshot}. If this is interrupted, run it again to go on.");
+    if !report.is_finished {
+        println!("Restoring to {}. If this is interrupted, run it again to go on.", describe(&report.source));
+    }
     while !report.is_finished {
         let RestoreReport { pass, passes, bytes_done, bytes, .. } = report;
         if pass > 0 {
@@ -230,7 +249,7 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         }
         report = client.request(&request).await?;
     }
-    println!("Restored to {snapshot}.");
+    println!("Restored to {}.", describe(&report.source));
     Ok(())
 }
 
@@ -244,6 +263,10 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
             Client::connect(&dir).await?.request(&StopArchive).await?;
             println!("The cluster is not archiving.");
         }
+        ArchiveCommand::Unfence { dir } => match Client::connect(&dir).await?.request(&Unfence).await? {
+            true => println!("The cluster takes writes again, and is not archiving. Give it a new archive."),
+            false => println!("The cluster is not fenced."),
+        },
         ArchiveCommand::Prune { dir, before } => {
             let bytes = Client::connect(&dir).await?.request(&PruneArchive { keep_from: before }).await?;
             println!("Deleted {} from the archive.", HumanBytes(bytes));

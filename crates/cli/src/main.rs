@@ -6,6 +6,7 @@
 mod backup;
 mod declare_lost;
 mod demo;
+mod disaster;
 mod down;
 mod folder;
 mod folder_version;
@@ -87,6 +88,10 @@ enum Command {
     Backup(backup::BackupOptions),
     /// Fill an empty cluster from an archive, or bring back one table, as of any moment
     Restore(backup::RestoreOptions),
+    /// End `restore --follow`: take writes, in place of the cluster whose archive was followed
+    Promote(disaster::PromoteOptions),
+    /// Take a cluster that has lost both copies of a segment back to the end of its archive
+    Rollback(disaster::RollbackOptions),
     /// Set up, list, verify or prune an archive
     #[command(subcommand)]
     Archive(backup::ArchiveCommand),
@@ -170,6 +175,8 @@ fn run(command: Command) -> Result<()> {
         Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
         Command::Backup(options) => block_on(backup::backup(&options)),
         Command::Restore(options) => block_on(backup::restore(options)),
+        Command::Promote(options) => block_on(disaster::promote(&options)),
+        Command::Rollback(options) => block_on(disaster::rollback(&options)),
         Command::Archive(command) => block_on(backup::run(command)),
         Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
         Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),

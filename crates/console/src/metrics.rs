@@ -89,6 +89,11 @@ const SOURCES: &[MetricGroup] = &[
     },
     MetricGroup {
         labels: &[],
+        from: "gp_stat_follower",
+        metrics: &[("follower_lag_seconds", "lag_seconds", "The age of the snapshot that a follower shows.")],
+    },
+    MetricGroup {
+        labels: &[],
         from: "gp_stat_history",
         metrics: &[
             ("history_bytes", "disk_bytes", "What history takes on all the disks."),

@@ -1,4 +1,4 @@
-//! What `ledgerline archive`, `backup` and `restore` ask of the leader. Each call may be repeated.
+//! What `ledgerline archive`, `backup`, `restore`, `promote` and `rollback` ask of the leader. Each call may be repeated.
 
 use std::sync::Arc;
 use std::time::SystemTime;
@@ -6,7 +6,7 @@ use std::time::SystemTime;
 use interconnect::Network;
 use model::call::{Call, TrafficClass};
 use model::{ByteSize, Result, SegmentId, SqlError};
-use protocol::{Archived, RestoreSource, TableChoice};
+use protocol::{Archived, Promotion, RestoreSource, TableChoice};
 
 use crate::{Coordinator, Leader, Route};
 
@@ -19,6 +19,9 @@ pub struct SetArchive {
 }
 
 pub struct StopArchive;
+
+/// Has a fenced cluster take writes again, and stop archiving. Returns whether it was fenced.
+pub struct Unfence;
 
 /// Returns when all that was committed before it is in the archive.
 pub struct Backup {
@@ -38,6 +41,30 @@ pub struct AdvanceRestore {
     /// A random number that is the same in all the calls of one command.
     pub run: u64,
     pub table: Option<TableChoice>,
+    pub mode: RestoreMode,
+}
+
+#[derive(Clone, Copy, PartialEq)]
+pub enum RestoreMode {
+    Plain,
+    /// It counts as finished when the follower has reached the archive's end.
+    Follow,
+    Rollback,
+}
+
+pub struct Promote {
+    pub accepts_loss: bool,
+}
+
+/// Asks what a rollback would lose, and changes nothing.
+pub struct PlanRollback;
+
+pub struct RollbackPlan {
+    pub source: RestoreSource,
+    /// The segments that have lost every copy. There are none once a rollback has passed the point of no return.
+    pub lost: Vec<SegmentId>,
+    pub later_commits: u64,
+    pub named_snapshots: Vec<String>,
 }
 
 pub struct RestoreReport {
@@ -80,6 +107,9 @@ macro_rules! calls {
 calls! {
     "set_archive": SetArchive -> () = set_archive, cancellable: true;
     "stop_archive": StopArchive -> () = stop_archive, cancellable: true;
+    "unfence": Unfence -> bool = unfence, cancellable: true;
+    "promote": Promote -> Promotion = promote, cancellable: false;
+    "plan_rollback": PlanRollback -> RollbackPlan = plan_rollback, cancellable: true;
     "backup": Backup -> Archived = backup, cancellable: true;
     "prune_archive": PruneArchive -> u64 = prune_archive, cancellable: true;
     "advance_restore": AdvanceRestore -> RestoreReport = advance_restore, cancellable: false;

@@ -20,7 +20,7 @@ use protocol::{ArchiveChange, ArchiveState, Archived, ClusterState, Command, Wat
 use tokio::sync::{Notify, oneshot};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::archive_calls::{Backup, PruneArchive, SetArchive, StopArchive};
+use crate::archive_calls::{Backup, PruneArchive, SetArchive, StopArchive, Unfence};
 use crate::{Leader, Route};
 
 const ROUND_INTERVAL: Duration = Duration::from_secs(10);
@@ -105,6 +105,11 @@ impl Leader {
         Ok(())
     }
 
+    pub(crate) async fn unfence(&self, _: Unfence) -> Result<bool> {
+        let was_fenced = self.applied().state.is_fenced();
+        self.decree(Command::Archive(ArchiveChange::Unfence)).await.map(|()| was_fenced)
+    }
+
     pub(crate) async fn backup(&self, call: Backup) -> Result<Archived> {
         self.require_current_log().await?;
         let (answer, outcome) = oneshot::channel();
@@ -144,6 +149,7 @@ impl Leader {
         tokio::select! {
             never = self.run_rounds() => never,
             never = self.limit_hold() => never,
+            never = self.watch_for_fence() => never,
             never = self.send_long_transactions() => never,
             never = self.prune_regularly() => never,
         }
@@ -204,7 +210,7 @@ impl Leader {
     }
 
     /// Opens the archive, and returns its last record. It fails if that is of another history than this cluster's.
-    async fn open_archive(&self, state: &ArchiveState) -> Result<(Archive, Option<Record>)> {
+    pub(crate) async fn open_archive(&self, state: &ArchiveState) -> Result<(Archive, Option<Record>)> {
         let archive = Archive::of(self.log.peers.config.cluster_id, &state.settings.location).await?;
         let last = archive.last_record(state.last.map(|last| last.record)).await?;
         // A deposed leader must not take its successor for another cluster.
@@ -229,6 +235,10 @@ impl Leader {
         let open = self.open.note(self.term());
         self.require_current_log().await?;
         let state = &self.applied().state;
+        if state.is_rolling_back() {
+            // Otherwise the archive's latest moment would be that of an empty cluster.
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being rolled back"));
+        }
         let hold = state.archive().and_then(|archive| archive.hold.as_ref());
         let hold = hold.ok_or_else(|| SqlError::interrupted("the archive fell too far behind"))?;
         let last = last.as_ref();
@@ -266,6 +276,8 @@ impl Leader {
             gaps: last.map_or(0, |last| last.gaps + u64::from(continued.is_none())),
             increment,
             base,
+            is_final: state.is_fenced(),
+            has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();
         if !archive.append(record.clone()).await? {
@@ -346,6 +358,24 @@ impl Leader {
         }
     }
 
+    /// Stops writes once a follower has been promoted, and archives the last commits at once, since it waits for those.
+    async fn watch_for_fence(&self) -> Infallible {
+        let look = async || {
+            if Archive::open(&self.archive_state()?.settings.location)?.has_fence().await? {
+                tracing::warn!("the archive has a fence: another cluster has been promoted, and this one is read-only");
+                self.note(ArchiveChange::Fence).await?;
+                self.backup(Backup { is_full: false }).await?;
+            }
+            Ok::<_, SqlError>(())
+        };
+        loop {
+            if !self.applied().state.is_fenced() {
+                let _reported_by_the_rounds = look().await;
+            }
+            sleep(CHECK_INTERVAL).await;
+        }
+    }
+
     async fn prune_regularly(&self) -> Infallible {
         loop {
             sleep(PRUNE_INTERVAL).await;
@@ -357,7 +387,7 @@ impl Leader {
         }
     }
 
-    fn archive_state(&self) -> Result<ArchiveState> {
+    pub(crate) fn archive_state(&self) -> Result<ArchiveState> {
         self.applied().state.archive().cloned().ok_or_else(no_archive)
     }
 

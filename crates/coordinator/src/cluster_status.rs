@@ -97,6 +97,11 @@ pub struct ClusterStatus {
     pub archive: Option<ArchiveStatus>,
     /// The archive from which a restore has begun and not finished.
     pub restoring_from: Option<String>,
+    pub is_rolling_back: bool,
+    pub follower: Option<crate::FollowerStatus>,
+    pub is_fenced: bool,
+    /// The archive in which a promotion has yet to put its fence.
+    pub owes_fence_to: Option<String>,
     /// Why the leader refuses every statement, if it does.
     pub error: Option<SqlError>,
     /// The processes that answer, but do not do their work.
@@ -329,7 +334,11 @@ impl Leader {
             version: state.version(),
             draining: state.draining(),
             archive: ArchiveStatus::of(state),
-            restoring_from: state.restore().map(|restore| restore.source.location.clone()),
+            restoring_from: state.restore().filter(|_| state.follower().is_none()).map(|it| it.source.location.clone()),
+            is_rolling_back: state.is_rolling_back(),
+            follower: self.follower_status(state),
+            is_fenced: state.is_fenced(),
+            owes_fence_to: state.promotion().filter(|it| !it.has_fenced).map(|it| it.source.location.clone()),
             error,
             failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),
             failing_copies: state.copies().filter(|copy| self.heartbeats.is_failing(*copy)).collect(),

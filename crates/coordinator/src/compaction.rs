@@ -272,6 +272,10 @@ impl Leader {
         effort: Effort,
         caller: Caller,
     ) -> Result<Step> {
+        // A follower's files must stay those of the archive.
+        if self.applied().state.is_read_only() {
+            return Ok(Step::default());
+        }
         let table = self.root_of(table);
         let mut transaction = self.begin_for(caller);
         transaction.wait_out_drain().await;

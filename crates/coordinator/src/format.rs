@@ -21,11 +21,13 @@ use roaring::RoaringBitmap;
 use crate::archive_calls::{
     AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive,
 };
+use crate::archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 use crate::archiving::ArchiveStatus;
 use crate::checkups::{CheckUp, Vitals};
 use crate::cluster_status::{Assignment, DamagedTable};
 use crate::cluster_status::{AwaitAssignment, CheckWatermark, ClusterStatus, CopyStatus, GetClusterStatus, Roster};
 use crate::drain::{CountClients, Drain, PauseClients, Undrain};
+use crate::following::FollowerStatus;
 use crate::handover::RelayHeartbeats;
 use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
@@ -100,6 +102,10 @@ model::formats! {
         #[skippable(V4)] 31 => backfills: Vec<(SegmentId, Place, protocol::BackfillProgress)>,
         #[advisory(V4)] 45 => archive: Option<ArchiveStatus>,
         #[advisory(V4)] 46 => restoring_from: Option<String>,
+        #[advisory(V4)] 47 => follower: Option<FollowerStatus>,
+        #[advisory(V4)] 48 => is_fenced: bool,
+        #[advisory(V4)] 49 => is_rolling_back: bool,
+        #[advisory(V4)] 50 => owes_fence_to: Option<String>,
     }
 
     struct SpreadingStatus { 0 => to_move: u64, 1 => to_compact: u64, 2 => current: Option<(String, u8)>, 3 => obstacles: Vec<(String, String)> }
@@ -116,7 +122,13 @@ model::formats! {
     #[since(V4)] call StopArchive {}
     #[since(V4)] call Backup { 0 => is_full: bool }
     #[since(V4)] call PruneArchive { 0 => keep_from: Option<SystemTime> }
-    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice> }
+    #[since(V4)] call AdvanceRestore { 0 => location: String, 1 => at: Option<SystemTime>, 2 => run: u64, 3 => table: Option<TableChoice>, 4 => mode: RestoreMode }
+    enum RestoreMode { 0 => Plain, 1 => Follow, 2 => Rollback }
+    #[since(V4)] call Unfence {}
+    #[since(V4)] call Promote { 0 => accepts_loss: bool }
+    #[since(V4)] call PlanRollback {}
+    struct RollbackPlan { 0 => source: RestoreSource, 1 => lost: Vec<SegmentId>, 2 => later_commits: u64, 3 => named_snapshots: Vec<String> }
+    struct FollowerStatus { 0 => source: RestoreSource, 1 => error: Option<String> }
     #[since(V4)] call CancelRestore {}
 
     struct RestoreReport {

@@ -116,6 +116,11 @@ impl HeartbeatDriver {
         self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered)
     }
 
+    /// Whether the copy has applied no commit, by its last report.
+    pub fn is_empty(&self, (segment, place): CopyId) -> bool {
+        self.detector.lock().last_report(segment, place).is_some_and(|report| report.applied.0 == 0)
+    }
+
     pub fn has_answered_since(&self, copy: CopyId, since: Instant) -> bool {
         self.contacts.lock().get(&copy).is_some_and(|contact| contact.answered && contact.asked_at >= Some(since))
     }

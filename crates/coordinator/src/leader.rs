@@ -34,7 +34,7 @@ use crate::vouching::Vouching;
 use crate::{HeldLocks, LocalLog, LockHolders, Transaction};
 
 /// The low bits of a fresh id count, and the high ones are the term.
-const ID_COUNTER_BITS: u32 = 40;
+pub(crate) const ID_COUNTER_BITS: u32 = 40;
 /// How often an idle leader checks that it still is one.
 const IDLE_CONFIRMATION: Duration = Duration::from_millis(500);
 const CONFIRMATION_RETRY: Duration = Duration::from_millis(50);
@@ -68,6 +68,7 @@ pub struct Leader {
     /// Held from the checks of a change of layout until it has been applied.
     pub(crate) changing_layout: tokio::sync::Mutex<()>,
     pub(crate) archiver: Archiver,
+    pub(crate) follower: crate::following::Follower,
     pub(crate) spreading: Mutex<crate::SpreadingProgress>,
     /// Held while a page of the timeline is written.
     pub(crate) writing_page: tokio::sync::Mutex<()>,
@@ -79,6 +80,8 @@ pub struct Leader {
     has_majority: watch::Sender<bool>,
     pub(crate) deposed: CancellationToken,
     next_id: AtomicU64,
+    /// The ids of this term that the catalog has from a cluster whose archive it followed.
+    foreign_ids: Mutex<BTreeSet<u64>>,
     pub numbering: Numbering,
 }
 
@@ -128,6 +131,7 @@ impl Leader {
             modified_tables: broadcast::Sender::new(MODIFIED_TABLES_KEPT),
             changing_layout: tokio::sync::Mutex::default(),
             archiver: Archiver::default(),
+            follower: Default::default(),
             spreading: Mutex::default(),
             writing_page: tokio::sync::Mutex::default(),
             restore_plan: tokio::sync::Mutex::default(),
@@ -137,8 +141,10 @@ impl Leader {
             deposed: CancellationToken::new(),
             // A restored file log names storages of another cluster, whose ids this one should not give out again.
             next_id: AtomicU64::new(rand::random_range(0..1 << (ID_COUNTER_BITS - 1))),
+            foreign_ids: Mutex::default(),
             numbering: Numbering::default(),
         });
+        leader.reserve_ids_of(leader.applied().state.catalog());
         let _depose_when_dropped = handovers.final_locks.begin(&leader);
         announce(&leader, true);
         tokio::select! {
@@ -163,6 +169,8 @@ impl Leader {
             never = self.follow_plans() => match never {},
             never = self.drain_coordinators() => match never {},
             never = self.keep_archive() => match never {},
+            never = self.keep_following() => match never {},
+            never = self.keep_fencing() => match never {},
             never = self.keep_timeline() => match never {},
             () = self.compact_untidy_tables() => {}
             () = self.rewrite_outdated_files() => {}
@@ -205,9 +213,20 @@ impl Leader {
 
     /// The first of so many consecutive fresh ids.
     pub(crate) fn fresh_ids(&self, wanted: u64) -> u64 {
-        let count = self.next_id.fetch_add(wanted, Ordering::Relaxed);
-        assert!(count + wanted <= 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
-        self.term.0 << ID_COUNTER_BITS | count
+        loop {
+            let count = self.next_id.fetch_add(wanted, Ordering::Relaxed);
+            assert!(count + wanted <= 1 << ID_COUNTER_BITS, "term {} has used up its ids", self.term);
+            let first = self.term.0 << ID_COUNTER_BITS | count;
+            if self.foreign_ids.lock().range(first..first + wanted).next().is_none() {
+                return first;
+            }
+        }
+    }
+
+    /// Gives out no id from now on that this catalog has.
+    pub(crate) fn reserve_ids_of(&self, catalog: &model::catalog::Catalog) {
+        *self.foreign_ids.lock() = catalog.ids_in_use().filter(|id| id >> ID_COUNTER_BITS == self.term.0).collect();
+        self.numbering.skip_past(self.applied().state.catalog(), catalog);
     }
 
     /// Asks another coordinator for a sign of life, and waits a second for it, or longer on a starved machine.

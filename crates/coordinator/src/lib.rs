@@ -19,6 +19,7 @@
 //! | `routes` | says where a segment's primary is, and when it has been lost |
 //! | `compaction` | has untidy tables rewritten, as ordinary transactions |
 //! | `archiving`, `restoring`, `archive_calls` | keep the archive up to date, and fill an empty cluster from one |
+//! | `following`, `promotion`, `rollback` | keep a second site up to date, make it the first, and take a cluster back to its archive |
 //! | `cluster_status` | answers host processes and `ledgerline status` |
 //! | `history` | remembers elections and failovers, for operators |
 //!
@@ -36,6 +37,7 @@ mod clients;
 mod cluster_status;
 mod compaction;
 mod drain;
+mod following;
 mod format;
 mod handover;
 mod heartbeats;
@@ -46,9 +48,11 @@ mod leadership;
 mod listening;
 mod local_log;
 mod locks;
+mod promotion;
 mod raft;
 mod rebalance;
 mod restoring;
+mod rollback;
 mod roster_file;
 mod routes;
 mod snapshot;
@@ -61,6 +65,7 @@ mod vouching;
 mod witness_file;
 
 pub use archive_calls::{AdvanceRestore, Backup, CancelRestore, PruneArchive, RestoreReport, SetArchive, StopArchive};
+pub use archive_calls::{PlanRollback, Promote, RestoreMode, RollbackPlan, Unfence};
 pub use archiving::ArchiveStatus;
 pub use clients::ClientLease;
 pub use cluster_status::{
@@ -68,6 +73,7 @@ pub use cluster_status::{
 };
 pub use compaction::Caller;
 pub use drain::{Drain, Undrain};
+pub use following::FollowerStatus;
 pub use history::{Change, Event, Fate, History};
 pub use layout::GetLayout;
 pub use leader::Leader;

@@ -2,21 +2,25 @@
 //!
 //! The files come in *passes*. In the first, each segment takes those of the archive's segment of the same number. If the
 //! archive has more segments than the cluster, each of the others gets a pass, in which its rows go to their new homes.
+//! A follower keeps files whole, so in each further pass each of its segments takes those of one more.
 
 use std::sync::Arc;
 
 use archive::{Archive, FilesRestored, ManifestRef, RestoreFiles, RestoredTable, printed};
 use futures::future::try_join_all;
-use model::catalog::{Catalog, CatalogChange, Distribution, Partitioning, Premise, Table};
-use model::{OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
-use protocol::{Command, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
+use model::catalog::{Catalog, CatalogChange, Distribution, Partitioning, Premise, Table, Translation};
+use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StatementNumber, StorageId, codec};
+use protocol::{
+    Command, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep, TableChoice,
+};
 use roaring::RoaringBitmap;
 
-use crate::archive_calls::{AdvanceRestore, CancelRestore, RestoreReport};
+use crate::archive_calls::{AdvanceRestore, CancelRestore, PlanRollback, RestoreMode, RestoreReport};
+use crate::leader::ID_COUNTER_BITS;
 use crate::{Changes, Leader, Transaction};
 
 const CATALOG_PART_BYTES: usize = 512 << 10;
-const THE_STATEMENT: StatementNumber = StatementNumber(0);
+pub(crate) const THE_STATEMENT: StatementNumber = StatementNumber(0);
 
 /// What follows from a restore's source. Every leader works out the same.
 pub(crate) struct RestorePlan {
@@ -26,6 +30,7 @@ pub(crate) struct RestorePlan {
     tables: Vec<(u16, Arc<RestoredTable>)>,
     manifests: Vec<ManifestRef>,
     segments: u16,
+    keeps_files_whole: bool,
 }
 
 impl RestorePlan {
@@ -33,28 +38,41 @@ impl RestorePlan {
         let Restore { first_id, segments, .. } = *restore;
         let snapshot = archive.snapshot(&restore.source).await?;
         let choice = restore.table.clone();
+        let translation = restore.translation();
+        let keeps_files_whole = translation.is_some();
         let plan = move || {
             let archived = snapshot.catalog;
-            let catalog = archived.restored(first_id, segments);
+            let catalog = match translation {
+                Some(translation) => translation.catalog(&archived)?,
+                None => archived.restored(first_id, segments),
+            };
             let pair = |(old, new): (&Arc<Table>, &Arc<Table>)| {
-                let table = Table { partitioning: Partitioning::single(StorageId::default()), ..Table::clone(new) };
+                let mut table = Table { partitioning: Partitioning::single(StorageId::default()), ..Table::clone(new) };
+                if keeps_files_whole && table.is_moving() {
+                    table.distribution = Distribution::Random;
+                }
                 let storages = old.storages().zip(new.storages()).collect();
                 (old.segments, Arc::new(RestoredTable { table, storages }))
             };
             let is_chosen = |table: &Table| choice.as_ref().is_none_or(|choice| choice.name == table.name);
             let tables = archived.tables().zip(catalog.tables()).filter(|(old, _)| is_chosen(old)).map(pair).collect();
-            RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments }
+            Ok(RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments, keeps_files_whole })
         };
-        tokio::task::spawn_blocking(plan).await.map_err(interconnect::task_failed)
+        tokio::task::spawn_blocking(plan).await.map_err(interconnect::task_failed)?
     }
 
     fn passes(&self) -> u16 {
-        1 + self.tables.iter().map(|(width, _)| width.saturating_sub(self.segments)).max().unwrap_or(0)
+        let widest = self.tables.iter().map(|(width, _)| *width).fold(self.segments, Ord::max);
+        if self.keeps_files_whole { widest.div_ceil(self.segments) } else { 1 + widest - self.segments }
     }
 
     /// The segment of the archive that a segment reads in a pass, and the tables that it takes from there.
     fn share_of(&self, segment: SegmentId, pass: u16) -> (SegmentId, Vec<Arc<RestoredTable>>) {
-        let from = if pass == 0 { segment } else { SegmentId(self.segments + pass - 1) };
+        let from = if pass == 0 || self.keeps_files_whole {
+            SegmentId(segment.0 + pass * self.segments)
+        } else {
+            SegmentId(self.segments + pass - 1)
+        };
         let has_rows_for_it = |table: &Table| match table.distribution {
             Distribution::Hashed(_) => true,
             Distribution::Random => from.0 % self.segments == segment.0,
@@ -66,7 +84,7 @@ impl RestorePlan {
 }
 
 impl RestoreReport {
-    fn of(source: &RestoreSource, is_finished: bool) -> RestoreReport {
+    pub(crate) fn of(source: &RestoreSource, is_finished: bool) -> RestoreReport {
         RestoreReport {
             source: source.clone(),
             is_finished,
@@ -79,8 +97,21 @@ impl RestoreReport {
     }
 }
 
-fn refusal(problem: impl Into<String>) -> SqlError {
+pub(crate) fn refusal(problem: impl Into<String>) -> SqlError {
     SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, problem)
+}
+
+fn check_may_cancel(restore: &Restore) -> Result<()> {
+    match &restore.purpose {
+        Some(RestorePurpose::Follow { .. }) if restore.progress.shown > 0 => {
+            Err(refusal(format!("the cluster follows \"{}\"", restore.source.location))
+                .hint("`ledgerline promote` ends that."))
+        }
+        Some(RestorePurpose::Rollback { lost }) if lost.is_empty() => {
+            Err(refusal("the cluster is being rolled back").hint("Run `ledgerline rollback` again to finish that."))
+        }
+        _ => Ok(()),
+    }
 }
 
 impl Leader {
@@ -100,18 +131,24 @@ impl Leader {
         let Some(restore) = state.restore() else { return self.begin_restore(&archive, &call).await };
         let source = &restore.source;
         let is_same_moment = [source.at, Some(source.moment)].contains(&call.at);
-        if source.location != call.location || !is_same_moment || restore.table != call.table {
+        let mode = match restore.purpose {
+            None => RestoreMode::Plain,
+            Some(RestorePurpose::Follow { .. }) => RestoreMode::Follow,
+            Some(RestorePurpose::Rollback { .. }) => RestoreMode::Rollback,
+        };
+        if source.location != call.location || !is_same_moment || restore.table != call.table || mode != call.mode {
+            check_may_cancel(restore)?;
             let of = restore.table.as_ref().map_or("everything", |choice| &choice.name.name);
             let moment = printed(source.moment);
             return Err(refusal(format!("a restore of {of} from \"{}\" to {moment} is unfinished", source.location))
                 .hint("Run that again to finish it, or give it up with `ledgerline restore --cancel`."));
         }
+        if state.follower().is_some() {
+            return self.report_following().await;
+        }
         Archive::of(source.cluster, &source.location).await?;
         match self.take_step(&archive, restore, &mut plan, call.run).await {
-            Err(error) if error.state == SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
-                Err(SqlError::interrupted("the coordinator failed over during a step of the restore"))
-            }
-            Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED && mode != RestoreMode::Rollback => {
                 // A folder that has been unmounted is not damaged, and the restore can go on when it is back.
                 Archive::of(source.cluster, &source.location).await?;
                 *plan = None;
@@ -128,6 +165,7 @@ impl Leader {
         *plan = None;
         let state = &self.applied().state;
         let Some(restore) = state.restore() else { return Ok(false) };
+        check_may_cancel(restore)?;
         self.abandon_restore(&restore.source).await.map(|()| true)
     }
 
@@ -138,7 +176,24 @@ impl Leader {
     }
 
     async fn begin_restore(self: &Arc<Self>, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
-        if call.table.is_none() && !self.applied().state.catalog().is_empty() {
+        if self.applied().state.is_fenced() {
+            return Err(refusal("another cluster has been promoted in this one's place, so it is read-only"));
+        }
+        if call.mode != RestoreMode::Plain && (call.table.is_some() || call.at.is_some()) {
+            return Err(refusal("only a plain restore can be of one table, or to an earlier moment"));
+        }
+        let salt = rand::random_range(0..1 << ID_COUNTER_BITS);
+        let purpose = match call.mode {
+            RestoreMode::Plain => None,
+            RestoreMode::Follow if archive.owner().await? == self.log.peers.config.cluster_id => {
+                return Err(refusal("a cluster cannot follow its own archive"));
+            }
+            RestoreMode::Follow => Some(RestorePurpose::Follow { salt }),
+            RestoreMode::Rollback => {
+                Some(RestorePurpose::Rollback { lost: self.plan_rollback(PlanRollback).await?.lost })
+            }
+        };
+        if call.table.is_none() && call.mode != RestoreMode::Rollback && !self.applied().state.catalog().is_empty() {
             return Err(refusal("the cluster is not empty, and a restore overwrites nothing")
                 .hint("Restore into a new cluster, in which no table, schema, function or role has been made."));
         }
@@ -153,10 +208,18 @@ impl Leader {
                 // This finds now whatever would keep the table from being created at the end.
                 self.table_definition(&catalog, choice).await?;
             }
-            let id_count = catalog.restored_id_count().max(1);
+            let mut id_count = catalog.restored_id_count().max(1);
+            let mut kept = Vec::new();
+            if call.mode == RestoreMode::Follow {
+                let translation = Translation { salt, segments: self.segments() };
+                kept.extend(catalog.tables().flat_map(|table| table.storages()).map(|it| translation.storage(it)));
+                id_count = 1;
+            }
             let first_id = self.fresh_ids(id_count);
-            let begin = RestoreChange::Begin { source: source.clone(), table: call.table.clone(), first_id, id_count };
-            self.decree(Command::Restore(begin)).await
+            tracing::info!("beginning a restore from {source:?}");
+            let table = call.table.clone();
+            let begin = RestoreChange::Begin { source: source.clone(), table, first_id, id_count, purpose, kept };
+            self.append(Command::Restore(begin)).await
         };
         let begun = begin.await;
         if begun.is_err() {
@@ -166,13 +229,13 @@ impl Leader {
     }
 
     /// An archive that may only be read can be restored too. If it is pruned meanwhile, the restore fails.
-    async fn take_lease(&self, archive: &Archive, source: &RestoreSource) {
+    pub(crate) async fn take_lease(&self, archive: &Archive, source: &RestoreSource) {
         if let Err(error) = archive.take_lease(source.base, self.log.peers.config.cluster_id).await {
             tracing::warn!(%error, "restoring without a lease");
         }
     }
 
-    async fn end_lease(&self, source: &RestoreSource) {
+    pub(crate) async fn end_lease(&self, source: &RestoreSource) {
         let Ok(archive) = Archive::open(&source.location) else { return };
         let _expires_by_itself = archive.end_lease(source.base, self.log.peers.config.cluster_id).await;
     }
@@ -189,6 +252,11 @@ impl Leader {
             Some(known) => plan.insert(known),
             None => plan.insert(RestorePlan::read(archive, restore).await?),
         };
+        if let Some(RestorePurpose::Rollback { lost }) = &restore.purpose
+            && !lost.is_empty()
+        {
+            return self.clear_for_rollback(restore, lost).await.map(|()| RestoreReport::of(&restore.source, false));
+        }
         if restore.progress.pass < plan.passes() {
             return self.restore_files(restore, plan).await;
         }
@@ -199,13 +267,21 @@ impl Leader {
                 report.foreign_keys_left_out = foreign_keys.iter().map(|key| key.name.clone()).collect();
                 self.create_table(restore, self.table_definition(&plan.catalog, choice).await?, run).await?;
             }
-            None => self.install_catalog(restore, plan.catalog.clone(), run).await?,
+            None => {
+                let step = match restore.translation() {
+                    Some(_) => RestoreStep::Reach(restore.source.clone()),
+                    None => RestoreStep::Finish { run },
+                };
+                // Every transaction that begins after the last step's gets ids that no restored object has.
+                self.reserve_ids_of(&plan.catalog);
+                self.commit_step(self.begin(), restore, step, Changes::default(), Some(plan.catalog.clone())).await?;
+            }
         }
         Ok(report)
     }
 
     async fn restore_files(self: &Arc<Self>, restore: &Restore, plan: &RestorePlan) -> Result<RestoreReport> {
-        let RestoreProgress { pass, ref files_done } = restore.progress;
+        let RestoreProgress { pass, ref files_done, shown } = restore.progress;
         let transaction = self.begin();
         transaction.wait_out_drain().await;
         let txn = transaction.id();
@@ -230,14 +306,13 @@ impl Leader {
         let segments = (0..plan.segments).map(SegmentId);
         let shares = try_join_all(segments.clone().map(take_files)).await?;
         let progress = match shares.iter().all(|share| share.files_done == share.files) {
-            true => RestoreProgress { pass: pass + 1, files_done: Vec::new() },
-            false => RestoreProgress { pass, files_done: shares.iter().map(|share| share.files_done).collect() },
+            true => RestoreProgress { pass: pass + 1, files_done: Vec::new(), shown },
+            false => RestoreProgress { pass, files_done: shares.iter().map(|share| share.files_done).collect(), shown },
         };
         let writers = segments.zip(&shares).filter(|(_, share)| share.wrote);
         let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
-        // The first id stands for all the staged storages, and marks the commit as a step.
-        let changes = Changes { writes, storages: vec![StorageId(restore.first_id)], catalog: Vec::new() };
-        self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes).await?;
+        let changes = Changes { writes, ..Changes::default() };
+        self.commit_step(transaction, restore, RestoreStep::Advance(progress), changes, None).await?;
         Ok(RestoreReport {
             pass: pass + 1,
             passes: plan.passes(),
@@ -245,18 +320,6 @@ impl Leader {
             bytes: shares.iter().map(|share| share.bytes).sum(),
             ..RestoreReport::of(&restore.source, false)
         })
-    }
-
-    async fn install_catalog(self: &Arc<Self>, restore: &Restore, catalog: Catalog, run: u64) -> Result<()> {
-        // Every transaction that begins after the last step's gets ids that no restored object has.
-        self.numbering.skip_past(self.applied().state.catalog(), &catalog);
-        let encoded = tokio::task::spawn_blocking(move || codec::to_bytes(&catalog));
-        let encoded = encoded.await.map_err(interconnect::task_failed)?;
-        let encoded = encoded.map_err(|error| error.into_sql_error("cannot encode the catalog"))?;
-        for (index, part) in encoded.chunks(CATALOG_PART_BYTES).enumerate() {
-            self.append(Command::Restore(RestoreChange::CatalogPart { index, bytes: part.into() })).await?;
-        }
-        self.commit_step(self.begin(), restore, RestoreStep::Finish { run }, Changes::default()).await
     }
 
     /// The changes that create a table of the archive's catalog here, and what they take for granted.
@@ -289,19 +352,37 @@ impl Leader {
             transaction.lock(guard, mode).await?;
         }
         self.applied().state.catalog().check_premises(&[], &premises)?;
-        let changes = Changes { catalog, storages: vec![StorageId(restore.first_id)], ..Changes::default() };
-        self.commit_step(transaction, restore, RestoreStep::Finish { run }, changes).await
+        let changes = Changes { catalog, ..Changes::default() };
+        self.commit_step(transaction, restore, RestoreStep::Finish { run }, changes, None).await.map(drop)
     }
 
-    async fn commit_step(
+    /// Announces a step and commits it. A `replacement` takes the place of the whole catalog.
+    pub(crate) async fn commit_step(
         &self,
         transaction: Transaction,
         restore: &Restore,
         step: RestoreStep,
-        changes: Changes,
-    ) -> Result<()> {
-        let announcement = RestoreChange::Announce { txn: transaction.id(), from: restore.progress.clone(), step };
+        mut changes: Changes,
+        replacement: Option<Catalog>,
+    ) -> Result<CommitNumber> {
+        let encoded = tokio::task::spawn_blocking(move || replacement.as_ref().map(codec::to_bytes).transpose());
+        let encoded = encoded.await.map_err(interconnect::task_failed)?;
+        let encoded = encoded.map_err(|error| error.into_sql_error("cannot encode the catalog"))?.unwrap_or_default();
+        let parts = encoded.chunks(CATALOG_PART_BYTES);
+        let catalog_parts = parts.len();
+        for (index, part) in parts.enumerate() {
+            self.append(Command::Restore(RestoreChange::CatalogPart { index, bytes: part.into() })).await?;
+        }
+        let from = restore.progress.clone();
+        let announcement = RestoreChange::Announce { txn: transaction.id(), from, step, catalog_parts };
         self.append(Command::Restore(announcement)).await?;
-        transaction.commit(changes).await.map(drop)
+        // The first id stands for all that the step wrote to. It has the commit refused once another step is announced.
+        changes.storages.push(StorageId(restore.first_id));
+        transaction.commit(changes).await.map_err(|error| match error.state {
+            SqlState::TRANSACTION_RESOLUTION_UNKNOWN => {
+                SqlError::interrupted("the coordinator failed over during a step of the restore")
+            }
+            _ => error,
+        })
     }
 }

@@ -99,9 +99,8 @@ impl Leader {
             sleep(CHECK_INTERVAL / 4).await;
             let one_at_a_time = self.writing_page.lock().await;
             let state = &self.applied().state;
-            let is_being_replaced = state.restore().is_some_and(|restore| restore.table.is_none());
             if state.timeline().is_some_and(Timeline::needs_page)
-                && !is_being_replaced
+                && !state.is_being_replaced()
                 && let Err(error) = self.write_page(None).await
             {
                 tracing::info!("could not write a page of the timeline: {error}");

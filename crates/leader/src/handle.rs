@@ -422,6 +422,16 @@ impl LeaderHandle {
         self.log.read(|state| Some((state.archive()?.clone(), state.commit())))
     }
 
+    /// The snapshot of another cluster's archive that this one shows, if it is a follower.
+    pub fn followed(&self) -> Option<protocol::RestoreSource> {
+        self.log.read(|state| Some(state.follower()?.source.clone()))
+    }
+
+    /// Whether the cluster follows an archive, or has been fenced.
+    pub fn is_read_only(&self) -> bool {
+        self.log.read(protocol::ClusterState::is_read_only)
+    }
+
     pub fn history(&self) -> History {
         self.log.history()
     }

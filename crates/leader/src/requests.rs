@@ -165,7 +165,12 @@ requests! {
     "leader.latest_commit": LatestCommit { attestation: Attestation, row_counts: u64 }
         -> (CommitNumber, RowCountUpdate) = |server, _| {
         let commit = server.leader.latest_commit(attestation).await?;
-        Ok((commit, server.row_counts.lock().since(row_counts)))
+        let mut counts = server.row_counts.lock();
+        if let Some((followed, changed_rows)) = server.leader.take_followed_rows() {
+            counts.add(followed, &changed_rows);
+            server.log.read(|state| counts.prune(state.commit(), state.catalog()));
+        }
+        Ok((commit, counts.since(row_counts)))
     }
 
     /// Waits until the leader has applied a commit that the caller has, so that no later snapshot anywhere can lack it.

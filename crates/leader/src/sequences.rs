@@ -138,6 +138,10 @@ impl Counters {
         let options = sequence.options;
         let fresh = || Count { position: catalog.position(sequence), reserved: 0, options, given: 0 };
         let count = counts.entry(sequence.generation).or_insert_with(fresh);
+        // On a follower, the position moves though this leader gives out nothing.
+        if count.given == 0 {
+            *count = fresh();
+        }
         if std::mem::replace(&mut count.options, options) != options {
             count.reserved = 0;
         }

@@ -28,6 +28,7 @@ use crate::state::layout_changes::LayoutChange;
 use crate::state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 use crate::state::{ClusterState, Command, CommitRecord, Rejection, Segment};
 use crate::state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
+use crate::state::{Promotion, RestorePurpose};
 use crate::takeover::{TenureHistory, WorkPosition, WriteSetDigest};
 use crate::{CloneStorages, Cloned, ReadPage, WritePage};
 use crate::{
@@ -248,6 +249,8 @@ model::formats! {
         3 => Release,
         4 => Advance { 0 => location: String, 1 => to: Archived },
         5 => Fail(0 => error: String),
+        6 => Fence,
+        7 => Unfence,
     }
 
     struct RestoreSource {
@@ -269,18 +272,37 @@ model::formats! {
         5 => announced: Option<(TxnId, RestoreStep)>,
         6 => catalog: Vec<Arc<[u8]>>,
         7 => table: Option<TableChoice>,
+        8 => purpose: Option<RestorePurpose>,
+        9 => kept: Vec<StorageId>,
     }
 
+    enum RestorePurpose { 0 => Follow { 0 => salt: u64 }, 1 => Rollback { 0 => lost: Vec<SegmentId> } }
+    struct Promotion { 0 => source: RestoreSource, 1 => has_fenced: bool, 2 => is_lossless: bool }
     struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName }
-    struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32> }
-    enum RestoreStep { 0 => Advance(0 => progress: RestoreProgress), 1 => Finish { 0 => run: u64 } }
-    struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64, 2 => replaced_catalog: Option<TxnId> }
+    struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32>, 2 => shown: u64 }
+    struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64 }
+
+    enum RestoreStep {
+        0 => Advance(0 => progress: RestoreProgress),
+        1 => Finish { 0 => run: u64 },
+        2 => Reach(0 => source: RestoreSource),
+        3 => Promote { 0 => has_fenced: bool, 1 => is_lossless: bool },
+        4 => Clear,
+    }
 
     enum RestoreChange {
-        0 => Begin { 0 => source: RestoreSource, 1 => first_id: u64, 2 => id_count: u64, 3 => table: Option<TableChoice> },
+        0 => Begin {
+            0 => source: RestoreSource,
+            1 => first_id: u64,
+            2 => id_count: u64,
+            3 => table: Option<TableChoice>,
+            4 => purpose: Option<RestorePurpose>,
+            5 => kept: Vec<StorageId>,
+        },
         1 => CatalogPart { 0 => index: usize, 1 => bytes: Arc<[u8]> },
-        2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep },
+        2 => Announce { 0 => txn: TxnId, 1 => from: RestoreProgress, 2 => step: RestoreStep, 3 => catalog_parts: usize },
         3 => Cancel,
+        4 => Fenced,
     }
 
     #[since(V4)] call CloneStorages { 0 => pairs: Vec<(StorageId, StorageId)>, 1 => stamp: SegmentStamp }
@@ -378,6 +400,9 @@ model::formats! {
         #[since(V4)] 45 => archive: Option<ArchiveState>,
         #[since(V4)] 46 => restore: Option<Arc<Restore>>,
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
+        #[since(V4)] 70 => replaced_catalog: Option<TxnId>,
+        #[since(V4)] 71 => promotion: Option<Arc<Promotion>>,
+        #[since(V4)] 72 => is_fenced: bool,
         #[since(V4)] 48 => timeline: Option<Timeline>,
     }
 }

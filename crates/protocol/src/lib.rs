@@ -63,6 +63,7 @@ pub use state::timeline::{micros, no_such_snapshot};
 pub use state::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use state::{ClusterState, Command, CommitRecord, LayoutChange, Rejection};
 pub use state::{FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice};
+pub use state::{Promotion, RestorePurpose};
 pub use takeover::{Label, Reception, TenureHistory, WorkPosition, WriteSetDigest};
 pub use timeout_scale::{Lateness, TimeoutScale};
 pub use timing::HEARTBEAT;

@@ -10,7 +10,7 @@
 //! | `statements` | runs jobs, and describes tables |
 //! | `orphans` | ends the jobs of a coordinator that the leader has given up on |
 //! | `compaction` | rewrites small, bloated and unsorted files |
-//! | `archiving`, `restoring` | sends files to the archive, and takes them from one |
+//! | `archiving`, `restoring`, `following` | sends files to the archive, and takes them from one |
 //! | `history` | clones tables, keeps the timeline's pages, and fetches and prunes the undo log |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch`, `salvage` | moves files between copies |
@@ -23,7 +23,9 @@ mod archiving;
 mod backfill;
 mod blocked;
 mod compaction;
+mod download;
 mod fetch;
+mod following;
 mod format;
 mod health;
 mod history;
@@ -58,7 +60,7 @@ use protocol::{Compact, Heartbeat, Peer, Place, Prepare};
 use segment_api::{Describe, GetProcessHealth, ListFiles, Measure};
 
 pub use storage::predates_first_release;
-pub use storage::{Identity, last_scrub, watermark_in};
+pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
@@ -138,6 +140,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     answer(&network, &server, archiving::archive_early);
     answer(&network, &server, archiving::measure_held_back);
     answer(&network, &server, archiving::prune_files);
+    answer(&network, &server, following::follow_files);
+    answer(&network, &server, restoring::set_aside_files);
     let lender = broker.clone();
     let listings = restoring::ListingCache::default();
     answer(&network, &server, move |server, call| {

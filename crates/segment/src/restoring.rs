@@ -7,26 +7,24 @@
 //! Every segment reads those files, and keeps its own rows.
 
 use std::collections::BTreeMap;
-use std::io::Write;
 use std::sync::Arc;
 use std::time::Duration;
 
-use archive::{Archive, ArchivedFile, FilesRestored, RestoreFiles};
+use archive::{ArchivedFile, FilesRestored, RestoreFiles, SetAsideFiles};
 use arrow::array::BooleanArray;
-use columnar::{Deleted, RowSet, VisibleFile, WriteOptions};
-use futures::TryStreamExt;
+use columnar::{Deleted, VisibleFile, WriteOptions};
 use memory::Broker;
 use model::catalog::Table;
 use model::{Result, SegmentId, StorageId, distribution};
 use parking_lot::Mutex;
-use storage::FileRecord;
 use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
+use crate::blocking;
 use crate::compaction::Rewrite;
+use crate::download::Downloader;
 use crate::server::Server;
 use crate::statements::SegmentTables;
-use crate::{blocking, mirroring};
 
 /// A step ends with the file that takes it past either of these. A crash costs at most one step.
 const STEP_BYTES: u64 = 512 << 20;
@@ -73,8 +71,8 @@ pub async fn restore_files(
     cache: ListingCache,
     call: RestoreFiles,
 ) -> Result<FilesRestored> {
-    let tables = Arc::new(SegmentTables::at(&server, call.stamp.clone()).await?);
-    let archive = Archive::of(call.source.cluster, &call.source.location).await?;
+    let pages = server.store.pages().clone();
+    let downloader = Downloader::begin(server, &call.stamp, &call.source).await?;
     let mut targets = BTreeMap::new();
     for restored in &call.tables {
         targets.extend(restored.storages.iter().map(|(old, new)| (*old, (*new, &restored.table))));
@@ -83,10 +81,10 @@ pub async fn restore_files(
         Some(files) => files,
         None => {
             let storages = targets.keys().copied().collect();
-            archive.files_at(&call.manifests, call.source.commit, storages, server.store.pages().clone()).await?
+            downloader.archive.files_at(&call.manifests, call.source.commit, storages, pages).await?
         }
     };
-    let step = Step { server, broker, tables, archive, from: call.from };
+    let step = Step { downloader, broker, from: call.from };
     let size_of = |file: &ArchivedFile| file.record.parts().map(|part| part.length).sum::<u64>();
     let mut files_done = call.files_done as usize;
     let mut step_bytes = 0;
@@ -100,7 +98,7 @@ pub async fn restore_files(
         }
     }
     let restored = FilesRestored {
-        wrote: blocking(move || step.tables.statement.finish()).await?,
+        wrote: blocking(move || step.downloader.tables.statement.finish()).await?,
         files_done: files_done as u32,
         files: files.len() as u32,
         bytes_done: files.iter().take(files_done).map(size_of).sum(),
@@ -110,56 +108,36 @@ pub async fn restore_files(
     Ok(restored)
 }
 
+pub async fn set_aside_files(server: Arc<Server>, call: SetAsideFiles) -> Result<()> {
+    // This waits until the copy has applied every commit.
+    SegmentTables::at(&server, call.stamp).await?;
+    blocking(move || server.store.set_aside_files_after(call.after)).await
+}
+
 struct Step {
-    server: Arc<Server>,
+    downloader: Downloader,
     broker: Arc<Broker>,
-    tables: Arc<SegmentTables>,
-    archive: Archive,
     from: SegmentId,
 }
 
 impl Step {
     async fn restore(&self, file: &ArchivedFile, storage: StorageId, table: &Table) -> Result<()> {
-        let base = match &file.record.base {
-            Some(base) => Some(self.download(base, None, storage).await?),
-            None => None,
-        };
-        let copy = self.download(&file.record, base, storage).await?;
+        let downloader = &self.downloader;
+        let copy = downloader.copy(self.from, &file.record, None, storage).await?;
         let deleted = file.deleted.clone();
-        if self.from != self.server.segment && !table.distribution.keys().is_empty() {
+        if self.from != downloader.server.segment && !table.distribution.keys().is_empty() {
             let deleted = Deleted { settled: None, recent: deleted };
-            let file = VisibleFile { deleted, ..self.tables.statement.view(&copy) };
+            let file = VisibleFile { deleted, ..downloader.tables.statement.view(&copy) };
             return self.keep_own_rows(file, storage, table.clone()).await;
         }
-        for part in copy.parts().filter(|part| part.inline.is_none()) {
-            tokio::spawn(mirroring::offer(self.server.clone(), part.clone()));
-        }
-        let statement = self.tables.statement.clone();
-        let pages = self.server.store.pages().clone();
-        blocking(move || RowSet::union(&deleted, &pages).map(|deleted| statement.add_copy(storage, copy, deleted)))
-            .await
-    }
-
-    async fn download(
-        &self,
-        original: &FileRecord,
-        base: Option<Arc<FileRecord>>,
-        storage: StorageId,
-    ) -> Result<Arc<FileRecord>> {
-        let mut builder = self.tables.statement.create_file(storage)?;
-        let mut parts = self.archive.read_file(self.from, original);
-        while let Some(bytes) = parts.try_next().await? {
-            builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
-        }
-        let summary = original.summary.clone();
-        blocking(move || builder.finish_copy(summary, base)).await
+        downloader.add(storage, copy, deleted).await
     }
 
     /// Writes those rows of a file that belong on this segment.
     async fn keep_own_rows(&self, file: VisibleFile, storage: StorageId, table: Table) -> Result<()> {
-        let tables = self.tables.clone();
+        let tables = self.downloader.tables.clone();
         let memory = self.broker.account(0, false);
-        let here = self.server.segment.0;
+        let here = self.downloader.server.segment.0;
         let cancelled = CancellationToken::new();
         let _cancel_if_dropped = cancelled.clone().drop_guard();
         blocking(move || {

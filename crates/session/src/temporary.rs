@@ -18,6 +18,7 @@ pub(crate) async fn drop_orphans(locator: Arc<Locator>) {
     loop {
         tokio::time::sleep(LOOK_FOR_ORPHANS_EVERY).await;
         if let Ok(leader) = locator.leader().await
+            && !leader.is_read_only()
             && leader.latest_catalog().schemas().any(|(name, _)| is_orphan(name))
             && let Err(error) = drop_schemas(&leader, is_orphan).await
         {

@@ -46,7 +46,8 @@ pub struct FileRecord {
     pub inline: Option<Bytes>,
     /// For a [patch](columnar::Patcher): the file whose bytes come before its own. That one has no base.
     pub base: Option<Arc<FileRecord>>,
-    /// The file of which it is a clone. A copy that has that one need only link to it.
+    /// The file of which it is a clone, or its id in the archive that it came from. A copy that has that one need
+    /// only link to it.
     pub origin: Option<FileId>,
 }
 

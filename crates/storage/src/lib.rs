@@ -7,6 +7,7 @@
 //! incoming/    files being written or fetched; emptied at each start
 //! scrub        how far the scrub has come, and when it last finished
 //! damaged/     logs that were found damaged, with the files that they may name
+//! set-aside/   the files that were newer than the commit of a rollback; only an operator deletes them
 //! ```
 //!
 //! A transaction's effect on a segment is a [`WriteSet`]: files added, rows deleted and files replaced. The manifest is
@@ -35,6 +36,7 @@ mod quarantine;
 mod recovery;
 mod retiring;
 mod scrub;
+mod set_aside;
 mod settings;
 mod settling;
 mod shelf;
@@ -57,6 +59,7 @@ pub use log::Identity;
 pub use log_writer::LogTask;
 pub use recovery::{Recovered, predates_first_release, watermark_in};
 pub use scrub::last_scrub;
+pub use set_aside::SET_ASIDE_FOLDER;
 pub use settings::{Medium, Settings};
 pub use statement::{FileBuilder, Statement};
 pub use store::Store;

@@ -81,6 +81,11 @@ impl Statement {
         Ok(self.listing(storage)?.files)
     }
 
+    /// Returns the records of [`Statement::files`], in the same order.
+    pub fn records(&self, storage: StorageId) -> Result<Vec<Arc<FileRecord>>> {
+        self.listing(storage)?.ids.iter().map(|id| self.record(storage, *id)).collect()
+    }
+
     /// Returns those of [`Statement::files`] that are new since some point. Their other rows show as deleted, where
     /// those are known.
     pub fn files_since(&self, storage: StorageId, since: Since) -> Result<Arc<[VisibleFile]>> {
@@ -506,6 +511,14 @@ impl FileBuilder {
             record
         };
         Ok(Arc::new(record))
+    }
+
+    /// Like [`FileBuilder::finish_copy`], with the bytes of a file that this copy has.
+    pub fn finish_link(self, original: &Arc<FileRecord>, base: Option<Arc<FileRecord>>) -> Result<Arc<FileRecord>> {
+        let files = self.statement.store.files().clone();
+        let clone = self.finish_clone(original, base)?;
+        files.flush_links(clone.origin.map(|_| &*clone))?;
+        Ok(clone)
     }
 
     /// Like [`FileBuilder::finish_copy`], with the bytes of `original`. They are copied only if they cannot be linked.

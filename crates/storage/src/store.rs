@@ -54,7 +54,7 @@ const FEW_FILES: usize = 64;
 
 pub struct Store {
     identity: Identity,
-    folder: PathBuf,
+    pub(crate) folder: PathBuf,
     log_path: PathBuf,
     files: Arc<Files>,
     pages: Arc<PageFile>,

@@ -5,6 +5,7 @@
 
 mod archive;
 mod placement;
+mod restore;
 mod table;
 
 use std::path::{Path, PathBuf};
@@ -25,6 +26,7 @@ use serde::{Serialize, Serializer};
 
 use self::archive::ArchiveReport;
 use self::placement::Placement;
+use self::restore::RestoreReport;
 use crate::folder::{ClusterFolder, HostFolder, Notes, Process};
 use crate::host::ListProcesses;
 use crate::leader;
@@ -74,9 +76,8 @@ pub struct Status {
     damaged_tables: Vec<DamagedTable>,
     #[serde(skip_serializing_if = "Option::is_none")]
     archive: Option<ArchiveReport>,
-    /// The archive from which a restore has begun and not finished.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    restoring_from: Option<String>,
+    #[serde(flatten)]
+    restore: RestoreReport,
     #[serde(flatten)]
     pub placement: Placement,
     pub processes: Vec<ProcessStatus>,
@@ -238,7 +239,7 @@ impl Status {
             takes_writes: error.is_none() && roster.takes_writes(),
             error,
             archive: cluster_status.as_ref().and_then(|it| Some(ArchiveReport::new(it.archive.as_ref()?, config))),
-            restoring_from: cluster_status.as_ref().and_then(|it| it.restoring_from.clone()),
+            restore: cluster_status.as_ref().map(RestoreReport::new).unwrap_or_default(),
             version: cluster_status.as_ref().map(|cluster_status| cluster_status.version),
             draining: cluster_status
                 .as_ref()

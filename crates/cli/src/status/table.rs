@@ -45,10 +45,7 @@ pub(super) fn describe(status: &Status, live_status: Option<&LiveStatus>) -> Str
         paragraphs.push(format!("Sessions: {sessions}. Queries: {running} running, {queued} queued."));
     }
     paragraphs.extend(status.archive.iter().map(|archive| archive.describe()));
-    if let Some(location) = &status.restoring_from {
-        paragraphs
-            .push(format!("A restore from {location} is unfinished. It goes on while `ledgerline restore` runs."));
-    }
+    paragraphs.extend(status.restore.paragraphs());
     paragraphs.extend(status.placement.paragraphs());
     paragraphs.extend(status.draining.iter().map(|host| format!("{host} gets no work until `ledgerline undrain`.")));
     if let Some(version) = status.version.filter(|version| *version < SUPPORTED.newest) {

@@ -26,6 +26,7 @@ mod routines;
 mod sequences;
 mod spreading;
 mod table_copy;
+mod translation;
 
 use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
@@ -47,6 +48,7 @@ pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
 pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
+pub use translation::Translation;
 
 use imbl::OrdMap;
 

@@ -2,8 +2,13 @@
 
 use std::sync::Arc;
 
-use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Spreading, TEMP_SCHEMA_PREFIX};
+use super::{Catalog, CatalogChange, DEFAULT_SCHEMA, Relation, Sequence, Spreading, TEMP_SCHEMA_PREFIX};
 use crate::{Result, RoleId, StorageId};
+
+/// More values than the largest load draws in a minute.
+const MAX_SEQUENCE_SKIP: u64 = 1 << 28;
+/// A promotion skips at most one in so many of the values that a sequence has left.
+const SKIPS_IN_A_SEQUENCE: u64 = 16;
 
 impl Catalog {
     /// Whether a restore may replace it. It must never have had a role, because a session can outlive its role, and
@@ -26,6 +31,31 @@ impl Catalog {
 
     pub fn without_temporary_schemas(&self) -> Result<Catalog> {
         self.with(&self.schema_removal(|schema| schema.starts_with(TEMP_SCHEMA_PREFIX)))
+    }
+
+    /// It keeps the roles, so that a cluster whose tables are being replaced lets in the same clients meanwhile.
+    pub fn without_relations(&self) -> Result<Catalog> {
+        self.with(&self.removal(self.relations().map(Relation::id)).changes)
+    }
+
+    /// The ids of its storages and of its sequences' generations.
+    pub fn ids_in_use(&self) -> impl Iterator<Item = u64> {
+        let storages = self.tables().flat_map(|table| table.storages()).map(|storage| storage.0);
+        let generations = self.relations().filter_map(Relation::as_sequence).map(|sequence| sequence.generation);
+        storages.chain(generations).chain(self.counters().map(|counter| counter.generation))
+    }
+
+    /// The changes that move each sequence past the values that another cluster may have given out since this catalog.
+    pub fn sequence_skips(&self) -> Vec<CatalogChange> {
+        let skip = |sequence: &Arc<Sequence>| {
+            let options = sequence.options;
+            let mut position = self.position(sequence);
+            let end = if options.increment > 0 { options.max } else { options.min };
+            let left = end.abs_diff(position.last_value) / options.increment.unsigned_abs();
+            options.advance(&mut position, MAX_SEQUENCE_SKIP.min(left / SKIPS_IN_A_SEQUENCE));
+            CatalogChange::SetCounter(sequence.counter(), Some(position))
+        };
+        self.relations().filter_map(Relation::as_sequence).map(skip).collect()
     }
 
     /// How many ids [`Catalog::restored`] uses.

@@ -71,6 +71,10 @@ pub enum ArchiveChange {
         to: Archived,
     },
     Fail(String),
+    /// A follower has been promoted, so the cluster takes no more writes.
+    Fence,
+    /// Takes writes again, and stops archiving.
+    Unfence,
 }
 
 impl ArchiveState {
@@ -102,6 +106,10 @@ impl ClusterState {
     /// The archive to which the cluster writes.
     pub fn archive(&self) -> Option<&ArchiveState> {
         self.archive.as_ref().filter(|archive| !archive.is_stopped)
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.is_fenced
     }
 
     /// The latest settings, even if archiving has been stopped since.
@@ -152,6 +160,11 @@ impl ClusterState {
             (ArchiveChange::Stop, Some(archive)) => {
                 archive.is_stopped = true;
                 archive.hold = None;
+            }
+            (ArchiveChange::Fence, Some(archive)) if !archive.is_stopped => self.is_fenced = true,
+            (ArchiveChange::Unfence, _) if self.is_fenced => {
+                self.is_fenced = false;
+                self.change_archive(&ArchiveChange::Stop);
             }
             (ArchiveChange::Hold, Some(archive)) if !archive.is_stopped => {
                 archive.hold.get_or_insert(Hold { after: self.commit, commits: Vector::new(), bytes: 0 });

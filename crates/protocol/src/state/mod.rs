@@ -25,7 +25,8 @@ use roaring::RoaringBitmap;
 pub use self::archiving::{ArchiveChange, ArchiveState, Archived, DatedCommit, Hold};
 pub use self::layout_changes::LayoutChange;
 pub use self::restoring::{
-    FinishedRestore, Restore, RestoreChange, RestoreProgress, RestoreSource, RestoreStep, TableChoice,
+    FinishedRestore, Promotion, Restore, RestoreChange, RestoreProgress, RestorePurpose, RestoreSource, RestoreStep,
+    TableChoice,
 };
 use self::timeline::{Timeline, TimelineChange};
 use crate::lineage::Lineage;
@@ -138,6 +139,11 @@ pub struct ClusterState {
     pub(crate) archive: Option<ArchiveState>,
     pub(crate) restore: Option<Arc<Restore>>,
     pub(crate) finished_restore: Option<Arc<FinishedRestore>>,
+    /// The step of a restore that last replaced the whole catalog.
+    pub(crate) replaced_catalog: Option<TxnId>,
+    pub(crate) promotion: Option<Arc<Promotion>>,
+    /// Whether the cluster has found a fence in its archive.
+    pub(crate) is_fenced: bool,
     pub(crate) timeline: Option<Timeline>,
 }
 
@@ -269,6 +275,7 @@ impl ClusterState {
                     .into_iter()
                     .chain(dropped)
                     .chain(self.staged_ids().map(StorageId))
+                    .chain(self.restore().into_iter().flat_map(|restore| restore.kept.iter().copied()))
                     .chain(self.timeline().into_iter().flat_map(Timeline::storages))
                     .collect(),
                 snapshots: self.timeline().map(Timeline::named_commits).unwrap_or_default(),
@@ -365,8 +372,11 @@ impl ClusterState {
         }
         let segments = || record.segments.iter().map(|segment| SegmentId(segment as u16));
         require(segments().all(|segment| self.membership(segment).epoch <= record.prepared_in))?;
-        let (catalog, dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
-        let catalog = self.take_restore_step(record).map_err(Rejection::Failed)?.unwrap_or(catalog);
+        let (mut catalog, mut dropped) = self.catalog_after(record).map_err(Rejection::Failed)?;
+        if let Some(replacement) = self.take_restore_step(record).map_err(Rejection::Failed)? {
+            dropped = Vec::from_iter(&storages_of(&self.catalog) - &storages_of(&replacement));
+            catalog = replacement;
+        }
 
         let commit = self.commit.next();
         self.commit = commit;

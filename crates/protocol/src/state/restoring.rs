@@ -6,16 +6,21 @@
 //!
 //! The leader announces each step before it commits it, and the commit record then moves the progress on.
 //!
+//! A *follower* is a restore that goes on. Each later step changes rows and definitions from one of the archive's
+//! snapshots to a later one, until the last *promotes* the cluster. A *rollback* is a restore from the cluster's own
+//! archive, whose first step empties the cluster.
+//!
 //! Invariant: each step is taken once, and while a whole cluster is being restored no other commit changes anything.
 
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use model::catalog::{Catalog, QualifiedName};
-use model::{ClusterId, CommitNumber, SqlError, SqlState, StorageId, TxnId, codec};
+use model::catalog::{Catalog, QualifiedName, Translation};
+use model::{ClusterId, CommitNumber, SegmentId, SqlError, SqlState, StorageId, TxnId, codec};
 
-use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, require};
+use super::{ArchiveChange, ClusterState, CommitRecord, Rejection, Segment, require};
+use crate::Membership;
 
 /// One snapshot of an archive.
 #[derive(Clone, Debug, PartialEq)]
@@ -47,6 +52,30 @@ pub struct Restore {
     pub(crate) announced: Option<(TxnId, RestoreStep)>,
     /// As much of the final catalog's encoding as has been logged. It may be too long for one entry.
     pub(crate) catalog: Vec<Arc<[u8]>>,
+    /// `None` for a plain restore.
+    pub purpose: Option<RestorePurpose>,
+    /// Further storages that no table has, and that the copies must keep: a follower's first, or those that a rollback
+    /// takes files from.
+    pub(crate) kept: Vec<StorageId>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum RestorePurpose {
+    Follow {
+        salt: u64,
+    },
+    /// `lost` are the segments whose chains have yet to be begun anew.
+    Rollback {
+        lost: Vec<SegmentId>,
+    },
+}
+
+impl Restore {
+    /// `None` unless the cluster is to follow the archive.
+    pub fn translation(&self) -> Option<Translation> {
+        let Some(RestorePurpose::Follow { salt }) = self.purpose else { return None };
+        Some(Translation { salt, segments: self.segments })
+    }
 }
 
 /// The one table that a restore brings back.
@@ -61,6 +90,8 @@ pub struct RestoreProgress {
     pub pass: u16,
     /// For each segment, how many files it has dealt with in this pass. It is empty at the start of one.
     pub files_done: Vec<u32>,
+    /// How many of the archive's snapshots a follower has shown.
+    pub shown: u64,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -70,14 +101,31 @@ pub enum RestoreStep {
     Finish {
         run: u64,
     },
+    /// Has a follower show this snapshot. The catalog that has been logged, if any, replaces the present one.
+    Reach(RestoreSource),
+    Promote {
+        has_fenced: bool,
+        is_lossless: bool,
+    },
+    /// The first step of a rollback.
+    Clear,
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct FinishedRestore {
     pub source: RestoreSource,
     pub run: u64,
-    /// The transaction that last replaced the whole catalog, in this restore or an earlier one.
-    pub(crate) replaced_catalog: Option<TxnId>,
+}
+
+/// How a follower came to take writes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Promotion {
+    /// The last snapshot that it took from the archive.
+    pub source: RestoreSource,
+    /// Whether the archive has a fence. The leader keeps trying until it does.
+    pub has_fenced: bool,
+    /// Whether the old cluster had seen the fence by that snapshot, and so made no later commit.
+    pub is_lossless: bool,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -87,6 +135,8 @@ pub enum RestoreChange {
         table: Option<TableChoice>,
         first_id: u64,
         id_count: u64,
+        purpose: Option<RestorePurpose>,
+        kept: Vec<StorageId>,
     },
     /// Replaces this part of the final catalog, and drops any later ones.
     CatalogPart {
@@ -97,8 +147,12 @@ pub enum RestoreChange {
         txn: TxnId,
         from: RestoreProgress,
         step: RestoreStep,
+        /// How many parts of the catalog it has logged. Any others are of an attempt that was cut short.
+        catalog_parts: usize,
     },
     Cancel,
+    /// The fence that a promotion could not write is in the archive.
+    Fenced,
 }
 
 impl ClusterState {
@@ -111,15 +165,44 @@ impl ClusterState {
         self.finished_restore.as_deref()
     }
 
+    /// The restore by which the cluster follows an archive, once its first copy is complete.
+    pub fn follower(&self) -> Option<&Restore> {
+        self.restore().filter(|restore| restore.progress.shown > 0)
+    }
+
+    pub fn promotion(&self) -> Option<&Promotion> {
+        self.promotion.as_deref()
+    }
+
+    pub fn is_read_only(&self) -> bool {
+        self.is_fenced || self.follower().is_some()
+    }
+
+    /// Whether a restore is going to replace the whole catalog.
+    pub fn is_being_replaced(&self) -> bool {
+        self.restore().is_some_and(|restore| restore.table.is_none()) && self.follower().is_none()
+    }
+
+    pub fn is_rolling_back(&self) -> bool {
+        matches!(self.restore(), Some(Restore { purpose: Some(RestorePurpose::Rollback { .. }), .. }))
+    }
+
     /// The ids that the storages of an unfinished restore may have.
     pub(super) fn staged_ids(&self) -> Range<u64> {
         self.restore().map_or(0..0, |restore| restore.first_id..restore.first_id + restore.id_count)
     }
 
     pub(super) fn change_restore(&mut self, change: &RestoreChange) -> Result<(), Rejection> {
+        if let (RestoreChange::Fenced, Some(promotion)) = (change, &mut self.promotion) {
+            Arc::make_mut(promotion).has_fenced = true;
+            return Ok(());
+        }
         match (change.clone(), self.restore.as_mut().map(Arc::make_mut)) {
-            (RestoreChange::Begin { source, table, first_id, id_count }, None) => {
-                require(table.is_some() || self.catalog.is_empty())?;
+            (RestoreChange::Begin { source, table, first_id, id_count, purpose, kept }, None) => {
+                require(match &purpose {
+                    Some(RestorePurpose::Rollback { lost }) => lost.iter().all(|it| it.0 < self.layout.segment_count()),
+                    _ => table.is_some() || self.catalog.is_empty(),
+                })?;
                 let progress = RestoreProgress::default();
                 let restore = Restore {
                     source,
@@ -130,6 +213,8 @@ impl ClusterState {
                     progress,
                     announced: None,
                     catalog: Vec::new(),
+                    purpose,
+                    kept,
                 };
                 self.restore = Some(Arc::new(restore));
             }
@@ -139,8 +224,9 @@ impl ClusterState {
                 restore.catalog.truncate(index);
                 restore.catalog.push(bytes);
             }
-            (RestoreChange::Announce { txn, from, step }, Some(restore)) => {
-                require(restore.progress == from)?;
+            (RestoreChange::Announce { txn, from, step, catalog_parts }, Some(restore)) => {
+                require(restore.progress == from && (catalog_parts == 0 || catalog_parts == restore.catalog.len()))?;
+                restore.catalog.truncate(catalog_parts);
                 restore.announced = Some((txn, step));
             }
             (RestoreChange::Cancel, Some(_)) => {
@@ -153,40 +239,98 @@ impl ClusterState {
         Ok(())
     }
 
-    /// Takes the step for which a commit was announced, and returns the new catalog if that was the last. It refuses
-    /// other commits that a restore rules out. Nothing may reject the commit after this.
+    /// Takes the step for which a commit was announced, and returns the catalog that replaces the present one, if any.
+    /// It refuses other commits that a restore or a fence rules out. Nothing may reject the commit after this.
     pub(super) fn take_restore_step(&mut self, record: &CommitRecord) -> model::Result<Option<Catalog>> {
-        let replaced_catalog = self.finished_restore().and_then(|restore| restore.replaced_catalog);
-        if !record.catalog.is_empty() && Some(record.txn) < replaced_catalog {
+        if !record.catalog.is_empty() && Some(record.txn) < self.replaced_catalog {
             // The ids that it was given may be those of restored objects.
             return Err(SqlError::interrupted("the cluster was restored during the transaction"));
         }
-        let Some(restore) = self.restore.as_mut().map(Arc::make_mut) else { return Ok(None) };
-        match restore.announced.clone().filter(|(txn, _)| *txn == record.txn) {
-            Some((_, RestoreStep::Advance(progress))) => {
-                restore.progress = progress;
-                Ok(None)
+        let announced = self.restore().and_then(|restore| Some((restore, restore.announced.as_ref()?)));
+        let Some((restore, (_, step))) = announced.filter(|(_, (txn, _))| *txn == record.txn) else {
+            return self.check_may_commit(record).map(|()| None);
+        };
+        let step = step.clone();
+        let mut restore = restore.clone();
+        let catalog = match step {
+            RestoreStep::Finish { .. } | RestoreStep::Reach(_) if !restore.catalog.is_empty() => {
+                let decoded = codec::from_own_bytes(&std::mem::take(&mut restore.catalog).concat());
+                Some(decoded.map_err(|error| error.into_sql_error("cannot decode the catalog"))?)
             }
-            Some((txn, RestoreStep::Finish { run })) => {
-                let catalog = restore.table.is_none().then(|| codec::from_own_bytes(&restore.catalog.concat()));
-                let catalog = catalog.transpose().map_err(|error| error.into_sql_error("cannot decode the catalog"))?;
-                let mut finished = FinishedRestore { source: restore.source.clone(), run, replaced_catalog };
-                if catalog.is_some() {
-                    finished.replaced_catalog = Some(txn);
-                    // No list of changes describes this commit, so the cluster's own archive needs a new base.
-                    self.change_archive(&ArchiveChange::Release);
-                }
-                self.finished_restore = Some(Arc::new(finished));
-                self.restore = None;
-                Ok(catalog)
-            }
-            None if record.storages.contains(&StorageId(restore.first_id)) => {
-                Err(SqlError::interrupted("a later step of the restore has been announced"))
-            }
-            None if restore.table.is_some() => Ok(None),
-            None if record.catalog.is_empty() && record.segments.is_empty() => Ok(None),
-            None => Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being restored")
-                .hint("Run `ledgerline restore` again to finish that, or with --cancel to give it up.")),
+            RestoreStep::Clear => Some(self.clear_for_rollback(&mut restore)?),
+            _ => None,
+        };
+        if catalog.is_some() {
+            self.replaced_catalog = Some(record.txn);
+            self.sweep += 1;
+            // No list of changes describes this commit, so the cluster's own archive needs a new base.
+            self.change_archive(&ArchiveChange::Release);
         }
+        restore.announced = None;
+        let unfinished = match step {
+            RestoreStep::Advance(progress) => Some(Restore { progress, ..restore }),
+            RestoreStep::Clear => Some(restore),
+            RestoreStep::Reach(source) => {
+                let progress = RestoreProgress { shown: restore.progress.shown + 1, ..RestoreProgress::default() };
+                Some(Restore { source, progress, kept: Vec::new(), ..restore })
+            }
+            RestoreStep::Finish { run } => {
+                self.finished_restore = Some(Arc::new(FinishedRestore { source: restore.source, run }));
+                None
+            }
+            RestoreStep::Promote { has_fenced, is_lossless } => {
+                self.promotion = Some(Arc::new(Promotion { source: restore.source, has_fenced, is_lossless }));
+                None
+            }
+        };
+        self.restore = unfinished.map(Arc::new);
+        Ok(catalog)
+    }
+
+    /// For a commit that is not the announced step of a restore.
+    fn check_may_commit(&self, record: &CommitRecord) -> model::Result<()> {
+        let staged_page = self.timeline().and_then(|timeline| timeline.staged);
+        let is_page = staged_page.is_some_and(|page| record.storages == [page]);
+        let read_only = |reason| SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, reason);
+        if self.restore().is_some_and(|restore| record.storages.contains(&StorageId(restore.first_id))) {
+            Err(SqlError::interrupted("a later step of the restore has been announced"))
+        } else if record.catalog.is_empty() && (record.segments.is_empty() || (is_page && !self.is_being_replaced())) {
+            Ok(())
+        } else if self.is_being_replaced() {
+            let hint = match self.is_rolling_back() {
+                true => "Run `ledgerline rollback` again to finish that.",
+                false => "Run `ledgerline restore` again to finish that, or with --cancel to give it up.",
+            };
+            Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being restored").hint(hint))
+        } else if self.follower().is_some() {
+            Err(read_only("the cluster follows an archive, and is read-only"))
+        } else if self.is_fenced {
+            Err(read_only("another cluster has been promoted in this one's place, so it is read-only"))
+        } else {
+            Ok(())
+        }
+    }
+
+    /// Drops every table and all history, and begins the lost segments' chains anew, so that their empty copies are whole.
+    fn clear_for_rollback(&mut self, restore: &mut Restore) -> model::Result<Catalog> {
+        let Some(RestorePurpose::Rollback { lost }) = &mut restore.purpose else {
+            return Err(SqlError::internal("only a rollback clears the cluster"));
+        };
+        if lost.is_empty() || lost.iter().any(|segment| self.membership(*segment).primary.is_some()) {
+            return Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "a lost segment has come back")
+                .hint("Nothing has been rolled back. `ledgerline restore --cancel` lets writes go on."));
+        }
+        let catalog = self.catalog.without_relations()?;
+        self.epoch = self.epoch.next();
+        for segment in std::mem::take(lost) {
+            let copies = self.membership(segment).copies.clone();
+            let membership = Membership { epoch: self.epoch, tenure: self.epoch, copies, ..Membership::default() };
+            *self.segment_mut(segment) = Segment { membership, ..Segment::default() };
+        }
+        // An earlier snapshot would find the lost segments empty.
+        self.horizon = self.commit.next();
+        self.forget_history();
+        restore.kept = self.catalog.tables().flat_map(|table| table.storages()).collect();
+        Ok(catalog)
     }
 }

@@ -347,6 +347,15 @@ impl ClusterState {
         }
     }
 
+    /// Gives up the pages and the named snapshots. The commit that replaces the catalog raises the floor.
+    pub(super) fn forget_history(&mut self) {
+        if let Some(timeline) = &mut self.timeline {
+            timeline.pages.clear();
+            timeline.snapshots.clear();
+            timeline.staged = None;
+        }
+    }
+
     pub(super) fn history_order(&self) -> Option<HistoryOrder> {
         self.timeline().map(|timeline| HistoryOrder { sweep: self.sweep, floor: timeline.floor })
     }
@@ -358,7 +367,7 @@ impl ClusterState {
             return;
         }
         let commit = self.commit;
-        let is_restored = self.finished_restore().is_some_and(|restore| restore.replaced_catalog == Some(record.txn));
+        let is_restored = self.replaced_catalog == Some(record.txn);
         let timeline = self.timeline.get_or_insert_with(|| Timeline::beginning(CommitNumber(commit.0 - 1), micros(at)));
         let tail = &mut timeline.tail;
         tail.times.push_back(micros(at).max(tail.until()));

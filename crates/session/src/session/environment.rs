@@ -197,7 +197,7 @@ impl sql::Environment for Environment<'_> {
                 identifier(self.usable_by(user, self.search_path_of(self.present, user)).into_iter().find(exists))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
-            ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
+            ("pg_is_in_recovery", []) => (Value::Bool(session.leader.is_read_only()), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
                 let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };
                 (Value::Int(xact_id::number(self.supply.txn())), ty)

@@ -422,13 +422,20 @@ impl Session {
         };
         if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
-            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+            let error = SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message);
+            return Err(match (self.leader.is_read_only(), self.leader.followed()) {
+                (_, Some(_)) => error.detail("The cluster follows another's archive, until it is promoted."),
+                (true, None) => error.detail("Another cluster has been promoted in this one's place."),
+                (false, None) => error,
+            });
         }
         Ok(true)
     }
 
     pub(super) fn is_read_only(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|transaction| transaction.read_only) || self.is_in_the_past()
+        self.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
+            || self.is_in_the_past()
+            || self.leader.is_read_only()
     }
 
     fn is_own_temporary(&self, table: ObjectId, view: &ReadView) -> bool {

@@ -310,7 +310,9 @@ impl Session {
 
     /// The settings whose changes are reported to the client.
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        self.settings.reported()
+        let is_standby = self.leader.is_read_only();
+        let shown = move |(name, value)| (name, if is_standby && name == "in_hot_standby" { "on" } else { value });
+        self.settings.reported().map(shown)
     }
 
     pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {

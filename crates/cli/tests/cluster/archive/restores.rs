@@ -12,7 +12,7 @@ use super::rig::*;
 use crate::LEDGERLINE;
 use crate::restart::assert_mirrors_equal_primaries;
 
-const DEFINITIONS: &str = "
+pub const DEFINITIONS: &str = "
     CREATE ROLE clerk LOGIN;
     CREATE SCHEMA books AUTHORIZATION clerk;
     CREATE TABLE books.payment (id serial PRIMARY KEY, cents int NOT NULL CHECK (cents > 0));
@@ -28,7 +28,7 @@ const DEFINITIONS: &str = "
     CREATE TABLE late PARTITION OF days FOR VALUES FROM (10) TO (20);
     INSERT INTO days SELECT n % 20, n FROM generate_series(1, 500) n";
 
-async fn contents(session: &Session) -> Vec<String> {
+pub async fn contents(session: &Session) -> Vec<String> {
     session
         .rows(&format!(
             "{EVENTS_DIGEST};
@@ -192,7 +192,7 @@ async fn a_damaged_or_unfinished_archive_is_refused_by_name_and_leaves_the_clust
     fails_with(&target, &restore, "the archive is unfinished").await;
     fs::rename(source.scratch("log"), format!("{folder}/log")).unwrap();
     fails_with(&target, &["restore", "--from", &format!("{folder}-2")], "there is no archive").await;
-    fails_with(&target, &["restore", "--from", &folder, "--follow"], "not supported").await;
+    fails_with(&target, &["restore", "--from", &folder, "--follow", "--at", &now()], "cannot be used with").await;
 
     let session = target.connect().await;
     assert!(session.error(EVENTS_DIGEST).await.starts_with("42P01"));

@@ -1,0 +1,65 @@
+//! The commands that give up commits to get a cluster back: `promote` after the loss of a site, and `rollback` after the
+//! loss of both copies of a segment.
+
+use std::path::PathBuf;
+
+use anyhow::{Result, bail};
+use coordinator::{AdvanceRestore, PlanRollback, Promote, RestoreMode};
+
+use crate::backup::{Client, describe, drive_restore};
+
+#[derive(clap::Args)]
+pub struct PromoteOptions {
+    /// The folder of a cluster that follows an archive
+    #[arg(long)]
+    dir: PathBuf,
+    /// Go on even if more than a minute of commits may be lost, or the archive cannot be reached
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+#[derive(clap::Args)]
+pub struct RollbackOptions {
+    /// The folder given to `up`, or to `host` on any machine
+    #[arg(long)]
+    dir: PathBuf,
+    /// Do it; without this, it only says what would be lost
+    #[arg(long)]
+    accept_loss: bool,
+}
+
+pub async fn promote(options: &PromoteOptions) -> Result<()> {
+    let client = Client::connect(&options.dir).await?;
+    let promotion = client.request(&Promote { accepts_loss: options.accept_loss }).await?;
+    println!("The cluster takes writes. It has the old cluster's commits up to {}.", describe(&promotion.source));
+    if promotion.is_lossless {
+        println!("The old cluster has stopped taking writes. No commit was lost.");
+    } else if promotion.has_fenced {
+        println!(
+            "Any later ones are lost. The old cluster refuses writes as soon as it sees the fence in its archive."
+        );
+    } else {
+        println!("Any later ones are lost. The fence could NOT be written yet, so keep clients off the old cluster.");
+    }
+    Ok(())
+}
+
+pub async fn rollback(options: &RollbackOptions) -> Result<()> {
+    let client = Client::connect(&options.dir).await?;
+    let plan = client.request(&PlanRollback).await?;
+    if !plan.lost.is_empty() {
+        println!("Every copy of {} is empty.", protocol::name_segments(&plan.lost));
+        println!("The archive ends at {}. A rollback to there loses, on every segment:", describe(&plan.source));
+        println!("  all later commits, of which there are {}", plan.later_commits);
+        println!("  the history that UNDROP and FOR SYSTEM_TIME read");
+        plan.named_snapshots.iter().for_each(|name| println!("  the named snapshot \"{name}\""));
+        if !options.accept_loss {
+            bail!("nothing has been rolled back; run this again with --accept-loss to go on");
+        }
+    }
+    let location = plan.source.location;
+    let request = AdvanceRestore { location, table: None, at: None, run: rand::random(), mode: RestoreMode::Rollback };
+    drive_restore(&client, request).await?;
+    println!("Newer files are kept under `{}` in their primaries' folders.", segment::SET_ASIDE_FOLDER);
+    Ok(())
+}

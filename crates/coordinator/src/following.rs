@@ -1,0 +1,213 @@
+//! Keeps a follower up with the archive that it was restored from.
+//!
+//! Each *catch-up* is one transaction, with all the rows and definitions that some records changed. So every snapshot of
+//! the follower is the one at the end of some record.
+//!
+//! Invariant: the follower's position moves with that transaction's commit record, so any leader goes on from there.
+
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::Duration;
+
+use archive::{Archive, CatchUp, FollowFiles, ManifestRef};
+use futures::future::try_join_all;
+use model::catalog::{Catalog, CatalogChange, Distribution, Table, Translation};
+use model::{CommitNumber, OwnWrites, Result, SegmentId, SqlError, SqlState, StorageId, codec};
+use parking_lot::Mutex;
+use protocol::{ClusterState, Restore, RestoreSource, RestoreStep};
+use roaring::RoaringBitmap;
+use tokio::time::sleep;
+
+use crate::restoring::{THE_STATEMENT, refusal};
+use crate::{Changes, Leader, RestoreReport};
+
+const POLL_INTERVAL: Duration = Duration::from_secs(1);
+/// A catch-up that failed for a lasting reason may have fetched much in vain.
+const RETRY_INTERVAL: Duration = Duration::from_secs(5);
+/// More DDL than this might not fit in a commit record, so the whole catalog is replaced instead.
+const MAX_DDL_BYTES: usize = 4 << 20;
+
+#[derive(Default)]
+pub(crate) struct Follower {
+    /// The archive's own catalog at the last snapshot that was reached. It is locked during each catch-up.
+    known: tokio::sync::Mutex<Option<(RestoreSource, Catalog)>>,
+    error: Mutex<Option<String>>,
+    changed_rows: Mutex<(CommitNumber, BTreeMap<StorageId, u64>)>,
+}
+
+/// What `ledgerline status` shows of a follower.
+#[derive(Clone, Debug)]
+pub struct FollowerStatus {
+    pub source: RestoreSource,
+    /// Why the last catch-up failed, if it did.
+    pub error: Option<String>,
+}
+
+impl Leader {
+    pub(crate) async fn keep_following(self: &Arc<Self>) -> Infallible {
+        loop {
+            let pause = match self.catch_up().await {
+                Ok(true) => continue,
+                Err(error) if error.retry == model::Retry::Never => RETRY_INTERVAL,
+                _ => POLL_INTERVAL,
+            };
+            sleep(pause).await;
+        }
+    }
+
+    pub(crate) fn follower_status(&self, state: &ClusterState) -> Option<FollowerStatus> {
+        Some(FollowerStatus { source: state.follower()?.source.clone(), error: self.follower.error.lock().clone() })
+    }
+
+    /// The latest catch-up, and how many rows came or went in each storage since the last call, for the planner.
+    pub fn take_followed_rows(&self) -> Option<(CommitNumber, Vec<(StorageId, u64)>)> {
+        let (commit, rows) = std::mem::take(&mut *self.follower.changed_rows.lock());
+        (!rows.is_empty()).then(|| (commit, rows.into_iter().collect()))
+    }
+
+    /// Returns when the follower has all that the archive had at the call.
+    pub(crate) async fn report_following(self: &Arc<Self>) -> Result<RestoreReport> {
+        let source = || {
+            let source = self.applied().state.follower().map(|follower| follower.source.clone());
+            source.ok_or_else(|| refusal("the cluster has been promoted"))
+        };
+        let start = source()?;
+        let end = Archive::of(start.cluster, &start.location).await?.last_record(Some(start.record)).await?;
+        let end = end.map_or(start.moment, |record| record.until);
+        while self.catch_up().await? && source()?.moment < end {}
+        Ok(RestoreReport::of(&source()?, true))
+    }
+
+    /// Returns whether there was anything to take.
+    pub(crate) async fn catch_up(self: &Arc<Self>) -> Result<bool> {
+        let mut known = self.follower.known.lock().await;
+        let applied = self.applied();
+        let Some(follower) = applied.state.follower() else { return Ok(false) };
+        let from = &follower.source;
+        let attempt = async {
+            let archive = Archive::of(from.cluster, &from.location).await?;
+            let catalog = known.as_ref().filter(|(at, _)| at == from).map(|(_, catalog)| catalog.clone());
+            let take = async |way: Result<Option<CatchUp>>| match way? {
+                Some(way) => self.take_way(&archive, follower, applied.state.catalog(), way).await.map(Some),
+                None => Ok(None),
+            };
+            match take(archive.catch_up(from, catalog).await).await {
+                // What lies in between has been pruned or damaged, or does not tell all.
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => {
+                    tracing::info!(%error, "catching up from the archive's latest base");
+                    take(archive.catch_up_from_base(from).await).await
+                }
+                outcome => outcome,
+            }
+        };
+        let outcome = attempt.await;
+        let problem = outcome.as_ref().err().map(|error| error.message.clone());
+        if std::mem::replace(&mut *self.follower.error.lock(), problem.clone()) != problem {
+            problem.inspect(|problem| tracing::warn!("could not follow the archive: {problem}"));
+        }
+        let Some(reached) = outcome? else { return Ok(false) };
+        *known = Some(reached);
+        Ok(true)
+    }
+
+    /// Returns the snapshot that it reached, with the archive's catalog there.
+    async fn take_way(
+        self: &Arc<Self>,
+        archive: &Archive,
+        follower: &Restore,
+        present: &Catalog,
+        way: CatchUp,
+    ) -> Result<(RestoreSource, Catalog)> {
+        let translation = follower.translation().ok_or_else(|| SqlError::internal("the restore does not follow"))?;
+        let CatchUp { to, catalog, manifests, ddl, may_lack_files } = way;
+        let storages = storages_where(&catalog, |table| !table.name.is_temporary());
+        if may_lack_files {
+            let followed = storages_where(present, |_| true);
+            if storages.iter().any(|storage| followed.binary_search(&translation.storage(*storage)).is_err()) {
+                return Err(SqlError::corrupted("a restored table may have files that the follower passed over"));
+            }
+        }
+        let is_whole = ddl.is_none();
+        let catalogs = (present.clone(), catalog.clone());
+        let redefinition = tokio::task::spawn_blocking(move || redefine(translation, &catalogs.0, ddl, &catalogs.1));
+        let (changes, replacement) = redefinition.await.map_err(interconnect::task_failed)??;
+        let replicated = storages_where(&catalog, |table| table.distribution == Distribution::Replicated);
+
+        self.take_lease(archive, &to).await;
+        let transaction = self.begin();
+        transaction.wait_out_drain().await;
+        let txn = transaction.id();
+        let snapshot = self.snapshot().await?;
+        let take_files = async |segment: SegmentId| {
+            let is_its_share = |manifest: &ManifestRef| translation.segment(manifest.segment) == segment;
+            let manifests: Vec<_> = manifests.iter().copied().filter(is_its_share).collect();
+            if manifests.is_empty() && !is_whole {
+                return Ok(Vec::new());
+            }
+            let route = self.route_for(txn, segment).await?;
+            let own = OwnWrites { txn, current: THE_STATEMENT, earlier: RoaringBitmap::new(), is_mirrored: false };
+            let call = FollowFiles {
+                source: to.clone(),
+                manifests,
+                is_whole,
+                storages: storages.clone(),
+                replicated: replicated.clone(),
+                salt: translation.salt,
+                segments: translation.segments,
+                stamp: snapshot.stamp(segment, &route, Some(own)),
+            };
+            self.call_primary(segment, route, call).await
+        };
+        let segments = (0..translation.segments).map(SegmentId);
+        let shares = try_join_all(segments.clone().map(&take_files)).await?;
+        let writers = segments.zip(&shares).filter(|(_, share)| !share.is_empty());
+        let writes = writers.map(|(segment, _)| (segment, RoaringBitmap::from([THE_STATEMENT.0]))).collect();
+        let changes = Changes { writes, catalog: changes, ..Changes::default() };
+        let step = RestoreStep::Reach(to.clone());
+        let commit = self.commit_step(transaction, follower, step, changes, replacement).await?;
+
+        let is_live = |storage| storages.binary_search(&translation.storage(storage)).is_ok();
+        self.follower.count_rows(commit, shares.concat(), is_live);
+        if to.base != follower.source.base {
+            self.end_lease(&follower.source).await;
+        }
+        Ok((to, catalog))
+    }
+}
+
+impl Follower {
+    fn count_rows(&self, commit: CommitNumber, changed: Vec<(StorageId, u64)>, is_live: impl Fn(StorageId) -> bool) {
+        let (latest, counts) = &mut *self.changed_rows.lock();
+        *latest = commit;
+        counts.retain(|storage, _| is_live(*storage));
+        changed.into_iter().for_each(|(storage, rows)| *counts.entry(storage).or_default() += rows);
+    }
+}
+
+/// The changes that give a follower the archive's catalog, or else the catalog that is to replace its own.
+fn redefine(
+    translation: Translation,
+    present: &Catalog,
+    ddl: Option<Vec<CatalogChange>>,
+    archived: &Catalog,
+) -> Result<(Vec<CatalogChange>, Option<Catalog>)> {
+    if ddl.as_ref().is_some_and(Vec::is_empty) {
+        return Ok((Vec::new(), None));
+    }
+    let goal = translation.catalog(archived)?;
+    match translation.changes(present, ddl.unwrap_or_default(), &goal) {
+        Some(changes) if codec::encoded_size(&changes) <= MAX_DDL_BYTES => Ok((changes, None)),
+        _ => {
+            tracing::info!("the follower replaces its whole catalog");
+            Ok((Vec::new(), Some(goal)))
+        }
+    }
+}
+
+/// In ascending order.
+fn storages_where(catalog: &Catalog, is_chosen: impl Fn(&Table) -> bool) -> Vec<StorageId> {
+    let mut storages: Vec<_> = catalog.tables().filter(|it| is_chosen(it)).flat_map(|it| it.storages()).collect();
+    storages.sort_unstable();
+    storages
+}

@@ -1,0 +1,164 @@
+//! Makes a follower take writes, in place of the cluster whose archive it follows.
+//!
+//! It takes what the archive has, and decides whether the loss is small enough. Only then does it write the fence. An old
+//! cluster that still runs sees that within a second, stops writes and archives a *final* record. If that comes in time,
+//! nothing is lost. One commit then moves the sequences ahead, and ends the following.
+//!
+//! Invariant: unless the operator accepts the loss, the cluster takes writes only once its own fence is in the archive.
+
+use std::convert::Infallible;
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use archive::{Archive, Fence, printed};
+use model::{Result, Retry, SqlError};
+use protocol::{Command, Promotion, Restore, RestoreChange, RestoreSource, RestoreStep};
+use tokio::time::{Instant, sleep, timeout};
+
+use crate::restoring::refusal;
+use crate::{Changes, Leader, Promote};
+
+const MAX_LOSS: Duration = Duration::from_secs(60);
+/// With two of this and of the next, and one wait for the final record, a promotion stays within a minute.
+const CATCH_UP_TIMEOUT: Duration = Duration::from_secs(15);
+const FENCE_TIMEOUT: Duration = Duration::from_secs(8);
+const FINAL_RECORD_WAIT: Duration = Duration::from_secs(5);
+const POLL_INTERVAL: Duration = Duration::from_millis(200);
+const FENCE_RETRY_INTERVAL: Duration = Duration::from_secs(1);
+
+impl Leader {
+    pub(crate) async fn promote(self: &Arc<Self>, Promote { accepts_loss }: Promote) -> Result<Promotion> {
+        self.require_current_log().await?;
+        let state = &self.applied().state;
+        if let (None, Some(promotion)) = (state.follower(), state.promotion())
+            && !state.is_being_replaced()
+        {
+            if !self.have_witnessed_all(state).await {
+                return Err(SqlError::interrupted("too few hosts have recorded the promotion"));
+            }
+            return Ok(promotion.clone());
+        }
+        let unless_accepted = |outcome: Result<()>| match outcome {
+            Err(error) if error.retry == Retry::AfterInterruption => Err(error),
+            Err(error) if !accepts_loss => Err(needs_acceptance(&self.as_follower()?.source, &error.message)),
+            _ => Ok(()),
+        };
+        let start = self.as_follower()?.source;
+        let caught_up = self.take_last_records(Duration::ZERO).await;
+        if !accepts_loss && !matches!(caught_up, Ok(true)) {
+            unless_accepted(caught_up.map(drop))?;
+            // An earlier run of the command may have written the fence.
+            let fence = within(FENCE_TIMEOUT, async { open(&start).await?.fence().await }).await.ok().flatten();
+            let stopped_at = fence.map_or_else(SystemTime::now, |fence| fence.at);
+            unless_accepted(check_loss(self.as_follower()?.source.moment, stopped_at))?;
+        }
+
+        let fence = within(FENCE_TIMEOUT, self.put_fence(&start)).await;
+        fence.iter().try_for_each(|fence| self.check_is_own(fence, &start))?;
+        let has_fenced = fence.is_ok();
+        unless_accepted(fence.map(drop))?;
+        let mut is_lossless = false;
+        if has_fenced {
+            let is_final = self.take_last_records(FINAL_RECORD_WAIT).await;
+            is_lossless = matches!(is_final, Ok(true));
+            unless_accepted(is_final.map(drop).map_err(|error| error.context("the fence has been written")))?;
+        }
+
+        let state = &self.applied().state;
+        let follower = state.follower().ok_or_else(|| SqlError::interrupted("the cluster was promoted meanwhile"))?;
+        self.reserve_ids_of(state.catalog());
+        let changes = Changes { catalog: state.catalog().sequence_skips(), ..Changes::default() };
+        tracing::warn!("promoting the cluster, at {:?}", follower.source);
+        let step = RestoreStep::Promote { has_fenced, is_lossless };
+        self.commit_step(self.begin(), follower, step, changes, None).await?;
+        Ok(Promotion { source: follower.source.clone(), has_fenced, is_lossless })
+    }
+
+    /// Writes the fence of a promotion that could not reach the archive.
+    pub(crate) async fn keep_fencing(&self) -> Infallible {
+        loop {
+            sleep(FENCE_RETRY_INTERVAL).await;
+            let owed = self.applied().state.promotion().filter(|promotion| !promotion.has_fenced).cloned();
+            if let Some(promotion) = owed
+                && self.put_fence(&promotion.source).await.is_ok()
+            {
+                let _tried_again_soon = self.append(Command::Restore(RestoreChange::Fenced)).await;
+            }
+        }
+    }
+
+    fn as_follower(&self) -> Result<Restore> {
+        self.applied().state.follower().cloned().ok_or_else(|| {
+            refusal("the cluster does not follow an archive")
+                .hint("It can be promoted once `ledgerline restore --follow` has returned.")
+        })
+    }
+
+    /// Takes what the archive has, and what it gains within `wait`. Returns whether that ends with a final record.
+    async fn take_last_records(self: &Arc<Self>, wait: Duration) -> Result<bool> {
+        let leader = self.clone();
+        let deadline = Instant::now() + wait;
+        // A catch-up that outlasts the wait goes on, so that the next run of the command finds it done.
+        let task = self.runtime.spawn(async move {
+            let take = async {
+                loop {
+                    let source = leader.report_following().await?.source;
+                    let is_final = open(&source).await?.record(source.record).await?.is_final;
+                    if is_final || Instant::now() >= deadline {
+                        return Ok(is_final);
+                    }
+                    sleep(POLL_INTERVAL).await;
+                }
+            };
+            leader.while_leading(take).await
+        });
+        let outcome = timeout(wait + CATCH_UP_TIMEOUT, task).await;
+        outcome
+            .map_err(|_| refusal("it has not yet taken all that the archive has"))?
+            .map_err(interconnect::task_failed)?
+    }
+
+    async fn put_fence(&self, source: &RestoreSource) -> Result<Fence> {
+        open(source).await?.put_fence(self.log.peers.config.cluster_id).await
+    }
+
+    fn check_is_own(&self, fence: &Fence, source: &RestoreSource) -> Result<()> {
+        if fence.cluster == self.log.peers.config.cluster_id {
+            return Ok(());
+        }
+        Err(refusal(format!("another follower of the archive was promoted at {}", printed(fence.at)))
+            .hint(format!("If that cluster is gone for good, delete \"{}/fence\".", source.location)))
+    }
+}
+
+async fn open(source: &RestoreSource) -> Result<Archive> {
+    Archive::of(source.cluster, &source.location).await
+}
+
+async fn within<T>(limit: Duration, work: impl Future<Output = Result<T>>) -> Result<T> {
+    timeout(limit, work).await.map_err(|_| refusal("the archive does not answer"))?
+}
+
+/// Fails unless the old cluster stopped within a minute of the follower's moment.
+fn check_loss(moment: SystemTime, stopped_at: SystemTime) -> Result<()> {
+    match stopped_at.duration_since(moment) {
+        Ok(loss) if loss > MAX_LOSS => {
+            Err(refusal(format!("the archive has nothing of the {} s since", loss.as_secs())))
+        }
+        Err(ahead) if ahead.duration() > MAX_LOSS => Err(refusal("the two sites' clocks disagree")),
+        _ => Ok(()),
+    }
+}
+
+fn needs_acceptance(source: &RestoreSource, reason: &str) -> SqlError {
+    let last = format!("The last commit here is {}, of {}", source.commit, printed(source.moment));
+    refusal(format!("more than a minute of commits may be lost. {last}: {reason}"))
+        .hint("The cluster still follows. Run this again, or with --accept-loss to promote it all the same.")
+}
+
+#[test]
+fn a_minute_may_be_lost_and_no_more() {
+    let second = |seconds| SystemTime::UNIX_EPOCH + Duration::from_secs(seconds);
+    let allowed = [900, 990, 1000, 1060, 1061].map(|stopped| check_loss(second(1000), second(stopped)).is_ok());
+    assert_eq!(allowed, [false, true, true, true, false]);
+}

@@ -1,0 +1,85 @@
+//! Brings a file from an archive into a statement, under a new id. Its `origin` is its id in the archive.
+
+use std::io::Write;
+use std::sync::Arc;
+
+use archive::Archive;
+use columnar::RowSet;
+use futures::TryStreamExt;
+use model::{Result, SegmentId, SegmentStamp, StorageId};
+use protocol::RestoreSource;
+use storage::FileRecord;
+
+use crate::server::Server;
+use crate::statements::SegmentTables;
+use crate::{blocking, mirroring};
+
+pub struct Downloader {
+    pub server: Arc<Server>,
+    pub tables: Arc<SegmentTables>,
+    pub archive: Archive,
+    is_own_archive: bool,
+}
+
+impl Downloader {
+    pub async fn begin(server: Arc<Server>, stamp: &SegmentStamp, source: &RestoreSource) -> Result<Downloader> {
+        Ok(Downloader {
+            tables: Arc::new(SegmentTables::at(&server, stamp.clone()).await?),
+            archive: Archive::of(source.cluster, &source.location).await?,
+            is_own_archive: source.cluster == server.store.identity().cluster,
+            server,
+        })
+    }
+
+    /// Copies a file, and its base unless `base` is a copy of that already. It adds neither to a table.
+    pub async fn copy(
+        &self,
+        from: SegmentId,
+        file: &Arc<FileRecord>,
+        mut base: Option<Arc<FileRecord>>,
+        storage: StorageId,
+    ) -> Result<Arc<FileRecord>> {
+        if let (Some(original), None) = (&file.base, &base) {
+            base = Some(self.copy_part(from, original.clone(), None, storage).await?);
+        }
+        self.copy_part(from, file.clone(), base, storage).await
+    }
+
+    /// Adds a copy to the statement's writes, and begins to send it to the mirror.
+    pub async fn add(&self, storage: StorageId, copy: Arc<FileRecord>, deleted: Vec<Arc<RowSet>>) -> Result<()> {
+        for part in copy.parts().filter(|part| part.inline.is_none() && part.id.txn == copy.id.txn) {
+            tokio::spawn(mirroring::offer(self.server.clone(), part.clone()));
+        }
+        let statement = self.tables.statement.clone();
+        let pages = self.server.store.pages().clone();
+        blocking(move || RowSet::union(&deleted, &pages).map(|deleted| statement.add_copy(storage, copy, deleted)))
+            .await
+    }
+
+    async fn copy_part(
+        &self,
+        from: SegmentId,
+        original: Arc<FileRecord>,
+        base: Option<Arc<FileRecord>>,
+        storage: StorageId,
+    ) -> Result<Arc<FileRecord>> {
+        let mut builder = self.tables.statement.create_file(storage)?;
+        if self.is_sound_here(original.clone()).await {
+            return blocking(move || builder.finish_link(&original, base)).await;
+        }
+        let mut parts = self.archive.read_file(from, &original);
+        while let Some(bytes) = parts.try_next().await? {
+            builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
+        }
+        let summary = original.summary.clone();
+        let copy = blocking(move || builder.finish_copy(summary, base)).await?;
+        Ok(Arc::new(FileRecord { origin: Some(original.id), ..Arc::unwrap_or_clone(copy) }))
+    }
+
+    /// Whether this copy still has the very file that was archived.
+    async fn is_sound_here(&self, file: Arc<FileRecord>) -> bool {
+        let files = self.server.store.files().clone();
+        let is_here = self.is_own_archive && file.inline.is_none() && !files.wants(&file);
+        is_here && blocking(move || Ok(files.verify(&file))).await.unwrap_or(false)
+    }
+}
