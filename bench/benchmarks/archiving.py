@@ -9,35 +9,16 @@ which writes a mirror too. Both read from the page cache. Options that are not l
 
 import argparse
 import os
-import shutil
 import subprocess
 import sys
 import time
-from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from tempfile import TemporaryDirectory
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
-
-COPIES_AT_ONCE = 16
-
-
-def copy_durably(source: Path, target: Path) -> None:
-    with source.open("rb") as original, target.open("wb") as copy:
-        shutil.copyfileobj(original, copy, 1 << 20)
-        copy.flush()
-        os.fsync(copy.fileno())
-
-
-def copy_seconds(files: list[Path], scratch: str) -> float:
-    with TemporaryDirectory(dir=scratch) as folder, ThreadPoolExecutor(COPIES_AT_ONCE) as threads:
-        targets = [Path(folder, str(number)) for number in range(len(files))]
-        os.sync()
-        began = time.monotonic()
-        list(threads.map(copy_durably, files, targets))
-        return time.monotonic() - began
+from harness.copying import copy_seconds
 
 
 def main() -> None:

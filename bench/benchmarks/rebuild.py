@@ -2,6 +2,8 @@
 """Times how long a lost host's segments take to have two whole copies again, idle and beside busy readers.
 
     python bench/benchmarks/rebuild.py --mebibytes 2000 --clients 0 16
+
+All the copies share this machine's disk, so each rate is set against a plain copy of the same files, beside the same readers.
 """
 
 import argparse
@@ -20,6 +22,7 @@ import psycopg
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from harness.cluster import Cluster
+from harness.copying import copy_seconds
 from harness.processes import wait_for
 
 LOST = "h3"
@@ -54,6 +57,8 @@ def rebuild(cluster: Cluster, clients: int) -> None:
 
     stand_ins = wait_for(whole_stand_ins, 3600, every=0.5)
     took = time.monotonic() - began
+    files = [file for copy in stand_ins or [] for file in Path(copy["dir"], "files").iterdir()]
+    disk_seconds = copy_seconds(files, cluster.dir)
     ending.set()
     for reader in readers:
         reader.join()
@@ -67,6 +72,8 @@ def rebuild(cluster: Cluster, clients: int) -> None:
         rates.append(folder_bytes(copy) / (last - first) / (1 << 20))
     size = sum(map(folder_bytes, stand_ins)) >> 20
     print(f"{clients} clients: {size} MiB in {took:.1f} s from the kill; MiB/s for each copy:", *(f"{rate:.0f}" for rate in sorted(rates)), flush=True)
+    disk_rate = size / len(rates) / disk_seconds
+    print(f"  a plain copy gives each {disk_rate:.0f} MiB/s, of which the slowest reached {min(rates) / disk_rate:.0%}", flush=True)
     assert cluster.heal(600) and wait_for(lambda: {copy["dir"] for copy in cluster.processes()} == before, 600, every=0.5)
 
 

@@ -8,6 +8,7 @@
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --undo                           # features, and reads, clones and UNDROP of past moments
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
+    python bench/robustness/faults --follower                       # features, and a second site that is read and killed, and then promoted
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --soak 60
     python bench/robustness/faults --close '--rows 100000000 --decks 10'
@@ -31,7 +32,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth, with_undo
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_follower, with_growth, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -118,6 +119,7 @@ parser.add_argument("--paged", action="store_true", help="with a table of so man
 parser.add_argument("--racks", action="store_true", help="put the hosts in three racks, and deal the loss of a rack too")
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
+parser.add_argument("--follower", action="store_true", help="with features and an archive, which a second site follows until it is promoted")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--undo", action="store_true", help="with features, and a client that reads, clones, drops and brings back the past")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
@@ -128,12 +130,13 @@ parser.add_argument("--trial", help=argparse.SUPPRESS)
 arguments = parser.parse_args()
 if (arguments.racks or arguments.archive) and (arguments.soak or arguments.close or arguments.stalls):
     parser.error("--racks and --archive cannot be combined with --soak, --close or --stalls")
-if arguments.growth and (arguments.racks or arguments.archive):
-    parser.error("--growth cannot be combined with --racks or --archive")
+if (arguments.growth or arguments.follower) and (arguments.racks or arguments.archive):
+    parser.error("--growth and --follower cannot be combined with --racks or --archive")
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "undo": with_undo, "features": with_features}
+    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth}
+    kinds |= {"follower": with_follower, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:

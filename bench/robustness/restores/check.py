@@ -1,6 +1,7 @@
 """Holds restored states against what the old cluster's clients sent and saw. As in `promises/check.py`, a set of transactions is a number."""
 
 from collections.abc import Callable
+from itertools import dropwhile, pairwise
 
 from features import check as features
 from promises import check as promises
@@ -15,6 +16,7 @@ ONLY_COMMITS = "a restore has nothing that was rolled back"
 ONE_SNAPSHOT = "a restore lies on the chain of snapshots that clients read"
 SEQUENCES_GO_ON = "a restored sequence repeats no value"
 KEYS_HOLD = "restored keys are enforced"
+ONLY_FORWARDS = "a follower never goes back to an earlier snapshot"
 
 
 class History:
@@ -64,7 +66,26 @@ def judge(restores: list[Line], record: list[Line], feature_record: list[Line]) 
         read = restore | {"rows": restore["features"]}
         feature_history.check(restore, features.transactions_seen(read), verdict)
         features.check_figures([feature_history.reads[0], read], feature_history.writes, verdict)
+        if "probes" not in restore:
+            continue
         check_sequences(restore, feature_history.writes, verdict)
         if restore["probes"] != list(KEY_PROBES.values()):
             verdict.breach(KEYS_HOLD, restore, str(restore["probes"]))
+    return verdict
+
+
+def judge_follower(reads: list[Line], promotion: Line, record: list[Line], feature_record: list[Line]) -> Verdict:
+    """Each snapshot that a follower showed is judged as a restore is. The reads were made one after another."""
+    shown = [later for earlier, later in pairwise([{}, *reads]) if any(earlier.get(name) != later[name] for name in ("promises", "features"))]
+    # Before their first transaction, the clients were still making their tables.
+    shown = list(dropwhile(lambda read: not features.transactions_seen({"rows": read["features"]}), shown))
+    verdict = judge([*shown, promotion], record, feature_record)
+    if not shown:
+        verdict.breach(RESTORABLE, promotion, "no read of the follower showed a transaction")
+    if "failure" not in promotion:
+        check_sequences(promotion | {"earliest": promotion["latest"]}, [line for line in feature_record if line["op"] == "write"], verdict)
+        shown.append(promotion)
+    for earlier, later in pairwise(shown):
+        if features.transactions_seen({"rows": earlier["features"]}) & ~features.transactions_seen({"rows": later["features"]}):
+            verdict.breach(ONLY_FORWARDS, later, "a transaction has gone")
     return verdict

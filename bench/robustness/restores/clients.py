@@ -46,10 +46,13 @@ def outcome(connection: psycopg.Connection, sql: str) -> Any:
         return error.sqlstate
 
 
+def read_tables(connection: psycopg.Connection) -> Line:
+    promises = [[table, *map(int, figures)] for table, *figures in connection.execute(books.EVERYTHING)]
+    return {"promises": promises, "features": sorted(map(list, connection.execute(work.EVERYTHING)))}
+
+
 def inspect(connection: psycopg.Connection) -> Line:
-    line: Line = {"sequences": {}}
-    line["promises"] = [[table, *map(int, figures)] for table, *figures in connection.execute(books.EVERYTHING)]
-    line["features"] = sorted(map(list, connection.execute(work.EVERYTHING)))
+    line = read_tables(connection) | {"sequences": {}}
     for field, (sequence, table) in SEQUENCES.items():
         [[stored]] = connection.execute(f"SELECT coalesce(max(id), 0) FROM {table}")
         [[following]] = connection.execute(f"SELECT nextval('{sequence}')")
