@@ -9,6 +9,7 @@
 //!        layout                    the latest layout that it has learned, if that has changed since the founding
 //!        secrets/member.toml       and the secrets
 //!        witness                   a recent commit, which a log from an old backup would not know
+//!        disks                     its data disks, if it has any; each segment's folder is then a link
 //!        coordinator-0/  segment-3/
 //!        logs/segment-3.log
 //!        run/segment-3.lock
@@ -36,7 +37,7 @@ use nix::libc;
 use protocol::ClusterLayout;
 use trust::{Secrets, SecretsFolder};
 
-use crate::layout_file;
+use crate::{disks, layout_file};
 
 pub const CONFIG_FILE: &str = "cluster.toml";
 const TRASH: &str = "trash";
@@ -195,6 +196,13 @@ impl HostFolder {
         if process == Process::Host { self.0.clone() } else { self.0.join(process.to_string()) }
     }
 
+    /// The data disk that has a copy's folder, if that is not in this one.
+    pub fn disk_of(&self, process: Process) -> Option<HostFolder> {
+        let Process::Segment(_) = process else { return None };
+        let target = fs::read_link(self.dir_of(process)).ok()?;
+        Some(HostFolder(target.parent()?.to_owned())).filter(|disk| disk.dir_of(process) == target)
+    }
+
     pub fn log_path(&self, process: Process) -> PathBuf {
         self.0.join(format!("logs/{process}.log"))
     }
@@ -225,6 +233,13 @@ impl HostFolder {
 
     /// Moves a process's folder to the trash in one step, so that no half-deleted copy is ever started.
     pub fn discard(&self, process: Process) -> io::Result<()> {
+        if let Some(disk) = self.disk_of(process) {
+            // If a disk that has failed comes back, the copy is linked and discarded again.
+            let discard =
+                move |disk: &HostFolder| Ok(disk.dir_of(process).metadata().and_then(|_| disk.discard(process))?);
+            let _left_there = disks::on_disk(&disk, disks::WORK_TIMEOUT, discard);
+            return fs::remove_file(self.dir_of(process));
+        }
         let trash = self.0.join(TRASH);
         fs::create_dir_all(&trash)?;
         fs::rename(self.dir_of(process), trash.join(format!("{process}-{}", rand::random::<u32>())))
@@ -232,6 +247,12 @@ impl HostFolder {
 
     /// Whatever cannot be deleted now is tried again next time.
     pub fn empty_trash(&self) {
+        for disk in disks::listed_in(self).unwrap_or_default() {
+            let _goes_on_by_itself = disks::on_disk(&disk, disks::LOOK_TIMEOUT, |disk| {
+                disk.empty_trash();
+                Ok(())
+            });
+        }
         let trash = self.0.join(TRASH);
         names_in(&trash).iter().flatten().for_each(|name| drop(fs::remove_dir_all(trash.join(name))));
     }
@@ -302,6 +323,10 @@ impl HostFolder {
             error: fs::read_to_string(self.error_path(process)).ok().filter(|error| !error.is_empty()),
             last_scrub: match process {
                 Process::Coordinator(_) => coordinator::last_scrub(&self.dir_of(process)),
+                _ if let Some(disk) = self.disk_of(process) => {
+                    let read = move |disk: &HostFolder| Ok(segment::last_scrub(&disk.dir_of(process)));
+                    disks::on_disk(&disk, disks::LOOK_TIMEOUT, read).ok().flatten()
+                }
                 _ => segment::last_scrub(&self.dir_of(process)),
             },
         };
@@ -324,7 +349,7 @@ pub fn secrets_in(dir: &Path) -> SecretsFolder {
     SecretsFolder::beside(&dir.join(CONFIG_FILE))
 }
 
-fn marker(config: &ClusterConfig, host: HostId) -> String {
+pub fn marker(config: &ClusterConfig, host: HostId) -> String {
     format!("host-{}-of-cluster-{}", config.host(host).name, config.cluster_id)
 }
 
@@ -349,14 +374,17 @@ pub fn read_config(path: &Path) -> Result<ClusterConfig> {
     ClusterConfig::from_toml(&text).with_context(|| path.display().to_string())
 }
 
-/// A crash leaves either the old file or the new one.
 pub fn write_config(dir: &Path, config: &ClusterConfig) -> Result<()> {
-    let path = dir.join(CONFIG_FILE);
-    let text = config.to_toml()?;
-    if fs::read_to_string(&path).is_ok_and(|present| present == text) {
+    replace_file(&dir.join(CONFIG_FILE), &config.to_toml()?)
+}
+
+/// A crash leaves either the old file or the new one.
+pub fn replace_file(path: &Path, text: &str) -> Result<()> {
+    let dir = path.parent().context("a file must be in a folder")?;
+    if fs::read_to_string(path).is_ok_and(|present| present == text) {
         return Ok(());
     }
-    let draft = path.with_extension("toml.new");
+    let draft = path.with_added_extension("new");
     let mut file = File::create(&draft).with_context(|| format!("cannot write in {}", dir.display()))?;
     file.write_all(text.as_bytes())?;
     file.sync_all()?;

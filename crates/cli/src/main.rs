@@ -7,6 +7,7 @@ mod backup;
 mod declare_lost;
 mod demo;
 mod disaster;
+mod disks;
 mod down;
 mod folder;
 mod folder_version;

@@ -19,6 +19,7 @@ use tokio::net::TcpSocket;
 use tokio::runtime::{Builder, Runtime};
 use trust::Secrets;
 
+use crate::disks::Disks;
 use crate::folder::{ClusterFolder, HostFolder, Process};
 use crate::{hang_up, layout_file, log_writer};
 
@@ -81,6 +82,8 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     let process = Process::Segment(segment);
     let (config, secrets, host, folder) = parent.enrol(process)?;
     let credentials = secrets.credentials(&config)?;
+    let disks = Disks { folder: folder.clone(), config: ClusterConfig::clone(&config), host };
+    disks.place(segment).inspect_err(|error| folder.record_error(process, &format!("{error:#}")))?;
     let dir = folder.dir_of(process);
     // Where copies queue for cores, a second thread for sockets only adds wake-ups.
     let is_crowded = config.segments_on_machine_of(host) > std::thread::available_parallelism()?.get();

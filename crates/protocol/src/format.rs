@@ -156,6 +156,7 @@ model::formats! {
         #[advisory(V4)] 86 => is_crowded: bool,
         #[skippable(V4)] 60 => is_disk_busy: bool,
         #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
+        #[skippable(V4)] 70 => has_separate_disk: bool,
     }
 
     struct BackfillProgress { 0 => bytes_left: u64, 1 => bytes_per_second: u64 }

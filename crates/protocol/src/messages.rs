@@ -129,6 +129,8 @@ pub struct Report {
     pub is_network_busy: bool,
     /// Whether its host's disk is completing many requests, so that any one of them may queue.
     pub is_disk_busy: bool,
+    /// Whether its host has several disks, so that trouble with this one says nothing of the host's other copies.
+    pub has_separate_disk: bool,
     /// Some of the tables that compaction would improve.
     pub untidy: Vec<StorageId>,
     /// The mean number of query tasks that were lately running or ready to run, in thousandths.

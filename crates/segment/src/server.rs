@@ -56,6 +56,7 @@ pub struct Server {
     pub load_folder: copy::LoadFolder,
     /// Bytes a second.
     pub backfill_rate: ByteSize,
+    has_separate_disk: bool,
     /// Bytes a second.
     pub scrub_rate: ByteSize,
     /// How often a member tries a disk that seems well.
@@ -108,6 +109,7 @@ impl Server {
             new_files: NewFiles::default(),
             load_folder,
             backfill_rate: config.backfill_rate,
+            has_separate_disk: dir.is_symlink(),
             scrub_rate: config.scrub_rate(place.host),
             trial_interval: trial_interval(config.segments_on_machine_of(place.host)),
             sample_is_sound,
@@ -179,6 +181,7 @@ impl Server {
             links: self.probes.speeds(),
             is_network_busy: self.traffic.is_heavy(),
             is_disk_busy: memory::is_disk_busy(),
+            has_separate_disk: self.has_separate_disk,
             untidy: if replica.tenure().is_some() { self.untidy.lock().clone() } else { Vec::new() },
             load: self.load.lock().read(task_time),
             disk_trouble: Some(memory::disk_trouble()).filter(|trouble| !trouble.is_zero()),

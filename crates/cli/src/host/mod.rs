@@ -35,6 +35,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use self::child::Child;
 use self::discovery::Discovery;
 use self::frozen::Pulse;
+use crate::disks::Disks;
 use crate::folder::{HostFolder, Notes, Process, read_config, secrets_in, write_config};
 use crate::server::{CONTROL_THREAD_NAME, SESSION_THREAD_NAME};
 use crate::{folder_version, layout_file, leader, log_writer, secrets};
@@ -64,9 +65,12 @@ pub struct Options {
     /// If the file has no such name, wait until `gp_add_host` has added it to the running cluster
     #[arg(long)]
     join: bool,
-    /// Where this machine keeps all of its state
+    /// Where this machine keeps its state
     #[arg(long)]
     dir: PathBuf,
+    /// A folder on a disk for copies of segments; may be repeated [default: those last given, or else --dir]
+    #[arg(long = "disk", value_name = "FOLDER")]
+    disks: Vec<PathBuf>,
     /// The file that `ledgerline secrets` made for hosts [default: secrets/member.toml, beside the other file]
     #[arg(long, value_name = "FILE")]
     secrets: Option<PathBuf>,
@@ -77,7 +81,7 @@ pub struct Options {
 
 /// Runs until it is told to stop.
 pub async fn run(options: Options) -> Result<()> {
-    let Options { config: config_file, name, join, dir, secrets, overcommit } = options;
+    let Options { config: config_file, name, join, dir, disks: disk_paths, secrets, overcommit } = options;
     version::join_cluster();
     folder_version::check(&dir)?;
     folder_version::check_served(&dir)?;
@@ -109,6 +113,9 @@ pub async fn run(options: Options) -> Result<()> {
         bail!("{shortage}; lower segment_memory or segments_per_host");
     }
     let secrets = secrets::for_host(secrets, &config_file, &file, &folder)?;
+    let disks = Disks { folder: folder.clone(), config: config.clone(), host };
+    let disk_paths = disk_paths.iter().map(std::path::absolute).collect::<Result<Vec<_>, _>>()?;
+    disks.check(&disk_paths)?;
     machine::check_ports(&config, host).await?;
     machine::raise_open_file_limit()?;
 
@@ -121,6 +128,10 @@ pub async fn run(options: Options) -> Result<()> {
     layout.iter().try_for_each(|layout| layout_file::write(&folder.0, layout)).context("cannot record the layout")?;
     log_writer::log_to(folder.open_log(Process::Host)?)?;
     tracing::info!("host {name} of cluster {} is starting", config.cluster_id);
+    if !disk_paths.is_empty() {
+        disks.record(&disk_paths)?;
+    }
+    disks.survey()?;
 
     let network = Network::new(secrets.credentials(&config)?);
     let listed = folder.clone();

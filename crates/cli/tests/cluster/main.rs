@@ -8,6 +8,7 @@ mod commands;
 mod coordinators;
 mod copies;
 mod damage;
+mod disks;
 mod exports;
 mod failover;
 mod foreign_keys;

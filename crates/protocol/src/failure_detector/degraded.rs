@@ -45,10 +45,12 @@ impl DegradedHosts {
                 if is_known { SHARED_SLOW_STREAK } else { sightings.timeout_scale().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
             let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
-            let has_slow_disk = its.iter().filter(|report| report.slow_streak > long_streak).count() >= 2;
+            // The copies on one of several disks lose their roles one by one.
+            let on_its_disk = || its.iter().filter(|report| !report.has_separate_disk);
+            let has_slow_disk = on_its_disk().filter(|report| report.slow_streak > long_streak).count() >= 2;
             // One copy's trouble costs only that copy its role.
             let mut troubles: Vec<_> =
-                its.iter().filter(|it| has_failing_disk(it)).flat_map(|it| it.disk_trouble).collect();
+                on_its_disk().filter(|it| has_failing_disk(it)).flat_map(|it| it.disk_trouble).collect();
             troubles.sort_unstable();
             let shared_trouble = troubles.iter().rev().nth(1);
             let has_failed_disk = shared_trouble.is_some_and(|it| is_known || stands_out_among(*it, host, &reports));

@@ -279,6 +279,7 @@ impl Process {
             unreachable: out_of_reach.map(|(host, _)| *host).chain(context.complaints_of(here)).collect(),
             links: within_reach.map(|host| (*host, context.speed(here, *host))).collect(),
             is_disk_busy: false,
+            has_separate_disk: false,
             is_network_busy: context.busy_networks.contains(&here),
             untidy: Vec::new(),
             load: 0,

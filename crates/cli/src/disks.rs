@@ -1,0 +1,167 @@
+//! A host's *data disks*, over which it spreads its copies of segments.
+//!
+//! The host's folder lists them in the file `disks`, and has a link in place of each copy's folder. So a copy is on one
+//! disk, and nothing else need know which. A copy whose disk has failed cannot start, and the cluster replaces it as it
+//! would any other. A disk's folder is never made, since it may be missing because the disk is not mounted.
+//!
+//! Invariant: only a copy waits without limit for its disk, so one that hangs holds up neither the host nor other copies.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::symlink;
+use std::path::{Path, PathBuf};
+use std::sync::{Mutex, PoisonError, mpsc};
+use std::time::Duration;
+
+use anyhow::{Context, Result, ensure};
+use itertools::Itertools;
+use model::config::ClusterConfig;
+use model::{HostId, SegmentId};
+
+use crate::folder::{HostFolder, Process, marker, names_in, replace_file};
+
+const LIST_FILE: &str = "disks";
+/// For placing and deleting a copy.
+pub const WORK_TIMEOUT: Duration = Duration::from_secs(5);
+/// For what `status` shows.
+pub const LOOK_TIMEOUT: Duration = Duration::from_millis(200);
+/// A disk that hangs keeps at most so many of a process's threads.
+const MAX_THREADS_A_DISK: usize = 16;
+
+static THREADS: Mutex<BTreeMap<PathBuf, usize>> = Mutex::new(BTreeMap::new());
+
+/// Does some work on a disk, on a thread that is left behind if that takes too long.
+pub fn on_disk<T: Send + 'static>(
+    disk: &HostFolder,
+    timeout: Duration,
+    work: impl FnOnce(&HostFolder) -> Result<T> + Send + 'static,
+) -> Result<T> {
+    let count = |disk: &HostFolder, change| {
+        let mut threads = THREADS.lock().unwrap_or_else(PoisonError::into_inner);
+        let count = threads.entry(disk.0.clone()).or_default();
+        *count = count.saturating_add_signed(change);
+        *count
+    };
+    let silence = format!("the disk at {} does not answer", disk.0.display());
+    ensure!(count(disk, 0) < MAX_THREADS_A_DISK, silence);
+    count(disk, 1);
+    let (answer, outcome) = mpsc::channel();
+    let disk = disk.clone();
+    std::thread::spawn(move || {
+        let _caller_has_left = answer.send(work(&disk));
+        count(&disk, -1);
+    });
+    outcome.recv_timeout(timeout).ok().context(silence)?
+}
+
+#[derive(Clone)]
+pub struct Disks {
+    pub folder: HostFolder,
+    pub config: ClusterConfig,
+    pub host: HostId,
+}
+
+impl Disks {
+    /// Refuses a disk that holds something else. One that cannot be read must not keep the host from starting.
+    pub fn check(&self, paths: &[PathBuf]) -> Result<()> {
+        for (position, path) in paths.iter().enumerate() {
+            let overlaps = |other: &PathBuf| other.starts_with(path) || path.starts_with(other);
+            let is_separate = !paths[..position].iter().chain([&self.folder.0]).any(overlaps);
+            ensure!(is_separate, "--disk {} overlaps --dir or another --disk", path.display());
+            ensure!(path.to_str().is_some_and(|text| !text.contains('\n')), "--disk must be one line of UTF-8");
+            let Disks { config, host, .. } = self.clone();
+            let check = move |disk: &HostFolder| {
+                fs::read_dir(&disk.0).with_context(|| format!("cannot read {}", disk.0.display()))?;
+                Ok(disk.check(&config, host))
+            };
+            match on_disk(&HostFolder(path.clone()), WORK_TIMEOUT, check) {
+                Ok(checked) => checked?,
+                Err(error) => eprintln!("warning: {error:#}; no copy runs there until it is back"),
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes these the host's disks from now on. A copy on any other begins anew, unless one of these has its folder.
+    pub fn record(&self, paths: &[PathBuf]) -> Result<()> {
+        replace_file(&self.folder.0.join(LIST_FILE), &paths.iter().map(|path| path.display()).join("\n"))?;
+        for segment in self.folder.stored_segments()?.into_iter().map(Process::Segment) {
+            if self.folder.disk_of(segment).is_some_and(|disk| !paths.contains(&disk.0)) {
+                fs::remove_file(self.folder.dir_of(segment))?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Returns the disks that work. It links the copies on them that have no link, so that each is used or deleted.
+    pub fn survey(&self) -> Result<Vec<HostFolder>> {
+        let mut working = Vec::new();
+        for disk in self.listed()? {
+            let disks = self.clone();
+            match on_disk(&disk, WORK_TIMEOUT, move |disk| disks.claim(disk).and_then(|()| disk.stored_segments())) {
+                Ok(segments) => {
+                    segments.into_iter().try_for_each(|segment| self.link(&disk, segment))?;
+                    working.push(disk);
+                }
+                Err(error) => tracing::warn!("{error:#}"),
+            }
+        }
+        Ok(working)
+    }
+
+    /// Gives a copy its folder, if the host has data disks. A new one goes to the working disk with the fewest.
+    pub fn place(&self, segment: SegmentId) -> Result<()> {
+        let process = Process::Segment(segment);
+        if self.folder.dir_of(process).symlink_metadata().is_err() && !self.listed()?.is_empty() {
+            let working = self.survey()?;
+            // The host's copies start together, and would all choose the same disk.
+            let turn = File::create(self.folder.0.join("run/placing"))?;
+            turn.lock()?;
+            let placed = self.folder.stored_segments()?.into_iter().map(Process::Segment);
+            let counts = placed.filter_map(|other| self.folder.disk_of(other)).counts_by(|disk| disk.0);
+            let emptiest = working.iter().min_by_key(|disk| counts.get(&disk.0));
+            self.link(emptiest.context("none of the host's disks works")?, segment)?;
+        }
+        let Some(disk) = self.folder.disk_of(process) else { return Ok(()) };
+        if !disk.dir_of(process).is_dir() {
+            self.claim(&disk)?;
+            fs::create_dir(disk.dir_of(process))?;
+            flush(&disk.0)?;
+        }
+        Ok(())
+    }
+
+    fn listed(&self) -> Result<Vec<HostFolder>> {
+        listed_in(&self.folder).with_context(|| format!("cannot read the list of disks in {}", self.folder.0.display()))
+    }
+
+    /// Marks a disk as this host's, which also shows that it can be written.
+    fn claim(&self, disk: &HostFolder) -> Result<()> {
+        // Another copy may be marking it just now.
+        if !names_in(&disk.0)?.is_empty() {
+            disk.check(&self.config, self.host)?;
+        }
+        let marked = File::create(disk.0.join(marker(&self.config, self.host))).and_then(|_| flush(&disk.0));
+        marked.with_context(|| format!("cannot use the disk at {}", disk.0.display()))
+    }
+
+    fn link(&self, disk: &HostFolder, segment: SegmentId) -> Result<()> {
+        let process = Process::Segment(segment);
+        match symlink(disk.dir_of(process), self.folder.dir_of(process)) {
+            Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
+            linked => Ok(linked.and_then(|()| flush(&self.folder.0))?),
+        }
+    }
+}
+
+pub fn listed_in(folder: &HostFolder) -> io::Result<Vec<HostFolder>> {
+    match fs::read_to_string(folder.0.join(LIST_FILE)) {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(Vec::new()),
+        text => Ok(text?.lines().map(|line| HostFolder(line.into())).collect()),
+    }
+}
+
+fn flush(folder: &Path) -> io::Result<()> {
+    File::open(folder)?.sync_all()
+}
