@@ -158,7 +158,7 @@ impl Leader {
             return Ok(());
         }
         // In a large cluster the search would hold up the heartbeats.
-        let search = move || layout.complete_plan(&mut plan, &available).map(|planned| (plan, planned));
+        let search = move || layout.plan_preferring(&plan, &available);
         let searched = tokio::task::spawn_blocking(search).await;
         let (plan, planned) = searched.map_err(|error| SqlError::internal(error.to_string()))??;
         self.require_memory_for(&planned.after_plan()).await?;

@@ -1,11 +1,11 @@
 //! What the leader knows of the tables that are being spread over the cluster's width. `session` moves their rows.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use model::catalog::{Spreading, Table};
 use model::version::FormatVersion;
-use model::{ObjectId, SqlError, SqlState};
+use model::{ObjectId, SqlError, SqlState, TxnId};
 
 use crate::Leader;
 
@@ -70,6 +70,13 @@ impl Leader {
             return Vec::new();
         }
         state.layout().tables_to_spread(state.catalog()).cloned().collect()
+    }
+
+    /// The transactions that hold a lock on a table. Those that write to one of its partitions are among them.
+    pub fn lockers_of(&self, table: ObjectId) -> BTreeSet<TxnId> {
+        let term = self.term();
+        let open = self.open.note(term).sequences.into_iter().map(|sequence| TxnId { term, sequence });
+        open.filter(|txn| self.locks.held_by(*txn).iter().any(|(object, _)| object == table.into())).collect()
     }
 
     pub fn may_move_rows(&self) -> bool {

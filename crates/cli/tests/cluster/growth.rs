@@ -295,6 +295,39 @@ async fn a_move_waits_for_an_open_writer_without_holding_up_others_and_new_hosts
 }
 
 #[tokio::test]
+async fn a_table_moves_though_some_writer_is_always_open_and_its_key_holds_between_them() {
+    let mut cluster = start(3, 4, 1, &[]).await;
+    let writers = [cluster.connect().await, cluster.connect().await];
+    writers[0].run("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 999)").await;
+    rebalance(&cluster, &["--throttle=100"]).await;
+    let insert = |batch: usize| format!("BEGIN; INSERT INTO t SELECT generate_series({batch}00, {batch}99)");
+    let mut batch = 10;
+    writers[0].run(&insert(batch)).await;
+    grow(&mut cluster, 4).await;
+    let rival = cluster.connect().await;
+    let is_done = Cell::new(false);
+    let hand_over = async {
+        while !is_done.get() {
+            writers[(batch + 1) % 2].run(&insert(batch + 1)).await;
+            // It may place the same keys by a later state of the table than the writer that is about to commit.
+            rival.run(&insert(batch)).await;
+            writers[batch % 2].run("COMMIT").await;
+            assert!(rival.error("COMMIT").await.starts_with("23505"));
+            batch += 1;
+        }
+        writers[batch % 2].run("COMMIT").await;
+    };
+    let resize = async {
+        rebalance(&cluster, &[]).await;
+        is_done.set(true);
+    };
+    tokio::join!(hand_over, resize);
+    rival.run("CREATE TABLE twin AS TABLE t DISTRIBUTED BY (n)").await;
+    let found = "SELECT count(*), count(DISTINCT t.gp_segment_id) FROM t JOIN twin USING (n) WHERE t.gp_segment_id = twin.gp_segment_id";
+    assert_eq!(rival.rows(found).await, [format!("{}00|4", batch + 1)]);
+}
+
+#[tokio::test]
 async fn a_restore_into_a_wider_cluster_spreads_even_from_a_moment_after_a_host_retired() {
     let original = start(4, 4, 1, &[]).await;
     let archive = original.scratch("archive").display().to_string();

@@ -83,6 +83,16 @@ impl ClusterLayout {
         self.retiring
     }
 
+    /// Completes a plan with the hosts that answer, if those are enough. Otherwise some moves wait for a host that is
+    /// silent, which is part of the layout all the same. So whether a plan is refused does not depend on a failure.
+    pub fn plan_preferring(&self, aims: &Plan, answering: &BTreeSet<HostId>) -> Result<(Plan, ClusterLayout)> {
+        let among = |hosts: &BTreeSet<HostId>| {
+            let mut plan = aims.clone();
+            self.complete_plan(&mut plan, hosts).map(|planned| (plan, planned))
+        };
+        among(answering).or_else(|_| among(&self.host_ids().collect()))
+    }
+
     /// Gives `plan` its moves, which go only to `available` hosts, and returns the layout with that plan in force.
     pub fn complete_plan(&self, plan: &mut Plan, available: &BTreeSet<HostId>) -> Result<ClusterLayout> {
         let told = self.with_aims_of(plan)?;

@@ -134,3 +134,18 @@ fn a_second_loss_is_fatal_where_it_takes_the_last_whole_copy_or_a_second_coordin
     );
     assert_eq!(fatal_without(0)[1], "host h2: fewer than two coordinators would be left");
 }
+
+#[test]
+fn a_host_can_retire_whichever_other_is_silent_and_no_move_waits_for_that_one_needlessly() {
+    let mut waits = 0;
+    for (hosts, silent) in (4..8).flat_map(|hosts| (1..hosts).map(move |silent| (hosts, HostId(silent)))) {
+        let layout = ClusterLayout::regular(hosts, 2, 8);
+        let aims = Plan { retiring: Some(HostId(0)), width: Some(2 * (hosts - 1)), ..Plan::default() };
+        let answering = layout.host_ids().filter(|host| *host != silent).collect();
+        let (plan, _) = layout.plan_preferring(&aims, &answering).unwrap();
+        let must_wait = layout.complete_plan(&mut aims.clone(), &answering).is_err();
+        assert_eq!(plan.moves.iter().any(|planned| planned.to == silent), must_wait);
+        waits += usize::from(must_wait);
+    }
+    assert!(waits > 0);
+}

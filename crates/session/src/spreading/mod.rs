@@ -7,6 +7,11 @@
 //! 3. It becomes `Compacting`, and plans rely on its distribution again.
 //! 4. Its files are rewritten without the rows that left.
 //!
+//! Writers that overlap may never leave room for that lock. The table then changes state *beside* them, and takes its next
+//! step only when those that were open have ended. So writers know at most two neighbouring states, and one more state
+//! comes first, to make each pair compatible: `Moving` to where it is. No writer relies on where a row lies by the time
+//! that the first row goes elsewhere.
+//!
 //! Invariant: every commit leaves each row on exactly one segment, and what is left to do follows from the catalog and the
 //! rows. So any leader carries on, and nothing is undone after a failure.
 
@@ -22,12 +27,12 @@ use std::time::{Duration, Instant};
 
 use leader::{Leader, LeaderHandle, Leadership};
 use model::catalog::{Distribution, Relation, Spreading, Table};
-use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId};
+use model::{LockMode, ObjectId, Result, SegmentId, SqlError, SqlState, StorageId, TxnId};
 use tokio::time::sleep;
 
 use self::partition::Pacing;
 pub(crate) use self::step::Services;
-use self::step::Step;
+use self::step::{Step, in_use};
 use crate::transaction::Transaction;
 
 const LOOK_EVERY: Duration = Duration::from_millis(500);
@@ -46,6 +51,10 @@ struct Memory {
     /// The partitions that need no more work in this state.
     done: (Option<Spreading>, HashSet<StorageId>),
     pacing: Pacing,
+    /// Whether open writers have kept it from a lock for the longest that it waits.
+    is_crowded: bool,
+    /// The table's segments and state, and the transactions that may have been bound before it had those.
+    earlier_writers: Option<((u16, Option<Spreading>), BTreeSet<TxnId>)>,
 }
 
 struct Mover<'a> {
@@ -110,6 +119,7 @@ async fn sweep(
         if let Err(error) = outcome {
             tracing::debug!(%error, table = id.0, "cannot go on spreading a table yet");
             memory.failures += 1;
+            memory.is_crowded |= error.state == SqlState::LOCK_NOT_AVAILABLE && lock_timeout == MAX_LOCK_TIMEOUT;
             memory.has_met_an_update |= error.state == SqlState::SERIALIZATION_FAILURE;
             memory.rests_until = Some(Instant::now() + lock_timeout * REST_FACTOR);
         }
@@ -145,16 +155,18 @@ impl<'a> Mover<'a> {
         };
         let Some(mut table) = latest().await? else { return Ok(()) };
         let to = self.leader.layout().proper_segments(&table);
-        if to != table.home_segments() {
+        self.check_writers_know(&table, memory)?;
+        while to != table.home_segments() {
             // Queries of the table will need those segments.
             if let Some(down) = (table.segments..to).map(SegmentId).find(|segment| !self.handle.is_up(*segment)) {
                 return Err(SqlError::new(SqlState::CANNOT_CONNECT_NOW, format!("segment {down} is not up")));
             }
             self.leader.note_spreading(|progress| progress.begin(id, 0, 1));
-            self.change_width(&table, to, memory.has_met_an_update).await?;
+            self.change_width(&table, to, memory).await?;
             memory.failures = 0;
             let Some(moving) = latest().await?.filter(|table| table.is_moving()) else { return Ok(()) };
             table = moving;
+            self.check_writers_know(&table, memory)?;
         }
         if memory.done.0 != table.spreading {
             memory.done = (table.spreading, HashSet::new());
@@ -178,28 +190,58 @@ impl<'a> Mover<'a> {
                 Err(_) => {}
             }
         }
-        self.redefine(&table, table.home_segments(), table.is_moving().then_some(Spreading::Compacting)).await
+        self.redefine(&table, table.home_segments(), table.is_moving().then_some(Spreading::Compacting), memory).await
     }
 
-    async fn change_width(&self, table: &Arc<Table>, to: u16, has_met_an_update: bool) -> Result<()> {
+    /// Fails while a transaction is open that may have been bound before a moving table took its present state.
+    fn check_writers_know(&self, table: &Table, memory: &mut Memory) -> Result<()> {
+        let state = (table.segments, table.spreading);
+        let mut writers = self.leader.lockers_of(table.id);
+        if let Some((_, earlier)) = memory.earlier_writers.as_ref().filter(|(known, _)| *known == state) {
+            writers.retain(|writer| earlier.contains(writer));
+        }
+        let must_wait = table.is_moving() && !writers.is_empty();
+        memory.earlier_writers = Some((state, writers));
+        if must_wait { Err(in_use()) } else { Ok(()) }
+    }
+
+    async fn change_width(&self, table: &Arc<Table>, to: u16, memory: &mut Memory) -> Result<()> {
         let from = if let Some(Spreading::Moving { from, .. }) = table.spreading { from } else { table.segments };
         let widest = table.segments.max(to);
         match table.distribution {
-            _ if table.external.is_some() => self.redefine(table, to, None).await,
-            _ if table.may_be_reject_log() => self.redefine(table, widest, None).await,
-            Distribution::Replicated if to > table.segments => self.add_copies(table, to, has_met_an_update).await,
+            _ if table.external.is_some() => self.redefine(table, to, None, memory).await,
+            _ if table.may_be_reject_log() => self.redefine(table, widest, None, memory).await,
+            Distribution::Replicated if to > table.segments => {
+                self.add_copies(table, to, memory.has_met_an_update).await
+            }
             Distribution::Replicated => self.drop_copies(table, to).await,
-            _ => self.redefine(table, widest, Some(Spreading::Moving { from, to })).await,
+            _ if memory.is_crowded && !table.is_moving() => {
+                self.redefine(table, from, Some(Spreading::Moving { from, to: from }), memory).await
+            }
+            _ => self.redefine(table, widest, Some(Spreading::Moving { from, to }), memory).await,
         }
     }
 
-    async fn redefine(&self, table: &Arc<Table>, segments: u16, spreading: Option<Spreading>) -> Result<()> {
+    async fn redefine(
+        &self,
+        table: &Arc<Table>,
+        segments: u16,
+        spreading: Option<Spreading>,
+        memory: &mut Memory,
+    ) -> Result<()> {
         // Otherwise a writer that was bound by the old definition is right by the new one too.
         let is_incompatible = segments != table.segments || matches!(spreading, Some(Spreading::Moving { .. }));
-        let mode = if is_incompatible { LockMode::Exclusive } else { LockMode::Modify };
+        let mode = match is_incompatible {
+            _ if memory.is_crowded && (spreading.is_some() || !is_incompatible) => LockMode::ShareUpdate,
+            true => LockMode::Exclusive,
+            false => LockMode::Modify,
+        };
         let mut step = self.begin(table)?;
         step.lock_table(mode, self.lock_timeout).await?;
-        step.commit_on(segments, spreading).await
+        memory.earlier_writers = None;
+        step.commit_on(segments, spreading).await?;
+        memory.earlier_writers = (mode == LockMode::Exclusive).then(|| ((segments, spreading), BTreeSet::new()));
+        Ok(())
     }
 
     /// It ends, since the files that it writes are too new to be rewritten again.

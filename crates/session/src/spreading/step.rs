@@ -27,6 +27,10 @@ pub(crate) struct Services {
     pub broker: Arc<Broker>,
 }
 
+pub(super) fn in_use() -> SqlError {
+    SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "another transaction is writing to it")
+}
+
 pub(super) struct Step<'a> {
     services: &'a Services,
     /// The definition that all of its work assumes.
@@ -48,7 +52,7 @@ impl<'a> Step<'a> {
         for &(object, mode) in locks {
             let writer = self.transaction.writer().await?;
             if !writer.lock_sparing(object.into(), mode, Some(timeout), &self.locked).await? {
-                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "another transaction is writing to it"));
+                return Err(in_use());
             }
             self.locked.push(object);
         }
@@ -116,7 +120,7 @@ impl<'a> Step<'a> {
         self.transaction.commit().await
     }
 
-    /// The same, and changes where the table lies. The caller has locked all of it.
+    /// The same, and changes where the table lies. The caller has locked all of it, at least against DDL.
     pub async fn commit_on(mut self, segments: u16, spreading: Option<Spreading>) -> Result<()> {
         let view = self.view().await?;
         let old = self.table_in(&view)?;
