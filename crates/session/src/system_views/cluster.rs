@@ -73,7 +73,7 @@ pub(crate) const CLUSTER: Module<Live> = Module {
             gaps: Int8 = archive.last.map_or(0, |last| last.gaps),
             is_failing: Bool = archive.error.is_some(),
         }),
-        relation!(pg_catalog.gp_stat_follower(12290), |live| for source in Vec::from_iter(live.watcher.view.leader.followed()) => {
+        relation!(pg_catalog.gp_stat_follower(12480), |live| for source in Vec::from_iter(live.watcher.view.leader.followed()) => {
             lag_seconds: Float8 = two_places(source.moment.elapsed().unwrap_or_default().as_secs_f64()),
             shows: TimestampTz = timestamp(source.moment),
             last_commit: Int8 = source.commit.0,
