@@ -17,6 +17,8 @@ pub struct ArchiveFiles {
     /// Where the increment begins. `None` asks for a base.
     pub after: Option<CommitNumber>,
     pub stamp: SegmentStamp,
+    /// The storages whose damaged files no other copy can repair, and which go as they are.
+    pub beyond_repair: Vec<StorageId>,
 }
 
 impl Call for ArchiveFiles {

@@ -1,6 +1,6 @@
 //! Copies a segment's column files to the archive, and reads them back.
 //!
-//! Invariant: a file is in the archive only if the bytes that were sent matched its checksum.
+//! Invariant: a file is in the archive under its own name only if the bytes that were sent matched its checksum.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -8,7 +8,7 @@ use std::sync::Arc;
 use bytes::Bytes;
 use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
-use model::{Result, SegmentId, SqlError};
+use model::{Result, SegmentId, SqlError, SqlState, StorageId};
 use storage::{ChangedFile, CommitRange, FileId, FileRecord, Store};
 
 use crate::sealed::blocking;
@@ -16,6 +16,9 @@ use crate::{Archive, ManifestRef};
 
 /// The least that S3 takes as a part.
 const PART_BYTES: u64 = 5 << 20;
+/// Marks a file that was damaged on every copy. Each block has a checksum of its own, so a query that needs a bad one
+/// fails in a restored cluster as it did in the first.
+pub(crate) const DAMAGED_SUFFIX: &str = ".damaged";
 const UPLOADS_AT_ONCE: usize = 2;
 const READS_AT_ONCE: usize = 3;
 
@@ -36,7 +39,13 @@ impl Archive {
     ///
     /// If the horizon passes the range meanwhile, this still sends the files that are left before it fails. So a first
     /// copy that takes longer than the cluster will hold a snapshot gets nearer with each attempt.
-    pub async fn put_range(&self, record: u64, store: &Arc<Store>, range: CommitRange) -> Result<Vec<ManifestRef>> {
+    pub async fn put_range(
+        &self,
+        record: u64,
+        store: &Arc<Store>,
+        range: CommitRange,
+        beyond_repair: &[StorageId],
+    ) -> Result<Vec<ManifestRef>> {
         let listed = store.clone();
         let files: Arc<[ChangedFile]> = blocking(move || Ok(listed.changed_files(range).into())).await?;
         let mut wanted = HashMap::new();
@@ -58,8 +67,17 @@ impl Archive {
         }
         let changed = &files;
         let send = |(index, file): (usize, Arc<FileRecord>)| async move {
-            let sent = self.put_file(store, file).await;
-            if store.has_reclaimed(&changed[index]) { Ok(()) } else { sent }
+            match self.put_file(store, file.clone()).await {
+                _ if store.has_reclaimed(&changed[index]) => Ok(()),
+                // Otherwise one bad block would keep every later commit, of any table, out of the archive.
+                Err(error)
+                    if error.state == SqlState::DATA_CORRUPTED && beyond_repair.contains(&changed[index].storage) =>
+                {
+                    tracing::warn!(file = %file.id, "a file is damaged on every copy, and is archived as it is");
+                    self.upload(store, file, DAMAGED_SUFFIX).await
+                }
+                sent => sent,
+            }
         };
         stream::iter(wanted.into_values())
             .map(send)
@@ -76,7 +94,12 @@ impl Archive {
 
     /// Sends a file, unless the archive has it.
     pub async fn put_file(&self, store: &Arc<Store>, file: Arc<FileRecord>) -> Result<()> {
-        let name = &name_of(store.identity().segment, file.id);
+        self.upload(store, file, "").await
+    }
+
+    /// Without a suffix, it fails unless the file is sound.
+    async fn upload(&self, store: &Arc<Store>, file: Arc<FileRecord>, suffix: &'static str) -> Result<()> {
+        let name = &(name_of(store.identity().segment, file.id) + suffix);
         if self.length_of(name).await? == Some(file.length) {
             return Ok(());
         }
@@ -90,7 +113,8 @@ impl Archive {
                 let mut bytes = vec![0; (part.end - part.start) as usize];
                 let is_read = store.files().read_at(file.id, part.start, &mut bytes).is_ok();
                 hasher.update(&bytes);
-                if !is_read || (part.end == file.length && hasher.clone().finalize() != file.checksum) {
+                let is_damaged = !is_read || (part.end == file.length && hasher.clone().finalize() != file.checksum);
+                if is_damaged && suffix.is_empty() {
                     // This has the file fetched from the other copy, in time for a later attempt.
                     store.files().verify(&file);
                     let segment = store.identity().segment;
@@ -107,22 +131,33 @@ impl Archive {
         if let Some(upload) = upload { upload.complete().await } else { Ok(()) }
     }
 
+    /// Like [`Archive::read_file`], but if the file was damaged before it was archived, it gives what there was.
+    pub fn read_file_or_remains<'a>(
+        &'a self,
+        segment: SegmentId,
+        file: &'a FileRecord,
+    ) -> BoxStream<'a, Result<Bytes>> {
+        let remains = move || name_of(segment, file.id) + DAMAGED_SUFFIX;
+        let choose = async move {
+            let (first, rest) = self.read_file(segment, file).into_future().await;
+            if matches!(first, Some(Err(_)))
+                && self.length_of(&name_of(segment, file.id)).await?.is_none()
+                && self.length_of(&remains()).await?.is_some()
+            {
+                tracing::warn!(file = %file.id, "a file was damaged before it was archived, and is restored as it was");
+                return Ok::<_, SqlError>(self.read_parts(remains(), file.length));
+            }
+            Ok(stream::iter(first).chain(rest).boxed())
+        };
+        stream::once(choose).try_flatten().boxed()
+    }
+
     /// Reads a file in parts. If it is not the file that the record describes, an error comes in place of the last.
     pub fn read_file<'a>(&'a self, segment: SegmentId, file: &'a FileRecord) -> BoxStream<'a, Result<Bytes>> {
         if let Some(bytes) = &file.inline {
             return stream::iter([Ok(bytes.clone())]).boxed();
         }
         let name = move || name_of(segment, file.id);
-        let read = move |part| async move {
-            let length = match self.get(&name(), Some(part)).await {
-                Ok(Some((bytes, length))) if length == file.length => return Ok(bytes),
-                Ok(Some((_, length))) => length,
-                Ok(None) => return Err(self.missing(&name())),
-                // A store refuses a range that begins beyond the end.
-                Err(error) => self.length_of(&name()).await?.filter(|length| *length != file.length).ok_or(error)?,
-            };
-            Err(self.damaged(&name(), &format!("has {length} bytes, and should have {}", file.length)))
-        };
         let mut hasher = crc32fast::Hasher::new();
         let mut parts_left = file.length.div_ceil(PART_BYTES);
         let check = move |bytes: Result<Bytes>| {
@@ -134,6 +169,20 @@ impl Archive {
             }
             Ok(bytes)
         };
-        stream::iter(parts_of(file.length)).map(read).buffered(READS_AT_ONCE).map(check).boxed()
+        self.read_parts(name(), file.length).map(check).boxed()
+    }
+
+    fn read_parts(&self, name: String, expected: u64) -> BoxStream<'_, Result<Bytes>> {
+        let read = move |(part, name): (_, String)| async move {
+            let length = match self.get(&name, Some(part)).await {
+                Ok(Some((bytes, length))) if length == expected => return Ok(bytes),
+                Ok(Some((_, length))) => length,
+                Ok(None) => return Err(self.missing(&name)),
+                // A store refuses a range that begins beyond the end.
+                Err(error) => self.length_of(&name).await?.filter(|length| *length != expected).ok_or(error)?,
+            };
+            Err(self.damaged(&name, &format!("has {length} bytes, and should have {expected}")))
+        };
+        stream::iter(parts_of(expected).zip(std::iter::repeat(name))).map(read).buffered(READS_AT_ONCE).boxed()
     }
 }

@@ -41,6 +41,7 @@ model::formats! {
         1 => record: u64,
         2 => after: Option<CommitNumber>,
         3 => stamp: SegmentStamp,
+        4 => beyond_repair: Vec<StorageId>,
     }
 
     #[since(V4)] call ArchiveEarly { 0 => location: String, 1 => transactions: Vec<TxnId> }

@@ -7,6 +7,7 @@
 //! manifests/N/SEGMENT-CHECKSUM  what those commits did to a segment's files, or in a base, all its files
 //! manifests/N/catalog-CHECKSUM  a base's catalog
 //! files/SEGMENT/ID              a column file, byte for byte
+//! files/SEGMENT/ID.damaged      what was left of one that was damaged on every copy
 //! floors/N                      the records before N have been given up
 //! leases/N-CLUSTER              that cluster is restoring from the base in record N, or following from there
 //! fence                         names the follower that has been promoted

@@ -16,7 +16,7 @@ use model::{ClusterId, Result, SegmentId};
 use protocol::OpenTransactions;
 use storage::FileId;
 
-use crate::data_files::folder_of;
+use crate::data_files::{DAMAGED_SUFFIX, folder_of};
 use crate::log::{catalog_name, manifests_folder, number_in, record_name};
 use crate::{Archive, ManifestRef, Record};
 
@@ -73,8 +73,10 @@ impl Archive {
         for manifest in base {
             needed.extend(self.data_files_in(*manifest).await?.iter().map(|file| file.id));
         }
-        let is_garbage =
-            |name: &str| FileId::from_name(name).is_some_and(|id| open.has_ended(id.txn) && !needed.contains(&id));
+        let is_garbage = |name: &str| {
+            FileId::from_name(name.trim_end_matches(DAMAGED_SUFFIX))
+                .is_some_and(|id| open.has_ended(id.txn) && !needed.contains(&id))
+        };
         let bytes = self.delete_where(&folder_of(segment), is_garbage).await?;
         // The store writes a file as NAME#N and then renames it. It lists no such name.
         self.on_folder(move |root| {

@@ -302,10 +302,19 @@ impl Leader {
         let changed: Vec<_> = state.layout().segment_ids().filter(is_changed).collect();
         // While one segment is down, the others would write manifests in vain at every attempt.
         let routes = try_join_all(changed.iter().map(|segment| self.route(*segment))).await?;
+        // A first failure only has the file fetched from the other copy.
+        let has_failed = state.archive().is_some_and(|archive| archive.error.is_some());
+        let damaged = &if has_failed { self.heartbeats.damaged(state) } else { Default::default() };
         let write = |(segment, route): (SegmentId, Route)| async move {
+            let is_on_both = |copies: &[(SegmentId, _)]| copies.iter().filter(|copy| copy.0 == segment).count() >= 2;
+            let beyond_repair = damaged.iter().filter(|(_, copies)| is_on_both(copies)).map(|it| *it.0).collect();
             let stamp = state.stamp(segment, route.term, route.epoch, None);
-            self.call_primary(segment, route, ArchiveFiles { location: location.to_owned(), record, after, stamp })
-                .await
+            self.call_primary(
+                segment,
+                route,
+                ArchiveFiles { location: location.to_owned(), record, after, stamp, beyond_repair },
+            )
+            .await
         };
         Ok(try_join_all(changed.into_iter().zip(routes).map(write)).await?.concat())
     }

@@ -16,7 +16,7 @@ pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Ve
     // This waits until the copy has applied the whole range.
     SegmentTables::at(&server, call.stamp).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
-    archive.put_range(call.record, &server.store, range).await
+    archive.put_range(call.record, &server.store, range, &call.beyond_repair).await
 }
 
 /// Further files are sent only after their commit.

@@ -67,7 +67,7 @@ impl Downloader {
         if self.is_sound_here(original.clone()).await {
             return blocking(move || builder.finish_link(&original, base)).await;
         }
-        let mut parts = self.archive.read_file(from, &original);
+        let mut parts = self.archive.read_file_or_remains(from, &original);
         while let Some(bytes) = parts.try_next().await? {
             builder = blocking(move || Ok(builder.write_all(&bytes).map(|()| builder)?)).await?;
         }

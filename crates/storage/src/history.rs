@@ -26,7 +26,7 @@ pub struct ChangedFile {
     pub record: Arc<FileRecord>,
     /// Whether the range added it.
     pub is_new: bool,
-    storage: StorageId,
+    pub storage: StorageId,
     position: u32,
 }
 

@@ -142,3 +142,25 @@ async fn a_long_transactions_files_are_sent_before_it_commits_and_pruned_only_if
     succeeds(&source, &["backup", "--full"]).await;
     inspect(&source, "verify", &folder).await.unwrap();
 }
+
+#[tokio::test]
+async fn a_file_that_is_damaged_on_both_copies_keeps_no_other_table_out_of_the_archive() {
+    let (source, target) = tokio::join!(start(2, None, &[]), start(2, None, &[]));
+    source.connect().await.run(&format!("{EVENTS}; CREATE TABLE other AS SELECT 1 AS n")).await;
+    let copies = source.await_health().await.copies_of(0).0;
+    source.down().await;
+    for path in copies.iter().flat_map(|copy| files_in(copy.dir.join("files"))) {
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+    let folder = source.scratch("archive").display().to_string();
+    source.try_up(&["--archive", &folder]).await.unwrap();
+    eventually("a backup succeeds", async || source.ledgerline(&["backup"]).await.ok()).await;
+    assert!(inspect(&source, "verify", &folder).await.unwrap_err().contains("files/0/"));
+    succeeds(&target, &["restore", "--from", &folder]).await;
+    let session = target.connect().await;
+    assert_eq!(session.rows("TABLE other").await, ["1"]);
+    assert!(session.error("SELECT count(DISTINCT memo || id || amount) FROM events").await.starts_with("XX001"));
+}
