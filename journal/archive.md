@@ -63,7 +63,9 @@ A large cluster should instead restore each such segment onto one, and redistrib
 The plan was to run the same rounds into a second, local sink, with bases and increments in each copy's folder. [Undo](undo.md) was built as a log that runs backwards instead, and that page says why.
 What it kept of the plan is that a clone is a restore whose `download` is a hard link under a new id, which keeps the rule of pruning true.
 
-## How a follower will sit on it
+## How a follower was to sit on it
+
+This was the plan. [What was built](second-site.md) differs in how it names files and storages, and in the fence.
 
 A follower is a restore that goes on. After the base it applies each record's increment as one transaction, with the record's DDL, so each read sees the snapshot at the end of some record.
 Changes name a file by its position in its storage, so a follower of the same shape needs no map of file ids, provided that it keeps the order. It needs a map of storages in its log, and a write that removes a file.
@@ -82,4 +84,5 @@ It is now keyed by the staged storages, which no two restores share.
 There is one, of a development build on a busy machine, with everything in the page cache: 1.07 GiB on two segments, with every process killed during the first copy.
 A segment's peak resident size was 51 MiB before the copy and 68 MiB after it. The restore took 2.1 s, and peaked at 74 MiB.
 
-These have not been measured: the cost to the close, the speed of a full copy and of a restore, and anything at the target's size.
+`archiving.py --rows 30000000 --via sql --decks 3` was later run once, on a release build and an idle machine of 32 cores. The close kept 95.3% of its rate, but its two runs without an archive differed by 4%.
+A backup of 510 MB reached 92% of a plain copy's speed, and a restore 68%. Both took half a second or less, so they say little. Nothing has been measured at the target's size.

@@ -80,6 +80,22 @@ But EXCHANGE PARTITION copies a new, wide table into a narrow one under the new 
 The same run never finished a move: partitions changed several times a second, and each step demanded an unchanged table. A step now depends only on its own partition. For that, a table that is attached
 during a move is copied unless its rows are at their homes.
 
+## Slots for spare segments
+
+`retire` stopped with "could run out of slots" in the fault checks, and a host that was cut off got the blame. A test of that guess found no such refusal in a cluster that had never shrunk.
+The cause was the spare segments. Seven hosts have 28 copies, and four hosts have 32 slots, so no host's copies could be replaced. A cut-off host only makes the plan less even, and the refusal come sooner.
+
+Spare segments cannot go while history needs them, and a slot is a port, in a range that firewalls and neighbours on loopback have fixed. But four ports of that range serve only clusters of two hosts, so a retirement makes slots of those.
+And a plan that the answering hosts cannot hold now counts on the silent ones too.
+
+## Writers that overlap
+
+A move began under an exclusive lock, and gave up on that after 2 s. Loads that overlap held it off for ever. Waiting longer would stop every feed for the length of a load.
+
+After that wait has failed, the table now changes state under a lock that only DDL conflicts with, and the mover waits for the transactions that held a lock on it then, as an online change of schema does.
+Going straight to the new width would be wrong: an open writer checks a key only on the segment where it put the row, and a new one puts the same key elsewhere. So the table first becomes `Moving` to the width that it has.
+The exclusive lock is still tried first, since under it no open REPEATABLE READ writer fails.
+
 ## What is left
 
 - A narrow table that is joined to a wider one is redistributed too, though moving only the other side would do.

@@ -30,3 +30,8 @@ Past 8 MiB, it now puts their write sets in its page file, and keeps only each o
 So a commit that is found on this *shelf* is only noted. A task brings it back with the next 4 MiB, and a later heartbeat applies them. A checkpoint copies from the shelf one part at a time, and a replay of the log shelves too.
 
 Reading them back from the log would have saved a write, but a checkpoint moves every record, and adopting the manifest is one. In the reproduction, all 60 commits of 3,650 partitions now go through, where the fifteenth waited.
+
+## On an idle machine
+
+Those rates were the overloaded machine's. The same code, with 875 MiB in each copy on an idle one, gave 364 to 370 MiB/s, and 368 to 370 beside 16 readers, in one run each.
+That is 92% of the limit of 400, and over 80% of a plain copy of the same files on the one disk that all four shared. So nothing was changed. A real link has still not been tried.

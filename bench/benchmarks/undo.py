@@ -11,14 +11,14 @@ from typing import Any
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-from harness.cluster import Cluster
+from harness.cluster import BINARY, Cluster
 
 WRITERS = 8
 # Long enough for every copy to have retired the last commit.
 RETIREMENT_SECONDS = 8
 
 parser = argparse.ArgumentParser(description=__doc__)
-parser.add_argument("--ledgerline", required=True, type=os.path.abspath)
+parser.add_argument("--ledgerline", default=BINARY, type=os.path.abspath)
 parser.add_argument("--rows", type=int, default=100_000_000)
 parser.add_argument("--commits", type=int, default=4000, help="in each of four rounds")
 args = parser.parse_args()

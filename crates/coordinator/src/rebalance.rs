@@ -146,6 +146,7 @@ impl Leader {
         if plan.retiring != layout.retiring() {
             let width = (layout.host_count() - 1).saturating_mul(config.segments_per_host);
             plan.width = (width < layout.width()).then_some(width);
+            plan.slots = config.slots_per_host_after_shrinking();
         }
         for (name, rack) in racks {
             let host = config.host_named(&name)?;

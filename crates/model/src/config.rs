@@ -47,6 +47,9 @@ pub const FOUNDING_LAYOUT_VERSION: u64 = 1;
 const PORTS_PER_COORDINATOR: u16 = 4;
 const HOST_PROCESS_OFFSET: u16 = 2 * PORTS_PER_COORDINATOR;
 const FIRST_SLOT_OFFSET: u16 = HOST_PROCESS_OFFSET + 1;
+/// A cluster that shrinks gives each host so many more slots, for its spare segments. They have the ports of a second
+/// coordinator, which only a cluster of two hosts has.
+const EXTRA_SLOTS: u16 = PORTS_PER_COORDINATOR;
 const MAX_SEGMENTS_PER_HOST: u16 = 64;
 const MIN_MEMORY: ByteSize = ByteSize(64 << 20);
 
@@ -405,25 +408,44 @@ impl ClusterConfig {
         4 * self.segments_per_host
     }
 
+    pub fn slots_per_host_after_shrinking(&self) -> u16 {
+        self.slots_per_host() + EXTRA_SLOTS
+    }
+
     pub fn ports_per_host(&self) -> u16 {
         FIRST_SLOT_OFFSET + self.slots_per_host()
     }
 
     pub fn has_slot(&self, host: HostId, slot: Slot) -> bool {
-        usize::from(host.0) < self.hosts.len() && slot.0 < self.slots_per_host()
+        usize::from(host.0) < self.hosts.len() && slot.0 < self.slots_per_host_after_shrinking()
     }
 
     /// Where the segment copy in this slot listens.
     pub fn slot_address(&self, host: HostId, slot: Slot) -> Address {
-        assert!(slot.0 < self.slots_per_host(), "host {host} has no slot {slot}");
-        self.address(host, FIRST_SLOT_OFFSET + slot.0)
+        assert!(self.has_slot(host, slot), "host {host} has no slot {slot}");
+        self.address(host, self.offset_of(slot))
+    }
+
+    /// The same, on a host that this configuration may lack, and whose first port is `port`.
+    pub fn slot_address_at(&self, address: &str, port: u16, slot: Slot) -> Address {
+        with_port(address, port + self.offset_of(slot))
+    }
+
+    fn offset_of(&self, slot: Slot) -> u16 {
+        let extra = slot.0.checked_sub(self.slots_per_host());
+        extra.map_or(FIRST_SLOT_OFFSET + slot.0, |extra| PORTS_PER_COORDINATOR + extra)
     }
 
     /// The host and the slot in which a segment copy may listen at this address.
     pub fn slot_at(&self, address: &str) -> Option<(HostId, Slot)> {
         let port: u16 = address.rsplit_once(':')?.1.parse().ok()?;
         self.host_ids().find_map(|host| {
-            let slot = Slot(port.checked_sub(self.host(host).port + FIRST_SLOT_OFFSET)?);
+            let slot = Slot(match port.checked_sub(self.host(host).port)? {
+                offset @ PORTS_PER_COORDINATOR..HOST_PROCESS_OFFSET if self.coordinators_on(host).count() < 2 => {
+                    self.slots_per_host() + offset - PORTS_PER_COORDINATOR
+                }
+                offset => offset.checked_sub(FIRST_SLOT_OFFSET)?,
+            });
             (self.has_slot(host, slot) && self.slot_address(host, slot) == address).then_some((host, slot))
         })
     }
@@ -577,11 +599,6 @@ fn check_name(kind: &str, name: &str) -> Result<()> {
         return Err(invalid(format!("{kind} name \"{name}\" must be letters, digits, '-', '_' and '.'")));
     }
     Ok(())
-}
-
-/// Where the segment copy in a slot listens, on a host whose first port is `port`.
-pub fn slot_address(address: &str, port: u16, slot: Slot) -> Address {
-    with_port(address, port + FIRST_SLOT_OFFSET + slot.0)
 }
 
 pub fn host_process_address(address: &str, port: u16) -> Address {

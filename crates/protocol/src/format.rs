@@ -64,6 +64,7 @@ model::formats! {
         3 => moves: Vec<PlannedMove>,
         #[since(V4)] 4 => width: Option<u16>,
         #[since(V4)] 5 => trades: Vec<SegmentId>,
+        #[since(V4)] 6 => slots: u16,
     }
 
     struct VersionedLayout { 0 => version: u64, 1 => layout: std::sync::Arc<ClusterLayout> }

@@ -310,9 +310,10 @@ async fn a_table_moves_though_some_writer_is_always_open_and_its_key_holds_betwe
         while !is_done.get() {
             writers[(batch + 1) % 2].run(&insert(batch + 1)).await;
             // It may place the same keys by a later state of the table than the writer that is about to commit.
-            rival.run(&insert(batch)).await;
-            writers[batch % 2].run("COMMIT").await;
-            assert!(rival.error("COMMIT").await.starts_with("23505"));
+            let same_keys = insert(batch);
+            let (inserted, ()) = tokio::join!(rival.try_rows(&same_keys), writers[batch % 2].run("COMMIT"));
+            let refusal = inserted.and(rival.try_rows("COMMIT").await).unwrap_err();
+            assert_eq!(testbed::sqlstate(&refusal), Some("23505"));
             batch += 1;
         }
         writers[batch % 2].run("COMMIT").await;
@@ -325,6 +326,22 @@ async fn a_table_moves_though_some_writer_is_always_open_and_its_key_holds_betwe
     rival.run("CREATE TABLE twin AS TABLE t DISTRIBUTED BY (n)").await;
     let found = "SELECT count(*), count(DISTINCT t.gp_segment_id) FROM t JOIN twin USING (n) WHERE t.gp_segment_id = twin.gp_segment_id";
     assert_eq!(rival.rows(found).await, [format!("{}00|4", batch + 1)]);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_spare_segments_outgrow_its_first_slots_still_survives_the_loss_of_a_host() {
+    let cluster = start(5, 5, 1, &[]).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n DISTRIBUTED BY (n)").await;
+    for host in ["--host=h4", "--host=h3"] {
+        cluster.ledgerline(&["retire", host, "--timeout=300"]).await.unwrap();
+    }
+    cluster.await_health().await.on_host("h2").kill();
+    let has_every_segment = |status: &testbed::Status| {
+        let copies = status.select(|it| it.host != "h2" && it.segment.is_some() && it.is_running());
+        copies.0.len() == 10 && status.takes_writes
+    };
+    cluster.await_status("each of two hosts runs five copies", has_every_segment).await;
+    assert_eq!(cluster.connect().await.rows("SELECT count(*) FROM t").await, ["1000"]);
 }
 
 #[tokio::test]

@@ -224,7 +224,7 @@ impl ClusterLayout {
     /// Where the copy at a place listens.
     pub fn address_of(&self, place: Place, config: &ClusterConfig) -> Address {
         let (address, port) = self.first_port(place.host, config);
-        model::config::slot_address(address, port, place.slot)
+        config.slot_address_at(address, port, place.slot)
     }
 
     pub fn host_process_address(&self, host: HostId, config: &ClusterConfig) -> Address {

@@ -28,6 +28,8 @@ pub struct Plan {
     pub width: Option<u16>,
     /// The segments whose homes trade roles at once.
     pub trades: Vec<SegmentId>,
+    /// How many slots each host that has at most one coordinator is to have, if that is more than it has.
+    pub slots: u16,
 }
 
 /// A move of a segment's home that has yet to begin.
@@ -137,6 +139,11 @@ impl ClusterLayout {
             return Err(refusal(&format!("{name} is being retired, and only one host may be at a time")));
         }
         layout.retiring = plan.retiring;
+        for (id, host) in (0..).map(HostId).zip(&mut layout.hosts) {
+            if self.coordinators.iter().filter(|it| **it == id).count() < 2 {
+                host.slots = host.slots.max(plan.slots);
+            }
+        }
         if let Some(width) = plan.width {
             require((1..=self.width()).contains(&width), "a plan cannot widen the cluster")?;
             layout.spare_segments = self.segment_count() - width;

@@ -18,6 +18,10 @@ fn apply(state: &mut ClusterState, change: LayoutChange) -> Result<()> {
 fn carry_out(state: &mut ClusterState, racks: Vec<(HostId, String)>, retiring: Option<HostId>) -> Result<usize> {
     let mut plan = Plan { layout_version: state.layout_version(), racks, retiring, ..Plan::default() };
     state.layout().complete_plan(&mut plan, &state.layout().host_ids().collect())?;
+    follow(state, plan)
+}
+
+fn follow(state: &mut ClusterState, plan: Plan) -> Result<usize> {
     apply(state, LayoutChange::Plan(plan.clone()))?;
     for planned in &plan.moves {
         apply(state, LayoutChange::BeginMove(planned.segment))?;
@@ -135,17 +139,29 @@ fn a_second_loss_is_fatal_where_it_takes_the_last_whole_copy_or_a_second_coordin
     assert_eq!(fatal_without(0)[1], "host h2: fewer than two coordinators would be left");
 }
 
-#[test]
-fn a_host_can_retire_whichever_other_is_silent_and_no_move_waits_for_that_one_needlessly() {
+/// Takes seven hosts of two segments down to four, and returns how many plans had to count on a host that was silent.
+fn shrink_to_four_hosts(slots: u16) -> Result<usize> {
+    let mut state = ClusterState::new(ClusterLayout::regular(7, 2, 8));
     let mut waits = 0;
-    for (hosts, silent) in (4..8).flat_map(|hosts| (1..hosts).map(move |silent| (hosts, HostId(silent)))) {
-        let layout = ClusterLayout::regular(hosts, 2, 8);
-        let aims = Plan { retiring: Some(HostId(0)), width: Some(2 * (hosts - 1)), ..Plan::default() };
-        let answering = layout.host_ids().filter(|host| *host != silent).collect();
-        let (plan, _) = layout.plan_preferring(&aims, &answering).unwrap();
-        let must_wait = layout.complete_plan(&mut aims.clone(), &answering).is_err();
-        assert_eq!(plan.moves.iter().any(|planned| planned.to == silent), must_wait);
-        waits += usize::from(must_wait);
+    for left in [6, 5, 4] {
+        let layout = state.layout().clone();
+        let retiring = Some(HostId(left));
+        let aims =
+            Plan { layout_version: state.layout_version(), retiring, width: Some(2 * left), slots, ..Plan::default() };
+        for silent in layout.host_ids() {
+            let (plan, _) =
+                layout.plan_preferring(&aims, &layout.host_ids().filter(|host| *host != silent).collect())?;
+            waits += usize::from(plan.moves.iter().any(|planned| planned.to == silent));
+        }
+        let (plan, _) = layout.plan_preferring(&aims, &BTreeSet::new())?;
+        follow(&mut state, plan)?;
+        apply(&mut state, LayoutChange::RetireHost(HostId(left)))?;
     }
-    assert!(waits > 0);
+    Ok(waits)
+}
+
+#[test]
+fn spare_segments_need_further_slots_and_a_silent_host_stops_no_retirement() {
+    assert!(shrink_to_four_hosts(8).unwrap_err().message.contains("could run out of slots"));
+    assert_eq!(shrink_to_four_hosts(12).unwrap(), 0);
 }
