@@ -26,6 +26,8 @@ pub struct Columns {
     pub merged_ctes: HashSet<CteId>,
     /// The literals and tests that the binder has made of what PostgreSQL's planner takes for no constant, such as `current_user`.
     pub stable_values: HashSet<Expr>,
+    /// Whether a policy or a barrier keeps rows from the user. No estimate or count of the plan's rows may then be shown.
+    pub has_hidden_rows: bool,
     ctes: u32,
 }
 

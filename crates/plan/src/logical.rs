@@ -85,6 +85,10 @@ pub enum Logical {
         offset: u64,
         limit: Option<u64>,
     },
+    /// Passes its input on. No expression from above that could tell of a row, by failing or by a call, is evaluated beneath it.
+    Barrier {
+        input: Box<Logical>,
+    },
     /// Each input names its columns that become `columns`. The other set operations are built on this and grouping.
     UnionAll {
         columns: Vec<Column>,
@@ -377,6 +381,7 @@ impl Logical {
             | Filter { input, .. }
             | Sort { input, .. }
             | Limit { input, .. }
+            | Barrier { input }
             | Delete { input, .. }
             | Insert { input, .. } => input.outputs(),
         }
@@ -397,7 +402,7 @@ macro_rules! inputs {
                 UnionAll { inputs, .. } => inputs.into_iter().map(|(input, _)| input).collect(),
                 Series { input, .. } | Filter { input, .. } | Project { input, .. } | Aggregate { input, .. }
                 | GroupingSets { input, .. } | Window { input, .. } | Sort { input, .. } | Limit { input, .. }
-                | Delete { input, .. } | Insert { input, .. } => vec![input],
+                | Barrier { input } | Delete { input, .. } | Insert { input, .. } => vec![input],
             }
         }
     };
@@ -427,6 +432,7 @@ macro_rules! exprs {
                 | SystemScan(_)
                 | CopyIn(_)
                 | Limit { .. }
+                | Barrier { .. }
                 | UnionAll { .. }
                 | With { .. }
                 | CteScan { .. }

@@ -101,6 +101,7 @@ impl RowOrders {
             }
             Logical::Filter { input, .. }
             | Logical::Project { input, .. }
+            | Logical::Barrier { input }
             | Logical::Limit { input, .. }
             | Logical::Series { input, .. }
             | Logical::Window { input, .. }

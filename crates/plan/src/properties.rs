@@ -156,6 +156,7 @@ impl Logical {
             | Logical::Window { .. }
             | Logical::Sort { .. }
             | Logical::Limit { .. }
+            | Logical::Barrier { .. }
             | Logical::UnionAll { .. }
             | Logical::With { .. }
             | Logical::Recursive { .. } => plain,

@@ -86,6 +86,7 @@ impl Logical {
             | Filter { input, .. }
             | Project { input, .. }
             | Window { input, .. }
+            | Barrier { input }
             | Sort { input, .. } => is_single(input),
             _ => is_known(self),
         }
@@ -151,7 +152,7 @@ impl Logical {
             Window { window, .. } => window.calls.iter().map(|call| call.0).collect(),
             Aggregate { aggregates, .. } => aggregates.iter().map(|aggregate| aggregate.0).collect(),
             Join { kind: JoinKind::Mark { mark, .. }, .. } => vec![*mark],
-            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | With { .. } => Vec::new(),
+            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | Barrier { .. } | With { .. } => Vec::new(),
             Delete { .. } | Insert { .. } => Vec::new(),
         }
     }
@@ -188,7 +189,7 @@ impl Logical {
             CteScan { columns, .. } => return columns.iter_mut().flat_map(|(new, old)| [&mut new.id, old]).collect(),
             Recursive { columns, seed, step, .. } => columns.iter_mut().chain(&mut seed.1).chain(&mut step.1).collect(),
             Delete { segment_id, row_id, .. } => vec![segment_id, row_id],
-            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | With { .. } => Vec::new(),
+            Join { .. } | Filter { .. } | Sort { .. } | Limit { .. } | Barrier { .. } | With { .. } => Vec::new(),
         };
         columns.into_iter().map(|column| &mut column.id).collect()
     }

@@ -64,7 +64,9 @@ impl<'a> Search<'a> {
                 self.definitions.extend(computed.map(|(column, expr)| (column.id, expr)));
                 self.collect(input);
             }
-            Logical::Sort { input, .. } | Logical::Limit { input, .. } => self.collect(input),
+            Logical::Sort { input, .. } | Logical::Barrier { input } | Logical::Limit { input, .. } => {
+                self.collect(input)
+            }
             Logical::Join { kind: kind @ (JoinKind::Single | JoinKind::Mark { .. }), left, right, .. } => {
                 if let JoinKind::Mark { mark, test } = kind {
                     self.definitions.insert(mark.id, test);

@@ -347,7 +347,7 @@ fn free_ctes(root: &Logical) -> BTreeSet<CteId> {
 fn may_vary(node: &Logical) -> bool {
     use AggregateFunction::{Count, Max, Min, Sum};
     match node {
-        Logical::Limit { offset: 0, limit: None, .. } => false,
+        Logical::Barrier { .. } | Logical::Limit { offset: 0, limit: None, .. } => false,
         Logical::Limit { .. } => !node.outputs().is_empty(),
         Logical::Aggregate { keys, aggregates, .. } => {
             let is_fixed = |function| matches!(function, Count | Sum | Min | Max);

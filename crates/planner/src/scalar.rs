@@ -166,6 +166,7 @@ pub fn is_never_null(expr: &Expr, plan: &Logical) -> bool {
         | Logical::Series { input, .. }
         | Logical::Window { input, .. }
         | Logical::Sort { input, .. }
+        | Logical::Barrier { input }
         | Logical::Limit { input, .. } => is_never_null(expr, input),
         _ => false,
     }

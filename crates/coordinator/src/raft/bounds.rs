@@ -201,6 +201,7 @@ fn needs_no_room(catalog: &Catalog, change: &CatalogChange) -> bool {
         | CatalogChange::Drop(_)
         | CatalogChange::DropSchema { .. }
         | CatalogChange::DropRole(_)
+        | CatalogChange::DropDatabase(_)
         | CatalogChange::DropRoutine(_) => true,
         _ => false,
     }
@@ -212,6 +213,7 @@ fn creates(change: &CatalogChange) -> bool {
         CatalogChange::Create(..)
             | CatalogChange::CreateSchema { .. }
             | CatalogChange::CreateRole(_)
+            | CatalogChange::CreateDatabase(..)
             | CatalogChange::CreateRoutine(..)
     )
 }

@@ -6,8 +6,10 @@
 //! Invariant: only an owner grants, since there is no GRANT OPTION. A grant therefore needs no grantor, and revoking
 //! one never cascades.
 
-use super::{Catalog, Roles};
-use crate::{ObjectId, Result, RoleId, SqlError, SqlState};
+use std::sync::Arc;
+
+use super::{Catalog, Roles, RowSecurity};
+use crate::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
 pub struct Privileges(u16);
@@ -34,6 +36,9 @@ bitflags::bitflags! {
 const LETTERS: &str = "arwdDxtUCTcX";
 
 impl Privileges {
+    /// Those that can be granted on single columns.
+    pub const OF_COLUMNS: Self = Self::SELECT.union(Self::INSERT).union(Self::UPDATE).union(Self::REFERENCES);
+
     /// The privilege that a word of SQL names.
     pub fn named(word: &str) -> Option<Self> {
         let word = word.to_uppercase();
@@ -145,11 +150,46 @@ pub struct Access {
     pub owner: RoleId,
     /// `None` means [`Grants::initial`], and is shown as NULL.
     pub grants: Option<Grants>,
+    /// The database that the object is in. It is unset for the first, and for a database itself.
+    pub database: Option<ObjectId>,
+    /// What is granted on single columns, besides what is granted on their relation. None of these is empty.
+    pub columns: Vec<(ColumnNumber, Grants)>,
+    pub row_security: Option<Arc<RowSecurity>>,
+    /// A view's `security_barrier`: its reader's conditions learn nothing of the rows that it leaves out.
+    pub is_barrier: bool,
+    /// A view's `security_invoker`: it reads with the current user's rights, and not its owner's.
+    pub is_invoker: bool,
 }
 
 impl Access {
     pub fn new(class: ObjectClass, owner: RoleId) -> Self {
-        Self { class, owner, grants: None }
+        Self {
+            class,
+            owner,
+            grants: None,
+            database: None,
+            columns: Vec::new(),
+            row_security: None,
+            is_barrier: false,
+            is_invoker: false,
+        }
+    }
+
+    /// As in PostgreSQL 15, anyone may look into the default schema, but not create there.
+    pub fn of_default_schema(owner: RoleId) -> Self {
+        let mut grants = Grants::initial(ObjectClass::Schema, owner);
+        grants.grant(RoleId::PUBLIC, Privileges::USAGE);
+        Self { grants: Some(grants), ..Self::new(ObjectClass::Schema, owner) }
+    }
+
+    pub fn column_grants(&self, column: ColumnNumber) -> Option<&Grants> {
+        self.columns.iter().find(|(number, _)| *number == column).map(|(_, grants)| grants)
+    }
+
+    pub fn set_column_grants(&mut self, column: ColumnNumber, grants: Grants) {
+        self.columns.retain(|(number, _)| *number != column);
+        self.columns.extend((!grants.0.is_empty()).then_some((column, grants)));
+        self.columns.sort_by_key(|(number, _)| *number);
     }
 
     pub fn effective_grants(&self) -> Grants {
@@ -169,11 +209,15 @@ impl Access {
             old.iter().for_each(|(role, held)| new.grant(if role == self.owner { owner } else { role }, held));
             new
         };
-        Self { class: self.class, owner, grants: self.grants.as_ref().map(transfer) }
+        let columns = self.columns.iter().map(|(column, grants)| (*column, transfer(grants))).collect();
+        Self { owner, grants: self.grants.as_ref().map(transfer), columns, ..self.clone() }
     }
 
-    pub(super) fn roles(&self) -> impl Iterator<Item = RoleId> {
-        self.grants.iter().flat_map(Grants::roles).chain([self.owner])
+    /// All the roles that it names.
+    pub fn roles(&self) -> impl Iterator<Item = RoleId> {
+        let grants = self.grants.iter().chain(self.columns.iter().map(|(_, grants)| grants));
+        let targets = self.policies().iter().flat_map(|policy| &policy.roles).copied();
+        grants.flat_map(Grants::roles).chain(targets.filter(|role| *role != RoleId::PUBLIC)).chain([self.owner])
     }
 }
 
@@ -184,6 +228,8 @@ pub struct DefaultScope {
     pub class: ObjectClass,
     /// Grants for one schema add to those for all, which in turn replace [`Grants::initial`].
     pub schema: Option<ObjectId>,
+    /// Unset for the first database.
+    pub database: Option<ObjectId>,
 }
 
 impl DefaultScope {
@@ -219,6 +265,22 @@ impl Catalog {
         held.map(|(_, privileges)| privileges).collect::<Privileges>() & access.class.privileges()
     }
 
+    /// What `role` has been granted on single columns of a relation: on one of them or, without one, on any.
+    pub fn column_privileges(&self, role: RoleId, relation: ObjectId, column: Option<ColumnNumber>) -> Privileges {
+        let Some(access) = self.access(relation).filter(|access| !access.columns.is_empty()) else {
+            return Privileges::empty();
+        };
+        let inherited = self.roles.inherited_by(role);
+        let chosen = access.columns.iter().filter(|(number, _)| column.is_none_or(|column| column == *number));
+        let granted = chosen.flat_map(|(_, grants)| grants.iter());
+        granted.filter(|(to, _)| *to == RoleId::PUBLIC || inherited.contains(to)).map(|(_, held)| held).collect()
+    }
+
+    /// Whether `role` may read every row and every column of a table.
+    pub fn may_read_all_of(&self, role: RoleId, table: ObjectId) -> bool {
+        self.privileges(role, table).contains(Privileges::SELECT) && !self.limits_rows(role, table)
+    }
+
     /// `has_table_privilege` and its kin: whether `role` has any of a list such as `SELECT, INSERT WITH GRANT OPTION`.
     /// The list may name the `foreign` privileges too, which only a superuser has if the object's class lacks them.
     pub fn has_privilege(&self, role: RoleId, object: ObjectId, wanted: &str, foreign: Privileges) -> Result<bool> {
@@ -246,16 +308,17 @@ impl Catalog {
 
     /// The access that an object starts with.
     pub fn access_of_new(&self, class: ObjectClass, creator: RoleId, schema: Option<ObjectId>) -> Access {
-        let mut grants = self.default_grants(DefaultScope { creator, class, schema: None });
+        let database = self.stored_database();
+        let mut grants = self.default_grants(DefaultScope { creator, class, schema: None, database });
         if schema.is_some() {
-            let added = self.default_grants(DefaultScope { creator, class, schema });
+            let added = self.default_grants(DefaultScope { creator, class, schema, database });
             added.iter().for_each(|(grantee, privileges)| grants.grant(grantee, privileges));
         }
         grants.0.sort_by_key(|(grantee, _)| *grantee);
         Access {
-            class,
-            owner: creator,
             grants: Some(grants).filter(|grants| *grants != Grants::initial(class, creator)),
+            database,
+            ..Access::new(class, creator)
         }
     }
 

@@ -22,6 +22,7 @@ pub enum Part {
     Constraint(ObjectId),
     /// No comment, but the label that a table is to have once it is attached as a partition.
     PartitionLabel,
+    Policy(ObjectId),
 }
 
 impl Catalog {
@@ -81,7 +82,10 @@ impl Catalog {
     fn has_subject(&self, subject: Subject) -> bool {
         match subject {
             Subject::Role(role) => self.roles.get(role).is_some(),
-            Subject::Object(object, Part::Whole) => self.access(object).is_some(),
+            Subject::Object(object, Part::Whole) => self.access(object).is_some() && self.shows(object),
+            Subject::Object(table, Part::Policy(id)) => {
+                self.shows(table) && self.policies_of(table).iter().any(|policy| policy.id == id)
+            }
             Subject::Object(object, Part::PartitionLabel) => {
                 self.get(object).and_then(super::Relation::as_table).is_some()
             }

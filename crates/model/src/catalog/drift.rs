@@ -11,7 +11,9 @@ use std::sync::Arc;
 
 use imbl::Vector;
 
-use super::{Access, Catalog, CatalogChange, Privileges, Relation, Routine, changed_meanwhile};
+use super::{
+    Access, Catalog, CatalogChange, Definition, Privileges, Relation, Routine, TableColumn, changed_meanwhile,
+};
 use crate::{CommitNumber, ObjectId, Result, RoleId, SqlError};
 
 /// The owner and grants that objects had when they were dropped, for as long as a snapshot can see those objects.
@@ -79,6 +81,11 @@ impl Drift {
         if !self.privileges_now(role, object)?.intersects(any_of) && self.now.access(object).is_none() {
             return Err(self.denied(object));
         }
+        // What its last policies meant is not known, since they may name what has gone with it.
+        let last = self.now.access(object).is_none().then(|| self.dropped.last_of(object)).flatten();
+        if last.is_some_and(|last| self.now.limits_rows_under(role, last)) {
+            return Err(self.denied(object).detail("It had row-level security when it was dropped."));
+        }
         let mut is_new = !self.then.privileges(role, object).intersects(any_of);
         if let Some(schema) = self.schema_of(object) {
             let could_use = self.then.privileges(role, schema).contains(Privileges::USAGE);
@@ -102,8 +109,10 @@ impl Drift {
     pub fn check_owner(&self, object: ObjectId) -> Result<()> {
         let Some(owner) = self.then.access(object).map(|access| access.owner) else { return Ok(()) };
         let has_gained = |on: ObjectId| !self.then.privileges(owner, on).contains(self.now.privileges(owner, on));
+        let is_invoker = |catalog: &Catalog| catalog.access(object).is_some_and(|access| access.is_invoker);
         let has_new_rights = match self.then.get(object) {
             _ if self.now.access(object).is_some_and(|access| access.owner != owner) => true,
+            _ if is_invoker(&self.then) && !is_invoker(&self.now) && self.now.access(object).is_some() => true,
             Some(view) => view.references().any(has_gained),
             None => {
                 let then = self.then.roles();
@@ -116,6 +125,47 @@ impl Drift {
             }
         };
         if has_new_rights && self.has_changed(object) { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
+    /// Fails if a partition's columns have been given other numbers, by which today's grants and policies name them.
+    pub fn check_numbering(&self, object: ObjectId) -> Result<()> {
+        let (Some(then), Some(now)) = (self.then.get(object), self.now.get(object)) else { return Ok(()) };
+        let has_moved = |old: &TableColumn| {
+            let new = now.columns().iter().find(|new| new.name == old.name && new.number != old.number);
+            new.is_some_and(|new| then.columns().iter().any(|other| other.number == new.number))
+        };
+        if then.columns().iter().any(has_moved) { Err(self.refusal(object)) } else { Ok(()) }
+    }
+
+    /// Fails unless a condition of one of today's policies means the same among the old definitions.
+    pub fn check_policy(&self, table: ObjectId, condition: &Definition) -> Result<()> {
+        if self.is_history && condition.objects().next().is_some() {
+            return Err(self
+                .denied(table)
+                .detail("A policy reads a table or calls a function, which would be those of that moment.")
+                .hint("Use FOR SYSTEM_TIME AS OF, under which a policy reads the present."));
+        }
+        let is_old = self.then.access(table).is_some_and(|then| then.definitions().any(|it| it == condition));
+        let differs = |id| self.then.access(id).is_none() || self.has_changed(id);
+        if !is_old && condition.objects().any(differs) { Err(self.refusal(table)) } else { Ok(()) }
+    }
+
+    /// Fails unless the table had all the columns of its own that such a condition reads.
+    pub fn check_columns(&self, table: ObjectId, condition: &Definition) -> Result<()> {
+        let had = |number| self.then.get(table).is_none_or(|then| then.columns().iter().any(|it| it.number == number));
+        let has_all = condition.columns().all(|(id, number)| id != table || had(number));
+        if has_all { self.check_numbering(table) } else { Err(self.refusal(table)) }
+    }
+
+    /// The same, as a session of this database sees it.
+    #[must_use]
+    pub fn within(&self, database: ObjectId) -> Drift {
+        Drift {
+            then: self.then.within(database),
+            now: self.now.within(database),
+            dropped: self.dropped.clone(),
+            ..*self
+        }
     }
 
     /// For an object that is gone, they are those that it gave last.
@@ -158,6 +208,8 @@ impl Drift {
             }
             pending.extend(relation.as_partition().map(|partition| partition.table));
             pending.extend(relation.references());
+            let policies = self.now.access(id).filter(|_| !self.is_history).into_iter().flat_map(Access::definitions);
+            pending.extend(policies.flat_map(Definition::objects));
             pending.extend(relation.query().into_iter().flat_map(|query| query.routines()));
         }
         false

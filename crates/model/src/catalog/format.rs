@@ -6,6 +6,7 @@ use imbl::OrdMap;
 
 use crate::catalog::access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 use crate::catalog::comments::{Part, Subject};
+use crate::catalog::databases::{Database, Namespace};
 use crate::catalog::definition::{Definition, RangeEntry, RangeIndex, Term};
 use crate::catalog::external::{External, ExternalRejects};
 use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, ReferentialAction, Timing};
@@ -13,6 +14,7 @@ use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
 use crate::catalog::own_columns::OwnColumns;
 use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
+use crate::catalog::policies::{Policy, PolicyCommand, RowSecurity};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
 use crate::catalog::routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 use crate::catalog::sequences::{
@@ -31,12 +33,39 @@ crate::formats! {
     custom Privileges {}
     enum ObjectClass { 0 => Database, 1 => Schema, 2 => Relation, #[since(V2)] 3 => Sequence, #[since(V2)] 4 => Routine }
     newtype Grants(Vec<(RoleId, Privileges)>)
-    struct Access { 0 => class: ObjectClass, 1 => owner: RoleId, 2 => grants: Option<Grants> }
+
+    struct Access {
+        0 => class: ObjectClass,
+        1 => owner: RoleId,
+        2 => grants: Option<Grants>,
+        #[since(V4)] 3 => database: Option<ObjectId>,
+        #[since(V4)] 4 => columns: Vec<(ColumnNumber, Grants)>,
+        #[since(V4)] 5 => row_security: Option<Arc<RowSecurity>>,
+        #[since(V4)] 6 => is_barrier: bool,
+        #[since(V4)] 7 => is_invoker: bool,
+    }
+
+    struct RowSecurity { 0 => is_enabled: bool, 1 => is_forced: bool, 2 => policies: Vec<Policy> }
+
+    struct Policy {
+        0 => id: ObjectId,
+        1 => name: String,
+        2 => command: PolicyCommand,
+        3 => is_restrictive: bool,
+        4 => roles: Vec<RoleId>,
+        5 => using: Option<Definition>,
+        6 => check: Option<Definition>,
+    }
+
+    enum PolicyCommand { 0 => All, 1 => Select, 2 => Insert, 3 => Update, 4 => Delete }
+    struct Database { 0 => id: ObjectId, 1 => name: String, 2 => settings: Vec<(String, String)> }
+    struct Namespace { 0 => schemas: OrdMap<String, ObjectId>, 1 => names: OrdMap<QualifiedName, ObjectId> }
 
     struct DefaultScope {
         0 => creator: RoleId,
         1 => class: ObjectClass,
         2 => schema: Option<ObjectId>,
+        #[since(V4)] 3 => database: Option<ObjectId>,
     }
 
     enum Subject {
@@ -49,6 +78,7 @@ crate::formats! {
         1 => Column(0 => column_number: ColumnNumber),
         2 => Constraint(0 => object_id: ObjectId),
         #[since(V3)] 170 => PartitionLabel,
+        #[since(V4)] 171 => Policy(0 => object_id: ObjectId),
     }
 
     struct Definition {
@@ -223,7 +253,7 @@ crate::formats! {
 
     enum CatalogChange {
         0 => CreateSchema { 0 => name: String, 1 => id: ObjectId, 2 => access: Access },
-        1 => DropSchema { 0 => name: String },
+        1 => DropSchema { 0 => name: String, #[since(V4)] 1 => database: Option<ObjectId> },
         2 => Create(0 => relation: Relation, 1 => access: Access),
         3 => Replace { 0 => old: Relation, 1 => new: Relation },
         4 => Drop(0 => object_id: ObjectId),
@@ -238,6 +268,9 @@ crate::formats! {
         #[since(V2)] 92 => DropRoutine(0 => object_id: ObjectId),
         #[since(V2)] 140 => Repartition(0 => change: Repartition),
         #[since(V2)] 155 => SetCounter(0 => counter: Counter, 1 => position: Option<Position>),
+        #[since(V4)] 180 => CreateDatabase(0 => database: Arc<Database>, 1 => access: Access),
+        #[since(V4)] 181 => ReplaceDatabase { 0 => old: Arc<Database>, 1 => new: Arc<Database> },
+        #[since(V4)] 182 => DropDatabase(0 => object_id: ObjectId),
     }
 
     struct Routine {
@@ -281,6 +314,9 @@ crate::formats! {
         #[since(V2)] 8 => counters: OrdMap<Counter, Position>,
         #[since(V2)] 9 => routines: OrdMap<ObjectId, Arc<Routine>>,
         #[since(V2)] 10 => routine_names: OrdMap<String, Vec<ObjectId>>,
+        #[since(V4)] 13 => databases: OrdMap<ObjectId, Arc<Database>>,
+        #[since(V4)] 14 => namespaces: OrdMap<ObjectId, Namespace>;
+        scope
     }
 
     struct Newest { 0 => object: ObjectId, 1 => role: RoleId }
@@ -298,6 +334,7 @@ crate::formats! {
         9 => valid_until: Option<i64>,
         10 => member_of: Vec<RoleMembership>,
         11 => settings: Vec<(String, String)>,
+        #[since(V4)] 14 => bypasses_row_security: bool,
     }
 
     struct RoleMembership { 0 => role: RoleId, 1 => grantor: RoleId, 2 => is_admin: bool }

@@ -8,6 +8,7 @@
 
 mod access;
 mod comments;
+mod databases;
 mod definition;
 mod drift;
 mod external;
@@ -18,6 +19,7 @@ mod numbering;
 mod own_columns;
 mod partitions;
 mod past;
+mod policies;
 mod premises;
 mod removal;
 mod restored;
@@ -32,6 +34,7 @@ use std::sync::Arc;
 
 pub use access::{Access, DefaultScope, Grants, ObjectClass, Privileges};
 pub use comments::{Part, Subject};
+pub use databases::{DATABASE, DATABASE_NAME, Database, TEMPLATE, TEMPLATE_NAME};
 pub use definition::{Definition, RangeEntry, RangeIndex, Term};
 pub use drift::{Drift, DroppedAccess};
 pub use external::{External, ExternalRejects};
@@ -41,6 +44,7 @@ pub use numbering::{LAST_ID, Numbering};
 pub use own_columns::OwnColumns;
 pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
 pub use past::{Moment, Past};
+pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
@@ -50,6 +54,7 @@ pub use spreading::{REJECT_LOG_COLUMNS, Spreading};
 
 use imbl::OrdMap;
 
+use self::databases::Namespace;
 use self::named_partitions::Relations;
 use self::numbering::Newest;
 use self::routines::routine_changed_meanwhile;
@@ -58,9 +63,6 @@ use crate::{ColumnNumber, Layout, ObjectId, Result, RoleId, SqlError, SqlState, 
 pub const DEFAULT_SCHEMA: &str = "public";
 /// The schema of a session's temporary tables is named this, and then its process id.
 pub const TEMP_SCHEMA_PREFIX: &str = "pg_temp_";
-/// The one database.
-pub const DATABASE: ObjectId = ObjectId(5);
-pub const DATABASE_NAME: &str = "ledgerline";
 /// PostgreSQL's own id for it.
 const DEFAULT_SCHEMA_ID: ObjectId = ObjectId(2200);
 
@@ -346,6 +348,8 @@ pub enum CatalogChange {
     },
     DropSchema {
         name: String,
+        /// Unset for the first database.
+        database: Option<ObjectId>,
     },
     Create(Relation, Access),
     /// Applies only while the relation is still `old`, so one ALTER never silently undoes another.
@@ -382,10 +386,17 @@ pub enum CatalogChange {
     DropRoutine(ObjectId),
     /// The leader commits these by themselves, outside any client's transaction.
     SetCounter(Counter, Option<Position>),
+    CreateDatabase(Arc<Database>, Access),
+    ReplaceDatabase {
+        old: Arc<Database>,
+        new: Arc<Database>,
+    },
+    DropDatabase(ObjectId),
 }
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Catalog {
+    /// These and `names` are the first database's.
     schemas: OrdMap<String, ObjectId>,
     relations: Relations,
     /// The name of an index leads to its table.
@@ -399,14 +410,15 @@ pub struct Catalog {
     /// Names without their schemas.
     routine_names: OrdMap<String, Vec<ObjectId>>,
     counters: OrdMap<Counter, Position>,
+    databases: OrdMap<ObjectId, Arc<Database>>,
+    namespaces: OrdMap<ObjectId, Namespace>,
+    /// The only database whose objects it shows. It is not stored.
+    scope: Option<ObjectId>,
 }
 
 impl Default for Catalog {
     fn default() -> Self {
-        // As in PostgreSQL 15, anyone may look into the default schema, but not create there.
-        let mut grants = Grants::initial(ObjectClass::Schema, RoleId::BOOTSTRAP);
-        grants.grant(RoleId::PUBLIC, Privileges::USAGE);
-        let schema = Access { grants: Some(grants), ..Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP) };
+        let schema = Access::of_default_schema(RoleId::BOOTSTRAP);
         let database = Access::new(ObjectClass::Database, RoleId::BOOTSTRAP);
         Self {
             schemas: OrdMap::unit(DEFAULT_SCHEMA.to_owned(), DEFAULT_SCHEMA_ID),
@@ -420,6 +432,9 @@ impl Default for Catalog {
             routines: OrdMap::new(),
             routine_names: OrdMap::new(),
             counters: OrdMap::new(),
+            databases: OrdMap::new(),
+            namespaces: OrdMap::new(),
+            scope: None,
         }
     }
 }
@@ -433,36 +448,37 @@ pub fn set_preemption_point(point: fn()) {
 
 impl Catalog {
     pub fn has_schema(&self, name: &str) -> bool {
-        self.schemas.contains_key(name)
+        self.schema_id(name).is_some()
     }
 
     pub fn schema_id(&self, name: &str) -> Option<ObjectId> {
-        self.schemas.get(name).copied()
+        self.schema_in(self.stored_database(), name)
     }
 
     pub fn schemas(&self) -> impl Iterator<Item = (&str, ObjectId)> {
-        self.schemas.iter().map(|(name, id)| (name.as_str(), *id))
+        let all = self.schemas.iter().chain(self.namespaces.values().flat_map(|namespace| &namespace.schemas));
+        all.map(|(name, id)| (name.as_str(), *id)).filter(|(_, id)| self.shows(*id))
     }
 
     pub fn get(&self, id: ObjectId) -> Option<&Relation> {
-        self.relations.get(&id)
+        self.relations.get(&id).filter(|_| self.shows(id))
     }
 
     pub fn find(&self, name: &QualifiedName) -> Option<&Relation> {
-        self.get(*self.names.get(name)?).filter(|relation| relation.name() == name)
+        self.get(self.bearer_of(name)?).filter(|relation| relation.name() == name)
     }
 
     pub fn table_of_index(&self, name: &QualifiedName) -> Option<&Arc<Table>> {
-        self.get(*self.names.get(name)?).filter(|relation| relation.name() != name)?.as_table()
+        self.get(self.bearer_of(name)?).filter(|relation| relation.name() != name)?.as_table()
     }
 
     /// Whether a relation or an index has this name.
     pub fn is_name_taken(&self, name: &QualifiedName) -> bool {
-        self.names.contains_key(name)
+        self.bearer_of(name).is_some()
     }
 
     pub fn relations(&self) -> impl Iterator<Item = &Relation> {
-        self.relations.values()
+        self.relations.values().filter(|relation| self.shows(relation.id()))
     }
 
     pub fn relation_count(&self) -> usize {
@@ -489,12 +505,13 @@ impl Catalog {
     }
 
     pub fn accesses(&self) -> impl Iterator<Item = (ObjectId, &Access)> {
-        self.access.iter().map(|(object, access)| (*object, access))
+        self.access.iter().map(|(object, access)| (*object, access)).filter(|(_, access)| self.shows_under(access))
     }
 
     /// The scopes that ALTER DEFAULT PRIVILEGES has changed.
     pub fn defaults(&self) -> impl Iterator<Item = (DefaultScope, &Grants)> {
-        self.defaults.iter().map(|(scope, grants)| (*scope, grants))
+        let all = self.defaults.iter().map(|(scope, grants)| (*scope, grants));
+        all.filter(|(scope, _)| self.scope.is_none() || scope.database == self.stored_database())
     }
 
     /// An object as messages name it, such as `table events`.
@@ -503,6 +520,7 @@ impl Catalog {
             (Some(relation), _) => format!("{} {}", relation.noun(), relation.name().name),
             (_, Some((name, _))) => format!("schema {name}"),
             _ if let Some(routine) = self.routine(object) => format!("{} {}", routine.noun(), routine.name.name),
+            _ if let Some(database) = self.database(object) => format!("database {}", database.name),
             _ => "the database".to_owned(),
         }
     }
@@ -529,7 +547,7 @@ impl Catalog {
         changes: &[CatalogChange],
         apply: impl Fn(&mut Catalog, &CatalogChange) -> Result<()>,
     ) -> Result<Catalog> {
-        let mut next = self.clone();
+        let mut next = self.of_all_databases();
         for change in changes {
             BETWEEN_CHANGES.get().inspect(|between| between());
             apply(&mut next, change)?;
@@ -542,27 +560,32 @@ impl Catalog {
         for table in repartitioned.collect::<BTreeSet<_>>() {
             next.get(table).and_then(Relation::as_table).map_or(Ok(()), |table| table.validate())?;
         }
-        Ok(next)
+        Ok(Catalog { scope: self.scope, ..next })
     }
 
     fn apply(&mut self, change: &CatalogChange) -> Result<()> {
         match change {
-            CatalogChange::CreateSchema { name, id, access } => match self.schemas.insert(name.clone(), *id) {
+            CatalogChange::CreateSchema { name, id, access } => match self
+                .schemas_mut(access.database)?
+                .insert(name.clone(), *id)
+            {
                 Some(_) => Err(SqlError::new(SqlState::DUPLICATE_SCHEMA, format!("schema \"{name}\" already exists"))),
                 None => self.set_access(*id, access),
             },
-            CatalogChange::DropSchema { name } => {
-                let id = self.schemas.remove(name).ok_or_else(|| no_such_schema(name))?;
+            CatalogChange::DropSchema { name, database } => {
+                let id = self.schemas_mut(*database)?.remove(name).ok_or_else(|| no_such_schema(name))?;
                 self.access.remove(&id);
                 self.forget_orphaned_comments(id);
                 self.defaults =
                     self.defaults.clone().into_iter().filter(|(scope, _)| scope.schema != Some(id)).collect();
-                let routines = self.routines().map(|routine| &routine.name);
-                let member = self.relations().map(Relation::name).chain(routines).find(|it| it.schema == *name);
+                let within = self.within(database.unwrap_or(DATABASE));
+                let routines = within.routines().map(|routine| &routine.name);
+                let member = within.relations().map(Relation::name).chain(routines).find(|it| it.schema == *name);
                 member.map_or(Ok(()), |member| Err(still_needed(&format!("schema {name}"), member)))
             }
             CatalogChange::Create(relation, access) => {
-                self.insert(relation).and(self.set_access(relation.id(), access))
+                let has_roles = self.set_access(relation.id(), access);
+                self.insert(relation).and(has_roles)
             }
             CatalogChange::Replace { old, new } if self.remove(old.id())? == *old => {
                 self.insert(new)?;
@@ -576,7 +599,11 @@ impl Catalog {
             CatalogChange::CreateRole(role) => self.roles.insert(role),
             CatalogChange::ReplaceRole { old, new } if self.roles.remove(old.id)? == *old => self.roles.insert(new),
             CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(old) => {
-                self.set_access(*object, new)
+                self.set_access(*object, new)?;
+                if !old.policies().is_empty() {
+                    self.forget_orphaned_comments(*object);
+                }
+                Ok(())
             }
             CatalogChange::ReplaceDefaultGrants { scope, old, new } if self.default_grants(*scope) == *old => {
                 self.set_default_grants(*scope, new)
@@ -587,7 +614,8 @@ impl Catalog {
             CatalogChange::DropRole(id) => self.drop_role(*id),
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
             CatalogChange::CreateRoutine(routine, access) => {
-                self.insert_routine(routine).and(self.set_access(routine.id, access))
+                let has_roles = self.set_access(routine.id, access);
+                self.insert_routine(routine).and(has_roles)
             }
             CatalogChange::ReplaceRoutine { old, new } if self.remove_routine(old.id)? == *old => {
                 self.insert_routine(new)
@@ -598,6 +626,9 @@ impl Catalog {
                 self.set_counter(*counter, *position);
                 Ok(())
             }
+            CatalogChange::CreateDatabase(database, access) => self.create_database(database, access),
+            CatalogChange::ReplaceDatabase { old, new } => self.replace_database(old, new),
+            CatalogChange::DropDatabase(id) => self.drop_database(*id),
         }
     }
 
@@ -630,7 +661,7 @@ impl Catalog {
     }
 
     fn set_default_grants(&mut self, scope: DefaultScope, grants: &Grants) -> Result<()> {
-        if scope.schema.is_some_and(|schema| self.access(schema).is_none()) {
+        if scope.schema.or(scope.database).is_some_and(|place| self.access(place).is_none()) {
             return Err(access_changed_meanwhile());
         }
         match *grants == scope.initial_grants() {
@@ -648,7 +679,13 @@ impl Catalog {
         let in_defaults =
             self.defaults().any(|(scope, grants)| scope.creator == id || grants.roles().any(|to| to == id));
         let dependent = match object {
+            Some((_, access)) if let Some(database) = access.database => {
+                format!("objects in {}", self.describe(database))
+            }
             Some((object, access)) if access.owner == id => format!("owner of {}", self.describe(object)),
+            Some((object, access)) if let Some(policy) = access.policies().iter().find(|it| it.roles.contains(&id)) => {
+                format!("target of policy {} on {}", policy.name, self.describe(object))
+            }
             Some((object, _)) => format!("privileges for {}", self.describe(object)),
             None if in_defaults => "default privileges".to_owned(),
             None => return Ok(()),
@@ -661,12 +698,13 @@ impl Catalog {
 
     fn insert(&mut self, relation: &Relation) -> Result<()> {
         let name = relation.name();
-        if !self.has_schema(&name.schema) {
+        let database = self.database_of(relation.id());
+        if self.schema_in(database, &name.schema).is_none() {
             return Err(no_such_schema(&name.schema));
         }
         for name in relation.names() {
             let message = format!("relation \"{}\" already exists", name.name);
-            if self.names.insert(name, relation.id()).is_some() {
+            if self.names_mut(database)?.insert(name, relation.id()).is_some() {
                 return Err(SqlError::new(SqlState::DUPLICATE_TABLE, message));
             }
         }
@@ -684,7 +722,7 @@ impl Catalog {
     fn remove(&mut self, id: ObjectId) -> Result<Relation> {
         let relation = self.relations.remove(&id).ok_or_else(changed_meanwhile)?;
         for name in relation.names() {
-            self.names.remove(&name);
+            self.names_mut(self.database_of(id))?.remove(&name);
         }
         Ok(relation)
     }

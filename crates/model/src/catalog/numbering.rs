@@ -33,8 +33,12 @@ impl Newest {
                 self.object = parts.fold(self.object.max(new.id()), Ord::max);
             }
             CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
+            CatalogChange::CreateDatabase(database, _) => self.object = self.object.max(database.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
             _ => {}
+        }
+        if let CatalogChange::Create(_, access) | CatalogChange::ReplaceAccess { new: access, .. } = change {
+            self.object = access.policies().iter().map(|policy| policy.id).fold(self.object, Ord::max);
         }
     }
 }
@@ -93,7 +97,8 @@ mod tests {
     #[test]
     fn a_new_leader_does_not_reuse_the_id_of_a_dropped_object() {
         let id = Numbering::default().fresh_object(&Catalog::default());
-        let catalog = Catalog::default().with(&[schema(id), CatalogChange::DropSchema { name: format!("s{id}") }]);
+        let catalog = Catalog::default()
+            .with(&[schema(id), CatalogChange::DropSchema { name: format!("s{id}"), database: None }]);
         assert_eq!(Numbering::default().fresh_object(&catalog.unwrap()), id.next());
     }
 

@@ -9,7 +9,8 @@
 use std::collections::{BTreeSet, HashSet};
 
 use super::{
-    Catalog, CatalogChange, DATABASE, Definition, QualifiedName, Relation, TableColumn, changed_meanwhile, still_needed,
+    Catalog, CatalogChange, DATABASE, Definition, Policy, QualifiedName, Relation, TableColumn, changed_meanwhile,
+    still_needed,
 };
 use crate::{ColumnNumber, LockMode, ObjectId, Result, Type};
 
@@ -22,7 +23,7 @@ pub enum Premise {
     PrimaryKey(ObjectId, Vec<ColumnNumber>),
     /// A table's column of this name, if it still has one, has this number. ATTACH and EXCHANGE may give it another.
     Numbered(ObjectId, String, ColumnNumber),
-    /// No other views than these read a table or a partition, whose columns are getting other numbers.
+    /// No other views or policies than these read a table or a partition, whose columns are getting other numbers.
     ReadOnlyBy(ObjectId, BTreeSet<ObjectId>),
 }
 
@@ -59,17 +60,25 @@ impl Catalog {
             Premise::Numbered(id, name, number) => {
                 self.root_table(*id).is_none_or(|table| !is_renumbered(name, *number, &table.columns))
             }
-            Premise::ReadOnlyBy(id, views) => self.dependents(*id).all(|view| views.contains(&view.id())),
+            Premise::ReadOnlyBy(id, views) => self.readers_of(*id).is_subset(views),
         }
     }
 
     /// Those of a definition that is being made. One that is there already follows its columns to new numbers.
     fn premises_of_new<'a>(&'a self, definition: &'a Definition) -> impl Iterator<Item = Premise> {
-        let numbered = definition.columns().filter_map(|(id, number)| {
-            let column = self.root_table(id)?.columns.iter().find(|column| column.number == number)?;
-            Some(Premise::Numbered(id, column.name.clone(), number))
-        });
+        let numbered = definition.columns().filter_map(|(id, number)| self.number_premise(id, number));
         self.premises_of(definition).chain(numbered)
+    }
+
+    fn number_premise(&self, table: ObjectId, number: ColumnNumber) -> Option<Premise> {
+        let column = self.root_table(table)?.columns.iter().find(|column| column.number == number)?;
+        Some(Premise::Numbered(table, column.name.clone(), number))
+    }
+
+    /// A relation's query, defaults, checks and policies.
+    fn definitions_of(&self, id: ObjectId) -> impl Iterator<Item = &Definition> {
+        let of_policies = self.policies_of(id).iter().flat_map(Policy::definitions);
+        self.get(id).into_iter().flat_map(Relation::definitions).chain(of_policies)
     }
 
     /// That of a change which gives a table's columns other numbers.
@@ -79,7 +88,14 @@ impl Catalog {
             _ => new.columns(),
         };
         let renumbers = old.as_table()?.columns.iter().any(|own| is_renumbered(&own.name, own.number, columns));
-        renumbers.then(|| Premise::ReadOnlyBy(old.id(), self.dependents(old.id()).map(Relation::id).collect()))
+        renumbers.then(|| Premise::ReadOnlyBy(old.id(), self.readers_of(old.id())))
+    }
+
+    /// The views and policies that read a table, or a partition within it.
+    fn readers_of(&self, table: ObjectId) -> BTreeSet<ObjectId> {
+        let reads_it = |it: &Definition| it.columns().any(|(id, _)| id == table || self.whole(id) == table);
+        let policies = self.policies().filter(|(_, policy)| policy.definitions().any(reads_it));
+        self.dependents(table).map(Relation::id).chain(policies.map(|(_, policy)| policy.id)).collect()
     }
 
     fn column_premise(&self, table: ObjectId, number: ColumnNumber) -> Option<Premise> {
@@ -105,9 +121,10 @@ impl Catalog {
         let mut premises = HashSet::new();
         for change in changes {
             match change {
-                CatalogChange::Create(new, _) => {
+                CatalogChange::Create(new, access) => {
                     premises.extend(in_schema(new.name()));
-                    premises.extend(new.definitions().flat_map(|definition| self.premises_of_new(definition)));
+                    let definitions = new.definitions().chain(access.definitions());
+                    premises.extend(definitions.flat_map(|definition| self.premises_of_new(definition)));
                 }
                 CatalogChange::Replace { old, new } => {
                     premises.extend(in_schema(new.name()).filter(|_| new.name().schema != old.name().schema));
@@ -118,6 +135,12 @@ impl Catalog {
                 CatalogChange::CreateRoutine(new, _) | CatalogChange::ReplaceRoutine { new, .. } => {
                     premises.extend(in_schema(&new.name));
                     premises.extend(new.used_objects().map(Premise::Exists));
+                }
+                CatalogChange::ReplaceAccess { object, old, new } => {
+                    let added = new.definitions().filter(|added| old.definitions().all(|kept| kept != *added));
+                    premises.extend(added.flat_map(|definition| self.premises_of_new(definition)));
+                    let granted = new.columns.iter().filter(|(column, _)| old.column_grants(*column).is_none());
+                    premises.extend(granted.filter_map(|(column, _)| self.number_premise(*object, *column)));
                 }
                 _ => {}
             }
@@ -134,7 +157,7 @@ impl Catalog {
     fn disturbed(&self, changes: &[CatalogChange]) -> BTreeSet<ObjectId> {
         let disturbs = |change: &CatalogChange| match change {
             CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => Some(*id),
-            CatalogChange::DropSchema { name } => self.schema_id(name),
+            CatalogChange::DropSchema { name, database } => self.schema_in(*database, name),
             CatalogChange::Replace { old: Relation::Table(old), new } => {
                 let is_alike = new
                     .as_table()
@@ -172,11 +195,12 @@ impl Catalog {
             return Ok(());
         }
         let is_disturbed = |id| disturbed.contains(&self.whole(id));
+        let may_break =
+            |it: &&Definition| it.objects().chain(it.range_table.iter().map(|it| it.relation)).any(is_disturbed);
         let broken = |premise: Premise, by| still_needed(&self.describe(premise.object()), by);
         for relation in after.relations() {
-            let was_there =
-                |it: &&Definition| self.get(relation.id()).is_some_and(|old| old.definitions().any(|old| old == *it));
-            for definition in relation.definitions().filter(|it| it.objects().any(is_disturbed)).filter(was_there) {
+            let was_there = |it: &&Definition| self.definitions_of(relation.id()).any(|old| old == *it);
+            for definition in after.definitions_of(relation.id()).filter(may_break).filter(was_there) {
                 if let Some(premise) = self.premises_of(definition).find(|premise| !after.holds(premise)) {
                     return Err(broken(premise, relation.name()));
                 }

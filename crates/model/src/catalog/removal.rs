@@ -6,7 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet, HashMap};
 use std::sync::Arc;
 
-use super::{Catalog, CatalogChange, Definition, NamedPartition, Relation, Table, View};
+use super::{Catalog, CatalogChange, Definition, NamedPartition, Policy, Relation, Table, View};
 use crate::ObjectId;
 
 #[derive(Default)]
@@ -27,6 +27,7 @@ impl Catalog {
         }
         self.add_dependents(&mut removal);
         self.remove_expressions(&mut removal);
+        self.remove_policies(&mut removal);
         self.remove_views(&mut removal);
         let Removal { changes, gone, .. } = &mut removal;
         // A partition goes with whatever it is in.
@@ -92,6 +93,22 @@ impl Catalog {
             };
             casualties.push((format!("a default or check of table {}", old.name().name), cause));
             changes.push(CatalogChange::Replace { old: old.clone(), new });
+        }
+    }
+
+    /// Takes the policies that name what is gone from the tables that stay.
+    fn remove_policies(&self, Removal { changes, casualties, gone }: &mut Removal) {
+        let lacks = |policy: &Policy| policy.definitions().flat_map(Definition::objects).find(|id| gone.contains(id));
+        for (table, old) in self.accesses().filter(|(table, _)| !gone.contains(table)) {
+            let casualty = |policy: &Policy| {
+                lacks(policy).map(|cause| (format!("policy {} on {}", policy.name, self.describe(table)), cause))
+            };
+            let earlier = casualties.len();
+            casualties.extend(old.policies().iter().filter_map(casualty));
+            if casualties.len() > earlier {
+                let new = old.with_row_security(|security| security.policies.retain(|it| lacks(it).is_none()));
+                changes.push(CatalogChange::ReplaceAccess { object: table, old: old.clone(), new });
+            }
         }
     }
 

@@ -11,6 +11,7 @@ impl Catalog {
     pub fn is_empty(&self) -> bool {
         self.relations.is_empty()
             && self.routines.is_empty()
+            && self.namespaces.is_empty()
             && self.schemas.keys().all(|schema| schema == DEFAULT_SCHEMA)
             && self.newest.role == RoleId::default()
     }
@@ -20,7 +21,10 @@ impl Catalog {
         let relations = self.relations().filter(|relation| chosen(&relation.name().schema));
         let mut changes = self.removal(relations.map(|relation| relation.id())).changes;
         let schemas = self.schemas().filter(|(name, _)| chosen(name));
-        changes.extend(schemas.map(|(name, _)| CatalogChange::DropSchema { name: name.to_owned() }));
+        changes.extend(
+            schemas
+                .map(|(name, id)| CatalogChange::DropSchema { name: name.to_owned(), database: self.database_of(id) }),
+        );
         changes
     }
 

@@ -45,9 +45,9 @@ pub struct Role {
     pub is_superuser: bool,
     pub inherits: bool,
     pub can_create_roles: bool,
-    /// Kept only to be shown, since there is one database.
     pub can_create_databases: bool,
     pub can_log_in: bool,
+    pub bypasses_row_security: bool,
     pub connection_limit: Option<u32>,
     pub password: Option<Verifier>,
     /// When the password stops working, in microseconds since 1970.
@@ -76,6 +76,7 @@ impl Role {
             can_create_roles: false,
             can_create_databases: false,
             can_log_in: false,
+            bypasses_row_security: false,
             connection_limit: None,
             password: None,
             valid_until: None,

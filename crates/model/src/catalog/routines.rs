@@ -174,11 +174,11 @@ impl Relation {
 
 impl Catalog {
     pub fn routines(&self) -> impl Iterator<Item = &Arc<Routine>> {
-        self.routines.values()
+        self.routines.values().filter(|routine| self.shows(routine.id))
     }
 
     pub fn routine(&self, id: ObjectId) -> Option<&Arc<Routine>> {
-        self.routines.get(&id)
+        self.routines.get(&id).filter(|_| self.shows(id))
     }
 
     /// Those of all schemas.
@@ -194,12 +194,13 @@ impl Catalog {
 
     pub(super) fn insert_routine(&mut self, routine: &Arc<Routine>) -> Result<()> {
         let QualifiedName { schema, name } = &routine.name;
-        if !self.has_schema(schema) {
+        let database = self.database_of(routine.id);
+        if self.schema_in(database, schema).is_none() {
             return Err(no_such_schema(schema));
         }
         let is_same =
             |other: &Arc<Routine>| other.name == routine.name && other.input_types().eq(routine.input_types());
-        if self.routines_named(name).any(is_same) {
+        if self.routines_named(name).filter(|other| self.database_of(other.id) == database).any(is_same) {
             let message = format!("function \"{name}\" already exists with same argument types");
             return Err(SqlError::new(SqlState::DUPLICATE_FUNCTION, message));
         }

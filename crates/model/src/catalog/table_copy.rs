@@ -1,6 +1,6 @@
 //! Makes one table of an archived or earlier catalog anew in another catalog.
 //!
-//! The table comes with its partitions, indexes, checks, comments, grants and the sequences that it owns, which all get
+//! The table comes with its partitions, indexes, checks, comments, grants, policies and the sequences that it owns, which all get
 //! fresh ids. Anything else that it names is found by name. Its foreign keys are left out, because the rows that they
 //! refer to are of another moment.
 //!
@@ -64,7 +64,10 @@ impl Catalog {
         let mut ids = BTreeMap::new();
         for relation in &family {
             let indexes = relation.indexes().iter().map(|index| index.id);
-            for id in relation.checks().iter().map(|check| check.id).chain(indexes).chain([relation.id()]) {
+            let policies = self.policies_of(relation.id()).iter().map(|policy| policy.id);
+            for id in
+                relation.checks().iter().map(|check| check.id).chain(indexes).chain(policies).chain([relation.id()])
+            {
                 ids.entry(id).or_insert_with(|| new_id(id));
             }
         }
@@ -76,7 +79,7 @@ impl Catalog {
                 changes.push(CatalogChange::SetCounter(new.counter(), Some(self.position(old))));
             }
             let access = self.access(relation.id()).ok_or_else(|| SqlError::internal("a relation has no owner"))?;
-            changes.push(CatalogChange::Create(new, copy.access(access)));
+            changes.push(CatalogChange::Create(new, copy.access(access)?));
         }
         for (subject, text) in self.comments() {
             changes.extend(copy.subject(subject).map(|subject| CatalogChange::Comment(subject, Some(text.into()))));
@@ -209,7 +212,8 @@ impl TableCopy<'_> {
     }
 
     /// The first superuser stands in for an owner who is gone, and grants to roles that are gone are left out.
-    fn access(&self, access: &Access) -> Access {
+    /// So is a policy whose roles are all gone.
+    fn access(&self, access: &Access) -> Result<Access> {
         let access = match self.role(access.owner) {
             Some(_) => access.clone(),
             None => access.owned_by(RoleId::BOOTSTRAP),
@@ -218,13 +222,24 @@ impl TableCopy<'_> {
             Grants(grants.iter().filter_map(|(role, rights)| Some((self.role(role)?, rights))).collect())
         };
         let owner = self.role(access.owner).unwrap_or(RoleId::BOOTSTRAP);
-        Access { class: access.class, owner, grants: access.grants.map(renumber) }
+        let mut policies = access.policies().to_vec();
+        for policy in &mut policies {
+            policy.id = self.object(policy.id)?;
+            policy.roles = policy.roles.iter().filter_map(|role| self.role(*role)).collect();
+            policy.definitions_mut().try_for_each(|definition| self.rewrite(definition))?;
+        }
+        policies.retain(|policy| !policy.roles.is_empty());
+        let mut copy = access.with_row_security(|security| security.policies = policies);
+        for (column, grants) in access.columns {
+            copy.set_column_grants(column, renumber(grants));
+        }
+        Ok(Access { owner, grants: access.grants.map(renumber), database: self.target.stored_database(), ..copy })
     }
 
     fn subject(&self, subject: Subject) -> Option<Subject> {
         let Subject::Object(id, mut part) = subject else { return None };
-        if let Part::Constraint(constraint) = &mut part {
-            *constraint = *self.ids.get(constraint)?;
+        if let Part::Constraint(own) | Part::Policy(own) = &mut part {
+            *own = *self.ids.get(own)?;
         }
         Some(Subject::Object(*self.ids.get(&id)?, part))
     }

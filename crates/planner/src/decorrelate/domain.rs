@@ -237,7 +237,9 @@ impl Decorrelator<'_> {
                 domain.recursions.insert(*cte, stored);
                 self.push_into(body, domain)?
             }
-            Logical::Limit { input, offset: 0, limit: None } => self.push_into(input, domain)?,
+            Logical::Barrier { input } | Logical::Limit { input, offset: 0, limit: None } => {
+                self.push_into(input, domain)?
+            }
             Logical::Limit { input, offset, limit } => {
                 let order = take_order(input);
                 let (input, carried) = self.push(input.take(), domain)?;

@@ -72,7 +72,11 @@ fn guard(node: &mut Logical, mut readers: Readers) {
             guard(left, readers);
             guard(right, of_subquery);
         }
-        Logical::Sort { .. } | Logical::Limit { .. } | Logical::Window { .. } | Logical::Series { .. } => {
+        Logical::Sort { .. }
+        | Logical::Barrier { .. }
+        | Logical::Limit { .. }
+        | Logical::Window { .. }
+        | Logical::Series { .. } => {
             let readers = readers.beneath_filter(node.exprs().into_iter().cloned().collect());
             guard(node.inputs_mut().remove(0), readers);
         }

@@ -227,6 +227,7 @@ impl<'a> Planner<'a> {
             Logical::Window { input, window } => self.window(*input, window, &Expr::TRUE)?,
             Logical::Sort { input, keys } => self.sort(*input, keys, None, home)?,
             Logical::Limit { input, offset, limit } => self.limit(*input, offset, limit, home)?,
+            Logical::Barrier { input } => self.plan_towards(*input, home)?,
             Logical::UnionAll { columns, inputs } => self.union(columns, inputs)?,
             Logical::With { cte, definition, body } => self.with(cte, *definition, *body, home)?,
             Logical::CteScan { cte, columns } => self.cte_scan(cte, columns),

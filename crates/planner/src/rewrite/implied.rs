@@ -96,6 +96,7 @@ fn facts(node: &Logical, id: ColumnId) -> Vec<Fact> {
         | Logical::Window { input, .. }
         | Logical::Series { input, .. }
         | Logical::Sort { input, .. }
+        | Logical::Barrier { input }
         | Logical::Limit { input, .. }
         | Logical::With { body: input, .. } => facts(input, id),
         _ => Vec::new(),

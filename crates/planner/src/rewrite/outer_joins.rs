@@ -95,9 +95,10 @@ pub fn is_unique(node: &Logical, columns: &ColumnSet) -> bool {
             let sources = exprs.iter().filter(|(column, _)| columns.contains(&column.id));
             is_unique(input, &sources.filter_map(|(_, expr)| Some(expr.as_column()?.id)).collect())
         }
-        Logical::Filter { input, .. } | Logical::Sort { input, .. } | Logical::Limit { input, .. } => {
-            is_unique(input, columns)
-        }
+        Logical::Filter { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Barrier { input }
+        | Logical::Limit { input, .. } => is_unique(input, columns),
         _ => false,
     }
 }

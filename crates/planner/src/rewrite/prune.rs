@@ -50,6 +50,7 @@ fn is_distinct_by_clause(plan: &Logical, columns: &ColumnSet) -> bool {
         Logical::Filter { input, .. }
         | Logical::Window { input, .. }
         | Logical::Sort { input, .. }
+        | Logical::Barrier { input }
         | Logical::Limit { input, .. } => is_distinct_by_clause(input, columns),
         _ => false,
     }
@@ -185,6 +186,7 @@ impl Pruner<'_> {
             | Logical::Series { .. }
             | Logical::Filter { .. }
             | Logical::Sort { .. }
+            | Logical::Barrier { .. }
             | Logical::Limit { .. } => {}
         }
         wanted.extend(columns_of(node.exprs()));

@@ -23,7 +23,7 @@ fn may_vary(node: &Logical) -> bool {
         _ => has_spellings(result),
     };
     match node {
-        Logical::Limit { offset: 0, limit: None, .. } => false,
+        Logical::Barrier { .. } | Logical::Limit { offset: 0, limit: None, .. } => false,
         // Which rows come first, and how floats round as they are added up, depend on timing.
         Logical::Limit { .. } | Logical::Window { .. } => true,
         Logical::Aggregate { keys, aggregates, .. } => {

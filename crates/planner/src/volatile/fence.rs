@@ -337,6 +337,7 @@ fn pass(node: &Logical, reader: &mut Reader) {
             }
         }
         Logical::Limit { input, offset, limit } => reader.pass_limit(*offset, *limit, input),
+        Logical::Barrier { input } => reader.pass_limit(0, None, input),
         Logical::Sort { keys, .. } if keys.is_empty() => {}
         // Rows that are in order already need not all be read.
         Logical::Sort { input, .. } if input.row_order() >= RowOrder::Windowed => reader.lose_count(input),
@@ -429,7 +430,10 @@ pub fn stream_to_limits(root: &mut Logical) {
 fn calls_in_order(node: &Logical, order: &[SortKey], has_calls: bool) -> bool {
     match node {
         Logical::Sort { keys, .. } => keys == order && has_calls,
-        Logical::Filter { input, .. } | Logical::Project { input, .. } | Logical::Limit { input, .. } => {
+        Logical::Filter { input, .. }
+        | Logical::Project { input, .. }
+        | Logical::Barrier { input }
+        | Logical::Limit { input, .. } => {
             calls_in_order(input, order, has_calls || calls(node, Expr::runs_even_if_unused))
         }
         _ => false,

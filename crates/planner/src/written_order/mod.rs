@@ -52,6 +52,7 @@ fn is_delivered(node: &Logical) -> bool {
         Logical::Series { input, .. } => is_one_stream(input),
         Logical::Project { input, .. }
         | Logical::Filter { input, .. }
+        | Logical::Barrier { input }
         | Logical::Limit { input, .. }
         | Logical::With { body: input, .. } => is_delivered(input),
         _ => false,
@@ -130,9 +131,10 @@ fn is_windowed_by(node: &Logical, keys: Vec<Expr>) -> bool {
             sources.iter().all(|key| size(key) <= MAX_COPIED_EXPRESSION) && is_windowed_by(input, sources)
         }
         Logical::Join { kind, left, .. } if is_subquery(kind) => is_windowed_by(left, keys),
-        Logical::Filter { input, .. } | Logical::Limit { input, .. } | Logical::With { body: input, .. } => {
-            is_windowed_by(input, keys)
-        }
+        Logical::Filter { input, .. }
+        | Logical::Barrier { input }
+        | Logical::Limit { input, .. }
+        | Logical::With { body: input, .. } => is_windowed_by(input, keys),
         _ => false,
     }
 }
@@ -212,6 +214,7 @@ impl Pass<'_> {
             }
             Logical::Project { input, .. }
             | Logical::Filter { input, .. }
+            | Logical::Barrier { input }
             | Logical::Limit { input, .. }
             | Logical::Insert { input, .. } => {
                 let keys = if needs_sorted_input { self.sort(input, is_wanted) } else { self.visit(input, is_wanted) };

@@ -172,7 +172,11 @@ fn visit(node: &mut Logical, mut wanted: ColumnSet, columns: &mut Columns, scann
         Logical::Aggregate { keys, .. } => wanted = ids(keys),
         Logical::Join { right, .. } => wanted.extend(ids(&right.free_columns())),
         Logical::Sort { keys, .. } if !keys.is_empty() => {}
-        Logical::Filter { .. } | Logical::Limit { .. } | Logical::Series { .. } | Logical::Window { .. } => {}
+        Logical::Filter { .. }
+        | Logical::Barrier { .. }
+        | Logical::Limit { .. }
+        | Logical::Series { .. }
+        | Logical::Window { .. } => {}
         _ => node.inputs().into_iter().for_each(|input| wanted.extend(ids(&input.outputs()))),
     }
     wanted.extend(read_by(node.exprs(), columns));

@@ -235,7 +235,8 @@ impl Timeline {
         catalog: &'a Catalog,
     ) -> impl Iterator<Item = (&'a QualifiedName, &'a DroppedObject)> {
         let mut seen = std::collections::HashSet::new();
-        let last = self.dropped.iter().rev().filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
+        let shown = self.dropped.iter().rev().filter(|it| catalog.shows_under(&it.access));
+        let last = shown.filter(move |it| catalog.get(it.id).is_none() && seen.insert(it.id));
         last.filter_map(|dropped| Some((dropped.table.as_ref()?, dropped)))
     }
 

@@ -96,7 +96,7 @@ impl Session {
         let Some(mut transaction) = self.transaction.take() else { return Ok(()) };
         let temp_schema_exists = transaction.work.catalog.iter().rev().find_map(|change| match change {
             CatalogChange::CreateSchema { name, .. } if *name == self.temp_schema => Some(true),
-            CatalogChange::DropSchema { name } if *name == self.temp_schema => Some(false),
+            CatalogChange::DropSchema { name, .. } if *name == self.temp_schema => Some(false),
             _ => None,
         });
         let settings_before = transaction.settings_before.take();

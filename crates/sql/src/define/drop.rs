@@ -73,7 +73,8 @@ impl Definer<'_> {
     /// Drops schemas that are empty by now. A view depends on a schema that it names as a `regnamespace`.
     pub(super) fn drop_schemas(&mut self, names: Vec<String>, cascade: bool) -> Result<()> {
         self.drop_relations(names.iter().filter_map(|name| self.catalog.schema_id(name)).collect(), cascade)?;
-        names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name }))
+        let database = self.catalog.stored_database();
+        names.into_iter().try_for_each(|name| self.change(CatalogChange::DropSchema { name, database }))
     }
 
     pub(super) fn cascade_to(&mut self, dependent: &str, cascade: bool) -> Result<()> {

@@ -152,7 +152,7 @@ impl Definer<'_> {
             let possible =
                 if edit.privileges == ObjectClass::Relation.privileges() { Privileges::all() } else { edit.privileges };
             let edit = Edit { privileges: possible & old.class.privileges(), grantees: edit.grantees.clone(), ..*edit };
-            Access { grants: Some(edit.applied_to(old.effective_grants())), ..*old }
+            Access { grants: Some(edit.applied_to(old.effective_grants())), ..old.clone() }
         })
     }
 
@@ -174,10 +174,11 @@ impl Definer<'_> {
             [] => vec![None],
             _ => schemas.iter().map(|name| self.schema(name).map(Some)).collect::<Result<_>>()?,
         };
+        let database = self.catalog.stored_database();
         for creator in creators {
             self.require_member_of(creator)?;
             for &schema in &schemas {
-                self.edit_default_grants(DefaultScope { creator, class, schema }, edit)?;
+                self.edit_default_grants(DefaultScope { creator, class, schema, database }, edit)?;
             }
         }
         Ok(())

@@ -78,7 +78,7 @@ impl<'a> Definer<'a> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
             CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => self.lock(*id, LockMode::Exclusive),
-            CatalogChange::DropSchema { name } if let Some(id) = self.catalog.schema_id(name) => {
+            CatalogChange::DropSchema { name, .. } if let Some(id) = self.catalog.schema_id(name) => {
                 self.lock(id, LockMode::Exclusive);
             }
             _ => {}
@@ -195,7 +195,8 @@ impl<'a> Definer<'a> {
             if schema != temp_schema {
                 return Err(no_such_schema(&schema));
             }
-            let access = Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP);
+            let database = self.catalog.stored_database();
+            let access = Access { database, ..Access::new(ObjectClass::Schema, RoleId::BOOTSTRAP) };
             self.change(CatalogChange::CreateSchema { name: temp_schema, id: self.fresh_object(), access })?;
         }
         Ok(QualifiedName { schema, name })

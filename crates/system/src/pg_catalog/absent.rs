@@ -37,14 +37,6 @@ pub const MODULE: Module<Snapshot> = Module {
         pg_catalog.pg_opfamily(2753) {
             oid: Oid, opfmethod: Oid, opfname: Name, opfnamespace: Oid, opfowner: Oid,
         }
-        pg_catalog.pg_policies(12018) {
-            schemaname: Name, tablename: Name, policyname: Name, permissive: Text, roles: NAME_ARRAY, cmd: Text,
-            qual: Text, with_check: Text,
-        }
-        pg_catalog.pg_policy(3256) {
-            oid: Oid, polname: Name, polrelid: Oid, polcmd: InternalChar, polpermissive: Bool, polroles: OID_ARRAY,
-            polqual: NodeTree, polwithcheck: NodeTree,
-        }
         pg_catalog.pg_publication(6104) {
             oid: Oid, pubname: Name, pubowner: Oid, puballtables: Bool, pubinsert: Bool, pubupdate: Bool,
             pubdelete: Bool, pubtruncate: Bool, pubviaroot: Bool,

@@ -5,6 +5,7 @@ use model::{ColumnNumber, ObjectId, Result, RoleId, Type, Value};
 
 use super::constraints::PG_CONSTRAINT;
 use super::database::PG_DATABASE;
+use super::policies::PG_POLICY;
 use super::relations::{PG_CLASS, PG_NAMESPACE};
 use super::roles::PG_AUTHID;
 use super::routines::PG_PROC;
@@ -50,6 +51,7 @@ impl Address {
             Subject::Role(role) => whole(&PG_AUTHID, ObjectId(role.0)),
             Subject::Object(DATABASE, _) => whole(&PG_DATABASE, DATABASE),
             Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
+            Subject::Object(_, Part::Policy(id)) => whole(&PG_POLICY, id),
             Subject::Object(object, Part::Column(number)) => {
                 let column = snapshot.catalog.get(object).map_or(number, |relation| relation.attribute_number(number));
                 Address { catalog: &PG_CLASS, object, column }
@@ -78,7 +80,11 @@ fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address,
 fn description(snapshot: &Snapshot, args: Args, shared: bool) -> Result<Value> {
     let id = args.object(0);
     let constraint = snapshot.constraint(id).map(|(table, _)| Subject::Object(table.id(), Part::Constraint(id)));
-    let subjects = [Subject::Object(id, Part::Whole), Subject::Role(RoleId(id.0))].into_iter().chain(constraint);
+    let may_be_policy = args.values.len() == 2 && args.text(1) == PG_POLICY.heading.name;
+    let policy = may_be_policy.then(|| snapshot.catalog.policies().find(|(_, policy)| policy.id == id)).flatten();
+    let policy = policy.map(|(table, _)| Subject::Object(table, Part::Policy(id)));
+    let subjects =
+        [Subject::Object(id, Part::Whole), Subject::Role(RoleId(id.0))].into_iter().chain(constraint).chain(policy);
     let is_meant = |subject: &Subject| {
         let is_in_catalog = || Address::of(*subject, snapshot).catalog.heading.name == args.text(1);
         is_shared(*subject) == shared && (args.values.len() == 1 || is_in_catalog())

@@ -13,6 +13,7 @@ mod indexes;
 mod names;
 mod object_names;
 mod partitions;
+mod policies;
 mod privileges;
 mod relations;
 mod roles;
@@ -41,6 +42,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     object_names::MODULE,
     partitions::MODULE,
     external::MODULE,
+    policies::MODULE,
     privileges::MODULE,
     relations::MODULE,
     roles::MODULE,

@@ -1,0 +1,147 @@
+//! Databases, which divide the catalog's names and share its roles.
+//!
+//! There is one catalog, and an id is unique in all of it, so storage, locks, commits and the archive know nothing of
+//! databases. An object's [`Access`] says which one it is in. A session is given the catalog [`within`](Catalog::within) its
+//! database, which neither lists nor finds the objects of any other, by name or by id.
+//!
+//! Invariant: a change applies alike to the whole catalog and to any such view of it.
+
+use std::sync::{Arc, LazyLock};
+
+use imbl::OrdMap;
+
+use super::{Access, Catalog, ObjectClass, QualifiedName};
+use crate::{ObjectId, Result, SqlError, SqlState};
+
+/// The database that a cluster starts with. It cannot be dropped or renamed.
+pub const DATABASE: ObjectId = ObjectId(5);
+pub const DATABASE_NAME: &str = "ledgerline";
+/// Where `createdb` and `pg_dumpall` connect. It is not listed, and is always empty.
+pub const TEMPLATE: ObjectId = ObjectId(1);
+pub const TEMPLATE_NAME: &str = "template1";
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Database {
+    pub id: ObjectId,
+    pub name: String,
+    /// What its sessions start with, by lower-case name.
+    pub settings: Vec<(String, String)>,
+}
+
+/// The names in a database other than the first.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub(super) struct Namespace {
+    pub schemas: OrdMap<String, ObjectId>,
+    pub names: OrdMap<QualifiedName, ObjectId>,
+}
+
+/// It is stored only once it has been altered.
+static FIRST: LazyLock<Arc<Database>> =
+    LazyLock::new(|| Arc::new(Database { id: DATABASE, name: DATABASE_NAME.to_owned(), settings: Vec::new() }));
+
+impl Catalog {
+    /// The same catalog, as a session of this database sees it.
+    #[must_use]
+    pub fn within(&self, database: ObjectId) -> Catalog {
+        Catalog { scope: Some(database), ..self.clone() }
+    }
+
+    /// It lists the objects of all databases, and looks names up in the first.
+    #[must_use]
+    pub fn of_all_databases(&self) -> Catalog {
+        Catalog { scope: None, ..self.clone() }
+    }
+
+    /// The database in which names are looked up.
+    pub fn current_database(&self) -> ObjectId {
+        self.scope.unwrap_or(DATABASE)
+    }
+
+    /// The same, as it is stored: the first database is left unsaid.
+    pub fn stored_database(&self) -> Option<ObjectId> {
+        self.scope.filter(|id| *id != DATABASE)
+    }
+
+    pub fn databases(&self) -> impl Iterator<Item = &Arc<Database>> {
+        (!self.databases.contains_key(&DATABASE)).then(|| &*FIRST).into_iter().chain(self.databases.values())
+    }
+
+    pub fn database(&self, id: ObjectId) -> Option<&Arc<Database>> {
+        self.databases.get(&id).or_else(|| (id == DATABASE).then(|| &*FIRST))
+    }
+
+    pub fn database_named(&self, name: &str) -> Result<&Arc<Database>> {
+        let missing = || SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"));
+        self.databases().find(|database| database.name == name).ok_or_else(missing)
+    }
+
+    pub(super) fn shows(&self, object: ObjectId) -> bool {
+        let shows_all = self.scope.is_none_or(|scope| scope == DATABASE && self.namespaces.is_empty());
+        shows_all || self.access(object).is_some_and(|access| self.shows_under(access))
+    }
+
+    /// Whether an object with this access is seen from here. Databases themselves are seen from everywhere.
+    pub fn shows_under(&self, access: &Access) -> bool {
+        self.scope.is_none() || access.class == ObjectClass::Database || access.database == self.stored_database()
+    }
+
+    pub(super) fn database_of(&self, object: ObjectId) -> Option<ObjectId> {
+        self.access(object)?.database
+    }
+
+    pub(super) fn schema_in(&self, database: Option<ObjectId>, name: &str) -> Option<ObjectId> {
+        let schemas = if let Some(id) = database { &self.namespaces.get(&id)?.schemas } else { &self.schemas };
+        schemas.get(name).copied()
+    }
+
+    /// The relation that has this name, or has an index of this name.
+    pub(super) fn bearer_of(&self, name: &QualifiedName) -> Option<ObjectId> {
+        let names = if let Some(id) = self.stored_database() { &self.namespaces.get(&id)?.names } else { &self.names };
+        names.get(name).copied()
+    }
+
+    pub(super) fn schemas_mut(&mut self, database: Option<ObjectId>) -> Result<&mut OrdMap<String, ObjectId>> {
+        let Some(id) = database else { return Ok(&mut self.schemas) };
+        Ok(&mut self.namespaces.get_mut(&id).ok_or_else(database_changed_meanwhile)?.schemas)
+    }
+
+    pub(super) fn names_mut(&mut self, database: Option<ObjectId>) -> Result<&mut OrdMap<QualifiedName, ObjectId>> {
+        let Some(id) = database else { return Ok(&mut self.names) };
+        Ok(&mut self.namespaces.get_mut(&id).ok_or_else(database_changed_meanwhile)?.names)
+    }
+
+    pub(super) fn create_database(&mut self, database: &Arc<Database>, access: &Access) -> Result<()> {
+        self.namespaces.insert(database.id, Namespace::default());
+        self.put_database(database).and(self.set_access(database.id, access))
+    }
+
+    pub(super) fn replace_database(&mut self, old: &Arc<Database>, new: &Arc<Database>) -> Result<()> {
+        if self.database(old.id) == Some(old) { self.put_database(new) } else { Err(database_changed_meanwhile()) }
+    }
+
+    fn put_database(&mut self, database: &Arc<Database>) -> Result<()> {
+        let name = database.name.as_str();
+        if [TEMPLATE_NAME, "template0"].contains(&name)
+            || self.database_named(name).is_ok_and(|it| it.id != database.id)
+        {
+            return Err(SqlError::new(SqlState::DUPLICATE_DATABASE, format!("database \"{name}\" already exists")));
+        }
+        self.databases.insert(database.id, database.clone());
+        Ok(())
+    }
+
+    /// Its schemas have been dropped already, unless another transaction has made one since.
+    pub(super) fn drop_database(&mut self, id: ObjectId) -> Result<()> {
+        self.namespaces.remove(&id).filter(|it| it.schemas.is_empty()).ok_or_else(database_changed_meanwhile)?;
+        self.databases.remove(&id);
+        self.access.remove(&id);
+        self.forget_orphaned_comments(id);
+        self.defaults = self.defaults.clone().into_iter().filter(|(scope, _)| scope.database != Some(id)).collect();
+        Ok(())
+    }
+}
+
+pub(super) fn database_changed_meanwhile() -> SqlError {
+    SqlError::new(SqlState::SERIALIZATION_FAILURE, "a database was changed by another transaction")
+        .hint("Run the transaction again.")
+}
