@@ -9,6 +9,7 @@ regression/comparison.py has the rules. Expected files are used only for what is
 
 The suites hold shell commands, programs and C functions. None is run: backslash commands are only read, only the
 kinds of statement in regression/portable.py are sent, and PostgreSQL is used by a role without privileges.
+The exception is the two files that test rights: see regression/rights.py.
 """
 
 import argparse
@@ -25,7 +26,7 @@ from pathlib import Path
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import servers
-from regression import cloudberry, portable, psql
+from regression import cloudberry, portable, psql, rights
 from regression.client import Client
 from regression.comparison import BROKEN, Outcome, Pair
 
@@ -76,14 +77,19 @@ def run_file(file, our_dsn, superuser_dsn, timeout):
     try:
         empty_databases(our_dsn, superuser_dsn)
         their_dsn = f"{superuser_dsn} user=ledgerline dbname=ledgerline"
+        tests_rights = file.stem in rights.FILES and not is_cloudberrys(file)
+        rights.set_superuser(superuser_dsn, tests_rights)
         with closing(Client(our_dsn, timeout)) as ours, closing(Client(their_dsn, timeout)) as theirs:
-            pair = Pair(ours, theirs, is_cloudberrys(file))
+            pair = Pair(ours, theirs, is_cloudberrys(file), tests_rights)
             for statement in prerequisites(statements, suite):
                 pair.run(statement)
             theirs.require("ANALYZE")
             expected = cloudberry.expectations(file) if is_cloudberrys(file) else {}
             for statement in statements:
                 yield statement, pair.run(statement, expected.get(statement.last_line))
+        if tests_rights:
+            rights.drop_roles(our_dsn)
+            rights.drop_roles(their_dsn)
     except ConnectionError as error:
         yield statement, Outcome(BROKEN, f"The rest of the file was not run. {error}")
 

@@ -14,7 +14,7 @@ from collections import Counter
 from dataclasses import dataclass, replace
 from decimal import Decimal
 
-from . import catalogs, cloudberry, portable
+from . import catalogs, cloudberry, portable, rights
 from .client import HANG, LOST, Answer
 from .psql import words
 
@@ -91,7 +91,8 @@ class Outcome:
 class Pair:
     """A session on each server."""
 
-    def __init__(self, ours, theirs, is_cloudberrys):
+    def __init__(self, ours, theirs, is_cloudberrys, tests_rights=False):
+        self.tests_rights = tests_rights
         self.ours = ours
         self.theirs = theirs
         self.is_cloudberrys = is_cloudberrys
@@ -112,7 +113,7 @@ class Pair:
 
     def run(self, statement, expected=None):
         """`expected` is what Cloudberry's expected file shows."""
-        if reason := portable.reason_not_to_run(statement.sql):
+        if reason := (rights if self.tests_rights else portable).reason_not_to_run(statement.sql):
             self.follow_cloudberry(statement.sql, expected, False)
             return Outcome(f"not run: {reason}")
         our_sql, sql = portable.rewrite(statement.sql)
@@ -121,7 +122,7 @@ class Pair:
         begin, keep, undo = brackets(self.ours)
         self.on_both(begin)
         self.theirs.require("SAVEPOINT unchanged")
-        self.sequences = state_of_sequences(self.theirs)
+        self.sequences = [] if self.tests_rights else state_of_sequences(self.theirs)
         ours = answer_of(self.ours, our_sql, statement.data)
         outcome = self.compare(ours, our_sql, sql, statement.data)
         is_kept = outcome.verdict in (SAME, QUOTIENT, FLOAT_SUM)
@@ -361,7 +362,7 @@ class Pair:
             return Outcome(ONLY_OURS, detail)
         if theirs.error == "25001" and "concurrently" in words(sql):
             return Outcome(IN_TRANSACTION, detail)
-        if theirs.error == "42501":
+        if theirs.error == "42501" and not self.tests_rights:
             return Outcome(PRIVILEGED, detail)
         if self.is_lacking(ours):
             return Outcome(LACKING, detail)
@@ -499,7 +500,13 @@ def answer_of(client, sql, data):
             # Its bare name may be that of a catalog.
             table = f"public.{table}"
         most = MAX_ROWS_CHECKED if data or words(sql) & {"select", "update", "delete"} else MAX_ROWS_CHECKED_AFTER_VALUES
+        # The writer may not be allowed to read the table, or all of its rows.
+        is_another_role = client.require("SELECT current_user <> 'ledgerline'").rows == [(b"t",)]
+        if is_another_role:
+            client.require("SAVEPOINT as_writer; RESET SESSION AUTHORIZATION; RESET ROLE")
         contents = client.ask(f"SELECT * FROM {table} LIMIT {most + 1}")
+        if is_another_role:
+            client.require("ROLLBACK TO as_writer; RELEASE as_writer")
         if contents.error:
             return contents
         answer.is_of_written_table = True

@@ -19,12 +19,15 @@ RUN = re.compile(
         |(?:{CREATE}|(?:drop|alter|comment\s+on)\s+(?:materialized\s+)?)(?:{KINDS}|column|routine))\b""",
     FLAGS | re.VERBOSE,
 )
+OUTSIDE = "files, programs and other servers"
+ROLES = "roles"
+OTHER_KINDS = "kinds of object that Ledgerline lacks, and roles"
 NOT_RUN = [
     ("plans", r"^explain\b"),
-    ("files, programs and other servers", r"^copy\b.*\b(?:from|to)\s+(?:program\b|e?'|:)|\b(?:dblink|lo_|pg_read_|pg_ls_)"),
+    (OUTSIDE, r"^copy\b.*\b(?:from|to)\s+(?:program\b|e?'|:)|\b(?:dblink|lo_|pg_read_|pg_ls_)"),
     ("functions in other languages than SQL and PL/pgSQL", r"^(?:create|do)\b.*\blanguage\s+(?!['\"]?(?:sql|plpgsql)\b)"),
     ("sleeping, and stopping other sessions", r"\bpg_(?:sleep|terminate_backend|cancel_backend)"),
-    ("roles", r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
+    (ROLES, r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
     ("planner settings and timeouts", r"^(?:(?:re)?set|show)\s+(?:session\s+|local\s+)?(?:enable_|optimizer|gp_|jit|\w*(?:_mem|_cost|_timeout|parallel))"),
     ("variables that psql's \\gset would have set", r"[\s(,=<>]:['\"]?[a-z_]\w*(?![^\[]*\])"),
     ("Greenplum's own options", r"\breject\s+limit\b|\bdefault_table_access_method\b|\b(?:fullscan|rootpartition)\b"),
@@ -46,7 +49,7 @@ DEFINITION = re.compile(rf"(?:{CREATE}(?:{KINDS})(?:\s+if\s+not\s+exists)?|prepa
 
 def reason_not_to_run(sql):
     reason = next((reason for reason, pattern in NOT_RUN if re.search(pattern, sql, FLAGS)), None)
-    return reason or (None if RUN.match(sql) else "kinds of object that Ledgerline lacks, and roles")
+    return reason or (None if RUN.match(sql) else OTHER_KINDS)
 
 
 def controls_transaction(sql):

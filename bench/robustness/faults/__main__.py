@@ -7,6 +7,7 @@
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
     python bench/robustness/faults --undo                           # features, and reads, clones and UNDROP of past moments
+    python bench/robustness/faults --policies                       # features, and policies that change and databases that come and go
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
     python bench/robustness/faults --soak 60
@@ -31,7 +32,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth, with_undo
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth, with_policies, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -49,7 +50,7 @@ def deal(args):
         deck = [card for card in deck if card[0] in with_archive.FAULTS]
     if args.growth:
         deck = [card for card in deck if card[0] in with_growth.FAULTS]
-    if args.undo:
+    if args.undo or args.policies:
         deck = [card for card in deck if card[0] in with_undo.FAULTS]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
@@ -120,6 +121,7 @@ parser.add_argument("--features", action="store_true", help="with the clients of
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
 parser.add_argument("--undo", action="store_true", help="with features, and a client that reads, clones, drops and brings back the past")
+parser.add_argument("--policies", action="store_true", help="with features, and clients of changing policies and of new databases")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
 parser.add_argument("--stalls", metavar="PATTERN", help="instead, the scenarios of stalls.py whose names match")
@@ -133,7 +135,8 @@ if arguments.growth and (arguments.racks or arguments.archive):
 if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
-    kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "undo": with_undo, "features": with_features}
+    kinds = {"policies": with_policies}
+    kinds |= {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "undo": with_undo, "features": with_features}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:

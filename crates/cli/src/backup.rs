@@ -62,6 +62,9 @@ pub struct RestoreOptions {
     /// Give the restored table this name
     #[arg(long = "as", value_name = "NAME", value_parser = parse_name, requires = "table")]
     new_name: Option<QualifiedName>,
+    /// The database that the table is in
+    #[arg(long, requires = "table", default_value = model::catalog::DATABASE_NAME)]
+    database: String,
     #[arg(long, hide = true)]
     follow: bool,
 }
@@ -214,7 +217,11 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         println!("{}", if was_unfinished { "The restore is cancelled." } else { "No restore is unfinished." });
         return Ok(());
     };
-    let table = options.table.map(|name| TableChoice { new_name: options.new_name.unwrap_or(name.clone()), name });
+    let table = options.table.map(|name| TableChoice {
+        new_name: options.new_name.unwrap_or(name.clone()),
+        name,
+        database: options.database,
+    });
     let request = AdvanceRestore { location, table, at: options.at, run: rand::random() };
     let mut report = client.request(&request).await?;
     let snapshot = format!("{} (commit {})", printed(report.source.moment), report.source.commit);

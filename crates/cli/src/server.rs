@@ -107,7 +107,7 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
     let credentials = secrets.credentials(&config)?;
     let dir = folder.dir_of(process);
     let sql_port = frontend::SqlPort::new(&config, id, &secrets)?;
-    let entry = session::Entry { bootstrap: secrets.superuser_verifier()? };
+    let entry = session::Entry { bootstrap: secrets.superuser_verifier()?, ldap: secrets.ldap(&config)?.map(Arc::new) };
     let console = console::Console::new(directory.clone(), id, &secrets)?;
     // Separate runtimes, so that no number of busy sessions can hold up a heartbeat, nor of visitors a session.
     let control = runtime(CONTROL_THREAD_NAME, CONTROL_THREADS).build()?;

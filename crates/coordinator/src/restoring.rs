@@ -41,7 +41,10 @@ impl RestorePlan {
                 let storages = old.storages().zip(new.storages()).collect();
                 (old.segments, Arc::new(RestoredTable { table, storages }))
             };
-            let is_chosen = |table: &Table| choice.as_ref().is_none_or(|choice| choice.name == table.name);
+            let find =
+                |choice: TableChoice| Some(archived.within_named(&choice.database).ok()?.find(&choice.name)?.id());
+            let chosen = choice.map(find);
+            let is_chosen = |table: &Table| chosen.is_none_or(|id| id == Some(table.id));
             let tables = archived.tables().zip(catalog.tables()).filter(|(old, _)| is_chosen(old)).map(pair).collect();
             RestorePlan { first_id, catalog, tables, manifests: snapshot.manifests, segments }
         };
@@ -195,7 +198,8 @@ impl Leader {
         let mut report = RestoreReport::of(&restore.source, false);
         match &restore.table {
             Some(choice) => {
-                let foreign_keys = &plan.catalog.restorable_table(&choice.name)?.foreign_keys;
+                let archived = plan.catalog.within_named(&choice.database)?;
+                let foreign_keys = &archived.restorable_table(&choice.name)?.foreign_keys;
                 report.foreign_keys_left_out = foreign_keys.iter().map(|key| key.name.clone()).collect();
                 self.create_table(restore, self.table_definition(&plan.catalog, choice).await?, run).await?;
             }
@@ -266,10 +270,10 @@ impl Leader {
         choice: &TableChoice,
     ) -> Result<(Vec<CatalogChange>, Vec<Premise>)> {
         let leader = self.clone();
-        let archived = archived.clone();
-        let TableChoice { name, new_name } = choice.clone();
+        let archived = archived.within_named(&choice.database)?;
+        let TableChoice { name, new_name, database } = choice.clone();
         let define = move || {
-            let present = leader.applied().state.catalog().clone();
+            let present = leader.applied().state.catalog().within_named(&database)?;
             let fresh_id = || leader.numbering.fresh_object(&present);
             let changes = archived.copy_table(archived.restorable_table(&name)?, &present, &new_name, fresh_id)?;
             let premises = present.premises(&changes).into_iter().collect();

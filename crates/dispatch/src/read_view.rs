@@ -96,7 +96,7 @@ impl ReadView {
 
     /// Whether a role may be shown a table's values, in statistics or in a message.
     pub fn may_read(&self, role: RoleId, table: ObjectId) -> bool {
-        self.catalog.privileges(role, table).contains(Privileges::SELECT)
+        self.catalog.may_read_all_of(role, table)
             && self.drift.as_ref().is_none_or(|drift| drift.check_right(role, table, Privileges::SELECT).is_ok())
     }
 

@@ -212,6 +212,7 @@ mod tests {
         };
         let root = motion(1, Gang::All, vec![motion(2, Gang::One(SegmentId(1)), Vec::new())]);
         let outlined = |stage: u16| OutlineNode {
+            hides_counts: false,
             id: NodeId(stage.into()),
             parent: None,
             stage,

@@ -67,6 +67,7 @@ impl Statistics {
     fn entry(&self, storages: Storages, catalog: &Catalog) -> Arc<Entry> {
         let mut tables = self.tables.lock();
         if tables.len() > 2 * catalog.relation_count() {
+            let catalog = catalog.of_all_databases();
             let live: HashSet<_> = catalog.tables().map(|table| Storages::from_iter(table.storages())).collect();
             let partitions: HashSet<_> = live.iter().flatten().collect();
             let is_live_partition = |storages: &Storages| matches!(&storages[..], [only] if partitions.contains(only));

@@ -8,6 +8,8 @@
 //! ```
 //!
 //! Invariant: the password never crosses the wire, and a recorded exchange is of no use against a new nonce.
+//!
+//! A role that logs in by LDAP is the exception. The directory needs its password, which is therefore asked for as it is.
 
 use base64::prelude::{BASE64_STANDARD, Engine};
 use model::scram::{Key, MECHANISM};
@@ -32,6 +34,12 @@ pub async fn authenticate(
     let challenge = match warehouse.knock(user, passwords).await? {
         Demand::Nothing(login) => return Ok(login),
         Demand::Password(challenge) => challenge,
+        Demand::LdapPassword(challenge, ldap) => {
+            let answer = ask(Authentication::CleartextPassword, incoming, outgoing).await?;
+            let password = std::ffi::CStr::from_bytes_with_nul(&answer).ok().and_then(|text| text.to_str().ok());
+            let password = password.ok_or_else(|| protocol_violation("invalid password packet"))?;
+            return Box::pin(challenge.answer_by_ldap(&ldap, password)).await;
+        }
     };
     let initial = ask(Authentication::SASL(vec![MECHANISM.to_owned()]), incoming, outgoing).await?;
     let first = First::parse(&initial).ok_or_else(malformed)?;

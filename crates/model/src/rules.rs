@@ -98,6 +98,8 @@ pub enum Rule {
     TransitivePredicates,
     /// Filters a shared WITH query by what at least one of its references asks for.
     CtePredicatePushdown,
+    /// Plans a row policy or a security barrier as an ordinary filter, where no hidden row could then reach an expression that can fail.
+    BarrierRemoval,
     /// Turns a filter on EXISTS or IN into a semi join or an anti join.
     SemiJoinConversion,
     /// Makes a join key of `a = b OR (a IS NULL AND b IS NULL)`.

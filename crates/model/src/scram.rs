@@ -15,6 +15,8 @@ use subtle::ConstantTimeEq;
 
 use crate::{Result, SqlError, SqlState};
 
+/// What the system catalogs show in place of a verifier.
+pub const HIDDEN_PASSWORD: &str = "********";
 pub const MECHANISM: &str = "SCRAM-SHA-256";
 pub const MAX_PASSWORD_BYTES: usize = 1024;
 /// PostgreSQL's.

@@ -164,15 +164,16 @@ impl Monitor {
         }
     }
 
-    /// The sizes of all tables, and of the named partitions that hold rows, as the view sees them.
+    /// The sizes of the tables of all databases, and of the named partitions that hold rows, as the view sees them.
     pub async fn measure(&self, view: &ReadView) -> Result<HashMap<ObjectId, TableSize>> {
-        let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
+        let catalog = view.catalog.of_all_databases();
+        let storages: Vec<_> = catalog.tables().flat_map(|table| table.storages()).collect();
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
         let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
         let mut sizes = HashMap::<_, TableSize>::new();
         while let Some((segment, slices)) = slices.try_next().await? {
             let mut slices = slices.into_iter();
-            for table in view.catalog.tables() {
+            for table in catalog.tables() {
                 let own: Vec<_> = slices.by_ref().take(table.storages().len()).collect();
                 if segment.0 < table.segments {
                     let whole = own.iter().copied().fold(SliceSize::default(), SliceSize::plus);

@@ -26,16 +26,22 @@ pub struct Shown {
 
 impl Shown {
     pub const EXPRESSIONS: Shown = Shown { costs: false, expressions: true };
+
+    /// Estimates come from the statistics of all rows, and counts tell how many a policy or a barrier has left out.
+    pub(crate) fn without_hidden_counts<T>(self, planned: &Planned, actuals: Option<T>) -> (Shown, Option<T>) {
+        if planned.columns.has_hidden_rows { (Shown { costs: false, ..self }, None) } else { (self, actuals) }
+    }
 }
 
 /// EXPLAIN's lines; EXPLAIN ANALYZE's if there are `actuals`.
 pub fn explain(planned: &Planned, shown: Shown, actuals: Option<&HashMap<NodeId, NodeActuals>>) -> Vec<String> {
+    let (shown, actuals) = shown.without_hidden_counts(planned, actuals);
     let mut writer = Writer { planned, shown, actuals, lines: Vec::new() };
     writer.node(&planned.plan.root, Gang::Coordinator, 0);
     if shown.costs {
         writer.lines.push(format!("Estimated processor time: {}", milliseconds(planned.plan.cost)));
     }
-    if shown.expressions && !planned.revisions.is_empty() {
+    if shown.expressions && !planned.revisions.is_empty() && !planned.columns.has_hidden_rows {
         writer.revisions();
     }
     writer.lines

@@ -12,6 +12,7 @@ type Actuals<'a> = Option<&'a HashMap<NodeId, NodeActuals>>;
 
 /// The value of the key `Plan`. Its `Total Cost` is the estimated processor time, in milliseconds.
 pub fn explain_as_json(planned: &Planned, shown: Shown, actuals: Actuals) -> Value {
+    let (shown, actuals) = shown.without_hidden_counts(planned, actuals);
     let mut root = node(planned, &planned.plan.root, Gang::Coordinator, shown, actuals);
     if shown.costs {
         root["Total Cost"] = json!(milliseconds(planned.plan.cost));

@@ -15,6 +15,7 @@ model::formats! {
         4 => heading: String,
         5 => estimated_rows: f64,
         6 => width: u32,
+        #[advisory(V4)] 9 => hides_counts: bool,
     }
 
     struct NodeActuals {

@@ -21,11 +21,14 @@ pub struct OutlineNode {
     pub estimated_rows: f64,
     /// The bytes of one output row, going by its columns' types alone.
     pub width: u32,
+    /// Whether its estimate and its counts would tell of rows that a policy or a barrier hides.
+    pub hides_counts: bool,
 }
 
 /// Parents come first.
 pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
     let grid = planned.plan.grid;
+    let hides_counts = planned.columns.has_hidden_rows;
     let mut nodes = Vec::new();
     let mut pending = vec![(&planned.plan.root, None, 0, Gang::Coordinator)];
     while let Some((node, parent, stage, gang)) = pending.pop().filter(|_| nodes.len() < MAX_NODES) {
@@ -34,7 +37,7 @@ pub fn outline(planned: &Planned) -> Vec<OutlineNode> {
         let sites = grid.size(gang);
         let heading = heading(operator, gang, grid);
         let width = node.columns.iter().map(|column| default_width(column.ty)).sum::<f64>() as u32;
-        nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows, width });
+        nodes.push(OutlineNode { id, parent, stage, sites, heading, estimated_rows, width, hides_counts });
         let inputs = inputs.iter().enumerate().rev();
         pending.extend(inputs.map(|(position, input)| (input, Some(id), stage, operator.input_gang(position, gang))));
     }

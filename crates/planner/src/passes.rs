@@ -75,6 +75,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     split_scales, None => rewrite::split_scales(root, cx.outputs, cx.columns, cx.context);
     strengthen_joins, None => rewrite::strengthen_joins(root, Vec::new(), cx.rules);
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
+    remove_barriers, None => rewrite::remove_barriers(root, cx.rules);
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);
     eliminate_dependent_keys, None => rewrite::eliminate_dependent_keys(root, cx.outputs, cx.rules);

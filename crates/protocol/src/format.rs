@@ -271,7 +271,7 @@ model::formats! {
         7 => table: Option<TableChoice>,
     }
 
-    struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName }
+    struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName, 2 => database: String }
     struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32> }
     enum RestoreStep { 0 => Advance(0 => progress: RestoreProgress), 1 => Finish { 0 => run: u64 } }
     struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64, 2 => replaced_catalog: Option<TxnId> }

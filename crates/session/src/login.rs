@@ -4,13 +4,15 @@
 //!
 //! Invariant: until a client has proved that it knows a role's password, it learns nothing about that role, not even
 //! whether there is one. A name without a usable password is challenged like any other, and fails in the same words.
+//! Where there is a directory, half of such names are challenged as its users are, so neither challenge proves anything.
 
 use std::sync::Arc;
 use std::time::SystemTime;
 
-use model::catalog::{Catalog, Privileges, Role, find_database};
+use model::catalog::{Catalog, DATABASE, Privileges, Role, TEMPLATE, TEMPLATE_NAME};
 use model::scram::{Key, Verifier};
-use model::{Result, RoleId, SqlError, SqlState};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState};
+use trust::{Ldap, LdapUnavailable};
 
 /// When a connection must give a password.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -25,12 +27,15 @@ pub struct Entry {
     /// From the secrets. Where passwords are required, it is the first superuser's until that sets another. All the
     /// coordinators have it and no client does, so it also serves to make [`Verifier::decoy`]s from.
     pub bootstrap: Verifier,
+    pub ldap: Option<Arc<Ldap>>,
 }
 
 /// What a client that names a role must show.
 pub enum Demand {
     Nothing(Login),
     Password(Challenge),
+    /// The password itself, which the directory checks.
+    LdapPassword(Challenge, Arc<Ldap>),
 }
 
 /// A client has shown that it is this role.
@@ -49,7 +54,20 @@ impl Entry {
         // Made for every name, so that the time taken tells nothing.
         let verifier = Verifier::decoy(name, &self.bootstrap);
         let decoy = Challenge { name: name.to_owned(), role: None, verifier };
-        let Some(role) = catalog.roles().find(name) else { return Demand::Password(decoy) };
+        // No name has a NUL, so no client is ever told this salt.
+        let seems_in_directory = Verifier::decoy(&format!("\0{name}"), &self.bootstrap).salt[0].is_multiple_of(2);
+        let in_vain = |decoy: Challenge| match self.ldap.clone().filter(|_| seems_in_directory) {
+            Some(ldap) => Demand::LdapPassword(decoy, ldap),
+            None => Demand::Password(decoy),
+        };
+        let roles = catalog.roles();
+        let Some(role) = roles.find(name) else { return in_vain(decoy) };
+        // A password of its own does not count, or a user could outlast her removal from the directory.
+        if let Some(ldap) = self.ldap.as_ref().filter(|_| role.id != RoleId::BOOTSTRAP)
+            && roles.find(ldap.role()).is_some_and(|group| roles.belongs_to(role.id, group.id))
+        {
+            return Demand::LdapPassword(Challenge { role: Some(role.clone()), ..decoy }, ldap.clone());
+        }
         let now = SystemTime::UNIX_EPOCH.elapsed().map_or(0, |since| since.as_micros() as i64);
         let bootstrap_password = (requires_password && role.id == RoleId::BOOTSTRAP).then_some(&self.bootstrap);
         match role.password.as_ref().or(bootstrap_password) {
@@ -57,7 +75,7 @@ impl Entry {
             Some(verifier) if role.valid_until.is_none_or(|until| now <= until) => {
                 Demand::Password(Challenge { role: Some(role.clone()), verifier: verifier.clone(), ..decoy })
             }
-            _ => Demand::Password(decoy),
+            _ => in_vain(decoy),
         }
     }
 }
@@ -74,6 +92,17 @@ impl Challenge {
         Ok((self.login(signature.is_some())?, signature.unwrap_or_default()))
     }
 
+    pub async fn answer_by_ldap(self, ldap: &Ldap, password: &str) -> Result<Login> {
+        let unavailable = |LdapUnavailable(failures)| {
+            tracing::warn!(?failures, "no LDAP server has answered");
+            SqlError::new(SqlState::CANNOT_CONNECT_NOW, "the LDAP directory is unavailable")
+                .hint("The coordinator's log says why.")
+        };
+        // The directory is not asked about a name that is no role's, so nobody can guess at its other users from here.
+        let is_proved = self.role.is_some() && ldap.accepts(&self.name, password).await.map_err(unavailable)?;
+        self.login(is_proved)
+    }
+
     fn login(&self, is_proved: bool) -> Result<Login> {
         self.role.clone().filter(|_| is_proved).map(Login).ok_or_else(|| {
             // A name that is no role's may be a password, typed in the wrong place.
@@ -85,20 +114,20 @@ impl Challenge {
 }
 
 impl Login {
-    /// The role as it is now, if it may connect. A client can take its time over a challenge.
-    pub(crate) fn role_in<'c>(&self, database: &str, catalog: &'c Catalog) -> Result<&'c Arc<Role>> {
+    /// The role as it is now, and the database's id, if it may connect. A client can take its time over a challenge.
+    pub(crate) fn role_in<'c>(&self, database: &str, catalog: &'c Catalog) -> Result<(&'c Arc<Role>, ObjectId)> {
         let role = catalog.roles().get(self.0.id).filter(|now| now.password == self.0.password);
         let role = role.ok_or_else(|| wrong_password(&self.0.name))?;
         if !role.can_log_in {
             let message = format!("role \"{}\" is not permitted to log in", role.name);
             return Err(SqlError::new(SqlState::INVALID_AUTHORIZATION_SPECIFICATION, message));
         }
-        if !catalog.privileges(role.id, find_database(database)?).contains(Privileges::CONNECT) {
-            return Err(
-                SqlError::denied("permission denied for database").detail("User does not have CONNECT privilege.")
-            );
+        let id = if database == TEMPLATE_NAME { TEMPLATE } else { catalog.database_named(database)?.id };
+        if !catalog.privileges(role.id, if id == TEMPLATE { DATABASE } else { id }).contains(Privileges::CONNECT) {
+            return Err(SqlError::denied(format!("permission denied for database \"{database}\""))
+                .detail("User does not have CONNECT privilege."));
         }
-        Ok(role)
+        Ok((role, id))
     }
 }
 

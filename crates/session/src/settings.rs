@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::catalog::{Role, Roles};
+use model::catalog::{Catalog, Role};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
 
 use crate::identity::Identity;
@@ -202,8 +202,10 @@ pub(crate) struct Overridden {
 
 impl Settings {
     /// What the client gives takes the place of what the role has.
-    pub(crate) fn at_startup(role: &Role, roles: &Roles, given: &[(String, String)]) -> Result<Self> {
-        let mut startup: BTreeMap<_, _> = role.settings.iter().cloned().collect();
+    pub(crate) fn at_startup(role: &Role, catalog: &Catalog, given: &[(String, String)]) -> Result<Self> {
+        let roles = catalog.roles();
+        let of_database = catalog.database(catalog.current_database()).into_iter().flat_map(|it| &it.settings);
+        let mut startup: BTreeMap<_, _> = of_database.chain(&role.settings).cloned().collect();
         for (name, value) in given {
             let name = name.to_lowercase();
             check_allowed(&name, role.is_superuser)?;
@@ -546,7 +548,7 @@ mod tests {
     fn reset_goes_back_to_the_value_given_at_startup() {
         let role = Role::new(model::RoleId::BOOTSTRAP, "anyone");
         let mut settings =
-            Settings::at_startup(&role, &Roles::default(), &[("statement_timeout".into(), "5s".into())]).unwrap();
+            Settings::at_startup(&role, &Catalog::default(), &[("statement_timeout".into(), "5s".into())]).unwrap();
         settings.set("statement_timeout", Some("1s"), false).unwrap();
         settings.set("statement_timeout", None, false).unwrap();
         assert_eq!(settings.timeout("statement_timeout"), Some(Duration::from_secs(5)));

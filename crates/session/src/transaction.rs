@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, HeldLocks, LeaderHandle, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
-use model::catalog::{CatalogChange, Premise, Relation, Table};
+use model::catalog::{CatalogChange, Premise, Relation, TEMPLATE, Table};
 use model::{ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
 
@@ -34,6 +34,8 @@ pub(crate) struct Savepoint {
 
 pub(crate) struct Transaction {
     pub leader: LeaderHandle,
+    /// That of its session. One without a session sees them all.
+    database: Option<ObjectId>,
     /// Begun by BEGIN. Otherwise it ends with its query string, or at the next Sync.
     pub is_explicit: bool,
     /// Whether a query string has taken a lock or opened a cursor, for which it must not commit before its end.
@@ -63,12 +65,19 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, memory: &Account, started: i64) -> Self {
+    pub(crate) fn begin(
+        leader: LeaderHandle,
+        database: ObjectId,
+        settings: &Settings,
+        memory: &Account,
+        started: i64,
+    ) -> Self {
         let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
         Self {
             isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
             read_only: settings.is_on("default_transaction_read_only"),
             started,
+            database: Some(database),
             ..Self::without_session(leader, memory)
         }
     }
@@ -76,6 +85,7 @@ impl Transaction {
     pub(crate) fn without_session(leader: LeaderHandle, memory: &Account) -> Self {
         Self {
             leader,
+            database: None,
             is_explicit: false,
             must_last: false,
             has_failed: false,
@@ -234,12 +244,22 @@ impl Transaction {
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
-        let committed = match fixed {
+        let mut committed = match fixed {
             Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
         let older = fixed.filter(|fixed| fixed.commit < latest.commit());
-        let drift = older.map(|fixed| Arc::new(latest.drift_since(fixed.catalog.clone())));
+        let mut drift = older.map(|fixed| latest.drift_since(fixed.catalog.clone()));
+        if let Some(database) = self.database {
+            if database != TEMPLATE && latest.catalog().database(database).is_none() {
+                return Err(SqlError::new(
+                    SqlState::ADMIN_SHUTDOWN,
+                    "terminating connection because its database was dropped",
+                ));
+            }
+            committed = committed.within(database);
+            drift = drift.map(|drift| drift.within(database));
+        }
         let pinned = fixed.and_then(ReleasableSnapshot::snapshot);
         let released = fixed.filter(|_| pinned.is_none());
         if released.is_some() && self.has_locked_or_written() {
@@ -261,7 +281,7 @@ impl Transaction {
             later: None,
             catalog,
             catalog_memory,
-            drift,
+            drift: drift.map(Arc::new),
             work: work.clone(),
             txn: self.id(),
             statements: self.statements.clone(),

@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use expr::system::FunctionId;
 use expr::{Column, ColumnId, Expr};
-use model::catalog::{Catalog, Table, View};
+use model::catalog::{Catalog, PolicyCommand, Table, View};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState, Type, Value};
 use plan::Columns;
 
@@ -22,6 +22,7 @@ use crate::orphans::Referrers;
 use crate::prepared_literals::PreparedLiterals;
 use crate::recorder::Recorder;
 use crate::relation::Usage;
+use crate::row_security::Guarded;
 use crate::scope::{Clause, Cte, Level, Shape};
 use crate::sequence_uses::SequenceUses;
 use crate::syntax::{ast, too_complex};
@@ -66,6 +67,8 @@ pub(crate) struct Binder<'a> {
     may_be_unneeded: bool,
     /// The views that are being expanded, outermost first.
     pub views: Vec<Arc<View>>,
+    /// The tables whose policies are being bound, outermost first. Those `views` are within the last.
+    pub policies: Vec<Guarded>,
     pub usage: Usage,
     pub calls: Calls,
     pub writes: Writes,
@@ -117,6 +120,12 @@ pub(crate) struct Writes {
     /// The table that is loaded with COPY FREEZE.
     pub frozen: Option<Arc<Table>>,
     pub feed: Option<Feed>,
+    /// Whether the write that is being bound looks at its target's values.
+    pub reads_target: bool,
+    /// Set while `excluded` is in scope, after the target.
+    pub has_excluded: bool,
+    /// The row id of the scan in which it looks for rows, and what it does to them all. MERGE does no one thing.
+    pub search: Option<(Column, Option<PolicyCommand>)>,
 }
 
 impl<'a> Binder<'a> {
@@ -137,6 +146,7 @@ impl<'a> Binder<'a> {
             subquery_names: HashMap::new(),
             may_be_unneeded: false,
             views: Vec::new(),
+            policies: Vec::new(),
             usage: Usage::default(),
             calls: Calls::default(),
             writes: Writes::default(),

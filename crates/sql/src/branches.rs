@@ -94,6 +94,10 @@ impl Binder<'_> {
         let rename = |column: Column| (self.columns.add_like(column), column.id);
         let columns: Vec<_> = split.rows.outputs().into_iter().map(rename).collect();
         let names: HashMap<_, _> = columns.iter().map(|(own, shared)| (*shared, *own)).collect();
+        for (own, shared) in &columns {
+            let relation = self.usage.forbidden.get(shared).copied();
+            self.usage.forbidden.extend(relation.map(|relation| (own.id, relation)));
+        }
         let branch = Branch { action: names[&split.action.id], names };
         (Logical::CteScan { cte: split.cte, columns }.filter(branch.is_action(actions)), branch)
     }

@@ -6,8 +6,10 @@ use std::sync::Arc;
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges, Timing};
 use model::{LockMode, ObjectId, RoleId, SqlError, Type};
 
+use crate::database_command::DatabaseAction;
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
+use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
 use crate::{KeyChanges, Statement, Validation, ast};
@@ -137,6 +139,8 @@ pub(crate) enum Command {
     },
     Role(RoleCommand),
     Grant(GrantCommand),
+    Policy(Box<PolicyStatement>),
+    Database(String, DatabaseAction),
     /// An empty text removes the comment.
     Comment(Commented, String),
 }
@@ -167,6 +171,10 @@ pub(crate) enum Commented {
     /// The relation's name, and then the column's.
     Column(Name),
     Constraint {
+        name: String,
+        table: Name,
+    },
+    Policy {
         name: String,
         table: Name,
     },
@@ -330,8 +338,16 @@ pub(crate) struct CreateView {
     pub name: Name,
     pub temporary: bool,
     pub replace: bool,
+    pub options: ViewOptions,
     pub column_names: Vec<String>,
     pub query: Box<ast::Query>,
+}
+
+/// Those that were given.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ViewOptions {
+    pub is_barrier: Option<bool>,
+    pub is_invoker: Option<bool>,
 }
 
 pub(crate) enum Alteration {
@@ -392,6 +408,9 @@ pub(crate) enum Alteration {
     },
     /// Names an index, or none for SET WITHOUT CLUSTER.
     ClusterOn(Option<String>),
+    EnableRowSecurity(bool),
+    ForceRowSecurity(bool),
+    ViewOptions(ViewOptions),
 }
 
 /// A role as a statement names it.
@@ -434,6 +453,7 @@ pub(crate) enum RoleOption {
     CreateRole(bool),
     CreateDatabase(bool),
     Login(bool),
+    BypassRowSecurity(bool),
     ConnectionLimit(i32),
     /// In the clear, or as a verifier.
     Password(Option<String>),
@@ -478,6 +498,7 @@ pub(crate) enum GrantVerb {
 pub(crate) struct Grant {
     pub verb: GrantVerb,
     pub privileges: Privileges,
+    pub of_columns: Vec<(String, Privileges)>,
     pub grantees: Vec<RoleName>,
 }
 
@@ -490,7 +511,7 @@ pub(crate) enum Granted {
     /// With whether they are procedures, unless both kinds are meant.
     AllRoutinesIn(Vec<String>, Option<bool>),
     Schemas(Vec<String>),
-    Database(String),
+    Databases(Vec<String>),
 }
 
 /// One statement whose syntax is good. Cheap to clone.

@@ -27,6 +27,7 @@ impl Definer<'_> {
             CopyRows::OutOfTable(name, columns) => {
                 let positions = column_positions(&*self.any_table(name)?, columns)?;
                 let (plan, source) = self.read_relation(name, None)?;
+                self.use_columns(positions.iter().map(|position| source.fields[*position].column));
                 Rows::new(plan, positions.into_iter().map(|position| source.fields[position].clone()).collect())
             }
         };
@@ -43,9 +44,15 @@ impl Definer<'_> {
         }
         self.refuse_writing_to_system(name)?;
         let table = self.table(name)?;
-        self.require_on_rows(table.id, Privileges::INSERT);
         self.lock(table.id, LockMode::Append);
         let positions = column_positions(&table, names)?;
+        self.require_on_positions(&table, Privileges::INSERT, positions.iter().copied());
+        if self.guarded(table.id).is_some() {
+            self.deny(
+                model::SqlError::unsupported("COPY FROM with row-level security")
+                    .hint("Use INSERT statements instead."),
+            );
+        }
         let stored = positions.iter().map(|position| &table.columns[*position]);
         let columns: Vec<_> =
             stored.map(|column| (self.columns.add(&column.name, column.ty), column.name.clone())).collect();

@@ -13,7 +13,7 @@ use crate::define::Definer;
 use crate::invocation::Invocation;
 use crate::scope::Clause;
 use crate::syntax::{Command, Name, Parsed, too_complex};
-use crate::{Environment, Statement, Write, WriteVerb};
+use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
 
 pub struct Bound {
     pub statement: Statement,
@@ -30,6 +30,7 @@ pub struct Bound {
     pub notices: Vec<SqlError>,
     /// A table that it creates ON COMMIT DROP.
     pub dropped_at_commit: Option<ObjectId>,
+    pub vacancy: Option<Vacancy>,
     /// The table that it loads with COPY FREEZE, which must be new.
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
@@ -60,7 +61,7 @@ impl Definer<'_> {
         self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
         self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
-        let Definer { mut binder, continued_sequences, dropped_at_commit, .. } = self;
+        let Definer { mut binder, continued_sequences, dropped_at_commit, vacancy, .. } = self;
         let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
         binder.check_volatile_reads(&statement)?;
         if let Some(denial) = binder.denial.take().filter(|_| !binder.is_describing()) {
@@ -94,6 +95,7 @@ impl Definer<'_> {
             continued_sequences,
             notices: binder.notices,
             dropped_at_commit,
+            vacancy,
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
             called_names: binder.calls.names.into_iter().collect(),
@@ -211,6 +213,8 @@ impl Definer<'_> {
             }
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
+            Command::Policy(statement) => self.policy_statement(statement)?,
+            Command::Database(name, action) => self.database_statement(name, action)?,
         })
     }
 

@@ -108,6 +108,10 @@ pub trait Environment {
     fn checks_function_bodies(&self) -> bool {
         true
     }
+    /// The setting `row_security`. If it is off, a statement that a policy would affect fails instead.
+    fn applies_row_security(&self) -> bool {
+        true
+    }
     /// An id that no schema, relation or part of one has.
     fn fresh_object(&self) -> ObjectId;
     fn fresh_role(&self) -> Result<RoleId>;

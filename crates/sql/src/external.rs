@@ -157,7 +157,9 @@ impl Binder<'_> {
             return Ok(Some(RejectPolicy { limit, log: None }));
         }
         if let Some(access) = self.catalog.access(table.id).filter(|_| !rejects.owns_log && self.denial.is_none()) {
-            self.denial = self.check(access.owner, log.id, Privileges::INSERT).err();
+            let owner = access.owner;
+            self.denial = self.check(owner, log.id, Privileges::INSERT).err();
+            self.require_all_rows(owner, log.id, "log errors into");
         }
         self.lock(log.id, LockMode::Append);
         Ok(Some(RejectPolicy { limit, log: Some(self.as_reject_log(&log)?) }))

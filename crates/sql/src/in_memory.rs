@@ -18,6 +18,8 @@ pub struct InMemory {
     pub new_table_segments: Option<u16>,
     /// If this is set, a binding may ask for calls, and every routine's body is taken to do nothing but call this function.
     pub called_by_routines: Option<String>,
+    /// The current user, if that is not the first superuser.
+    pub role: Option<RoleId>,
     ids_used: Cell<u64>,
     numbering: Numbering,
 }
@@ -66,7 +68,7 @@ impl Environment for InMemory {
     }
 
     fn current_role(&self) -> RoleId {
-        RoleId::BOOTSTRAP
+        self.role.unwrap_or(RoleId::BOOTSTRAP)
     }
 
     fn session_role(&self) -> RoleId {

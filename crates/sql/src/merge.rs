@@ -5,13 +5,15 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 
 use expr::{Column, CompareOp, Expr};
-use model::catalog::{Table, Timing};
+use model::catalog::{PolicyCommand, Table, Timing};
 use model::{Result, SqlError, SqlState};
 use plan::logical::Logical;
 
 use crate::assertion::of_key;
 use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
+use crate::refusal::after_checks;
+use crate::row_security::CheckedRow;
 use crate::scalar::is_null;
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, MergeAction, Preserved};
@@ -80,6 +82,7 @@ impl Binder<'_> {
         if clauses.iter().all(|when| when.action == MergeAction::Nothing) {
             return Ok(Logical::Values { columns: Vec::new(), rows: Vec::new() });
         }
+        self.writes.search = Some((address.row_id, None));
         self.merge_deletes(&joined, &mut split)?;
         self.merge_updates(&joined, &mut split)?;
         self.merge_inserts(&joined, &mut split)?;
@@ -90,10 +93,21 @@ impl Binder<'_> {
     fn choose_clause(&mut self, joined: &Joined) -> Result<Expr> {
         let mut matched = Vec::new();
         let mut unmatched = Vec::new();
-        for (number, ast::When { is_matched, condition, .. }) in joined.clauses.iter().enumerate() {
+        for (number, ast::When { is_matched, condition, action, .. }) in joined.clauses.iter().enumerate() {
             let visible = joined.sources[usize::from(!is_matched)..].to_vec();
             let bind = |condition| self.seeing(visible, |binder| binder.condition(Clause::When, condition));
-            let condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
+            let mut condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
+            let command = match action {
+                MergeAction::Update(_) => Some(PolicyCommand::Update),
+                MergeAction::Delete => Some(PolicyCommand::Delete),
+                MergeAction::Insert(..) | MergeAction::Nothing => None,
+            };
+            let checks =
+                self.policy_checks(joined.table.id, command.as_slice(), &joined.sources[0], CheckedRow::Matched)?;
+            if !checks.is_empty() {
+                let branches = vec![(condition, after_checks(checks, Expr::TRUE)?)];
+                condition = Expr::Case { branches, otherwise: Box::new(Expr::FALSE) };
+            }
             if *is_matched { &mut matched } else { &mut unmatched }.push((condition, action_number(number)));
         }
         let branches = vec![(is_null(joined.address.row_id.into()), self.guard_branches(first_of(unmatched)))];

@@ -13,7 +13,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
 use itertools::Itertools;
-use model::catalog::{Constraint, Index, Privileges, Table, Timing};
+use model::catalog::{Constraint, Index, PolicyCommand, Privileges, Table, Timing};
 use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
@@ -24,7 +24,8 @@ use crate::branches::{action_number, first_of};
 use crate::column_names::column_position;
 use crate::earlier_writes::Keys;
 use crate::feed::FeedRow;
-use crate::refusal::{fail, refuse, refuse_rows};
+use crate::refusal::{after_checks, fail, refuse, refuse_rows};
+use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
 use crate::scope::{Clause, Source, columns_of};
 use crate::syntax::ast::{self, Arbiter};
@@ -105,17 +106,16 @@ impl Binder<'_> {
         }
         self.lock(table.key_lock().unwrap_or(first.id), LockMode::Modify);
         if clause.arbiter != Arbiter::Any {
-            self.require_on_rows(table.id, Privileges::SELECT);
+            self.require_on_columns(table.id, Privileges::SELECT, &first.columns);
+            self.writes.reads_target = true;
         }
-        // As in PostgreSQL, even a row that will not be inserted must pass the table's other constraints.
-        let mut checks = self.row_checks(table, &rows.values, &[])?;
+        // As in PostgreSQL, even a row that will not be inserted must pass the table's policies and other constraints.
+        let commands = self.with_select(Some(PolicyCommand::Insert));
+        let mut checks = self.policy_checks(table.id, &commands, &row_of(table, &rows.values), CheckedRow::New)?;
+        checks.extend(self.row_checks(table, &rows.values, &[])?);
         checks.extend(self.partition_checks(table, &rows.values)?);
-        let failures = checks.into_iter().map(|check| Ok((check.violated, fail(&check.error)?)));
-        let branches = failures.collect::<Result<Vec<_>>>()?;
-        if !branches.is_empty() {
-            let passes = Expr::Case { branches, otherwise: Box::new(Expr::TRUE) };
-            rows.plan = self.attach(rows.plan, [&passes])?.filter(passes);
-        }
+        let passes = after_checks(checks, Expr::TRUE)?;
+        rows.plan = self.attach(rows.plan, [&passes])?.filter(passes);
         self.target_of(table).arbiters = arbiters.iter().map(|key| key.id).collect();
         self.target_of(table).conflict_keys.extend(arbiters.iter().map(|key| key.id));
         if self.environment.has_fixed_snapshot() {
@@ -241,7 +241,7 @@ impl Binder<'_> {
         condition: Option<&ast::Expr>,
     ) -> Result<NewRows> {
         self.lock(table.id, LockMode::Modify);
-        self.require_on_rows(table.id, Privileges::UPDATE);
+        self.require_on_columns(table.id, Privileges::UPDATE, &[]);
         let NewRows { mut plan, values, order } = rows;
         for (taken, taken_values) in self.earlier_keys(table, key, &plan, Keys::Taken) {
             let conflicts = conflict(key, &of_key(table, key, &values), &taken_values)?;
@@ -257,7 +257,14 @@ impl Binder<'_> {
         self.level().sources.clone_from(&sources);
         let ordinals: Vec<_> = order.iter().filter_map(|key| key.expr.as_column()).collect();
         self.set_feed_row(|| FeedRow::In(ordinals[0]));
+        self.usage.columns.clear();
+        self.writes.has_excluded = true;
         let condition = condition.map_or(Ok(Expr::TRUE), |condition| self.condition(Clause::Where, condition))?;
+        self.require_select_if_target_is_read(table);
+        // PostgreSQL tests the condition first, which lets it probe a hidden row.
+        let commands = self.with_select(Some(PolicyCommand::Update));
+        let condition =
+            after_checks(self.policy_checks(table.id, &commands, &sources[0], CheckedRow::Conflicting)?, condition)?;
         let is_new = is_null(address.row_id.into());
         let action = first_of(vec![(is_new, action_number(INSERT)), (condition, action_number(UPDATE))]);
         let mut split = self.split(plan.join(JoinKind::Left, scan, conflicts), action)?;
@@ -298,6 +305,7 @@ impl Binder<'_> {
             };
             split.add(write, [columns_of(&row.fields), branch.columns(&ordinals), before].concat());
         }
+        self.writes.has_excluded = false;
         let (plan, mut values) = self.rejoin(split);
         let before = values.split_off(table.columns.len() + ordinals.len());
         self.writes.earlier.upserted = self.writes.earlier.returns_keys.then_some(before);

@@ -3,7 +3,7 @@
 //! The plan gets the old definition, under an id and storages that nothing else has. So no rewrite, statistic or shared
 //! scan can take it for the table of today, or of another moment.
 //!
-//! Invariant: the rows are read only by a role that may read the table today, or could when it was dropped.
+//! Invariant: the rows are read only by a role that may read the table today, or could when it was dropped. Today's policies choose among them.
 
 use std::sync::Arc;
 
@@ -56,12 +56,14 @@ impl Binder<'_> {
             partition.storage = numbered.storage(partition.storage)?;
             partition.id = partition.id.or(Some(table.id));
         }
+        let id = table.id;
         self.past_reads += 1;
         table.id = ObjectId(u32::MAX - self.past_reads);
         table.foreign_keys.clear();
         let table = Arc::new(table);
         let (scan, source) = self.scan(&if read.only { without_partitions(&table) } else { table }, alias);
-        Ok((Logical::Scan(scan), source))
+        self.forbid_ungranted(id, &scan.table.columns, &source);
+        Ok((self.beyond_row_locks(|binder| binder.visible_rows(scan, id))?, source))
     }
 
     /// `None` if the moment is not known, and the plan will not run.
@@ -124,7 +126,17 @@ impl Binder<'_> {
         {
             return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(schema))));
         }
-        if !past.catalog.privileges(role, relation.id()).contains(Privileges::SELECT) {
+        let id = relation.id();
+        let is_limited = past.catalog.limits_rows(role, id);
+        // Policies and grants on columns are applied by the statement's own catalog, which may lack the table.
+        let is_present = self.catalog.get(id).is_some();
+        if is_limited {
+            let mut conditions = past.catalog.policies_of(id).iter().filter_map(|policy| policy.using.as_ref());
+            conditions.try_for_each(|condition| past.drift.check_columns(id, condition))?;
+        }
+        if is_present && self.has_only_columns(role, id, Privileges::SELECT) {
+            past.drift.check_numbering(id)?;
+        } else if is_limited && !is_present || !past.catalog.privileges(role, id).contains(Privileges::SELECT) {
             return Err(SqlError::denied(format!("permission denied for {}", past.catalog.describe(relation.id()))));
         }
         past.drift.check_right(role, relation.id(), Privileges::SELECT)

@@ -2,7 +2,7 @@
 
 use expr::{Column, Expr};
 use model::{Result, SqlError, Type, Value};
-use plan::logical::Logical;
+use plan::logical::{Check, Logical};
 
 pub(crate) const FAIL: &str = "(fail)";
 
@@ -13,6 +13,13 @@ pub(crate) fn refuse(present: bool, what: &str) -> Result<()> {
 /// A condition that raises an error for any row that evaluates it.
 pub(crate) fn fail(error: &SqlError) -> Result<Expr> {
     raising(FAIL, error)
+}
+
+/// A condition that raises the error of the first check that a row violates, and is otherwise `passed`.
+pub(crate) fn after_checks(checks: Vec<Check>, passed: Expr) -> Result<Expr> {
+    let failures = checks.into_iter().map(|check| Ok((check.violated, fail(&check.error)?)));
+    let branches = failures.collect::<Result<Vec<_>>>()?;
+    Ok(if branches.is_empty() { passed } else { Expr::Case { branches, otherwise: Box::new(passed) } })
 }
 
 /// Raises an error if a condition holds for any row.

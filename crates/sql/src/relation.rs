@@ -1,6 +1,6 @@
 //! Which relation a name means, and the plan that reads it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::system::Heading;
@@ -13,6 +13,7 @@ use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
+use crate::row_security::Guarded;
 use crate::scope::{Field, RowReading, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
@@ -25,6 +26,10 @@ pub(crate) struct Usage {
     pub has_hidden_rows: bool,
     /// Each relation that a FOR UPDATE around it would reach, and the role by whose right it is read.
     pub relations: Vec<(ObjectId, RoleId)>,
+    /// Those of them that have policies, each with a column of its scan.
+    pub guarded_scans: Vec<(Guarded, Column)>,
+    /// The columns in scope that their reader has not been granted, with their relations.
+    pub forbidden: HashMap<ColumnId, ObjectId>,
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
@@ -75,8 +80,8 @@ impl Binder<'_> {
     /// What a name could mean, in the order in which to try.
     pub fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
         let (schema, name) = self.split_name(name)?;
-        // The names in a view were looked up when it was made, with the rights of whoever made it.
-        if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty()) {
+        // The names in a view or a policy were looked up when it was made, with the rights of whoever made it.
+        if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty() && self.policies.is_empty()) {
             self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
         }
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
@@ -166,7 +171,7 @@ impl Binder<'_> {
     }
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
-        self.require_on_rows(relation.id(), Privileges::SELECT);
+        self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
@@ -184,16 +189,21 @@ impl Binder<'_> {
                     self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
                 }
                 let (scan, source) = self.scan(&table, alias);
-                (Logical::Scan(scan), source)
+                (self.visible_rows(scan, table.id)?, source)
             }
             Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 self.relied_on.push(view.id);
-                let (plan, fields) = self.expand_view(view)?;
+                let (mut plan, fields) = self.expand_view(view)?;
+                if self.catalog.access(view.id).is_some_and(|access| access.is_barrier) {
+                    self.columns.has_hidden_rows |= !self.catalog.owns(self.user(), view.id);
+                    plan = Logical::Barrier { input: Box::new(plan) };
+                }
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
                 (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
+        self.forbid_ungranted(relation.id(), &relation.own_columns(), &source);
         let attributes = relation.attributes();
         let numbered = source.fields.iter().zip(attributes.iter());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
@@ -240,7 +250,7 @@ impl Binder<'_> {
         for &(relation, role) in named {
             let is_scanned = tables.contains(&relation);
             if is_scanned || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
-                self.require_on_rows_of(role, relation, Privileges::UPDATE);
+                self.require_on_columns_of(role, relation, Privileges::UPDATE, &[]);
             }
             if is_scanned {
                 self.lock(relation, LockMode::Modify);
@@ -252,8 +262,10 @@ impl Binder<'_> {
     /// Binds what an outer FOR UPDATE does not reach: a subquery in an expression, a WITH query or a function's body.
     pub fn beyond_row_locks<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let earlier = self.usage.relations.len();
+        let earlier_guarded = self.usage.guarded_scans.len();
         let bound = bind(self);
         self.usage.relations.truncate(earlier);
+        self.usage.guarded_scans.truncate(earlier_guarded);
         bound
     }
 

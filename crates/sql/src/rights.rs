@@ -1,14 +1,14 @@
 //! Whether a statement may do what it says.
 //!
 //! Rights are checked by the binder, because every way to reach a table passes through it, and passes again each time
-//! that a prepared statement runs. Whatever a view names is checked against the view's owner.
+//! that a prepared statement runs. Whatever a view names is checked against the view's owner, unless it has `security_invoker`.
 //!
 //! As in PostgreSQL, a missing right to a table's rows is reported only once the whole statement is bound, and not at
 //! all while it is only described or stored, or for a part that is thrown away. Any other missing right is reported at once.
 //!
 //! Invariant: a statement that lacks a right yields no plan and takes no lock.
 
-use model::catalog::{DATABASE, Privileges, QualifiedName, Relation, Table, no_such_role};
+use model::catalog::{Access, Privileges, QualifiedName, Relation, no_such_role};
 use model::{ObjectId, Result, RoleId, SqlError};
 
 use crate::binder::Binder;
@@ -43,17 +43,32 @@ impl Binder<'_> {
 
     /// The role against which relations are checked here.
     pub fn reader(&self) -> RoleId {
-        let owner = |view: ObjectId| self.catalog.access(view).map_or(RoleId::PUBLIC, |access| access.owner);
-        self.views.last().map_or(self.user(), |view| owner(view.id))
+        let of_view = |access: &Access| if access.is_invoker { self.user() } else { access.owner };
+        match self.views.last() {
+            Some(view) => self.catalog.access(view.id).map_or(RoleId::PUBLIC, of_view),
+            None => self.policies.last().map_or(self.user(), |guarded| guarded.role),
+        }
+    }
+
+    /// Has the statement fail if it comes to be run. The first denial stands.
+    pub fn deny(&mut self, error: SqlError) {
+        self.denial.get_or_insert(error);
     }
 
     pub fn require_on_rows_of(&mut self, role: RoleId, relation: ObjectId, any_of: Privileges) {
+        self.note_use_of_rows(role, relation, any_of, self.check(role, relation, any_of));
+    }
+
+    /// `right` says whether the role may.
+    pub fn note_use_of_rows(&mut self, role: RoleId, relation: ObjectId, any_of: Privileges, right: Result<()>) {
         if self.denial.is_none() {
-            self.denial = self.check(role, relation, any_of).and_then(|()| self.check_not_anothers(relation)).err();
+            self.denial = right.and_then(|()| self.check_not_anothers(relation)).err();
         }
         if role != self.user() {
             let may_name = self.catalog.get(relation).is_some_and(|it| self.may_name(it.name()));
-            self.usage.has_hidden_rows |= !may_name || self.require(relation, any_of).is_err();
+            let is_limited = self.catalog.limits_rows(self.user(), relation);
+            self.columns.has_hidden_rows |= is_limited;
+            self.usage.has_hidden_rows |= is_limited || !may_name || self.require(relation, any_of).is_err();
         }
         // Every statement that changes rows comes by here, except REFRESH.
         let changed = self.catalog.get(relation).filter(|_| !any_of.contains(Privileges::SELECT));
@@ -81,15 +96,6 @@ impl Binder<'_> {
         let is_needed = self.ctes.iter().any(|cte| cte.denial.is_some() && cte.is_planned_apart());
         let may_be_forgotten = !was_denied && !is_needed && traces(self) == before;
         Ok((bound, self.denial.take_if(|_| may_be_forgotten)))
-    }
-
-    /// A write that looks at its target's values, in WHERE, SET or RETURNING, could learn them.
-    pub fn require_select_if_target_is_read(&mut self, table: &Table) {
-        let used = std::mem::take(&mut self.usage.columns);
-        let target = &self.level().sources[0];
-        if target.fields.iter().chain(&target.hidden).any(|field| used.contains(&field.column.id)) {
-            self.require_on_rows(table.id, Privileges::SELECT);
-        }
     }
 
     pub fn require(&self, object: ObjectId, any_of: Privileges) -> Result<()> {
@@ -189,9 +195,6 @@ impl Binder<'_> {
     }
 
     pub fn describe(&self, object: ObjectId) -> String {
-        match object {
-            DATABASE => format!("database {}", self.current_database()),
-            _ => self.catalog.describe(object),
-        }
+        self.catalog.describe(object)
     }
 }

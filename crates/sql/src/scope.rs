@@ -360,7 +360,7 @@ impl Binder<'_> {
             Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {spelling} does not exist")))
         })?;
         self.referenced_levels.push(depth);
-        self.usage.columns.insert(column.id);
+        self.use_columns([column]);
         Ok(column)
     }
 
@@ -371,7 +371,7 @@ impl Binder<'_> {
         self.record_star(star, &fields);
         let columns: Vec<Column> = fields.iter().map(|field| field.column).collect();
         self.referenced_levels.push(depth);
-        self.usage.columns.extend(columns.iter().map(|column| column.id));
+        self.use_columns(columns.iter().copied());
         Ok(columns.into_iter().map(Expr::Column).collect())
     }
 

@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use expr::{Aggregate, Coercion, Column, Expr, SortKey};
 use itertools::Itertools;
-use model::catalog::{Distribution, Identity, Privileges, Relation, Table, TableColumn};
+use model::catalog::{Distribution, Identity, PolicyCommand, Privileges, Relation, Table, TableColumn};
 use model::{ColumnNumber, LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::{Check, Logical, ScanColumn};
 use plan::{RowOrder, WindowFunction};
@@ -107,19 +107,6 @@ fn takes_default_in_turn(table: &Table, position: usize, default: &Expr) -> bool
 fn generated_always(message: String, column: &TableColumn) -> SqlError {
     SqlError::new(SqlState::GENERATED_ALWAYS, message)
         .detail(format!("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
-}
-
-/// The positions of the columns that an INSERT of rows this wide fills.
-fn inserted_positions(table: &Table, columns: &ast::InsertColumns, width: usize) -> Result<Vec<usize>> {
-    let mut positions = column_positions(table, &columns.names)?;
-    if width > positions.len() {
-        return Err(syntax_error("INSERT has more expressions than target columns"));
-    }
-    if width < columns.names.len() {
-        return Err(syntax_error("INSERT has more target columns than expressions"));
-    }
-    positions.truncate(width);
-    Ok(positions)
 }
 
 /// Whether a value that an INSERT gives for a column is stored. If not, the column gets its default.
@@ -226,7 +213,7 @@ impl Binder<'_> {
             && !matches!(action, ast::WriteAction::Merge(_))
             && with.iter().flat_map(unread_upserts).any(is_of_same_table);
         let rows = self.with_ctes(with.as_ref(), |binder| {
-            binder.in_level(Level::default(), |binder| {
+            binder.writing_to(&table, |binder| {
                 let mut order = Vec::new();
                 let mut old = None;
                 binder.writes.earlier.is_in_with = !is_for_client;
@@ -254,12 +241,12 @@ impl Binder<'_> {
                         rows.plan
                     }
                     ast::WriteAction::Update { assignments, search } => {
-                        let found = binder.find_rows(&table, alias, search)?;
+                        let found = binder.find_rows(&table, alias, search, PolicyCommand::Update)?;
                         let old = old.insert(columns_of(&binder.level().sources[0].fields));
                         binder.update(&table, found, old.clone(), assignments)?
                     }
                     ast::WriteAction::Delete(search) => {
-                        let found = binder.find_rows(&table, alias, search)?;
+                        let found = binder.find_rows(&table, alias, search, PolicyCommand::Delete)?;
                         let old = old.insert(columns_of(&binder.level().sources[0].fields));
                         let searched = found.table.clone();
                         let deleted = binder.delete_rows(found);
@@ -308,6 +295,14 @@ impl Binder<'_> {
         Ok((table, if precedes_upsert && returning.is_none() { self.count_rows(rows.plan) } else { rows }))
     }
 
+    /// Binds a write in a level of its own, and applies its table's policies.
+    fn writing_to(&mut self, table: &Table, bind: impl FnOnce(&mut Self) -> Result<Rows>) -> Result<Rows> {
+        self.writes.reads_target = false;
+        let mut rows = self.in_level(Level::default(), bind)?;
+        self.guard_write(&mut rows.plan, table)?;
+        Ok(rows)
+    }
+
     fn require_rights_for(&mut self, table: &Table, action: &ast::WriteAction) {
         let of_clause = |when: &ast::When| match when.action {
             MergeAction::Nothing => Privileges::SELECT,
@@ -321,7 +316,7 @@ impl Binder<'_> {
             ast::WriteAction::Delete(_) => Privileges::DELETE,
             ast::WriteAction::Merge(merge) => merge.clauses.iter().map(of_clause).collect(),
         };
-        needed.iter().for_each(|privilege| self.require_on_rows(table.id, privilege));
+        needed.iter().for_each(|privilege| self.require_on_columns(table.id, privilege, &[]));
     }
 
     pub fn count_rows(&mut self, plan: Logical) -> Rows {
@@ -398,7 +393,7 @@ impl Binder<'_> {
             Some(query @ ast::Query { identity: _, with: None, body: ast::Body::Values(values), ordering })
                 if ordering.is_empty() =>
             {
-                let mut positions = inserted_positions(table, columns, values[0].len())?;
+                let mut positions = self.inserted_positions(table, columns, values[0].len())?;
                 let mut early = match &values[..] {
                     [row]
                         if self.writes.feed.is_none()
@@ -441,7 +436,7 @@ impl Binder<'_> {
                 let Rows { mut plan, outputs } = self.query(query)?;
                 let mut given = Vec::new();
                 for (position, (_, value)) in
-                    inserted_positions(table, columns, outputs.len())?.into_iter().zip(outputs)
+                    self.inserted_positions(table, columns, outputs.len())?.into_iter().zip(outputs)
                 {
                     let value = assign(value, &table.columns[position], "expression")?;
                     given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
@@ -462,6 +457,20 @@ impl Binder<'_> {
         Ok(NewRows { plan, values, order })
     }
 
+    /// The positions of the columns that an INSERT of rows this wide fills.
+    fn inserted_positions(&mut self, table: &Table, columns: &ast::InsertColumns, width: usize) -> Result<Vec<usize>> {
+        let mut positions = column_positions(table, &columns.names)?;
+        if width > positions.len() {
+            return Err(syntax_error("INSERT has more expressions than target columns"));
+        }
+        if width < columns.names.len() {
+            return Err(syntax_error("INSERT has more target columns than expressions"));
+        }
+        positions.truncate(width);
+        self.require_on_positions(table, Privileges::INSERT, positions.iter().copied());
+        Ok(positions)
+    }
+
     /// The positions that one row of VALUES fills, with its values.
     pub fn inserted_row(
         &mut self,
@@ -469,7 +478,7 @@ impl Binder<'_> {
         columns: &ast::InsertColumns,
         values: &[ast::Expr],
     ) -> Result<Vec<(usize, Expr)>> {
-        let positions = inserted_positions(table, columns, values.len())?;
+        let positions = self.inserted_positions(table, columns, values.len())?;
         let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
         positions.into_iter().zip(values).map(bind).collect()
     }
@@ -614,6 +623,16 @@ impl Binder<'_> {
         }
         let mut checks = self.row_checks(table, &values, old)?;
         checks.extend(self.partition_checks(table, &values)?);
+        let input = Box::new(self.prepare_for_checks(plan, &mut checks)?);
+        let export = self.export_of(table)?;
+        Ok((
+            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, relocation: None },
+            row,
+        ))
+    }
+
+    /// Adds the columns that an insert of these rows needs for its checks.
+    pub fn prepare_for_checks(&mut self, plan: Logical, checks: &mut [Check]) -> Result<Logical> {
         let plan = self.attach(plan, checks.iter().map(|check| &check.violated))?;
         // An insert runs on the segments, so it is handed the verdicts that only the coordinator can give.
         let mut verdicts = Vec::new();
@@ -621,12 +640,7 @@ impl Binder<'_> {
             let verdict = self.columns.add("violated", Type::Bool);
             verdicts.push((verdict, std::mem::replace(&mut check.violated, verdict.into())));
         }
-        let input = Box::new(if verdicts.is_empty() { plan } else { plan.extend(verdicts) });
-        let export = self.export_of(table)?;
-        Ok((
-            Logical::Insert { input, table: table.clone(), values, checks, replaces: None, export, relocation: None },
-            row,
-        ))
+        Ok(if verdicts.is_empty() { plan } else { plan.extend(verdicts) })
     }
 
     /// Stores rows that a change of definition moves. It evaluates no CHECK, which is left to a [`crate::Validation`].
@@ -694,8 +708,15 @@ impl Binder<'_> {
     }
 
     /// Leaves the table as the level's first source, and the other FROM items after it.
-    fn find_rows(&mut self, table: &Arc<Table>, alias: Option<&ast::Alias>, search: &ast::Search) -> Result<Found> {
+    fn find_rows(
+        &mut self,
+        table: &Arc<Table>,
+        alias: Option<&ast::Alias>,
+        search: &ast::Search,
+        command: PolicyCommand,
+    ) -> Result<Found> {
         let (scan, source, address) = self.scan_to_change(table, alias)?;
+        self.writes.search = Some((address.row_id, Some(command)));
         self.level().sources.push(source);
         let plan = self.cross_join_items(Some(scan), &search.others)?;
         let mut plan = self.where_clause(plan, search.condition.as_ref())?;
@@ -777,6 +798,7 @@ impl Binder<'_> {
                 }
             }
         }
+        self.require_on_positions(table, Privileges::UPDATE, assigned.keys().copied());
         self.require_select_if_target_is_read(table);
         Ok(assigned)
     }

@@ -16,6 +16,7 @@
 mod cluster;
 mod comparison;
 pub mod dumps;
+mod ldap_server;
 mod object_server;
 mod ports;
 mod postgres;
@@ -27,6 +28,7 @@ mod wire;
 
 pub use cluster::{Cluster, eventually};
 pub use comparison::{difference, exact_difference};
+pub use ldap_server::LdapServer;
 pub use object_server::ObjectServer;
 pub use postgres::Postgres;
 pub use seeds::{assert_some_seed_fails, run_seeds};

@@ -5,6 +5,7 @@
 //! | `secrets` | the one private file that every host has |
 //! | `mint` | makes that file, and what the operator and the clients need beside it |
 //! | `handshake` | two processes prove to each other that they are members of the cluster |
+//! | `ldap` | asks a company's directory whether a password is right |
 //! | `local_peer` | tells the user who runs the cluster from the machine's other users |
 //! | `pre_auth` | bounds what connections can cost before they have proved anything |
 //! | `tls` | certificates, between members and towards clients |
@@ -14,6 +15,7 @@
 
 mod certificate_names;
 mod handshake;
+mod ldap;
 mod local_peer;
 mod mint;
 mod pinning;
@@ -22,6 +24,7 @@ mod secrets;
 mod tls;
 
 pub use handshake::Credentials;
+pub use ldap::{Ldap, LdapUnavailable};
 pub use local_peer::{LocalPeer, PASSWORD_REQUEST};
 pub use mint::SecretsFolder;
 pub use pinning::CoordinatorTls;

@@ -76,6 +76,7 @@ impl SecretsFolder {
         let secrets = Secrets {
             membership_key: BASE64_URL_SAFE_NO_PAD.encode(random_bytes::<32>()),
             superuser_verifier: Verifier::new(&password, random_bytes()).to_string(),
+            ldap: None,
             between_members: Identity::for_members()?,
             towards_clients: certify(config, &authority.key, other_names)?,
         };

@@ -15,6 +15,7 @@ use rustls::server::ParsedCertificate;
 use serde::{Deserialize, Serialize};
 use tokio_rustls::TlsAcceptor;
 
+use crate::ldap::{Ldap, LdapSettings};
 use crate::tls::{Fallible, Identity};
 use crate::{CoordinatorTls, Credentials, MemberTls};
 
@@ -29,6 +30,7 @@ pub struct Secrets {
     pub(crate) superuser_verifier: String,
     pub(crate) between_members: Identity,
     pub(crate) towards_clients: Identity,
+    pub(crate) ldap: Option<LdapSettings>,
 }
 
 impl Secrets {
@@ -39,7 +41,13 @@ impl Secrets {
                 return Err("every user of this machine has access to it; `chmod 600` it".into());
             }
             // The parser's own message would quote the line.
-            let secrets: Secrets = toml::from_str(&fs::read_to_string(path)?).map_err(|_| "it is damaged")?;
+            let text = fs::read_to_string(path)?;
+            let line = |error: toml::de::Error| {
+                error.span().and_then(|span| text.get(..span.start)).unwrap_or_default().matches('\n').count() + 1
+            };
+            let secrets: Secrets =
+                toml::from_str(&text).map_err(|error| format!("it is damaged at line {}", line(error)))?;
+            secrets.ldap.as_ref().map(Ldap::new).transpose()?;
             if secrets.membership_key.len() < MIN_KEY_BYTES {
                 return Err("its membership_key is too short".into());
             }
@@ -77,6 +85,14 @@ impl Secrets {
 
     pub fn connector_to_coordinators(&self) -> io::Result<CoordinatorTls> {
         CoordinatorTls::new(&self.towards_clients).map_err(io::Error::other)
+    }
+
+    /// A client sends the directory's password as it is, so a cluster that others can listen to must have TLS.
+    pub fn ldap(&self, config: &ClusterConfig) -> io::Result<Option<Ldap>> {
+        if self.ldap.is_some() && !config.encrypts_clients() && !config.is_on_loopback() {
+            return Err(io::Error::other("[ldap] in the secrets needs client_tls"));
+        }
+        self.ldap.as_ref().map(Ldap::new).transpose().map_err(io::Error::other)
     }
 
     pub fn superuser_verifier(&self) -> io::Result<Verifier> {

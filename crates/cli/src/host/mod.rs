@@ -116,6 +116,7 @@ pub async fn run(options: Options) -> Result<()> {
     umask(Mode::S_IRWXG | Mode::S_IRWXO);
     folder.claim(&config, host)?;
     folder.occupy(Process::Host)?;
+    secrets.ldap(&config)?;
     secrets.write(&secrets_in(&folder.0).member_file()).context("cannot keep a copy of the secrets")?;
     write_config(&folder.0, &file)?;
     layout.iter().try_for_each(|layout| layout_file::write(&folder.0, layout)).context("cannot record the layout")?;

@@ -32,6 +32,7 @@ mod ordered;
 mod overflow;
 mod partitions;
 mod patterns;
+mod policies;
 mod programs;
 mod query;
 mod related;

@@ -17,6 +17,7 @@ use crate::from::parenthesized;
 use crate::ordered::{self, Streams};
 use crate::overflow::{self, Proof};
 use crate::patterns::lookups;
+use crate::policies;
 use crate::query::{FENCE, digest};
 use crate::scope::Scope;
 use crate::tables::{Table, tables};
@@ -53,6 +54,7 @@ const EXPLAINED_PERCENT: usize = 10;
 const VIEWS_ONE_IN: usize = 25;
 /// Without the probes, only a statement on tables of at most so many rows is sure to end in time.
 const MAX_ROWS_WITHOUT_PROBES: f64 = 120.0;
+const NO_ROLE: &str = "NONE";
 const MAX_FINDINGS: usize = 5;
 
 /// How many statements of each sort a round has. `FUZZ_STATEMENTS=0` leaves only the ordered ones.
@@ -75,6 +77,8 @@ pub struct Round {
     is_ordered: bool,
     /// The queries that have made the round trip as views.
     viewed: Vec<String>,
+    /// What SET ROLE has been given.
+    role: String,
 }
 
 struct Statement {
@@ -159,6 +163,7 @@ impl Round {
             disabled: RuleSet::default(),
             is_ordered: false,
             viewed: Vec::new(),
+            role: NO_ROLE.to_owned(),
         };
         round.load().await;
         let (mut tally, mut switches) = (Tally::default(), String::new());
@@ -201,6 +206,7 @@ impl Round {
         must(&mut round.reference, "SET statement_timeout = 0").await;
         let related = crate::related::compare(seed, &mut round.ours, &mut round.reference, &mut tally).await;
         tally.findings.extend(related.err());
+        round.try_under_policies(&mut tally).await;
         for wire in [&mut round.ours, &mut round.reference] {
             must(wire, &format!("DROP SCHEMA round_{seed} CASCADE")).await;
         }
@@ -263,6 +269,41 @@ impl Round {
         must(&mut self.reference, "RESET statement_timeout").await;
     }
 
+    async fn try_under_policies(&mut self, tally: &mut Tally) {
+        let dice = Dice::new(self.seed.rotate_left(40), &[]);
+        let role = format!("reader_{}", self.seed);
+        self.is_ordered = false;
+        for sql in policies::definitions(&dice, &format!("round_{}", self.seed), &role, &self.tables) {
+            self.on_both(&sql).await;
+            self.history.push(sql);
+        }
+        self.on_both("RESET ALL").await;
+        for _ in 0..crate::variable("FUZZ_POLICY_STATEMENTS", policies::STATEMENTS) / STATEMENTS_PER_SETTINGS {
+            self.disabled = disabled_rules(&dice);
+            let switches = format!("RESET ROLE; {}; SET ROLE {role}", settings(&dice, self.disabled));
+            self.on_both(&switches).await;
+            self.role.clone_from(&role);
+            for seed in [(); STATEMENTS_PER_SETTINGS].map(|()| dice.seed()) {
+                if self.statement(seed, &[]).sql.len() <= MAX_STATEMENT && tally.findings.len() < MAX_FINDINGS {
+                    self.try_one(seed, &switches, tally).await;
+                    tally.count("statements under row-level security");
+                }
+            }
+        }
+        self.on_both(&format!("RESET ROLE; SET statement_timeout = 0; DROP OWNED BY {role}; DROP ROLE {role}")).await;
+    }
+
+    async fn on_both(&mut self, sql: &str) {
+        must(&mut self.ours, sql).await;
+        must(&mut self.reference, sql).await;
+    }
+
+    /// Only a superuser may.
+    async fn disable(&mut self, rules: RuleSet) {
+        let sql = format!("RESET ROLE; SET ledgerline.disabled_rules = '{rules}'; SET ROLE {}", self.role);
+        must(&mut self.ours, &sql).await;
+    }
+
     async fn try_dump(&mut self, cluster: &Cluster, tally: &mut Tally) {
         let schema = format!("round_{}", self.seed);
         let form = dump::form(self.seed);
@@ -314,7 +355,11 @@ impl Round {
                     tally.count("answers with at least one row");
                 }
                 let is_query = statement.check.is_none() && matches!(statement.purpose, Purpose::Answer);
-                if is_query && seed.is_multiple_of(crate::variable("FUZZ_VIEWS_ONE_IN", VIEWS_ONE_IN) as u64) {
+                // The round trip renames tables, which only their owner may.
+                if is_query
+                    && self.role == NO_ROLE
+                    && seed.is_multiple_of(crate::variable("FUZZ_VIEWS_ONE_IN", VIEWS_ONE_IN) as u64)
+                {
                     self.try_as_view(&statement.sql, tally).await;
                 }
                 if statement.is_explained {
@@ -469,7 +514,7 @@ impl Round {
     async fn compare(&mut self, statement: &Statement, commits: bool) -> Outcome {
         let mut outcome = self.compare_once(statement, commits).await;
         if matches!(outcome, Outcome::FailedAlone { .. }) && self.disabled != RuleSet::default() {
-            must(&mut self.ours, "RESET ledgerline.disabled_rules").await;
+            self.disable(RuleSet::default()).await;
             outcome = match self.compare_once(statement, false).await {
                 Outcome::Agreed { .. } | Outcome::FailedAlike(_) => Outcome::NeedsRules,
                 Outcome::Differed(how) | Outcome::TimedOut(how) => {
@@ -478,7 +523,7 @@ impl Round {
                 // A second try that proves nothing, as when PostgreSQL runs out of time, excuses nothing.
                 _ => outcome,
             };
-            must(&mut self.ours, &format!("SET ledgerline.disabled_rules = '{}'", self.disabled)).await;
+            self.disable(self.disabled).await;
         }
         let Outcome::FailedAlone { code, message, how } = outcome else { return outcome };
         if code == "21000" && self.has_failing_lookup(&statement.sql).await {

@@ -90,6 +90,22 @@ async fn each_statement_of_a_batch_has_postgresqls_result_or_error() {
         }
         assert_eq!(transcripts[0], transcripts[1], "case {position}: {sql}");
     }
+
+    let policies = "CREATE ROLE clerk; GRANT ALL ON stock TO clerk; ALTER TABLE stock ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY own ON stock USING (id <> 30) WITH CHECK (amount < 50); SET ROLE clerk";
+    let mut exchanges = vec![vec![query(policies)]];
+    for (sql, rows) in [
+        (insert.to_owned(), rows(20, |n| [100 + n, n])),
+        (insert.to_owned(), rows(20, |n| [200 + n, 40 + n])),
+        (upsert("amount = $2"), rows(20, |n| [n, 1])),
+        (upsert("amount = $2"), rows(20, |n| [20 + n, 1])),
+    ] {
+        exchanges.extend([[batch(&sql, &rows, false), vec![SYNC]].concat(), vec![query("TABLE stock ORDER BY id")]]);
+    }
+    tokio::join!(ours.query(TABLES), reference.query(TABLES));
+    for messages in &exchanges {
+        assert_eq!(exchange(&mut ours, messages).await, exchange(&mut reference, messages).await);
+    }
     cluster.assert_nothing_panicked();
 }
 

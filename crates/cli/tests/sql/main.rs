@@ -24,6 +24,7 @@ mod protocol;
 mod reclamation;
 mod replanning;
 mod rights;
+mod row_security;
 mod rules;
 mod scripts;
 mod sqllogictest;

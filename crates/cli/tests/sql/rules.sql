@@ -24,6 +24,7 @@ CREATE TABLE other_months PARTITION OF months DEFAULT;
 INSERT INTO months SELECT n, date '2024-01-01' + n FROM generate_series(0, 99) n;
 CREATE FUNCTION halved(n int) RETURNS int LANGUAGE plpgsql AS 'BEGIN IF n > 1 THEN RETURN n / 2; END IF; RETURN n; END';
 CREATE FUNCTION reported(n int) RETURNS int LANGUAGE plpgsql AS $$ BEGIN RAISE DEBUG 'called'; RETURN n; END $$;
+CREATE VIEW masked WITH (security_barrier) AS SELECT a, b FROM tiny WHERE b IN (SELECT a FROM everywhere);
 ANALYZE;
 
 -- Simplification of expressions.
@@ -198,6 +199,10 @@ SELECT sparse FROM fact INTERSECT SELECT a FROM tiny;
 SELECT grp FROM dim INTERSECT ALL SELECT d FROM fact WHERE id < 300;
 -- does not fire: set_operation_to_join
 SELECT d % 7 FROM fact EXCEPT SELECT a FROM tiny;
+-- fires: barrier_removal
+SELECT a FROM masked WHERE b > 1;
+-- does not fire: barrier_removal
+SELECT a FROM masked WHERE 4 / b > 1;
 -- fires: semi_join_conversion
 SELECT * FROM tiny WHERE NOT EXISTS (SELECT 1 FROM dim WHERE id = a);
 -- does not fire: semi_join_conversion

@@ -46,6 +46,10 @@ impl Catalog {
         Catalog { scope: Some(database), ..self.clone() }
     }
 
+    pub fn within_named(&self, database: &str) -> Result<Catalog> {
+        Ok(self.within(self.database_named(database)?.id))
+    }
+
     /// It lists the objects of all databases, and looks names up in the first.
     #[must_use]
     pub fn of_all_databases(&self) -> Catalog {
@@ -75,7 +79,8 @@ impl Catalog {
         self.databases().find(|database| database.name == name).ok_or_else(missing)
     }
 
-    pub(super) fn shows(&self, object: ObjectId) -> bool {
+    /// Whether the object is not hidden in another database.
+    pub fn shows(&self, object: ObjectId) -> bool {
         let shows_all = self.scope.is_none_or(|scope| scope == DATABASE && self.namespaces.is_empty());
         shows_all || self.access(object).is_some_and(|access| self.shows_under(access))
     }

@@ -5,6 +5,7 @@
 //!
 //! Invariant: every column reference of a query is qualified, and no two of its FROM items have the same alias.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use crate::{ColumnNumber, ObjectId, Registry, Type, Value};
@@ -99,6 +100,20 @@ impl Definition {
     /// Whether a check uses this column of its table.
     pub fn checks_column(&self, column: ColumnNumber) -> bool {
         self.terms.contains(&Term::Column(None, column))
+    }
+
+    /// The same, once the columns of these relations have other numbers.
+    #[must_use]
+    pub fn renumbered_in(&self, relations: &[ObjectId], numbers: &HashMap<ColumnNumber, ColumnNumber>) -> Self {
+        let renumber = |term: &Term| match term {
+            Term::Column(Some(index), number)
+                if self.entry(*index).is_some_and(|it| relations.contains(&it.relation)) =>
+            {
+                Term::Column(Some(*index), numbers.get(number).copied().unwrap_or(*number))
+            }
+            other => other.clone(),
+        };
+        Self { terms: self.terms.iter().map(renumber).collect(), ..self.clone() }
     }
 
     /// The same check, for a table whose columns have other numbers.

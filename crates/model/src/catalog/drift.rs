@@ -154,7 +154,11 @@ impl Drift {
     pub fn check_columns(&self, table: ObjectId, condition: &Definition) -> Result<()> {
         let had = |number| self.then.get(table).is_none_or(|then| then.columns().iter().any(|it| it.number == number));
         let has_all = condition.columns().all(|(id, number)| id != table || had(number));
-        if has_all { self.check_numbering(table) } else { Err(self.refusal(table)) }
+        if has_all {
+            self.check_numbering(table)
+        } else {
+            Err(self.refusal(table).detail("A policy reads a column that is newer than the rows."))
+        }
     }
 
     /// The same, as a session of this database sees it.

@@ -728,14 +728,6 @@ impl Catalog {
     }
 }
 
-pub fn find_database(name: &str) -> Result<ObjectId> {
-    if name == DATABASE_NAME {
-        return Ok(DATABASE);
-    }
-    Err(SqlError::new(SqlState::INVALID_CATALOG_NAME, format!("database \"{name}\" does not exist"))
-        .hint(format!("A cluster has one database, \"{DATABASE_NAME}\".")))
-}
-
 pub fn no_such_schema(name: &str) -> SqlError {
     SqlError::new(SqlState::INVALID_SCHEMA_NAME, format!("schema \"{name}\" does not exist"))
 }

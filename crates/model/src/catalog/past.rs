@@ -4,7 +4,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 
 use super::{Catalog, Drift, Table};
-use crate::{CommitNumber, Result, SqlError, StorageId};
+use crate::{CommitNumber, ObjectId, Result, SqlError, StorageId};
 
 /// How a statement names an old snapshot.
 #[derive(Clone, Debug, PartialEq)]
@@ -26,6 +26,12 @@ pub struct Past {
 }
 
 impl Past {
+    /// The same, as a session of this database sees it.
+    #[must_use]
+    pub fn within(self, database: ObjectId) -> Past {
+        Past { catalog: self.catalog.within(database), drift: Arc::new(self.drift.within(database)), ..self }
+    }
+
     pub fn check_is_kept(&self, table: &Table) -> Result<()> {
         if table.storages().any(|storage| self.purged.contains(&storage)) {
             return Err(SqlError::history_gone(format!("that of \"{}\" has been purged", table.name.name)));

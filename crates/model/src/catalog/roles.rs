@@ -171,7 +171,12 @@ impl Roles {
 
     /// Whether `member` may become `role`.
     pub fn is_member_of(&self, member: RoleId, role: RoleId) -> bool {
-        self.is_superuser(member) || self.reachable(member, |_| true).contains(&role)
+        self.is_superuser(member) || self.belongs_to(member, role)
+    }
+
+    /// Whether a chain of memberships leads from `member` to `role`. Being a superuser does not count.
+    pub fn belongs_to(&self, member: RoleId, role: RoleId) -> bool {
+        self.reachable(member, |_| true).contains(&role)
     }
 
     /// Whether `member` may add members to `role`, leaving CREATEROLE aside.

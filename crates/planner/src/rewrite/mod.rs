@@ -4,6 +4,7 @@
 //! predicate that a pass invents can neither fail nor be volatile.
 
 mod aggregates;
+mod barriers;
 mod ctes;
 mod dependent_keys;
 mod equalities;
@@ -28,6 +29,7 @@ pub use aggregates::{
     Combination, bitmap_word, combine, compute_arguments_first, expand_postponed, is_postponed,
     lower as lower_aggregates, may_be_single_stage,
 };
+pub use barriers::remove as remove_barriers;
 pub use ctes::inline as inline_ctes;
 pub use dependent_keys::eliminate as eliminate_dependent_keys;
 pub use equalities::reveal as reveal_equalities;
@@ -88,7 +90,7 @@ pub fn contains(node: &Logical, test: &impl Fn(&Logical) -> bool) -> bool {
 pub fn is_cheap_to_repeat(node: &Logical) -> bool {
     match node {
         Logical::Scan(scan) => scan.columns.iter().all(|(_, source)| *source != ScanColumn::RowId),
-        Logical::Filter { input, .. } | Logical::Project { input, .. } => {
+        Logical::Barrier { input } | Logical::Filter { input, .. } | Logical::Project { input, .. } => {
             is_cheap_to_repeat(input) && !node.exprs().into_iter().any(Expr::is_volatile)
         }
         _ => false,

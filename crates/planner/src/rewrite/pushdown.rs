@@ -2,7 +2,7 @@
 //!
 //! A predicate that the query wrote sinks wherever PostgreSQL would let it, even if it can fail; those that reach
 //! one filter keep the order in which the query applied them. A volatile one stays where
-//! the binder has put it, and none passes a [fence](Logical::fenced).
+//! the binder has put it, and none passes a [fence](Logical::fenced). Only a leakproof one passes a [barrier](super::barriers).
 
 use std::collections::HashSet;
 
@@ -11,6 +11,7 @@ use itertools::Itertools;
 use model::{Rule, Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
+use super::barriers::{is_leakproof, leakproof_outputs};
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
 use crate::scalar::{
@@ -122,13 +123,20 @@ impl Pushdown<'_> {
             Logical::Window { ref window, .. } => {
                 window.partition_by.iter().filter_map(|key| Some(key.as_column()?.id)).collect()
             }
-            Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } => ids(&input.outputs()),
+            Logical::Sort { ref input, .. } | Logical::Series { ref input, .. } | Logical::Barrier { ref input } => {
+                ids(&input.outputs())
+            }
             _ => return filtered(node, predicates),
         };
         // Beneath a grouping or a window, a predicate must keep or drop all the rows of a group alike.
         let has_groups = matches!(node, Logical::Aggregate { .. } | Logical::Window { .. });
         let mut below = Vec::new();
-        let may_pass = |predicate: &Expr| !(has_groups && tells_equal_values_apart(predicate));
+        // An output that could fail would be computed for hidden rows too, as part of the predicate.
+        let safe = if let Logical::Barrier { input } = &node { Some(leakproof_outputs(input)) } else { None };
+        let may_pass = |predicate: &Expr| match &safe {
+            Some(safe) => is_leakproof(predicate) && predicate.columns().is_subset(safe),
+            None => !(has_groups && tells_equal_values_apart(predicate)),
+        };
         hand_down_if(may_pass, &mut predicates, &passable, &mut below, self.rules());
         let input = node.inputs_mut().remove(0);
         *input = self.sink(input.take(), below);
@@ -439,6 +447,7 @@ fn without_empty_inputs(mut node: Logical, rules: &Rules) -> Logical {
         | Logical::Project { input, .. }
         | Logical::Series { input, .. }
         | Logical::Window { input, .. }
+        | Logical::Barrier { input }
         | Logical::Sort { input, .. } => is_empty(input),
         Logical::UnionAll { inputs, .. } => {
             inputs.retain(|(input, _)| !(is_empty(input) && rules.try_fire(Rule::EmptyPropagation)));

@@ -117,3 +117,36 @@ fn every_statement_has_a_valid_plan_at_any_size_and_with_any_switches() {
         statements.iter().for_each(|sql| drop(freight.explain(sql)));
     }
 }
+
+/// The close's plans when a condition limits the rows of its largest tables, as a policy or else as a WHERE.
+fn limited_plans(condition: &str, is_policy: bool) -> Vec<(String, ledgerline_planner::Planned)> {
+    const TABLES: [&str; 4] = ["shipment", "shipment_event", "invoice_line", "payment"];
+    let mut freight = freight();
+    let catalog = &mut freight.catalog;
+    catalog.define("CREATE ROLE ann IN ROLE pg_read_all_data; CREATE SCHEMA whole").unwrap();
+    for table in TABLES {
+        let limit = match is_policy {
+            true => format!("ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON {table} USING ({condition})"),
+            false => format!("SET SCHEMA whole; CREATE VIEW {table} AS SELECT * FROM whole.{table} WHERE {condition}"),
+        };
+        catalog.define(&format!("ALTER TABLE {table} {limit}")).unwrap();
+    }
+    catalog.role = catalog.catalog.roles().find("ann").map(|role| role.id);
+    queries().into_iter().map(|(name, sql)| (name, freight.plan(&sql).unwrap())).collect()
+}
+
+#[test]
+fn a_policy_costs_the_close_no_more_than_the_same_where() {
+    let mut dearer = Vec::new();
+    for condition in
+        ["shipper_id > 500", "shipper_id % 4 = 1", "shipper_id IN (SELECT shipper_id FROM shipper WHERE region_id < 9)"]
+    {
+        for ((name, policy), (_, written)) in
+            limited_plans(condition, true).into_iter().zip(limited_plans(condition, false))
+        {
+            let ratio = policy.plan.cost / written.plan.cost;
+            dearer.extend((ratio > 1.001).then(|| format!("{name} under {condition}: {ratio:.3}")));
+        }
+    }
+    assert_eq!(dearer, Vec::<String>::new());
+}

@@ -54,6 +54,8 @@ pub struct Restore {
 pub struct TableChoice {
     pub name: QualifiedName,
     pub new_name: QualifiedName,
+    /// The name of its database, in the archive and in the cluster.
+    pub database: String,
 }
 
 #[derive(Clone, Debug, Default, PartialEq)]

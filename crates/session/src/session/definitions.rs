@@ -22,8 +22,8 @@ impl Session {
         view: &ReadView,
     ) -> Result<()> {
         let latest = self.leader.snapshot().await?;
-        let then = view.snapshot.catalog();
-        let now = latest.catalog();
+        let then = &view.snapshot.catalog().within(self.database_id);
+        let now = &latest.catalog().within(self.database_id);
         if then == now {
             return Ok(());
         }

@@ -159,6 +159,10 @@ impl sql::Environment for Environment<'_> {
         self.session.settings.is_on("check_function_bodies")
     }
 
+    fn applies_row_security(&self) -> bool {
+        self.session.settings.is_on("row_security")
+    }
+
     fn fresh_object(&self) -> ObjectId {
         self.supply.fresh_object(self.catalog())
     }

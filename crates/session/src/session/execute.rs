@@ -229,6 +229,9 @@ impl Session {
             }
             let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
             if needs_locks && !has_locks {
+                if let Some(vacancy) = &bound.vacancy {
+                    Box::pin(self.await_vacancy(vacancy, view.catalog.roles())).await?;
+                }
                 self.handle.activity().waits_for_lock = true;
                 self.take_locks(&bound.locks).await?;
                 self.handle.activity().waits_for_lock = false;
@@ -323,8 +326,13 @@ impl Session {
             // A procedure's transactions are all one statement to its client.
             self.has_published &= self.routines.is_running();
             let leader = self.leader.clone();
-            self.transaction =
-                Some(Transaction::begin(leader, &self.settings, &self.memory, self.context.transaction_start));
+            self.transaction = Some(Transaction::begin(
+                leader,
+                self.database_id,
+                &self.settings,
+                &self.memory,
+                self.context.transaction_start,
+            ));
             self.handle.activity().transaction_start = Some(self.context.transaction_start);
         }
         if self.open_transaction().has_failed
@@ -348,7 +356,7 @@ impl Session {
         self.advisory.check_are_held().await?;
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
-        let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
+        let has_temp_schema = view.snapshot.catalog().within(self.database_id).has_schema(&self.temp_schema);
         if has_temp_schema && self.temp_schema_state == TempSchema::InDoubt {
             self.temp_schema_state = TempSchema::Made;
         } else if !has_temp_schema && self.temp_schema_state == TempSchema::Made {

@@ -391,7 +391,7 @@ fn as_file_log(relation: &Relation) -> Option<&Arc<Table>> {
 fn may_read(role: RoleId, table: &Table, catalog: &Catalog) -> bool {
     let may = |object, wanted| catalog.privileges(role, object).contains(wanted);
     let may_look = catalog.schema_id(&table.name.schema).is_none_or(|schema| may(schema, Privileges::USAGE));
-    may_look && may(table.id, Privileges::SELECT)
+    may_look && catalog.may_read_all_of(role, table.id)
 }
 
 fn may_read_file_log(role: RoleId, log: &Relation, catalog: &Catalog) -> bool {

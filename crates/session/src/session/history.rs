@@ -81,7 +81,7 @@ impl Session {
             return Err(SqlError::new(SqlState::SERIALIZATION_FAILURE, problem).hint("Run the transaction again."));
         }
         view.past_memory.push(Arc::new(self.memory.keep(bytes as usize * MEMORY_PER_BYTE)?));
-        Ok(Arc::new(past))
+        Ok(Arc::new(past.within(self.database_id)))
     }
 
     pub(super) fn history_calls(&self, search_path: Vec<String>) -> HistoryCalls {

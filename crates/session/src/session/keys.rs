@@ -13,7 +13,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use dispatch::{Delivery, Fields, PendingChecks, ReadView, UnconfirmedKeys};
-use model::catalog::{CatalogChange, Distribution, Index, Privileges, Table, Timing};
+use model::catalog::{CatalogChange, Distribution, Index, Table, Timing};
 use model::{LockMode, ObjectId, Result, Rule, SegmentId, Since, SqlError, SqlState, StatementNumber};
 use plan::logical::Recent;
 use sql::{Assertion, Target};
@@ -220,7 +220,7 @@ impl Session {
             among.take_if(|_| statistics.is_some_and(|statistics| rows as f64 * MOSTLY_NEW >= statistics.rows));
         }
         let assertion = Assertion::unique(table, key, among.filter(|_| self.checks_incrementally()), on)?;
-        let may_show = view.catalog.privileges(self.current_role(), table.id).contains(Privileges::SELECT);
+        let may_show = view.may_read(self.current_role(), table.id);
         self.assert(assertion, may_show, view).await
     }
 
@@ -229,7 +229,9 @@ impl Session {
     }
 
     pub(super) async fn assert(&mut self, assertion: Assertion, may_show_values: bool, view: &ReadView) -> Result<()> {
-        let dispatch = self.dispatch(assertion.query.clone(), view.clone());
+        let mut query = assertion.query.clone();
+        query.columns.has_hidden_rows = !may_show_values;
+        let dispatch = self.dispatch(query, view.clone());
         let mut rows = dispatch.run(&Delivery::Keep, None).await?.take_rows(Fields::new());
         match rows.next(1).await? {
             Some(found) => Err(assertion.failure(may_show_values.then(|| found.row(0)).as_deref())),

@@ -14,10 +14,12 @@
 //! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `roles` | brings changes to roles up to date before they commit |
+//! | `databases` | waits for the sessions of a database that is to be dropped or renamed |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
 mod commit;
+mod databases;
 mod definitions;
 mod environment;
 mod error_logs;
@@ -85,6 +87,7 @@ pub struct Session {
     /// Accounts for the statement that was just bound, until whatever runs it takes the reservation over.
     bound_memory: Option<Arc<Reservation>>,
     database: String,
+    database_id: model::ObjectId,
     temp_schema: String,
     settings: Settings,
     /// The changes that `set_config` has asked for, and that the session has not yet made.
@@ -174,9 +177,9 @@ impl Session {
     ) -> Result<Self> {
         let leader = warehouse.leader().await?;
         let catalog = leader.snapshot().await?.catalog().clone();
-        let role = login.role_in(&database, &catalog)?.clone();
-        let settings = Settings::at_startup(&role, catalog.roles(), settings)?;
-        let seat = leader.open_session(&role).await?;
+        let (role, database_id) = login.role_in(&database, &catalog)?;
+        let settings = Settings::at_startup(role, &catalog.within(database_id), settings)?;
+        let seat = leader.open_session(role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
         let broker = &warehouse.broker;
@@ -193,6 +196,7 @@ impl Session {
             warehouse,
             leader,
             database,
+            database_id,
             settings,
             handle,
             assignments: Assignments::default(),

@@ -122,7 +122,8 @@ impl Watcher {
 
     fn dropped_tables(&self) -> Vec<(QualifiedName, DroppedObject)> {
         let Some(timeline) = self.timeline() else { return Vec::new() };
-        let tables = timeline.dropped_tables(self.view.snapshot.catalog());
+        let catalog = self.view.snapshot.catalog().within(self.view.catalog.current_database());
+        let tables = timeline.dropped_tables(&catalog);
         tables.filter(|(_, it)| it.commit > timeline.floor).map(|(name, it)| (name.clone(), it.clone())).collect()
     }
 
@@ -141,7 +142,7 @@ fn keep_snapshot(live: &Live, args: Args) -> Result<Value> {
         let name = args.text(0);
         let watcher = &live.watcher;
         if !watcher.view.catalog.privileges(watcher.role, DATABASE).contains(Privileges::CREATE) {
-            return Err(SqlError::denied("must have CREATE on the database to keep a snapshot"));
+            return Err(SqlError::denied("must have CREATE on the database ledgerline to keep a snapshot"));
         }
         if name.is_empty() || name.len() > MAX_NAME_BYTES {
             return Err(invalid(format!("the name of a snapshot must have 1 to {MAX_NAME_BYTES} bytes")));

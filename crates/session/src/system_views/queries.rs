@@ -79,6 +79,10 @@ impl Watcher {
     async fn queries(&self, progress: Option<ListJobs>) -> Vec<QueryStatus> {
         let mut queries = self.monitor.all_queries(ListQueries { progress, only: None }).await;
         queries.retain(|status| self.may_watch(status.origin.role));
+        if !self.view.catalog.roles().has_privileges_of(self.role, model::RoleId::READ_ALL_STATS) {
+            let guarded = queries.iter_mut().filter(|status| status.outline.iter().any(|node| node.hides_counts));
+            guarded.for_each(|status| status.outline = Default::default());
+        }
         queries
     }
 

@@ -6,7 +6,6 @@ use std::sync::atomic::Ordering::Relaxed;
 use dispatch::{QueryState, QueryStatus};
 use executor::ListJobs;
 use expr::system::Pending;
-use model::catalog::DATABASE;
 use model::{Result, RoleId, SqlError, Type, Value};
 use monitor::{Activity, CopyKind, ListQueries, SessionStatus, Signal, TransactionStatus};
 use system::{Args, Module, NULL, function, relation};
@@ -16,7 +15,7 @@ use super::{Live, Watcher, timestamp, two_places};
 pub(crate) const SESSIONS: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.pg_stat_activity(12200), |live| for backend in live.watcher.backends(|_| true).await => {
-            datid: Oid = DATABASE,
+            datid: Oid = live.watcher.database_id(&backend.activity.database),
             datname: Name = &*backend.activity.database,
             pid: Int4 = backend.pid,
             leader_pid: Int4 = NULL,
@@ -46,7 +45,7 @@ pub(crate) const SESSIONS: Module<Live> = Module {
         relation!(pg_catalog.pg_stat_progress_copy(12201), |live|
             for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
                 pid: Int4 = backend.pid,
-                datid: Oid = DATABASE,
+                datid: Oid = live.watcher.database_id(&backend.activity.database),
                 datname: Name = &*backend.activity.database,
                 relid: Oid = backend.shown(|it| Some(it.copy?.table.map_or(0, |table| table.0))),
                 command: Text =
@@ -122,6 +121,10 @@ fn list_sessions(live: &Live) -> Pending<'_, ()> {
 }
 
 impl Watcher {
+    pub(crate) fn database_id(&self, name: &str) -> Option<model::ObjectId> {
+        self.view.catalog.database_named(name).ok().map(|database| database.id)
+    }
+
     async fn sessions(&self) -> &[SessionStatus] {
         self.sessions.get_or_init(|| self.monitor.all_sessions()).await
     }

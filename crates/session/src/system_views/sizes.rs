@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use expr::system::Pending;
-use model::catalog::{DATABASE, Distribution, Privileges, Table, find_database};
+use model::catalog::{Distribution, Privileges, Table};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
 use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, function, relation};
@@ -87,16 +87,22 @@ fn fork_size(live: &Live, args: Args) -> Result<Value> {
 }
 
 fn database_size(live: &Live, args: Args) -> Result<Value> {
-    match &args.values[0] {
-        Value::Int(_) if args.object(0) == DATABASE => {}
+    let Watcher { view, role, .. } = &live.watcher;
+    let database = match &args.values[0] {
         // Every PostgreSQL has the templates, so whoever asks for them is not at fault.
-        Value::Text(name) if !matches!(name.as_str(), "template0" | "template1") => {
-            find_database(name)?;
-        }
-        _ => return Err(SqlError::unsupported("the size of another database")),
+        Value::Text(name) if matches!(name.as_str(), "template0" | "template1") => None,
+        Value::Text(name) => Some(view.catalog.database_named(name)?),
+        _ => view.catalog.database(args.object(0)),
+    };
+    let database = database.ok_or_else(|| SqlError::unsupported("the size of a database that is not listed"))?;
+    let catalog = view.catalog.within(database.id);
+    if !catalog.privileges(*role, database.id).contains(Privileges::CONNECT)
+        && !catalog.roles().has_privileges_of(*role, RoleId::READ_ALL_STATS)
+    {
+        return Err(SqlError::denied(format!("permission denied for database {}", database.name)));
     }
     let total = |sizes: &HashMap<_, TableSize>| {
-        live.watcher.view.catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
+        catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
     };
     Ok(live.watcher.sizes.get().map(total).into_value())
 }
@@ -123,8 +129,7 @@ impl Watcher {
         let sizes = self.sizes().await?;
         let catalog = &self.view.catalog;
         let reads_all_stats = catalog.roles().has_privileges_of(self.role, RoleId::READ_ALL_STATS);
-        let may_see =
-            |table: &&Table| reads_all_stats || catalog.privileges(self.role, table.id).contains(Privileges::SELECT);
+        let may_see = |table: &&Table| reads_all_stats || catalog.may_read_all_of(self.role, table.id);
         let tables = catalog.tables().map(|table| &**table).filter(may_see);
         Ok(tables.filter_map(|table| Some((table, *sizes.get(&table.id)?))).collect())
     }

@@ -197,6 +197,9 @@ impl Definer<'_> {
                 self.require_on_schema(self.user(), schema, Privileges::CREATE)?;
                 name.schema.clone_from(schema);
             }
+            Alteration::EnableRowSecurity(is_on) => self.edit_row_security(id, |it| it.is_enabled = *is_on)?,
+            Alteration::ForceRowSecurity(is_on) => self.edit_row_security(id, |it| it.is_forced = *is_on)?,
+            Alteration::ViewOptions(options) => self.set_view_options(id, *options)?,
             _ => return Err(SqlError::unsupported("altering the columns of anything but a table")),
         }
         Ok(())
@@ -256,9 +259,12 @@ impl Definer<'_> {
         }
         let has = |name: &str| table.columns.iter().any(|column| column.name == name);
         match action {
-            Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {
-                self.alter_relation(table.id, &mut table.name, action)?
-            }
+            Alteration::Rename(_)
+            | Alteration::SetSchema(_)
+            | Alteration::Owner(_)
+            | Alteration::EnableRowSecurity(_)
+            | Alteration::ForceRowSecurity(_)
+            | Alteration::ViewOptions(_) => self.alter_relation(table.id, &mut table.name, action)?,
             Alteration::AddColumn { column, if_not_exists } if has(&column.name) => {
                 self.skip_or_fail(*if_not_exists, column_exists(table, &column.name))?;
             }
@@ -369,6 +375,10 @@ impl Definer<'_> {
         let is_untouched = stored.is_some_and(|stored| stored.ty == old.ty) && !rows.computed.contains_key(&old.number);
         refuse(!is_untouched, "altering the type of a column that the same statement has added or altered")?;
         refuse(!self.views_reading(table, old.number).is_empty(), "altering the type of a column that a view uses")?;
+        refuse(
+            !self.policies_reading(table, old.number).is_empty(),
+            "altering the type of a column that a policy uses",
+        )?;
         check_column_type(ty)?;
         let column = &mut table.columns[position];
         (column.ty, column.second_digits) = (ty, second_digits);
@@ -414,6 +424,7 @@ impl Definer<'_> {
         }
         self.drop_relations(users.iter().map(Relation::id).collect(), true)?;
 
+        self.drop_access_to_column(table, number, cascade)?;
         let id = table.id;
         let refers_to_it = |foreign: &ForeignKey| foreign.table == id && foreign.referenced.contains(&number);
         self.drop_foreign_keys(refers_to_it, Some(id), cascade)?;

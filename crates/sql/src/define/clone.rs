@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use model::catalog::{Catalog, CatalogChange, ForeignKey, Moment, Privileges, Relation, Table};
+use model::catalog::{Access, Catalog, CatalogChange, ForeignKey, Moment, Privileges, Relation, Table};
 use model::version::{self, FormatVersion};
 use model::{ColumnNumber, CommitNumber, LockMode, ObjectId, Result, SqlError, SqlState, StorageId};
 
@@ -43,6 +43,12 @@ impl Definer<'_> {
                 (source, None)
             }
         };
+        let user = self.user();
+        self.require_all_rows(user, source.id, "clone");
+        if let Some(NumberedPast { past, .. }) = &past {
+            let mut conditions = past.catalog.access(source.id).into_iter().flat_map(Access::definitions);
+            conditions.try_for_each(|condition| past.drift.check_columns(source.id, condition))?;
+        }
         let catalog = past.as_ref().map_or(&self.catalog, |numbered| &numbered.past.catalog).clone();
         refuse(catalog.partition(source.id).is_some(), "cloning a partition by itself")?;
         refuse(source.materialized.is_some(), "cloning a materialized view")?;
@@ -138,7 +144,12 @@ impl Definer<'_> {
             }
             match change {
                 CatalogChange::SetCounter(..) => {}
-                CatalogChange::Create(relation, _) if !keeps_grants => self.create_relation(relation)?,
+                // Default privileges may open a clone to the readers of its source, so it keeps the policies.
+                CatalogChange::Create(relation, Access { row_security, .. }) if !keeps_grants => {
+                    let id = relation.id();
+                    self.create_relation(relation)?;
+                    self.replace_access(id, |new| Access { row_security, ..new.clone() })?;
+                }
                 change => self.change(change)?,
             }
         }

@@ -1,6 +1,6 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
-use model::catalog::{CatalogChange, Part, Relation, Subject, find_database, no_such_schema};
+use model::catalog::{CatalogChange, Part, Relation, Subject, no_such_schema};
 use model::{Result, SqlError, SqlState};
 
 use crate::Statement;
@@ -19,7 +19,7 @@ impl Definer<'_> {
         }
         // As in PostgreSQL this is no error, so that an old dump can be restored into a database of another name.
         if let Commented::Database(name) = commented
-            && let Err(missing) = find_database(name)
+            && let Err(missing) = self.catalog.database_named(name)
         {
             self.notice(missing.state, missing.message.clone());
             return Ok(self.defined("COMMENT"));
@@ -46,7 +46,7 @@ impl Definer<'_> {
             SqlError::new(state, format!("{part} \"{}\" does not exist", relation.name().name))
         };
         Ok(match commented {
-            Commented::Database(name) => Subject::Object(find_database(name)?, Part::Whole),
+            Commented::Database(name) => Subject::Object(self.catalog.database_named(name)?.id, Part::Whole),
             Commented::Routine(name) => Subject::Object(self.find_routine(name)?.id, Part::Whole),
             Commented::Role(name) => Subject::Role(self.catalog.roles().named(name)?.id),
             Commented::Object(ObjectKind::Schema, name) => {
@@ -65,6 +65,13 @@ impl Definer<'_> {
                 let missing =
                     || missing(SqlState::UNDEFINED_COLUMN, &format!("column \"{name}\" of relation"), &relation);
                 Subject::Object(relation.id(), Part::Column(column.ok_or_else(missing)?.number))
+            }
+            Commented::Policy { name, table } => {
+                let relation = relation(table)?;
+                let found = self.catalog.policies_of(relation.id()).iter().find(|policy| policy.name == *name);
+                let missing =
+                    || missing(SqlState::UNDEFINED_OBJECT, &format!("policy \"{name}\" for table"), &relation);
+                Subject::Object(relation.id(), Part::Policy(found.ok_or_else(missing)?.id))
             }
             Commented::Constraint { name, table } => {
                 let mut relation = relation(table)?;

@@ -73,7 +73,7 @@ impl Definer<'_> {
         let first = self.candidates(other)?.find(|name| *name == table.name || self.catalog.is_name_taken(name));
         let found = if first.as_ref() == Some(&table.name) { None } else { Some(self.table(other)?) };
         if let Some(other) = &found {
-            self.require(other.id, Privileges::REFERENCES)?;
+            self.check_columns(self.user(), other.id, Privileges::REFERENCES, &[])?;
             self.lock(other.id, LockMode::Append);
             if other.name.is_temporary() != table.name.is_temporary() {
                 let message = "constraints may not join a temporary table to a permanent one";
@@ -82,6 +82,9 @@ impl Definer<'_> {
         }
         let parent = found.as_deref().unwrap_or(table);
         let (referenced, key) = referenced_columns(parent, referenced)?;
+        if found.is_some() {
+            self.check_columns(self.user(), parent.id, Privileges::REFERENCES, &referenced)?;
+        }
         if referenced.len() != columns.len() {
             return Err(invalid("number of referencing and referenced columns for foreign key disagree"));
         }
@@ -129,7 +132,7 @@ impl Definer<'_> {
             let other = self.catalog.get(foreign.table).and_then(|relation| self.catalog.table_of(relation));
             let other = other.ok_or_else(changed_meanwhile)?;
             let parent = if other.id == table.id { &*table } else { &*other };
-            self.require(parent.id, Privileges::REFERENCES)?;
+            self.check_columns(self.user(), parent.id, Privileges::REFERENCES, &foreign.referenced)?;
             let key = parent.key_for(&foreign).filter(|key| parent.enforces(key));
             foreign.key = key.or(parent.keys_over(&foreign.referenced).first().copied()).map(|key| key.id);
             self.check_enforceable(table, parent, &foreign)?;

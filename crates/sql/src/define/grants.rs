@@ -3,13 +3,14 @@
 //! These take no lock, so nobody can put off a REVOKE by holding one. Of two transactions that change the grants of
 //! one object, the second to commit fails with 40001.
 
-use model::catalog::{
-    Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, find_database, no_such_schema,
-};
-use model::{ObjectId, Result, RoleId, SqlError, SqlState};
+use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState};
 
+use super::table::check_column_name;
 use crate::Statement;
 use crate::define::Definer;
+use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Grant, GrantCommand, GrantVerb, Granted, RoleName};
 
@@ -31,6 +32,20 @@ impl Edit {
         }
         grants
     }
+
+    fn apply_to_column(&self, access: &mut Access, column: ColumnNumber) {
+        let old = access.column_grants(column).cloned().unwrap_or_default();
+        access.set_column_grants(column, self.applied_to(old));
+    }
+}
+
+fn granted_column(relation: &Relation, name: &str) -> Result<ColumnNumber> {
+    if let Some(column) = relation.columns().iter().find(|column| column.name == name) {
+        return Ok(column.number);
+    }
+    refuse(check_column_name(name).is_err(), "a privilege on a system column")?;
+    let message = format!("column \"{name}\" of relation \"{}\" does not exist", relation.name().name);
+    Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message))
 }
 
 impl Definer<'_> {
@@ -41,8 +56,11 @@ impl Definer<'_> {
                 let edit = self.edit(grant)?;
                 for object in objects {
                     self.check_privileges_suit(object, edit.privileges)?;
-                    self.edit_grants(object, &edit)?;
-                    self.revoke_from_partitions(object, &edit)?;
+                    if !edit.privileges.is_empty() {
+                        self.edit_grants(object, &edit)?;
+                        self.revoke_from_partitions(object, &edit)?;
+                    }
+                    self.edit_column_grants(object, &grant.of_columns, &edit)?;
                 }
                 if grant.verb == GrantVerb::Grant { "GRANT" } else { "REVOKE" }
             }
@@ -105,7 +123,7 @@ impl Definer<'_> {
                 Ok(members.map(|routine| routine.id).collect())
             }
             Granted::Schemas(names) => names.iter().map(|name| self.schema(name)).collect(),
-            Granted::Database(name) => Ok(vec![find_database(name)?]),
+            Granted::Databases(names) => names.iter().map(|name| Ok(self.catalog.database_named(name)?.id)).collect(),
         }
     }
 
@@ -136,15 +154,43 @@ impl Definer<'_> {
     }
 
     /// As in PostgreSQL, one who may use the object but does not own it is only warned that nothing was done.
-    pub(super) fn edit_grants(&mut self, object: ObjectId, edit: &Edit) -> Result<()> {
-        if !self.catalog.owns(self.user(), object) {
-            self.require(object, Privileges::all())?;
-            let (state, outcome) = match edit.verb {
+    fn may_edit_grants(&mut self, object: ObjectId, verb: GrantVerb) -> Result<bool> {
+        let is_owner = self.catalog.owns(self.user(), object);
+        if !is_owner {
+            if self.catalog.column_privileges(self.user(), object, None).is_empty() {
+                self.require(object, Privileges::all())?;
+            }
+            let (state, outcome) = match verb {
                 GrantVerb::Grant => (SqlState::PRIVILEGE_NOT_GRANTED, "were granted"),
                 GrantVerb::Revoke => (SqlState::PRIVILEGE_NOT_REVOKED, "could be revoked"),
             };
             let message = format!("no privileges {outcome} for {}", self.describe(object));
             self.notice(state, message);
+        }
+        Ok(is_owner)
+    }
+
+    /// `edit` says to whom, and each column says what.
+    fn edit_column_grants(&mut self, object: ObjectId, columns: &[(String, Privileges)], edit: &Edit) -> Result<()> {
+        let Some(relation) = self.catalog.get(object).filter(|_| !columns.is_empty()) else { return Ok(()) };
+        version::require(FormatVersion::V4, "a privilege on columns")?;
+        let numbers: Vec<_> = columns.iter().map(|(name, _)| granted_column(relation, name)).collect::<Result<_>>()?;
+        if !self.may_edit_grants(object, edit.verb)? {
+            return Ok(());
+        }
+        self.replace_access(object, |old| {
+            let mut new = old.clone();
+            for (number, (_, privileges)) in numbers.into_iter().zip(columns) {
+                Edit { privileges: *privileges, grantees: edit.grantees.clone(), ..*edit }
+                    .apply_to_column(&mut new, number);
+            }
+            new
+        })
+    }
+
+    /// What is revoked on a relation is revoked on its columns too.
+    pub(super) fn edit_grants(&mut self, object: ObjectId, edit: &Edit) -> Result<()> {
+        if !self.may_edit_grants(object, edit.verb)? {
             return Ok(());
         }
         self.replace_access(object, |old| {
@@ -152,7 +198,11 @@ impl Definer<'_> {
             let possible =
                 if edit.privileges == ObjectClass::Relation.privileges() { Privileges::all() } else { edit.privileges };
             let edit = Edit { privileges: possible & old.class.privileges(), grantees: edit.grantees.clone(), ..*edit };
-            Access { grants: Some(edit.applied_to(old.effective_grants())), ..old.clone() }
+            let mut new = Access { grants: Some(edit.applied_to(old.effective_grants())), ..old.clone() };
+            if edit.verb == GrantVerb::Revoke {
+                old.columns.iter().for_each(|(column, _)| edit.apply_to_column(&mut new, *column));
+            }
+            new
         })
     }
 
@@ -175,6 +225,7 @@ impl Definer<'_> {
             _ => schemas.iter().map(|name| self.schema(name).map(Some)).collect::<Result<_>>()?,
         };
         let database = self.catalog.stored_database();
+        refuse(database == Some(model::catalog::TEMPLATE), "default privileges in template1")?;
         for creator in creators {
             self.require_member_of(creator)?;
             for &schema in &schemas {

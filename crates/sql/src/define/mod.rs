@@ -6,6 +6,7 @@
 mod alter;
 mod clone;
 mod comment;
+mod databases;
 mod drop;
 mod earlier_views;
 mod external;
@@ -16,6 +17,7 @@ mod keys;
 mod materialized;
 mod ownership;
 mod partitions;
+mod policies;
 mod reject_log;
 mod reshape;
 mod roles;
@@ -28,14 +30,14 @@ use std::ops::{Deref, DerefMut};
 use std::sync::Arc;
 
 use model::catalog::{
-    Access, CatalogChange, DATABASE, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, no_such_schema,
+    Access, CatalogChange, ObjectClass, Privileges, QualifiedName, Relation, Sequence, Table, no_such_schema,
 };
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use crate::binder::{Binder, Parameters, is_reserved};
 use crate::query::Rows;
 use crate::syntax::RoleName;
-use crate::{Environment, Statement, Write, WriteVerb};
+use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
 
 /// The schemas that PostgreSQL always has, and that are not in the catalog.
 const SYSTEM_SCHEMAS: [&str; 3] = ["pg_catalog", "information_schema", "pg_toast"];
@@ -52,6 +54,7 @@ pub(crate) struct Definer<'a> {
     pub continued_sequences: Vec<Arc<Sequence>>,
     /// A table that is created ON COMMIT DROP.
     pub dropped_at_commit: Option<ObjectId>,
+    pub vacancy: Option<Vacancy>,
 }
 
 impl<'a> Deref for Definer<'a> {
@@ -71,7 +74,7 @@ impl<'a> DerefMut for Definer<'a> {
 impl<'a> Definer<'a> {
     pub fn new(environment: &'a dyn Environment, parameters: Parameters<'a>) -> Self {
         let binder = Binder::new(environment, parameters);
-        Self { binder, changes: Vec::new(), continued_sequences: Vec::new(), dropped_at_commit: None }
+        Self { binder, changes: Vec::new(), continued_sequences: Vec::new(), dropped_at_commit: None, vacancy: None }
     }
 
     fn change(&mut self, change: CatalogChange) -> Result<()> {
@@ -188,7 +191,7 @@ impl<'a> Definer<'a> {
             ));
         }
         if schema == temp_schema {
-            self.require(DATABASE, Privileges::TEMPORARY)?;
+            self.require(self.catalog.current_database(), Privileges::TEMPORARY)?;
         }
         self.require_on_schema(self.user(), &schema, Privileges::CREATE)?;
         if !self.catalog.has_schema(&schema) {
@@ -205,7 +208,7 @@ impl<'a> Definer<'a> {
     pub fn create_schema(&mut self, name: Option<&str>, owner: &RoleName, if_not_exists: bool) -> Result<Statement> {
         let owner = self.role(owner)?;
         let name = &name.map_or_else(|| self.catalog.roles().name_of(owner), str::to_owned);
-        self.require(DATABASE, Privileges::CREATE)?;
+        self.require(self.catalog.current_database(), Privileges::CREATE)?;
         self.require_member_of(owner)?;
         if is_reserved(name) {
             return Err(SqlError::new(SqlState::RESERVED_NAME, format!("unacceptable schema name \"{name}\""))

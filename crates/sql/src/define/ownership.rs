@@ -4,7 +4,7 @@
 //! only to a role that the giver could become anyway, and only under its lock: otherwise the old owner could replace
 //! a view's text in a transaction that commits after the view has changed hands.
 
-use model::catalog::{DATABASE, ObjectClass, Privileges, Relation};
+use model::catalog::{ObjectClass, Privileges, Relation};
 use model::{LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::grants::Edit;
@@ -38,13 +38,13 @@ impl Definer<'_> {
         if !self.is_owned_by(schema, &[owner]) {
             self.require_owner(schema)?;
             self.require_member_of(owner)?;
-            self.require(DATABASE, Privileges::CREATE)?;
+            self.require(self.catalog.current_database(), Privileges::CREATE)?;
             self.give(schema, owner)?;
         }
         Ok(self.defined("ALTER SCHEMA"))
     }
 
-    fn give(&mut self, object: ObjectId, owner: RoleId) -> Result<()> {
+    pub(super) fn give(&mut self, object: ObjectId, owner: RoleId) -> Result<()> {
         self.lock(object, LockMode::Exclusive);
         self.replace_access(object, |access| access.owned_by(owner))
     }
@@ -63,7 +63,7 @@ impl Definer<'_> {
                 if let Some(routine) = self.catalog.routine(object) {
                     self.require_on_schema(to, &routine.name.schema, Privileges::CREATE)?;
                 } else if self.catalog.access(object).is_some_and(|access| access.class == ObjectClass::Schema) {
-                    self.require(DATABASE, Privileges::CREATE)?;
+                    self.require(self.catalog.current_database(), Privileges::CREATE)?;
                 }
             }
             self.give(object, to)?;
@@ -85,10 +85,13 @@ impl Definer<'_> {
         self.drop_relations(relations.chain(routines.map(|routine| routine.id)).collect(), cascade)?;
         self.drop_schemas(schemas, cascade)?;
 
+        self.remove_from_policies(&roles)?;
         let revoke = Edit { verb: GrantVerb::Revoke, privileges: Privileges::all(), grantees: roles.clone() };
         let before = self.catalog.clone();
         for (object, access) in before.accesses() {
-            if access.effective_grants().iter().any(|(grantee, _)| roles.contains(&grantee)) {
+            let is_granted = access.roles().any(|role| roles.contains(&role));
+            // Their databases stay theirs.
+            if is_granted && !roles.contains(&access.owner) {
                 self.edit_grants(object, &revoke)?;
             }
         }

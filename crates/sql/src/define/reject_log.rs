@@ -34,6 +34,8 @@ impl Definer<'_> {
                 self.check_not_planted(&log, loaded)?;
             }
             self.require_on_rows(log.id, Privileges::INSERT);
+            let user = self.user();
+            self.require_all_rows(user, log.id, "log errors into");
             self.lock(log.id, LockMode::Append);
             log
         } else {
@@ -85,7 +87,7 @@ impl Definer<'_> {
     fn check_not_planted(&self, log: &Table, loaded: &Table) -> Result<()> {
         let Some(owner) = self.catalog.access(log.id).map(|access| access.owner) else { return Ok(()) };
         let is_users_own = self.catalog.roles().inherited_by(self.user()).contains(&owner);
-        if is_users_own || self.catalog.privileges(owner, loaded.id).contains(Privileges::SELECT) {
+        if is_users_own || self.catalog.may_read_all_of(owner, loaded.id) {
             return Ok(());
         }
         let message =

@@ -46,6 +46,7 @@ impl Definer<'_> {
         let mut role = Role { can_log_in: is_user, ..Role::new(id, name) };
         options.iter().try_for_each(|option| self.apply_option(&mut role, option))?;
         self.require_superuser_if(role.is_superuser, "create superusers")?;
+        self.require_superuser_if(role.bypasses_row_security, "create bypassrls users")?;
         self.change(CatalogChange::CreateRole(Arc::new(role)))?;
         for option in options {
             match option {
@@ -67,6 +68,8 @@ impl Definer<'_> {
         let mut role = self.role_to_alter(self.role(name)?, is_anyones)?;
         let sets_superuser = options.iter().any(|option| matches!(option, RoleOption::Superuser(_)));
         self.require_superuser_if(sets_superuser, "alter superuser roles or change superuser attribute")?;
+        let sets_bypass = options.iter().any(|option| matches!(option, RoleOption::BypassRowSecurity(_)));
+        self.require_superuser_if(sets_bypass, "change bypassrls attribute")?;
         options.iter().try_for_each(|option| self.apply_option(&mut role, option))?;
         self.replace_role(role)
     }
@@ -83,9 +86,20 @@ impl Definer<'_> {
 
     fn set_for_role(&mut self, role: &RoleName, name: Option<&str>, value: Option<&str>) -> Result<()> {
         let mut role = self.role_to_alter(self.role(role)?, true)?;
+        self.store_setting(&mut role.settings, name, value)?;
+        self.replace_role(role)
+    }
+
+    /// Changes what the sessions of a role or a database start with.
+    pub(super) fn store_setting(
+        &self,
+        settings: &mut Vec<(String, String)>,
+        name: Option<&str>,
+        value: Option<&str>,
+    ) -> Result<()> {
         match name {
             // Whatever only a superuser may set, only a superuser may take away.
-            None => role.settings.retain(|(name, _)| self.environment.check_setting(name, None).is_err()),
+            None => settings.retain(|(name, _)| self.environment.check_setting(name, None).is_err()),
             Some(name) => {
                 let value = match value {
                     // As in PostgreSQL, the role is looked up, and membership is checked, when a session begins.
@@ -95,14 +109,14 @@ impl Definer<'_> {
                     }
                     _ => self.environment.check_setting(name, value)?,
                 };
-                role.settings.retain(|(other, _)| other != name);
-                role.settings.extend(value.map(|value| (name.to_owned(), value)));
+                settings.retain(|(other, _)| other != name);
+                settings.extend(value.map(|value| (name.to_owned(), value)));
             }
         }
-        if role.settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_SETTINGS_BYTES {
-            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the role's settings are too long"));
+        if settings.iter().map(|(name, value)| name.len() + value.len()).sum::<usize>() > MAX_SETTINGS_BYTES {
+            return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, "the settings are too long"));
         }
-        self.replace_role(role)
+        Ok(())
     }
 
     fn drop_role(&mut self, name: &str, if_exists: bool) -> Result<()> {
@@ -157,6 +171,10 @@ impl Definer<'_> {
             RoleOption::Inherit(is_on) => role.inherits = *is_on,
             RoleOption::CreateRole(is_on) => role.can_create_roles = *is_on,
             RoleOption::CreateDatabase(is_on) => role.can_create_databases = *is_on,
+            RoleOption::BypassRowSecurity(is_on) => {
+                is_on.then(|| version::require(FormatVersion::V4, "BYPASSRLS")).transpose()?;
+                role.bypasses_row_security = *is_on;
+            }
             RoleOption::Login(is_on) => role.can_log_in = *is_on,
             RoleOption::ConnectionLimit(limit @ ..-1) => {
                 let message = format!("invalid connection limit: {limit}");
@@ -164,6 +182,13 @@ impl Definer<'_> {
             }
             RoleOption::ConnectionLimit(limit) => role.connection_limit = u32::try_from(*limit).ok(),
             RoleOption::Password(None) => role.password = None,
+            // `pg_dumpall` writes what `pg_authid` shows.
+            RoleOption::Password(Some(password)) if password == scram::HIDDEN_PASSWORD => {
+                self.notice(
+                    SqlState::WARNING,
+                    format!("a dump has no passwords, so that of role \"{}\" is not set", role.name),
+                );
+            }
             RoleOption::Password(Some(password)) => role.password = self.verifier(password)?,
             RoleOption::ValidUntil(text) => {
                 let literal = Expr::Literal(Value::Text(text.clone()), Type::Text);

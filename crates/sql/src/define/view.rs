@@ -3,8 +3,9 @@
 use std::collections::BTreeSet;
 use std::sync::Arc;
 
-use model::catalog::{Relation, TableColumn, View};
-use model::{ColumnNumber, Result, SqlError, SqlState, Type, Value};
+use model::catalog::{Access, Relation, TableColumn, View};
+use model::version::{self, FormatVersion};
+use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState, Type, Value};
 
 use crate::Statement;
 use crate::binder::Binder;
@@ -13,11 +14,11 @@ use crate::define::Definer;
 use crate::refusal::refuse;
 use crate::relation::wrong_kind;
 use crate::scope::Field;
-use crate::syntax::{CreateView, syntax_error};
+use crate::syntax::{CreateView, ViewOptions, syntax_error};
 
 impl Definer<'_> {
     pub fn create_view(&mut self, create: &CreateView) -> Result<Statement> {
-        let CreateView { name, temporary, replace, column_names, query } = create;
+        let CreateView { name, temporary, replace, options, column_names, query } = create;
         let mut candidates = self.candidates(name).ok().filter(|_| *replace).into_iter().flatten();
         let replaced = match candidates.find_map(|name| self.catalog.find(&name)) {
             Some(Relation::View(old)) => Some(&**old),
@@ -68,7 +69,29 @@ impl Definer<'_> {
             }
             Some(_) => return Err(wrong_kind(&name, "view")),
         }
+        // As in PostgreSQL, a replacement loses the options that it does not repeat.
+        let all = ViewOptions {
+            is_barrier: options.is_barrier.or(Some(false)),
+            is_invoker: options.is_invoker.or(Some(false)),
+        };
+        if let Some(id) = self.catalog.find(&name).map(Relation::id) {
+            self.set_view_options(id, all)?;
+        }
         Ok(self.defined("CREATE VIEW"))
+    }
+
+    pub(super) fn set_view_options(&mut self, view: ObjectId, options: ViewOptions) -> Result<()> {
+        if !matches!(self.catalog.get(view), Some(Relation::View(_))) {
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "only a view has this parameter"));
+        }
+        if [options.is_barrier, options.is_invoker].contains(&Some(true)) {
+            version::require(FormatVersion::V4, "a view's options")?;
+        }
+        self.replace_access(view, |old| Access {
+            is_barrier: options.is_barrier.unwrap_or(old.is_barrier),
+            is_invoker: options.is_invoker.unwrap_or(old.is_invoker),
+            ..old.clone()
+        })
     }
 
     /// A dump may define a view before what its functions read, and with no search path. It asks that bodies not be checked.

@@ -9,6 +9,7 @@ use plan::logical::{JoinKind, Logical};
 use crate::binder::Binder;
 use crate::refusal::refuse;
 use crate::relation::without_partitions;
+use crate::row_security::scan_of;
 use crate::scope::{Clause, Field, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::set_functions::{column_names, has_defined_columns, returns_set};
 use crate::syntax::ast;
@@ -68,7 +69,7 @@ impl Binder<'_> {
             ast::FromSource::Named { name, only } => {
                 let (mut plan, source) = self.read_named(name, alias.map(|alias| alias.name.as_str()))?;
                 if *only
-                    && let Logical::Scan(scan) = &mut plan
+                    && let Some(scan) = scan_of(&mut plan)
                     && source.name.iter().eq([&scan.table.name.schema, &scan.table.name.name])
                 {
                     scan.table = without_partitions(&scan.table);

@@ -96,7 +96,7 @@ impl Binder<'_> {
         for name in names {
             let left = using_column(name, left, "left")?;
             let right = using_column(name, right, "right")?;
-            self.usage.columns.extend([left.id, right.id]);
+            self.use_columns([left, right]);
             equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
             equalities.push(expr::compare(CompareOp::Eq, left.into(), right.into())?);

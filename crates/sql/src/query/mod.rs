@@ -169,6 +169,7 @@ impl Binder<'_> {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
         }
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
+        self.columns.has_hidden_rows &= !self.catalog.roles().is_superuser(self.environment.session_role());
         Ok(Query { root, outputs, columns: std::mem::take(&mut self.columns) })
     }
 }

@@ -6,21 +6,26 @@
 use expr::{Coercion, CompareOp, Expr};
 use model::{Result, SqlError, Type};
 use plan::WindowFunction;
-use plan::logical::{Logical, ScanColumn};
+use plan::logical::{Scan, ScanColumn};
 
 use super::from::FromItem;
 use crate::binder::Binder;
+use crate::row_security::scan_of;
 use crate::scalar::argument_of;
 use crate::scope::Clause;
 use crate::syntax::ast;
 
 impl Binder<'_> {
     pub(super) fn sample(&mut self, sample: &ast::Sample) -> Result<FromItem> {
-        let FromItem { plan, sources } = self.table_reference(&sample.table)?;
-        let Logical::Scan(scan) = &plan else {
+        let FromItem { mut plan, sources } = self.table_reference(&sample.table)?;
+        let outputs = plan.outputs();
+        let is_whole_item = |scan: &&mut Scan| scan.columns.iter().map(|(column, _)| column).eq(&outputs);
+        let Some(scan) = scan_of(&mut plan).filter(is_whole_item) else {
             return Err(SqlError::unsupported("TABLESAMPLE of anything but a table"));
         };
         let stored = scan.columns.iter().filter_map(|(column, source)| match source {
+            // Which rows are kept would tell of the values in a column that the role may not read.
+            ScanColumn::Stored(_) if self.usage.forbidden.contains_key(&column.id) => None,
             ScanColumn::Stored(stored) => Some((Expr::Column(*column), stored.number)),
             _ => None,
         });

@@ -46,8 +46,11 @@ impl Binder<'_> {
     pub(super) fn select(&mut self, select: &ast::Select, ordering: &ast::Ordering) -> Result<Rows> {
         self.in_level(Level::default(), |binder| {
             let earlier = binder.usage.relations.len();
-            let plan = binder.cross_join_items(None, &select.from)?;
+            let earlier_guarded = binder.usage.guarded_scans.len();
+            let mut plan = binder.cross_join_items(None, &select.from)?;
             if select.locks_rows {
+                let guarded = binder.usage.guarded_scans.split_off(earlier_guarded);
+                binder.guard_locked_rows(&mut plan, &guarded)?;
                 let named = binder.usage.relations[earlier..].to_vec();
                 binder.lock_rows_of(&plan, &named);
             }
@@ -270,7 +273,7 @@ impl Binder<'_> {
             _ => self.source(qualifier)?.1.fields.clone(),
         };
         self.record_star(star, &fields);
-        self.usage.columns.extend(fields.iter().map(|field| field.column.id));
+        self.use_columns(fields.iter().map(|field| field.column));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())
     }
 }

@@ -296,12 +296,13 @@ impl Binder<'_> {
             std::mem::replace(&mut self.calls.variables, Arc::new(variables)),
             std::mem::replace(&mut self.calls.made_once, made_once),
             std::mem::take(&mut self.views),
+            std::mem::take(&mut self.policies),
         );
         let tables_before = self.calls.tables_read.len();
         self.calls.inlining.push(routine.id);
         let rows = self.beyond_row_locks(|binder| binder.apart(|binder| binder.perhaps_unneeded(|it| it.query(query))));
         self.calls.inlining.pop();
-        (self.calls.variables, self.calls.made_once, self.views) = outer;
+        (self.calls.variables, self.calls.made_once, self.views, self.policies) = outer;
         if routine.volatility == Volatility::Volatile {
             let tables = self.calls.tables_read[tables_before..].iter();
             self.calls.volatile_reads.extend(tables.map(|table| (*table, call.is_made_once && routine.returns_set)));

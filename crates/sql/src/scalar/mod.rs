@@ -231,11 +231,13 @@ impl Binder<'_> {
         }
     }
 
-    /// Whether a view, default or check is being read back. Whatever an earlier release stored must still be accepted.
+    /// Whether a view, policy, default or check is being read back. Whatever an earlier release stored must still be accepted.
     pub fn is_in_stored_text(&self) -> bool {
         let is_of_table =
             self.levels.last().is_some_and(|level| matches!(level.clause, Clause::Check | Clause::Default));
-        !self.views.is_empty() || (is_of_table && self.recorder.as_ref().is_none_or(|it| it.is_of_stored_text))
+        !self.views.is_empty()
+            || !self.policies.is_empty()
+            || (is_of_table && self.recorder.as_ref().is_none_or(|it| it.is_of_stored_text))
     }
 
     fn call<'e>(&mut self, name: &str, args: impl IntoIterator<Item = &'e ast::Expr>) -> Result<Expr> {

@@ -88,7 +88,7 @@ impl Binder<'_> {
         let (depth, source) = self.source(name).map(|(depth, source)| (depth, source.clone()))?;
         self.record_whole_row(node, &source)?;
         self.referenced_levels.push(depth);
-        self.usage.columns.extend(source.fields.iter().map(|field| field.column.id));
+        self.use_columns(source.fields.iter().map(|field| field.column));
         // PostgreSQL folds no row, though its fields be constants.
         let constants = &self.levels[depth].constants;
         self.modifiers.stable_values +=

@@ -37,7 +37,7 @@ impl Binder<'_> {
         let mut binder = self.recording();
         binder.record_stored_text();
         let values: Vec<_> = new.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.row_condition(&carried, row_of(new, &values))?;
+        binder.row_condition(Clause::Check, &carried, row_of(new, &values))?;
         binder.recorded_check(new, &carried, &values)
     }
 
@@ -49,7 +49,7 @@ impl Binder<'_> {
         let mut binder = self.describing();
         binder.calls.are_only_defined = true;
         let values: Vec<_> = table.columns.iter().map(|column| binder.columns.add(&column.name, column.ty)).collect();
-        binder.row_condition(condition, row_of(table, &values))?;
+        binder.row_condition(Clause::Check, condition, row_of(table, &values))?;
         let level = Level { sources: vec![row_of(table, &values)], clause: Clause::Check, ..Level::default() };
         let mut condition = condition.clone();
         binder.in_level(level, |binder| binder.write_casts(&mut condition, changed))?;

@@ -1,4 +1,4 @@
-//! Views, defaults and checks: from what was written to a [`Definition`], and back.
+//! Views, policies, defaults and checks: from what was written to a [`Definition`], and back.
 //!
 //! The statement that defines one binds it as usual, while a [`Recorder`] notes what each name and literal turned out
 //! to mean. A [`Writer`] then spells the syntax tree with those meanings in place of the names. To use a definition is
@@ -18,14 +18,14 @@ mod writer;
 use std::sync::Arc;
 
 use expr::{Coercion, Expr};
-use model::catalog::{Catalog, Definition, Table, TableColumn, View};
+use model::catalog::{Catalog, Definition, Relation, Table, TableColumn, View, changed_meanwhile};
 use model::{ObjectId, Registry, Result, Type};
 pub use print::{Printer, Reader};
 use writer::Writer;
 
 use crate::binder::Binder;
 use crate::relation::have_types_of;
-use crate::scope::{Clause, Field, Level, RowReading, Source};
+use crate::scope::{Clause, Field, Level, RowReading, Source, WholeRow};
 use crate::syntax::{ast, parse_expr, parse_query};
 use crate::write::{assign, row_of};
 
@@ -147,7 +147,7 @@ impl<'a> Binder<'a> {
     pub fn define_check(&self, table: &Table, condition: &ast::Expr) -> Result<Definition> {
         let bind = |binder: &mut Self| {
             let values: Vec<_> = table.columns.iter().map(|it| binder.columns.add(&it.name, it.ty)).collect();
-            binder.row_condition(condition, row_of(table, &values)).map(|_| values)
+            binder.row_condition(Clause::Check, condition, row_of(table, &values)).map(|_| values)
         };
         let (values, mut binder) = self.define(bind, |_| true)?;
         binder.recorded_check(table, condition, &values)
@@ -158,6 +158,30 @@ impl<'a> Binder<'a> {
         let mut writer = Writer::new(self);
         writer.check(condition, values.iter().zip(&table.columns).map(|(value, column)| (value.id, column.number)))?;
         Ok(writer.finish())
+    }
+
+    /// One of a policy's conditions.
+    pub fn define_policy(&self, table: &Relation, condition: &ast::Expr) -> Result<Definition> {
+        let stored = self.catalog.table_of(table).ok_or_else(changed_meanwhile)?;
+        let bind = |binder: &mut Self| {
+            let (_, row) = binder.scan(&stored, None);
+            binder.row_condition(Clause::Where, condition, row.clone()).map(|_| row)
+        };
+        let (row, mut binder) = self.define(bind, |_| true)?;
+        let mut writer = Writer::new(&mut binder);
+        writer.policy(table, &row, condition)?;
+        Ok(writer.finish())
+    }
+
+    pub fn stored_policy(&mut self, definition: &Definition, row: &Source) -> Result<Expr> {
+        let printer = Printer { catalog: &self.catalog, reader: &Exact, is_pretty: true };
+        let row = Source { name: vec![printer.name_of_first_item(definition)?], ..row.clone() };
+        let condition = parse_expr(&printer.print(definition, &[])?)?;
+        self.row_condition(
+            Clause::Where,
+            &condition,
+            Source { row: WholeRow::OfRelation(definition.range_table[0].relation), outer_joins: 0, ..row },
+        )
     }
 
     pub fn stored_query(&self, definition: &Definition) -> Result<Box<ast::Query>> {
@@ -177,7 +201,7 @@ impl<'a> Binder<'a> {
 
     pub fn check_condition(&mut self, table: &Table, definition: &Definition, row: Source) -> Result<Expr> {
         let condition = parse_expr(&exact_sql(&self.catalog, definition, &table.columns)?)?;
-        self.in_either_reading(|binder| binder.row_condition(&condition, row.clone()), |_| true)
+        self.in_either_reading(|binder| binder.row_condition(Clause::Check, &condition, row.clone()), |_| true)
     }
 
     fn default_value(&mut self, default: &ast::Expr, column: &TableColumn) -> Result<Expr> {
@@ -192,8 +216,8 @@ impl<'a> Binder<'a> {
         assign(value, column, "default expression")
     }
 
-    fn row_condition(&mut self, condition: &ast::Expr, row: Source) -> Result<Expr> {
+    fn row_condition(&mut self, clause: Clause, condition: &ast::Expr, row: Source) -> Result<Expr> {
         let level = Level { sources: vec![row], ..Level::default() };
-        self.in_level(level, |binder| binder.condition(Clause::Check, condition))
+        self.in_level(level, |binder| binder.condition(clause, condition))
     }
 }

@@ -62,12 +62,23 @@ fn dangling() -> SqlError {
     SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, "a stored definition uses a relation or column that was dropped")
 }
 
+fn aliases_in(definition: &Definition) -> HashSet<&str> {
+    definition
+        .terms
+        .iter()
+        .filter_map(|term| if let Term::Alias(alias) = term { Some(alias.as_str()) } else { None })
+        .collect()
+}
+
 impl Printer<'_> {
+    /// The name by which a policy's condition calls its table.
+    pub(super) fn name_of_first_item(&self, definition: &Definition) -> Result<String> {
+        Ok(self.name_items(definition, &aliases_in(definition))?.into_iter().next().ok_or_else(dangling)?.1)
+    }
+
     /// For a check, `checked` is the columns of its table.
     pub fn print(&self, definition: &Definition, checked: &[TableColumn]) -> Result<String> {
-        let aliases: HashSet<&str> = (definition.terms.iter())
-            .filter_map(|term| if let Term::Alias(alias) = term { Some(alias.as_str()) } else { None })
-            .collect();
+        let aliases = aliases_in(definition);
         let items = self.name_items(definition, &aliases)?;
         let item = |index: &RangeIndex| items.get(index.0 as usize).ok_or_else(dangling);
         let mut sql = String::new();

@@ -309,6 +309,22 @@ impl Writer {
         }
     }
 
+    /// As in PostgreSQL, the columns of the policy's own table are qualified only if a subquery could hide them.
+    pub fn policy(&mut self, table: &Relation, row: &Source, condition: &ast::Expr) -> Result<()> {
+        self.aliases.reserve(&table.name().name);
+        self.aside(|w| {
+            w.relation(table, row, None);
+            Ok(())
+        })?;
+        self.dependencies.clear();
+        if self.recorded.sources.is_empty() {
+            self.references.values_mut().for_each(|terms| {
+                terms.retain(|term| !self.recorded.whole_rows.is_empty() || !matches!(term, Term::Qualifier(_)))
+            });
+        }
+        self.expr(condition)
+    }
+
     /// Names a FROM item that is not in the range table, and its columns if their own names will not do.
     fn alias(&mut self, source: &Source, written: Option<&ast::Alias>, names_columns: bool) -> Result<()> {
         let renamed = source.clone().aliased(written)?;

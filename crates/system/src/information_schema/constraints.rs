@@ -3,7 +3,7 @@
 use model::ColumnNumber;
 use model::catalog::{Constraint, ForeignKey, KeyKind, Privileges, Relation, TableColumn, Timing};
 
-use super::{COLUMN_PRIVILEGES, System, yes_or_no};
+use super::{System, yes_or_no};
 use crate::pg_catalog::{check_clause, is_enforced, referenced_key};
 use crate::snapshot::constraints;
 use crate::{Module, Snapshot, relation};
@@ -143,7 +143,7 @@ fn position_in_key(snapshot: &Snapshot, constraint: Constraint, position: usize)
 }
 
 const KEY_COLUMN_USAGE: System = relation!(information_schema.key_column_usage(13102), |snapshot|
-    for &(table, constraint, (position, column)) in constraints(snapshot.relations_with(COLUMN_PRIVILEGES))
+    for &(table, constraint, (position, column)) in constraints(snapshot.relations_with(Privileges::OF_COLUMNS))
         .filter(|(_, constraint)| !matches!(constraint, Constraint::Check(_)))
         .flat_map(|(table, key)| numbered(table, key.columns(&[])).map(move |column| (table, key, column))) => {
         constraint_catalog: Name = &snapshot.asker.database,

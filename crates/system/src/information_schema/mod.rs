@@ -17,10 +17,6 @@ pub(crate) const MODULES: &[Module<Snapshot>] =
 
 type System = crate::Relation<Snapshot>;
 
-/// Those that could be granted on single columns.
-const COLUMN_PRIVILEGES: Privileges =
-    Privileges::SELECT.union(Privileges::INSERT).union(Privileges::UPDATE).union(Privileges::REFERENCES);
-
 fn yes_or_no(truth: bool) -> &'static str {
     if truth { "YES" } else { "NO" }
 }
@@ -36,8 +32,17 @@ impl Snapshot {
         self.relations().filter(move |relation| {
             !self.is_others_temp_schema(&relation.name().schema)
                 && !relation.is_materialized_view()
-                && (self.privileges(relation.id()).intersects(privileges) || self.acts_as(self.owner(relation.id())))
+                && self.has_any(privileges, relation, None)
         })
+    }
+
+    /// Whether the asker owns a relation, or has any of these privileges on it, or on the named column or else any.
+    fn has_any(&self, privileges: Privileges, relation: &Relation, column: Option<&str>) -> bool {
+        let id = relation.id();
+        let number = || Some(relation.columns().iter().find(|it| Some(it.name.as_str()) == column)?.number);
+        self.privileges(id).intersects(privileges)
+            || self.acts_as(self.owner(id))
+            || self.catalog.column_privileges(self.asker.role, id, number()).intersects(privileges)
     }
 
     fn owned_relations(&self) -> impl Iterator<Item = &Relation> {

@@ -1,9 +1,10 @@
 //! The grants that the asker made or received, and the roles that it has.
 
-use model::RoleId;
-use model::catalog::{Privileges, Relation};
+use itertools::Itertools;
+use model::catalog::{Privileges, Relation, TableColumn};
+use model::{ColumnNumber, RoleId};
 
-use super::{COLUMN_PRIVILEGES, System, yes_or_no};
+use super::{System, yes_or_no};
 use crate::{Module, Snapshot, relation};
 
 pub const MODULE: Module<Snapshot> = Module {
@@ -15,6 +16,8 @@ pub const MODULE: Module<Snapshot> = Module {
 #[derive(Clone, Copy)]
 struct Grant<'a> {
     table: &'a Relation,
+    /// Unset if it is on the whole table.
+    column: Option<ColumnNumber>,
     grantor: RoleId,
     grantee: RoleId,
     name: &'static str,
@@ -34,11 +37,14 @@ impl Grant<'_> {
 fn grants(snapshot: &Snapshot, with_public: bool) -> impl Iterator<Item = Grant<'_>> {
     let of_table = |table| {
         let access = snapshot.catalog.access(Relation::id(table))?;
-        let split = |(grantee, held): (RoleId, Privileges)| {
-            let grant = move |(name, privilege)| Grant { table, grantor: access.owner, grantee, name, privilege };
+        let split = |(column, (grantee, held)): (_, (RoleId, Privileges))| {
+            let grant =
+                move |(name, privilege)| Grant { table, column, grantor: access.owner, grantee, name, privilege };
             held.iter_names().map(grant)
         };
-        Some(access.effective_grants().iter().flat_map(split).collect::<Vec<_>>())
+        let whole = access.effective_grants();
+        let of_columns = access.columns.iter().flat_map(|(number, grants)| grants.iter().map(|it| (Some(*number), it)));
+        Some(whole.iter().map(|grant| (None, grant)).chain(of_columns).flat_map(split).collect::<Vec<_>>())
     };
     let tables = snapshot.catalog.relations().filter(|relation| relation.as_sequence().is_none());
     tables.filter_map(of_table).flatten().filter(move |grant| {
@@ -51,7 +57,7 @@ fn grants(snapshot: &Snapshot, with_public: bool) -> impl Iterator<Item = Grant<
 macro_rules! table_grants {
     ($name:ident($oid:literal), with_public: $with_public:literal) => {
         relation!(information_schema.$name($oid), |snapshot|
-            for grant in grants(snapshot, $with_public) => {
+            for grant in grants(snapshot, $with_public).filter(|grant| grant.column.is_none()) => {
                 grantor: Name = snapshot.role_name(grant.grantor),
                 grantee: Name = grant.grantee_name(snapshot),
                 table_catalog: Name = &snapshot.asker.database,
@@ -68,10 +74,16 @@ macro_rules! table_grants {
 const TABLE_PRIVILEGES: System = table_grants!(table_privileges(13020), with_public: true);
 const ROLE_TABLE_GRANTS: System = table_grants!(role_table_grants(13021), with_public: false);
 
+fn grants_by_column(snapshot: &Snapshot) -> impl Iterator<Item = (Grant<'_>, &TableColumn)> {
+    let possible = grants(snapshot, true).filter(|grant| Privileges::OF_COLUMNS.contains(grant.privilege));
+    let pairs = possible.flat_map(|grant| grant.table.columns().iter().map(move |column| (grant, column)));
+    pairs
+        .filter(|(grant, column)| grant.column.is_none_or(|number| number == column.number))
+        .unique_by(|(grant, column)| (grant.table.id(), column.number, grant.grantee, grant.name))
+}
+
 const COLUMN_GRANTS: System = relation!(information_schema.column_privileges(13022), |snapshot|
-    for (grant, column) in grants(snapshot, true)
-        .filter(|grant| COLUMN_PRIVILEGES.contains(grant.privilege))
-        .flat_map(|grant| grant.table.columns().iter().map(move |column| (grant, column))) => {
+    for (grant, column) in grants_by_column(snapshot) => {
         grantor: Name = snapshot.role_name(grant.grantor),
         grantee: Name = grant.grantee_name(snapshot),
         table_catalog: Name = &snapshot.asker.database,

@@ -3,7 +3,7 @@
 use model::catalog::{Identity, Privileges, Relation, SequenceOptions, TableColumn, View};
 use model::{Result, Type, Value};
 
-use super::{COLUMN_PRIVILEGES, System, yes_or_no};
+use super::{System, yes_or_no};
 use crate::listing::{PG_CATALOG, as_users_view, is_table};
 use crate::pg_catalog::{expression, spell_type, type_name, view_definition};
 use crate::snapshot::columns;
@@ -189,7 +189,8 @@ fn identity(snapshot: &Snapshot, relation: &Relation, column: &TableColumn) -> O
 }
 
 const COLUMNS: System = relation!(information_schema.columns(13007), |snapshot|
-    for (relation, column) in columns(snapshot.relations_with(COLUMN_PRIVILEGES)) => {
+    for (relation, column) in columns(snapshot.relations_with(Privileges::OF_COLUMNS))
+        .filter(|(relation, column)| snapshot.has_any(Privileges::OF_COLUMNS, relation, Some(&column.name))) => {
         table_catalog: Name = &snapshot.asker.database,
         table_schema: Name = &relation.name().schema,
         table_name: Name = &relation.name().name,

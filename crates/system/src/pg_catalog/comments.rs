@@ -1,6 +1,6 @@
 //! What COMMENT ON wrote.
 
-use model::catalog::{DATABASE, Part, Subject};
+use model::catalog::{Part, Subject};
 use model::{ColumnNumber, ObjectId, Result, RoleId, Type, Value};
 
 use super::constraints::PG_CONSTRAINT;
@@ -49,7 +49,7 @@ impl Address {
         let whole = |catalog, object| Address { catalog, object, column: ColumnNumber(0) };
         match subject {
             Subject::Role(role) => whole(&PG_AUTHID, ObjectId(role.0)),
-            Subject::Object(DATABASE, _) => whole(&PG_DATABASE, DATABASE),
+            Subject::Object(id, _) if snapshot.catalog.database(id).is_some() => whole(&PG_DATABASE, id),
             Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
             Subject::Object(_, Part::Policy(id)) => whole(&PG_POLICY, id),
             Subject::Object(object, Part::Column(number)) => {
@@ -65,14 +65,17 @@ impl Address {
 }
 
 /// Whether PostgreSQL keeps its comment for all databases.
-fn is_shared(subject: Subject) -> bool {
-    matches!(subject, Subject::Role(_) | Subject::Object(DATABASE, _))
+fn is_shared(snapshot: &Snapshot, subject: Subject) -> bool {
+    match subject {
+        Subject::Role(_) => true,
+        Subject::Object(id, _) => snapshot.catalog.database(id).is_some(),
+    }
 }
 
 fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address, &str)> {
     let comments =
         snapshot.catalog.comments().filter(|(it, _)| !matches!(it, Subject::Object(_, Part::PartitionLabel)));
-    let comments = comments.filter(move |(subject, _)| is_shared(*subject) == shared);
+    let comments = comments.filter(move |(subject, _)| is_shared(snapshot, *subject) == shared);
     comments.map(|(subject, text)| (Address::of(subject, snapshot), text))
 }
 
@@ -87,7 +90,7 @@ fn description(snapshot: &Snapshot, args: Args, shared: bool) -> Result<Value> {
         [Subject::Object(id, Part::Whole), Subject::Role(RoleId(id.0))].into_iter().chain(constraint).chain(policy);
     let is_meant = |subject: &Subject| {
         let is_in_catalog = || Address::of(*subject, snapshot).catalog.heading.name == args.text(1);
-        is_shared(*subject) == shared && (args.values.len() == 1 || is_in_catalog())
+        is_shared(snapshot, *subject) == shared && (args.values.len() == 1 || is_in_catalog())
     };
     Ok(subjects.filter(is_meant).find_map(|subject| snapshot.catalog.comment(subject)).into_value())
 }

@@ -1,6 +1,5 @@
-//! The things of which Ledgerline has exactly one: a database, an encoding, a way to sort text and to store a table.
+//! Databases, and the things of which Ledgerline has exactly one: an encoding, a way to sort text and to store a table.
 
-use model::catalog::DATABASE;
 use model::{Registry, RoleId, SqlError, Type};
 
 use super::types::no_routine;
@@ -45,10 +44,10 @@ pub const MODULE: Module<Snapshot> = Module {
 };
 
 pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapshot|
-    for () in [()] => {
-        oid: Oid = DATABASE,
-        datname: Name = &snapshot.asker.database,
-        datdba: Oid = snapshot.owner(DATABASE),
+    for database in snapshot.catalog.databases() => {
+        oid: Oid = database.id,
+        datname: Name = &database.name,
+        datdba: Oid = snapshot.owner(database.id),
         encoding: Int4 = ENCODING.0,
         datlocprovider: InternalChar = 'c',
         datistemplate: Bool = false,
@@ -61,7 +60,7 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
         datctype: Text = "C",
         daticulocale: Text = NULL,
         datcollversion: Text = NULL,
-        datacl: ACL = snapshot.acl(DATABASE),
+        datacl: ACL = snapshot.acl(database.id),
     }
 );
 

@@ -4,8 +4,8 @@
 //! will do. A name that finds nothing is an error, and an oid that finds nothing gives NULL.
 
 use model::Type::{Bool, Int2, Name, Oid, Text};
-use model::catalog::{DATABASE, ObjectClass, Privileges, Relation, find_database, no_such_schema};
-use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
+use model::catalog::{ObjectClass, Privileges, Relation, no_such_schema};
+use model::{ColumnNumber, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Value};
 
 use super::relations::has_dropped_column;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, function};
@@ -28,8 +28,7 @@ pub const MODULE: Module<Snapshot> = Module {
     relations: &[],
     functions: overloads! {
         "has_table_privilege"(Text) = on_table;
-        // Nothing is granted on single columns.
-        "has_any_column_privilege"(Text) = on_table;
+        "has_any_column_privilege"(Text) = on_any_column;
         "has_column_privilege"(Text, Text) = on_column;
         "has_column_privilege"(Text, Int2) = on_column;
         "has_function_privilege"(Text) = on_function;
@@ -59,6 +58,14 @@ impl<'a> Question<'a> {
             _ => role_argument(snapshot, args, 0)?,
         };
         Ok(Self { role, object, wanted: args.text(args.values.len() - 1), foreign: Privileges::empty() })
+    }
+
+    /// About one column of a relation or, without one, any.
+    fn answer_for_column(&self, snapshot: &Snapshot, table: ObjectId, column: Option<ColumnNumber>) -> Result<Value> {
+        let of_table = self.answer(snapshot, table)?;
+        let held = snapshot.catalog.column_privileges(self.role, table, column);
+        let holds = |word: &str| Privileges::named(word.trim()).is_some_and(|named| held.contains(named));
+        Ok(if self.wanted.split(',').any(holds) { Value::Bool(true) } else { of_table })
     }
 
     /// About an object that exists.
@@ -93,6 +100,14 @@ fn on_table(snapshot: &Snapshot, args: Args) -> Result<Value> {
     snapshot.relation(id).map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
 }
 
+fn on_any_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let question = Question::of(snapshot, args, 1)?;
+    match snapshot.catalog.get(snapshot.relation_argument(args, question.object)?) {
+        Some(table) if table.as_sequence().is_none() => question.answer_for_column(snapshot, table.id(), None),
+        _ => on_table(snapshot, args),
+    }
+}
+
 fn on_sequence(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 1)?;
     let table = snapshot.relation(snapshot.relation_argument(args, question.object)?);
@@ -103,12 +118,12 @@ fn on_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 2)?;
     let Some(table) = snapshot.relation(snapshot.relation_argument(args, question.object)?) else { return Ok(NULL) };
     let mut columns = table.columns().iter();
-    match &args.values[question.object + 1] {
-        Value::Text(name) if has_dropped_column(table, name) => Ok(NULL),
-        Value::Text(name) => require_column(table, name).and_then(|()| question.answer(snapshot, table.id())),
-        Value::Int(number) if !columns.any(|column| i128::from(column.number.0) == *number) => Ok(NULL),
-        _ => question.answer(snapshot, table.id()),
-    }
+    let column = match &args.values[question.object + 1] {
+        Value::Text(name) if has_dropped_column(table, name) => None,
+        Value::Text(name) => require_column(table, name).map(|()| columns.find(|column| column.name == *name))?,
+        number => columns.find(|column| number.as_int() == Some(table.attribute_number(column.number).0.into())),
+    };
+    column.map_or(Ok(NULL), |column| question.answer_for_column(snapshot, table.id(), Some(column.number)))
 }
 
 pub fn require_column(table: &Relation, name: &str) -> Result<()> {
@@ -143,10 +158,10 @@ fn on_schema(snapshot: &Snapshot, args: Args) -> Result<Value> {
 fn on_database(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 1)?;
     let database = match &args.values[question.object] {
-        Value::Text(name) => find_database(name)?,
+        Value::Text(name) => snapshot.catalog.database_named(name)?.id,
         _ => args.object(question.object),
     };
-    if database == DATABASE { question.answer(snapshot, DATABASE) } else { Ok(NULL) }
+    snapshot.catalog.database(database).map_or(Ok(NULL), |_| question.answer(snapshot, database))
 }
 
 fn on_role(snapshot: &Snapshot, args: Args) -> Result<Value> {

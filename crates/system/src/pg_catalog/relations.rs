@@ -99,8 +99,9 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relhasrules: Bool = is_view(relation) || relation.is_materialized_view() && index.is_none(),
         relhastriggers: Bool = index.is_none() && snapshot.has_triggers(relation.id()),
         relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
-        relrowsecurity: Bool = false,
-        relforcerowsecurity: Bool = false,
+        relrowsecurity: Bool = index.is_none() && has_row_security(snapshot, relation),
+        relforcerowsecurity: Bool =
+            index.is_none() && snapshot.catalog.row_security(relation.id()).is_some_and(|it| it.is_forced),
         relispopulated: Bool = index.is_some() || is_populated(relation),
         relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
         relispartition: Bool = relation.as_partition().is_some(),
@@ -111,10 +112,28 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         // `pg_dump` spells a key by itself, and takes only its index's options from the server.
         reloptions: TEXT_ARRAY = index
             .filter(|index| super::constraints::is_hint(relation, index))
-            .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"])),
+            .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"]))
+            .or_else(|| view_options(snapshot, relation)),
         relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );
+
+fn has_row_security(snapshot: &Snapshot, table: &Relation) -> bool {
+    snapshot.catalog.row_security(table.id()).is_some_and(|security| security.is_enabled)
+}
+
+fn view_options(snapshot: &Snapshot, view: &Relation) -> Option<Value> {
+    let access = snapshot.catalog.access(view.id()).filter(|access| access.is_barrier || access.is_invoker)?;
+    let options =
+        [access.is_barrier.then_some("security_barrier=true"), access.is_invoker.then_some("security_invoker=true")];
+    Some(array(Type::TEXT_ARRAY, options.into_iter().flatten()))
+}
+
+fn column_acl(snapshot: &Snapshot, relation: &Relation, name: &str) -> Option<Value> {
+    let access = snapshot.catalog.access(relation.id()).filter(|access| !access.columns.is_empty())?;
+    let grants = access.column_grants(relation.columns().iter().find(|column| column.name == name)?.number)?;
+    Some(array(Type::ACL, grants.items(access.owner, snapshot.catalog.roles())))
+}
 
 fn is_populated(relation: &Relation) -> bool {
     relation.as_table().and_then(|table| table.materialized.as_ref()).is_none_or(|view| view.is_populated)
@@ -190,7 +209,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attislocal: Bool = relation.as_partition().is_none(),
         attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
         attcollation: Oid = Traits::of(column.ty).collation,
-        attacl: ACL = NULL,
+        attacl: ACL = column_acl(snapshot, relation, &column.name),
         attoptions: TEXT_ARRAY = NULL,
         attfdwoptions: TEXT_ARRAY = NULL,
         attmissingval: AnyArray = missing_value(column),
@@ -261,6 +280,11 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let others = check.condition.relations().filter(|id| *id != relation.id());
         found.extend(others.map(|id| (address, class(id), 'n')));
     }
+    for policy in snapshot.catalog.policies_of(relation.id()) {
+        let address = (super::policies::PG_POLICY.heading.id, Some(policy.id), 0);
+        found.push((address, own, 'a'));
+        found.extend(policy.definitions().flat_map(|it| it.relations()).map(|id| (address, class(id), 'n')));
+    }
     let log = relation.as_table().and_then(|table| table.external.as_ref()?.log());
     found.extend(log.filter(|log| snapshot.catalog.get(*log).is_some()).map(|log| (own, class(log), 'n')));
     let caller = if relation.query().is_some() { rule } else { own };
@@ -315,7 +339,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
         hasindexes: Bool = !table.indexes().is_empty(),
         hasrules: Bool = false,
         hastriggers: Bool = snapshot.has_triggers(table.id()),
-        rowsecurity: Bool = false,
+        rowsecurity: Bool = has_row_security(snapshot, table),
     }
 );
 

@@ -3,14 +3,12 @@
 //! Invariant: no formula reads a password's verifier, so not even a superuser can select one.
 
 use model::catalog::{ObjectClass, Role};
-use model::{RoleId, Type, Value};
+use model::scram::HIDDEN_PASSWORD;
+use model::{ObjectId, RoleId, Type, Value};
 
-use super::NO_OID;
 use crate::{IntoValue, Module, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
-
-const HIDDEN_PASSWORD: &str = "********";
 
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_AUTHID, PG_ROLES, PG_USER, PG_GROUP, PG_AUTH_MEMBERS, PG_DB_ROLE_SETTING, PG_DEFAULT_ACL],
@@ -23,9 +21,21 @@ fn connection_limit(role: &Role) -> i64 {
     role.connection_limit.map_or(-1, i64::from)
 }
 
-fn settings(role: &Role) -> Option<Value> {
-    let assignments = role.settings.iter().map(|(name, value)| format!("{name}={value}"));
-    (!role.settings.is_empty()).then(|| array(Type::TEXT_ARRAY, assignments))
+/// PostgreSQL's first superuser has the attribute, though no superuser needs it.
+fn bypasses_row_security(role: &Role) -> bool {
+    role.bypasses_row_security || role.id == RoleId::BOOTSTRAP
+}
+
+/// Each has its database or its role.
+fn all_settings(snapshot: &Snapshot) -> impl Iterator<Item = (ObjectId, RoleId, Value)> {
+    let of_roles = snapshot.catalog.roles().iter().map(|role| (ObjectId::default(), role.id, &role.settings));
+    let of_databases = snapshot.catalog.databases().map(|database| (database.id, RoleId::PUBLIC, &database.settings));
+    of_roles.chain(of_databases).filter_map(|(database, role, stored)| Some((database, role, settings(stored)?)))
+}
+
+fn settings(stored: &[(String, String)]) -> Option<Value> {
+    let assignments = stored.iter().map(|(name, value)| format!("{name}={value}"));
+    (!stored.is_empty()).then(|| array(Type::TEXT_ARRAY, assignments))
 }
 
 pub const PG_AUTHID: System = relation!(pg_catalog.pg_authid(1260), |snapshot|
@@ -38,7 +48,7 @@ pub const PG_AUTHID: System = relation!(pg_catalog.pg_authid(1260), |snapshot|
         rolcreatedb: Bool = role.can_create_databases,
         rolcanlogin: Bool = role.can_log_in,
         rolreplication: Bool = false,
-        rolbypassrls: Bool = false,
+        rolbypassrls: Bool = bypasses_row_security(role),
         rolconnlimit: Int4 = connection_limit(role),
         rolpassword: Text = role.password.is_some().then_some(HIDDEN_PASSWORD),
         rolvaliduntil: TimestampTz = role.valid_until,
@@ -57,8 +67,8 @@ const PG_ROLES: System = relation!(pg_catalog.pg_roles(12000), |snapshot|
         rolconnlimit: Int4 = connection_limit(role),
         rolpassword: Text = HIDDEN_PASSWORD,
         rolvaliduntil: TimestampTz = role.valid_until,
-        rolbypassrls: Bool = false,
-        rolconfig: TEXT_ARRAY = settings(role),
+        rolbypassrls: Bool = bypasses_row_security(role),
+        rolconfig: TEXT_ARRAY = settings(&role.settings),
         oid: Oid = role.id,
     }
 );
@@ -70,10 +80,10 @@ const PG_USER: System = relation!(pg_catalog.pg_user(12014), |snapshot|
         usecreatedb: Bool = user.can_create_databases,
         usesuper: Bool = user.is_superuser,
         userepl: Bool = false,
-        usebypassrls: Bool = false,
+        usebypassrls: Bool = bypasses_row_security(user),
         passwd: Text = HIDDEN_PASSWORD,
         valuntil: TimestampTz = user.valid_until,
-        useconfig: TEXT_ARRAY = settings(user),
+        useconfig: TEXT_ARRAY = settings(&user.settings),
     }
 );
 
@@ -100,10 +110,10 @@ const PG_AUTH_MEMBERS: System = relation!(pg_catalog.pg_auth_members(1261), |sna
 );
 
 const PG_DB_ROLE_SETTING: System = relation!(pg_catalog.pg_db_role_setting(2964), |snapshot|
-    for role in snapshot.catalog.roles().iter().filter(|role| !role.settings.is_empty()) => {
-        setdatabase: Oid = NO_OID,
-        setrole: Oid = role.id,
-        setconfig: TEXT_ARRAY = settings(role),
+    for (database, role, settings) in all_settings(snapshot) => {
+        setdatabase: Oid = *database,
+        setrole: Oid = *role,
+        setconfig: TEXT_ARRAY = settings.clone(),
     }
 );
 

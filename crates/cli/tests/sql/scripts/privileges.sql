@@ -267,8 +267,6 @@ GRANT USAGE ON SCHEMA missing TO p_ann;
 ALTER TABLE pay OWNER TO p_nobody;
 -- expect: 0A000
 GRANT SELECT ON pay TO p_ann WITH GRANT OPTION;
--- expect: 0A000
-GRANT SELECT (id) ON pay TO p_ann;
 
 -- A role can be dropped only when nothing names it.
 DROP ROLE p_bob;

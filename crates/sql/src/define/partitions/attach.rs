@@ -7,8 +7,8 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use model::catalog::{
-    Branch, CatalogChange, CheckConstraint, Definition, Distribution, ForeignKey, Index, NamedPartition, OwnColumns,
-    Part, Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, Term, changed_meanwhile,
+    Branch, CatalogChange, CheckConstraint, Distribution, ForeignKey, Index, NamedPartition, OwnColumns, Part,
+    Partition, Partitioning, QualifiedName, Relation, Subject, Table, TableColumn, changed_meanwhile,
 };
 use model::{ColumnNumber, ObjectId, Result, SqlError, SqlState};
 
@@ -221,6 +221,7 @@ impl Definer<'_> {
         if is_renumbered {
             let ids: Vec<_> = self.catalog.descendants(table.id).into_iter().chain([table.id]).collect();
             self.renumber_in_views(&ids, &numbers)?;
+            self.renumber_in_access(&ids, &numbers)?;
             self.renumber_in_foreign_keys(table.id, &ids, &numbers)?;
             for (id, column) in itertools::iproduct!(ids, &table.columns) {
                 let subject = |number| Subject::Object(id, Part::Column(number));
@@ -248,22 +249,11 @@ impl Definer<'_> {
 
     /// Has the views that read these relations follow their columns to new numbers.
     fn renumber_in_views(&mut self, ids: &[ObjectId], numbers: &HashMap<ColumnNumber, ColumnNumber>) -> Result<()> {
-        let renumbered = |query: &Definition| {
-            let renumber = |term: &Term| match term {
-                Term::Column(Some(index), number)
-                    if query.entry(*index).is_some_and(|it| ids.contains(&it.relation)) =>
-                {
-                    Term::Column(Some(*index), numbers.get(number).copied().unwrap_or(*number))
-                }
-                other => other.clone(),
-            };
-            Definition { terms: query.terms.iter().map(renumber).collect(), ..query.clone() }
-        };
         let reads_any = |view: &&Relation| view.query().is_some_and(|it| it.relations().any(|id| ids.contains(&id)));
         for old in self.catalog.relations().filter(reads_any).cloned().collect::<Vec<_>>() {
             let mut new = old.clone();
             let Some(query) = new.query_mut() else { continue };
-            *query = renumbered(query);
+            *query = query.renumbered_in(ids, numbers);
             self.replace(old, new)?;
         }
         Ok(())

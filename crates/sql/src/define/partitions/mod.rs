@@ -276,7 +276,11 @@ impl Definer<'_> {
             let in_table =
                 |what: &str| Err(invalid_definition(format!("cannot {what} of a partition")).hint("Alter its table."));
             match action {
-                Alteration::Rename(_) | Alteration::SetSchema(_) | Alteration::Owner(_) => {
+                Alteration::Rename(_)
+                | Alteration::SetSchema(_)
+                | Alteration::Owner(_)
+                | Alteration::EnableRowSecurity(_)
+                | Alteration::ForceRowSecurity(_) => {
                     self.alter_relation(new.id, &mut new.name, action)?;
                 }
                 // A dump adds a NOT VALID copy of an inherited check by itself, and with `--clean` drops it so.

@@ -6,6 +6,7 @@ use model::{Result, SqlError};
 
 use super::constraints::{alter_constraint, has_hint_option, set_enforced, set_timing};
 use super::expression::type_name;
+use super::policies::{self, view_options};
 use super::roles::role_name;
 use super::routines::{is_routine, routine_name};
 use super::{
@@ -16,6 +17,7 @@ use crate::command::{
     Alteration, ColumnDefinition, Command, CreateTable, CreateView, Including, ObjectKind, RoleCommand, RoleName,
     TableContent, TableElement,
 };
+use crate::database_command::DatabaseAction;
 use crate::refusal::refuse;
 use crate::routine_command::RoutineAlteration;
 use crate::syntax::syntax_error;
@@ -39,6 +41,9 @@ impl Lowering<'_> {
             let cascade = drop.behavior() == raw::DropBehavior::DropCascade;
             return Ok(Command::DropIndex { names: names()?, if_exists: drop.missing_ok, cascade });
         }
+        if drop.remove_type() == ObjectType::ObjectPolicy {
+            return policies::drop(drop);
+        }
         if is_routine(drop.remove_type()) {
             return Ok(Command::DropRoutines {
                 names: drop.objects.iter().map(|name| routine_name(drop.remove_type(), name)).collect::<Result<_>>()?,
@@ -55,7 +60,6 @@ impl Lowering<'_> {
     }
 
     pub(super) fn create_view(&mut self, view: &raw::ViewStmt) -> Result<Command> {
-        refuse(!view.options.is_empty(), "CREATE VIEW ... WITH")?;
         refuse(view.with_check_option() != raw::ViewCheckOption::NoCheckOption, "WITH CHECK OPTION")?;
         let relation = required(&view.view)?;
         let name_position = self.text.position_at(relation.location);
@@ -64,6 +68,7 @@ impl Lowering<'_> {
             name: relation_name(relation),
             temporary: is_temporary(relation),
             replace: view.replace,
+            options: view_options(&view.options, false)?,
             column_names: strings(&view.aliases)?,
             query: Box::new(self.query_within("a view", required(&view.query)?)?),
         }))
@@ -264,6 +269,16 @@ impl Lowering<'_> {
                 Alteration::SetIdentity(name, sequences::column_sequence(items(required(&action.def)?))?)
             }
             AlterTableType::AtDropIdentity => Alteration::DropIdentity { column: name, if_exists: action.missing_ok },
+            AlterTableType::AtEnableRowSecurity => Alteration::EnableRowSecurity(true),
+            AlterTableType::AtDisableRowSecurity => Alteration::EnableRowSecurity(false),
+            AlterTableType::AtForceRowSecurity => Alteration::ForceRowSecurity(true),
+            AlterTableType::AtNoForceRowSecurity => Alteration::ForceRowSecurity(false),
+            kind @ (AlterTableType::AtSetRelOptions | AlterTableType::AtResetRelOptions)
+                if let given = items(required(&action.def)?)
+                    && super::options(given)?.iter().any(|(name, _)| name.starts_with("security_")) =>
+            {
+                Alteration::ViewOptions(view_options(given, kind == AlterTableType::AtResetRelOptions)?)
+            }
             _ => return Err(SqlError::unsupported("this form of ALTER TABLE")),
         })
     }
@@ -272,6 +287,8 @@ impl Lowering<'_> {
         let old = rename.subname.clone();
         let new = rename.newname.clone();
         let (kind, action) = match rename.rename_type() {
+            ObjectType::ObjectPolicy => return policies::rename(rename),
+            ObjectType::ObjectDatabase => return Ok(Command::Database(old, DatabaseAction::Rename(new))),
             ObjectType::ObjectRole => return Ok(Command::Role(RoleCommand::Rename { old, new })),
             kind if is_routine(kind) => {
                 let name = routine_name(kind, required(&rename.object)?)?;
@@ -317,6 +334,10 @@ impl Lowering<'_> {
         if is_routine(alter.object_type()) {
             let name = routine_name(alter.object_type(), required(&alter.object)?)?;
             return Ok(Command::GiveRoutine(name, role_name(required(&alter.newowner)?)?));
+        }
+        if alter.object_type() == ObjectType::ObjectDatabase {
+            let action = DatabaseAction::Give(role_name(required(&alter.newowner)?)?);
+            return Ok(Command::Database(string(required(&alter.object)?)?, action));
         }
         if alter.object_type() != ObjectType::ObjectSchema {
             return Err(self.unsupported_statement());

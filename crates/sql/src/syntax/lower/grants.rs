@@ -7,7 +7,7 @@ use model::{Result, SqlError, SqlState};
 
 use super::roles::{role_name, role_names};
 use super::routines::{is_procedure, is_routine, routine_name};
-use super::{contents, items, options, relation_names, required, string, strings};
+use super::{contents, items, options, relation_names, required, strings};
 use crate::command::{Grant, GrantCommand, GrantVerb, Granted};
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
@@ -25,8 +25,7 @@ pub(super) fn on_objects(statement: &raw::GrantStmt) -> Result<GrantCommand> {
         (ObjectClass::Relation, relations) => Granted::Relations(relation_names(relations)?),
         (ObjectClass::Sequence, sequences) => Granted::Sequences(relation_names(sequences)?),
         (ObjectClass::Schema, schemas) => Granted::Schemas(strings(schemas)?),
-        (ObjectClass::Database, [database]) => Granted::Database(string(database)?),
-        (ObjectClass::Database, _) => return Err(SqlError::unsupported("a privilege on several databases")),
+        (ObjectClass::Database, databases) => Granted::Databases(strings(databases)?),
     };
     // ON TABLE may name a sequence.
     let also = if class == ObjectClass::Relation { Privileges::USAGE } else { Privileges::empty() };
@@ -48,7 +47,11 @@ pub(super) fn by_default(statement: &raw::AlterDefaultPrivilegesStmt) -> Result<
     if class == ObjectClass::Schema && !schemas.is_empty() {
         return Err(invalid_grant("cannot use IN SCHEMA clause when using GRANT/REVOKE ON SCHEMAS".into()));
     }
-    Ok(GrantCommand::ByDefault { creators, schemas, class, grant: grant(action, class, Privileges::empty())? })
+    let grant = grant(action, class, Privileges::empty())?;
+    if !grant.of_columns.is_empty() {
+        return Err(invalid_grant("default privileges cannot be set for columns".into()));
+    }
+    Ok(GrantCommand::ByDefault { creators, schemas, class, grant })
 }
 
 pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand> {
@@ -61,7 +64,7 @@ pub(super) fn membership(statement: &raw::GrantRoleStmt) -> Result<GrantCommand>
     };
     Ok(GrantCommand::Membership {
         verb: verb(statement.is_grant),
-        groups: statement.granted_roles.iter().map(privilege_word).try_collect()?,
+        groups: statement.granted_roles.iter().map(granted_role).try_collect()?,
         members: role_names(&statement.grantee_roles)?,
         admin_option,
     })
@@ -101,27 +104,33 @@ fn grant(statement: &raw::GrantStmt, class: ObjectClass, also: Privileges) -> Re
     refuse(statement.grant_option, "GRANT OPTION")
         .map_err(|error| error.hint("Make the grantee a member of the role that owns the object."))?;
     refuse(statement.grantor.is_some(), "GRANTED BY")?;
-    let privilege = |node| {
-        let word = privilege_word(node)?;
-        match Privileges::named(&word) {
-            Some(privilege) if (class.privileges() | also).contains(privilege) => Ok(privilege),
-            None => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
-            _ => Err(invalid_grant(format!("invalid privilege type {} for {}", word.to_uppercase(), class.noun()))),
+    let named = |word: &str, possible: Privileges, noun: &str| match Privileges::named(word) {
+        Some(privilege) if possible.contains(privilege) => Ok(privilege),
+        None => Err(syntax_error(format!("unrecognized privilege type \"{word}\""))),
+        _ => Err(invalid_grant(format!("invalid privilege type {} for {noun}", word.to_uppercase()))),
+    };
+    let mut privileges = if statement.privileges.is_empty() { class.privileges() } else { Privileges::empty() };
+    let mut of_columns = Vec::new();
+    for node in &statement.privileges {
+        let raw::AccessPriv { priv_name: word, cols } = contents!(node, AccessPriv)?;
+        if cols.is_empty() {
+            privileges |= named(word, class.privileges() | also, class.noun())?;
+        } else if class == ObjectClass::Relation {
+            let all = Privileges::OF_COLUMNS;
+            let privilege = if word.is_empty() { all } else { named(word, all, "column")? };
+            of_columns.extend(strings(cols)?.into_iter().map(|column| (column, privilege)));
+        } else {
+            return Err(invalid_grant("column privileges are only valid for relations".into()));
         }
-    };
-    let privileges = match statement.privileges.as_slice() {
-        [] => class.privileges(),
-        named => named.iter().map(privilege).try_collect()?,
-    };
-    Ok(Grant { verb: verb(statement.is_grant), privileges, grantees: role_names(&statement.grantees)? })
+    }
+    Ok(Grant { verb: verb(statement.is_grant), privileges, of_columns, grantees: role_names(&statement.grantees)? })
 }
 
-/// The name of a privilege, or of a role that is granted.
-fn privilege_word(node: &Node) -> Result<String> {
-    let privilege = contents!(node, AccessPriv)?;
-    refuse(!privilege.cols.is_empty(), "a privilege on columns")
-        .map_err(|error| error.hint("Grant a view of those columns instead."))?;
-    Ok(privilege.priv_name.clone())
+fn granted_role(node: &Node) -> Result<String> {
+    match contents!(node, AccessPriv)? {
+        role if role.cols.is_empty() => Ok(role.priv_name.clone()),
+        _ => Err(invalid_grant("column names cannot be included in GRANT/REVOKE ROLE".into())),
+    }
 }
 
 fn invalid_grant(message: String) -> SqlError {

@@ -5,10 +5,12 @@
 //! Invariant: a node or a field that could change an answer is either carried over or refused with 0A000.
 
 mod constraints;
+mod databases;
 mod definition;
 mod expression;
 mod grants;
 mod partitions;
+mod policies;
 mod query;
 mod roles;
 mod routines;
@@ -133,6 +135,11 @@ impl Lowering<'_> {
             Kind::AlterOwnerStmt(alter) => self.set_owner(alter),
             Kind::DropStmt(drop) => self.drop_objects(drop),
 
+            Kind::CreatedbStmt(create) => databases::create(create),
+            Kind::AlterDatabaseSetStmt(alter) => databases::set(alter),
+            Kind::DropdbStmt(drop) => Ok(databases::drop(drop)),
+            Kind::CreatePolicyStmt(create) => self.create_policy(create),
+            Kind::AlterPolicyStmt(alter) => self.alter_policy(alter),
             Kind::CreateRoleStmt(create) => roles::create(create).map(Command::Role),
             Kind::AlterRoleStmt(alter) => roles::alter(alter).map(Command::Role),
             Kind::AlterRoleSetStmt(alter) => roles::set(alter).map(Command::Role),

@@ -38,11 +38,17 @@ pub(super) fn alter(alter: &raw::AlterRoleStmt) -> Result<RoleCommand> {
 pub(super) fn set(alter: &raw::AlterRoleSetStmt) -> Result<RoleCommand> {
     refuse(!alter.database.is_empty(), "ALTER ROLE ... IN DATABASE")?;
     let role = role_name(alter.role.as_ref().ok_or_else(|| SqlError::unsupported("ALTER ROLE ALL"))?)?;
-    match session::set(required(&alter.setstmt)?)? {
-        Statement::Set { name, value, local: false } => Ok(RoleCommand::Set { role, name: Some(name), value }),
-        Statement::Reset(name) => Ok(RoleCommand::Set { role, name: Some(name), value: None }),
-        Statement::ResetAll => Ok(RoleCommand::Set { role, name: None, value: None }),
-        _ => Err(SqlError::unsupported("this form of ALTER ROLE ... SET")),
+    let (name, value) = stored_setting(required(&alter.setstmt)?)?;
+    Ok(RoleCommand::Set { role, name, value })
+}
+
+/// The name and the value in the SET or RESET of a role or a database.
+pub(super) fn stored_setting(set: &raw::VariableSetStmt) -> Result<(Option<String>, Option<String>)> {
+    match session::set(set)? {
+        Statement::Set { name, value, local: false } => Ok((Some(name), value)),
+        Statement::Reset(name) => Ok((Some(name), None)),
+        Statement::ResetAll => Ok((None, None)),
+        _ => Err(SqlError::unsupported("this form of ALTER ... SET")),
     }
 }
 
@@ -78,7 +84,8 @@ fn role_options(nodes: &[Node]) -> Result<Vec<RoleOption>> {
             "addroleto" => RoleOption::InRoles(roles()?),
             "rolemembers" => RoleOption::Members(roles()?),
             "adminmembers" => RoleOption::Admins(roles()?),
-            "isreplication" | "bypassrls" if !is_on()? => continue,
+            "bypassrls" => RoleOption::BypassRowSecurity(is_on()?),
+            "isreplication" if !is_on()? => continue,
             "isreplication" => return Err(SqlError::unsupported("REPLICATION")),
             other => return Err(SqlError::unsupported(other.to_uppercase())),
         });

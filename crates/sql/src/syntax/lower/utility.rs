@@ -84,6 +84,10 @@ impl Lowering<'_> {
                 let mut table = strings(items(object))?;
                 Commented::Constraint { name: table.pop().ok_or_else(malformed)?, table }
             }
+            ObjectType::ObjectPolicy => {
+                let mut table = strings(items(object))?;
+                Commented::Policy { name: table.pop().ok_or_else(malformed)?, table }
+            }
             ObjectType::ObjectRole => Commented::Role(string(object)?),
             ObjectType::ObjectDatabase => Commented::Database(string(object)?),
             kind if super::routines::is_routine(kind) => {

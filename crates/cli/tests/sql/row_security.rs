@@ -1,0 +1,101 @@
+//! A hidden row or column shows through nothing that Ledgerline has and PostgreSQL lacks. `scripts/row_security.sql` has the rest.
+
+use testbed::{Cluster, Session, dumps};
+
+use crate::LEDGERLINE;
+
+const BOOKS: &str = "
+    CREATE USER ann;
+    GRANT ALL ON SCHEMA public TO ann;
+    CREATE TABLE pay (id int PRIMARY KEY, clerk text, note text);
+    INSERT INTO pay SELECT n, CASE WHEN n <= 3 THEN 'ann' ELSE 'bob' END, 'secret' FROM generate_series(1, 7777) n;
+    CREATE TABLE allowed AS SELECT generate_series(1, 5) AS id;
+    GRANT ALL ON pay, allowed TO ann";
+const OF_THEN: &str = "FROM pay FOR SYSTEM_TIME AS OF 'then'";
+
+async fn assert_denied(session: &Session, sql: &str) {
+    assert_eq!(&session.error(sql).await[..5], "42501", "{sql}");
+}
+
+#[tokio::test]
+async fn a_policy_binds_old_snapshots_history_statistics_plans_and_clones() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let admin = cluster.connect().await;
+    admin.run(BOOKS).await;
+    admin.run("SELECT ledgerline.keep_snapshot('then')").await;
+    let ann = Session::open(&cluster.dsn_at("h1", "ann")).await.unwrap();
+
+    ann.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
+    assert_eq!(ann.value("SELECT count(*) FROM pay").await, "7777");
+    admin.run("ALTER TABLE pay RENAME clerk TO keeper; ALTER TABLE pay ENABLE ROW LEVEL SECURITY").await;
+    admin.run("CREATE POLICY own ON pay USING (keeper = current_user)").await;
+    assert_eq!(ann.value("SELECT count(*) FROM pay").await, "3");
+    ann.run("COMMIT").await;
+    let described = dumps::run("psql", &["-X", "-c", "\\d pay", "-c", "\\dp pay", &cluster.dsn()]).await;
+    assert_eq!(described.matches("(keeper = CURRENT_USER)").count(), 2, "{described}");
+
+    counts_and_values_are_not_shown(&ann).await;
+    clones_keep_the_policies(&admin, &ann).await;
+    definitions_cannot_break_each_other(&admin, &cluster.connect().await).await;
+    history_obeys_todays_rules(&admin, &ann).await;
+    cluster.assert_nothing_panicked();
+}
+
+async fn counts_and_values_are_not_shown(ann: &Session) {
+    for explain in ["EXPLAIN", "EXPLAIN ANALYZE", "EXPLAIN (ANALYZE, FORMAT JSON)"] {
+        let plan = ann.rows(&format!("{explain} SELECT * FROM pay WHERE id > 2")).await.join("\n");
+        assert!(plan.contains("pay") && !plan.to_lowercase().contains("rows"), "{plan}");
+    }
+    for shown in [
+        "pg_stats WHERE tablename = 'pay'",
+        "pg_class WHERE relname = 'pay' AND reltuples >= 0",
+        "gp_stat_query_nodes JOIN gp_stat_queries USING (query_id) WHERE query LIKE 'EXPLAIN%'",
+    ] {
+        assert_eq!(ann.value(&format!("SELECT count(*) FROM {shown}")).await, "0", "{shown}");
+    }
+    let duplicate = ann.try_rows("INSERT INTO pay VALUES (9, 'ann')").await.unwrap_err();
+    assert_eq!(duplicate.as_db_error().map(|error| (error.code().code(), error.detail())), Some(("23505", None)));
+}
+
+async fn clones_keep_the_policies(admin: &Session, ann: &Session) {
+    assert_denied(ann, "CREATE TABLE mine CLONE pay").await;
+    assert_denied(ann, "CREATE TABLE mine CLONE pay FOR SYSTEM_TIME AS OF 'then'").await;
+    admin.run("CREATE TABLE twin CLONE pay FOR SYSTEM_TIME AS OF 'then'; GRANT SELECT ON twin TO ann").await;
+    assert_eq!(ann.value("SELECT count(*) FROM twin").await, "3");
+}
+
+async fn definitions_cannot_break_each_other(one: &Session, other: &Session) {
+    let policy = "CREATE POLICY noted ON twin USING (note = '')";
+    one.run("BEGIN; ALTER TABLE twin DROP COLUMN note").await;
+    other.run(policy).await;
+    assert_eq!(&one.error("COMMIT").await[..5], "2BP01");
+    other.run("DROP POLICY noted ON twin").await;
+    one.run(&format!("BEGIN; {policy}")).await;
+    other.run("ALTER TABLE twin DROP COLUMN note").await;
+    assert_eq!(&one.error("COMMIT").await[..5], "40001");
+}
+
+async fn history_obeys_todays_rules(admin: &Session, ann: &Session) {
+    let count = format!("SELECT count(*) {OF_THEN}");
+    let in_the_past = "SET LOCAL ledgerline.as_of = 'then'; SELECT count(*) FROM pay";
+    assert_eq!(ann.value(&count).await, "3");
+    assert_eq!(ann.value(in_the_past).await, "3");
+
+    admin.run("ALTER POLICY own ON pay USING (id IN (SELECT id FROM allowed)); DELETE FROM allowed WHERE id > 1").await;
+    assert_eq!(ann.value(&count).await, "1");
+    assert_denied(ann, in_the_past).await;
+
+    admin.run("REVOKE ALL ON pay FROM ann; GRANT SELECT (id) ON pay TO ann").await;
+    assert_eq!(ann.value(&format!("SELECT id {OF_THEN}")).await, "1");
+    assert_denied(ann, &format!("SELECT note {OF_THEN}")).await;
+
+    admin
+        .run("GRANT SELECT ON pay TO ann; ALTER TABLE pay ADD is_open bool; ALTER POLICY own ON pay USING (is_open)")
+        .await;
+    assert_denied(ann, &count).await;
+    admin.run("DROP TABLE pay").await;
+    assert_denied(ann, &count).await;
+    assert_denied(ann, in_the_past).await;
+    admin.run("UNDROP TABLE pay").await;
+    assert_eq!(ann.value("SELECT count(*) FROM pay").await, "0");
+}
