@@ -81,6 +81,8 @@ def run_file(file, our_dsn, superuser_dsn, timeout):
         rights.set_superuser(superuser_dsn, tests_rights)
         with closing(Client(our_dsn, timeout)) as ours, closing(Client(their_dsn, timeout)) as theirs:
             pair = Pair(ours, theirs, is_cloudberrys(file), tests_rights)
+            for client in (ours, theirs) if tests_rights else ():
+                client.require("GRANT ALL ON SCHEMA public TO PUBLIC")
             for statement in prerequisites(statements, suite):
                 pair.run(statement)
             theirs.require("ANALYZE")

@@ -254,7 +254,7 @@ impl Binder<'_> {
         let Guarded { table, .. } = guarded;
         if definition.range_table.len() > 1 && self.policies.iter().any(|enclosing| enclosing.table == table) {
             let message = format!("infinite recursion detected in policy for relation \"{}\"", self.name_of(table));
-            self.deny(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
+            self.denial = Some(SqlError::new(SqlState::INVALID_OBJECT_DEFINITION, message));
             return Ok(Expr::FALSE);
         }
         if let Some(drift) = self.environment.drift() {
@@ -269,7 +269,8 @@ impl Binder<'_> {
         let bound = self.apart(|binder| binder.nested(|binder| binder.stored_policy(definition, row)));
         self.policies.pop();
         (self.views, self.usage.columns, self.usage.forbidden) = (views, used, forbidden);
-        bound
+        // A read of the past has been denied if its table lacks a column that the policy reads.
+        bound.map_err(|error| self.denial.take().unwrap_or(error))
     }
 
     fn name_of(&self, table: ObjectId) -> String {

@@ -18,7 +18,8 @@ impl Session {
         let mut complaint = String::new();
         for port in named.get_ports() {
             let mut config = Config::new();
-            config.host("127.0.0.1").port(*port).user(named.get_user().unwrap_or("ledgerline")).dbname("ledgerline");
+            config.host("127.0.0.1").port(*port).user(named.get_user().unwrap_or("ledgerline"));
+config.dbname(named.get_dbname().unwrap_or("ledgerline"));
             config.password(named.get_password().unwrap_or_default()).options(named.get_options().unwrap_or_default());
             match tokio::time::timeout(CONNECT_TIMEOUT, config.connect(NoTls)).await {
                 Ok(Ok((client, connection))) => {

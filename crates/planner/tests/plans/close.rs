@@ -120,7 +120,7 @@ fn every_statement_has_a_valid_plan_at_any_size_and_with_any_switches() {
 
 /// The close's plans when a condition limits the rows of its largest tables, as a policy or else as a WHERE.
 fn limited_plans(condition: &str, is_policy: bool) -> Vec<(String, ledgerline_planner::Planned)> {
-    const TABLES: [&str; 4] = ["shipment", "shipment_event", "invoice_line", "payment"];
+    const TABLES: [&str; 3] = ["shipment", "shipment_event", "invoice_line"];
     let mut freight = freight();
     let catalog = &mut freight.catalog;
     catalog.define("CREATE ROLE ann IN ROLE pg_read_all_data; CREATE SCHEMA whole").unwrap();

@@ -27,6 +27,7 @@ impl Definer<'_> {
             return self.skip_or_fail(may_skip, no_such_relation(table)).map(|()| self.defined(tag));
         };
         self.require_owner(relation.id())?;
+        self.require_plain_table(relation.id())?;
         let problem = |state, name: &str, problem: &str| {
             SqlError::new(state, format!("policy \"{name}\" for table \"{}\" {problem}", relation.name().name))
         };
@@ -95,11 +96,13 @@ impl Definer<'_> {
 
     pub(super) fn edit_row_security(&mut self, table: ObjectId, edit: impl FnOnce(&mut RowSecurity)) -> Result<()> {
         version::require(FormatVersion::V4, "row-level security")?;
-        let is_other = |it: &&Relation| it.noun() != "table" || it.as_table().is_some_and(|it| it.external.is_some());
-        if let Some(other) = self.catalog.get(table).filter(is_other) {
-            return Err(wrong_kind(other.name(), "table"));
-        }
+        self.require_plain_table(table)?;
         self.replace_access(table, |access| access.with_row_security(edit))
+    }
+
+    fn require_plain_table(&self, id: ObjectId) -> Result<()> {
+        let is_other = |it: &&Relation| it.noun() != "table" || it.as_table().is_some_and(|it| it.external.is_some());
+        self.catalog.get(id).filter(is_other).map_or(Ok(()), |other| Err(wrong_kind(other.name(), "table")))
     }
 
     /// As in PostgreSQL, a policy that was only for these roles goes too.
