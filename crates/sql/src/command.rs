@@ -65,6 +65,7 @@ pub(crate) enum Command {
     },
     CloneTable(Box<CloneTable>),
     Undrop(Name),
+    ResourceGroup(ResourceGroupCommand),
     CreateTable(CreateTable),
     Partition(Box<PartitionCommand>),
     CreateView(CreateView),
@@ -447,6 +448,12 @@ pub(crate) enum RoleCommand {
     },
 }
 
+pub(crate) enum ResourceGroupCommand {
+    Create { name: String, attributes: Vec<(String, String)> },
+    Alter { name: String, attribute: (String, String) },
+    Drop { name: String, if_exists: bool },
+}
+
 pub(crate) enum RoleOption {
     Superuser(bool),
     Inherit(bool),
@@ -455,6 +462,7 @@ pub(crate) enum RoleOption {
     Login(bool),
     BypassRowSecurity(bool),
     ConnectionLimit(i32),
+    ResourceGroup(Option<String>),
     /// In the clear, or as a verifier.
     Password(Option<String>),
     ValidUntil(String),

@@ -202,6 +202,7 @@ fn needs_no_room(catalog: &Catalog, change: &CatalogChange) -> bool {
         | CatalogChange::DropSchema { .. }
         | CatalogChange::DropRole(_)
         | CatalogChange::DropDatabase(_)
+        | CatalogChange::ReplaceResourceGroup { new: None, .. }
         | CatalogChange::DropRoutine(_) => true,
         _ => false,
     }
@@ -214,6 +215,7 @@ fn creates(change: &CatalogChange) -> bool {
             | CatalogChange::CreateSchema { .. }
             | CatalogChange::CreateRole(_)
             | CatalogChange::CreateDatabase(..)
+            | CatalogChange::ReplaceResourceGroup { old: None, .. }
             | CatalogChange::CreateRoutine(..)
     )
 }

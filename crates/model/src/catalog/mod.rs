@@ -22,6 +22,7 @@ mod past;
 mod policies;
 mod premises;
 mod removal;
+mod resource_groups;
 mod restored;
 mod roles;
 mod routines;
@@ -47,6 +48,7 @@ pub use past::{Moment, Past};
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;
 pub use removal::Removal;
+pub use resource_groups::{ResourceGroup, ServiceTerms, Tenant};
 pub use roles::{BOOTSTRAP_ROLE, Role, RoleMembership, Roles, no_such_role};
 pub use routines::{Language, Parameter, ParameterMode, Returns, Routine, SignatureType, Volatility};
 pub use sequences::{Counter, Identity, OwnedSequence, Position, Run, Sequence, SequenceOperation, SequenceOptions};
@@ -377,6 +379,11 @@ pub enum CatalogChange {
         new: Grants,
     },
     DropRole(RoleId),
+    /// Creates, alters or drops one, while it is still `old`.
+    ReplaceResourceGroup {
+        old: Option<Arc<ResourceGroup>>,
+        new: Option<Arc<ResourceGroup>>,
+    },
     Comment(Subject, Option<Arc<str>>),
     CreateRoutine(Arc<Routine>, Access),
     ReplaceRoutine {
@@ -612,6 +619,9 @@ impl Catalog {
             | CatalogChange::ReplaceAccess { .. }
             | CatalogChange::ReplaceDefaultGrants { .. } => Err(access_changed_meanwhile()),
             CatalogChange::DropRole(id) => self.drop_role(*id),
+            CatalogChange::ReplaceResourceGroup { old, new } => {
+                self.roles.replace_resource_group(old.as_ref(), new.as_ref())
+            }
             CatalogChange::Comment(subject, text) => self.set_comment(*subject, text.clone()),
             CatalogChange::CreateRoutine(routine, access) => {
                 let has_roles = self.set_access(routine.id, access);

@@ -35,6 +35,7 @@ impl Newest {
             CatalogChange::CreateRoutine(routine, _) => self.object = self.object.max(routine.id),
             CatalogChange::CreateDatabase(database, _) => self.object = self.object.max(database.id),
             CatalogChange::CreateRole(role) => self.role = self.role.max(role.id),
+            CatalogChange::ReplaceResourceGroup { new: Some(group), .. } => self.role = self.role.max(group.id),
             _ => {}
         }
         if let CatalogChange::Create(_, access) | CatalogChange::ReplaceAccess { new: access, .. } = change {

@@ -20,6 +20,7 @@ mod partitions;
 mod policies;
 mod reject_log;
 mod reshape;
+mod resource_groups;
 mod roles;
 mod routine;
 mod sequence;

@@ -147,6 +147,16 @@ CREATE VIEW bad WITH (security_barrier = 7) AS SELECT 1;
 SET ROLE rs_ann;
 SELECT (SELECT count(*) FROM all_pay), (SELECT count(*) FROM my_pay), whole();
 SELECT n, total(n) FROM generate_series(1, 3) n;
+SET ROLE rs_owner;
+CREATE POLICY capped ON pay AS RESTRICTIVE USING (id <= current_setting('app.cap')::int OR pg_has_role('rs_owner', 'member'));
+SET ROLE rs_ann;
+SET app.cap = 1;
+SELECT n, total(n) FROM generate_series(1, 3) n;
+SET app.cap = 1000;
+SELECT n, total(n) FROM generate_series(1, 3) n;
+SET ROLE rs_owner;
+DROP POLICY capped ON pay;
+SET ROLE rs_ann;
 SELECT id FROM numeric_pay WHERE note::int > 0;
 -- expect: true
 SELECT count(*) = 1 FROM numeric_pay WHERE number = 20;
