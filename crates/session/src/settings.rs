@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use model::catalog::{Catalog, Role, Roles};
+use model::catalog::{Catalog, Role};
 use model::units::{KILOBYTES, MILLISECONDS};
 use model::version::{self, FormatVersion};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};

@@ -267,7 +267,7 @@ async fn an_unknown_database_is_refused_after_authentication() {
         Some(testbed::sqlstate(&error).unwrap().to_owned())
     };
     assert_eq!(refusal("hunter2", "/ledgerline").await, None);
-    for path in ["/scratch", "/postgres", "/template1", "/Ledgerline", ""] {
+    for path in ["/scratch", "/postgres", "/template0", "/Ledgerline", ""] {
         assert_eq!(refusal("hunter2", path).await.unwrap(), "3D000", "{path}");
         assert_eq!(refusal("wrong", path).await.unwrap(), "28P01", "{path}");
     }

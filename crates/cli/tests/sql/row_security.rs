@@ -99,3 +99,60 @@ async fn history_obeys_todays_rules(admin: &Session, ann: &Session) {
     admin.run("UNDROP TABLE pay").await;
     assert_eq!(ann.value("SELECT count(*) FROM pay").await, "0");
 }
+
+/// Each hidden row has a note that is no number. Few are hidden, so the planner would gladly test them last.
+const POISONED: &str = "
+    CREATE USER ann IN ROLE pg_read_all_data;
+    CREATE TABLE kind AS SELECT n AS id, n % 3 AS family FROM generate_series(0, 9) n;
+    CREATE TABLE shown AS SELECT n AS id FROM generate_series(1, 3000) n WHERE n % 100 <> 1;
+    CREATE TABLE joined AS SELECT n AS id, n % 10 AS kind, CASE WHEN n % 100 = 1 THEN 'secret' ELSE (n % 7)::text END AS note
+        FROM generate_series(1, 3000) n;
+    CREATE TABLE tested CLONE joined;
+    ALTER TABLE joined ENABLE ROW LEVEL SECURITY;
+    ALTER TABLE tested ENABLE ROW LEVEL SECURITY;
+    CREATE POLICY shown ON joined USING (id IN (SELECT id FROM shown));
+    CREATE POLICY shown ON tested USING (md5((id % 100)::text) <> md5('1'));
+    CREATE VIEW barred WITH (security_barrier) AS SELECT j.*, note::int AS number FROM joined j JOIN shown USING (id);
+    ANALYZE";
+
+/// `@` stands for the relation, and `#` for the value that only its visible rows have.
+const PROBES: [&str; 22] = [
+    "count(*) FROM @ WHERE # = 2",
+    "count(*) FROM @ WHERE # = 2 AND t.id < 9 OR # = 3 AND t.id > 99",
+    "count(*) FROM @ JOIN kind k ON k.id = # WHERE k.family = 1",
+    "count(*) FROM @ JOIN kind k ON k.id = # WHERE k.id = 1",
+    "count(*) FROM @ JOIN kind k ON k.id = t.kind AND k.family < # WHERE k.id = 1",
+    "count(*) FROM @ JOIN kind k ON # BETWEEN k.family AND k.id",
+    "count(t.id) FROM kind k LEFT JOIN @ ON k.id = t.kind AND # = 2",
+    "count(*) FROM kind k FULL JOIN @ ON k.id = #",
+    "count(*) FROM kind WHERE id IN (SELECT # FROM @)",
+    "count(*) FROM kind WHERE id NOT IN (SELECT # FROM @)",
+    "count(*) FROM @ WHERE # IN (SELECT id FROM kind WHERE family = 1)",
+    "count(*) FROM @ WHERE EXISTS (SELECT FROM kind k WHERE k.id > #)",
+    "(SELECT max(#) FROM @ WHERE t.kind = k.id) FROM kind k",
+    "sum((SELECT k.family FROM kind k WHERE k.id = #)) FROM @",
+    "sum(#) FROM @ JOIN kind k ON k.id = t.kind GROUP BY k.family",
+    "count(*) FROM @ JOIN kind k ON k.id = t.kind GROUP BY #",
+    "count(*) FROM @ GROUP BY # HAVING # = 2",
+    "count(DISTINCT #), min(#), count(*) FILTER (WHERE # = 2) FROM @",
+    "t.id FROM @ ORDER BY # LIMIT 1",
+    "max(rank) FROM (SELECT # AS n, rank() OVER (PARTITION BY # ORDER BY t.id) FROM @) w WHERE n = 2",
+    "count(*) FROM (SELECT # AS n FROM @ UNION ALL SELECT id FROM kind) u JOIN kind ON id = n WHERE n = 2",
+    "count(*) FROM (WITH c AS (SELECT # AS n FROM @) SELECT FROM c WHERE n = 2 UNION ALL SELECT FROM c WHERE n = 3) u",
+];
+
+#[tokio::test]
+async fn nothing_that_can_fail_is_computed_for_a_hidden_row() {
+    let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
+    cluster.connect().await.run(POISONED).await;
+    let ann = Session::open(&cluster.dsn_at("h0", "ann")).await.unwrap();
+    let relations = ["joined", "tested", "barred"].map(|name| (name, "t.note::int"));
+    let mut failed = Vec::new();
+    for (relation, value) in relations.into_iter().chain([("barred", "t.number")]) {
+        for probe in PROBES {
+            let sql = format!("SELECT {}", probe.replace('@', &format!("{relation} t")).replace('#', value));
+            failed.extend(ann.try_rows(&sql).await.is_err().then_some(sql));
+        }
+    }
+    assert!(failed.is_empty(), "{}", failed.join("\n"));
+}

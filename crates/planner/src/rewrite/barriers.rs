@@ -5,8 +5,8 @@
 //!
 //! - Over a scan that tests all the conditions itself. No other row leaves the scan, and one of its conditions that can
 //!   fail sees only the rows that have passed those before it.
-//! - Beneath conditions that are all leakproof, since only the search for a join order could evaluate anything sooner,
-//!   and it moves nothing else that can fail.
+//! - Beneath conditions that are all leakproof, if its outputs are too, since only the search for a join order could
+//!   evaluate anything sooner, and it moves nothing else that can fail.
 //!
 //! Any other stays, and its input is planned as one relation. Run-time filters still reach the scans in it.
 
@@ -64,7 +64,7 @@ fn remove_beneath(above: Above, node: &mut Logical, rules: &Rules) {
     for input in node.inputs_mut() {
         remove_beneath(own, input, rules);
         if let Logical::Barrier { input: guarded } = input
-            && (own < Above::Anything || is_one_scan(guarded) && !must_follow_scan)
+            && (is_harmless(own, guarded) || is_one_scan(guarded) && !must_follow_scan)
             && rules.try_fire(Rule::BarrierRemoval)
         {
             *input = guarded.take();
@@ -77,6 +77,15 @@ fn remove_beneath(above: Above, node: &mut Logical, rules: &Rules) {
     {
         let conjuncts = [earlier.clone().into_conjuncts(), later.clone().into_conjuncts()].concat();
         *node = scan.take().filter(Expr::all(conjuncts));
+    }
+}
+
+fn is_harmless(above: Above, guarded: &Logical) -> bool {
+    match above {
+        Above::Nothing => true,
+        // The search puts a projection's expressions into the conditions that read them.
+        Above::LeakproofConditions => ids(&guarded.outputs()).is_subset(&leakproof_outputs(guarded)),
+        Above::Anything => false,
     }
 }
 

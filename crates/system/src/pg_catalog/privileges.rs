@@ -111,6 +111,9 @@ fn on_any_column(snapshot: &Snapshot, args: Args) -> Result<Value> {
 fn on_sequence(snapshot: &Snapshot, args: Args) -> Result<Value> {
     let question = Question::of(snapshot, args, 1)?;
     let table = snapshot.relation(snapshot.relation_argument(args, question.object)?);
+    if let Some(other) = table.filter(|it| it.noun() != "sequence") {
+        return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("\"{}\" is not a sequence", other.name().name)));
+    }
     table.map_or(Ok(NULL), |table| question.answer(snapshot, table.id()))
 }
 

@@ -37,6 +37,9 @@ pub const ABSENT: Module<Snapshot> = Module {
         pg_catalog.pg_shseclabel(3592) {
             objoid: Oid, classoid: Oid, provider: Text, label: Text,
         }
+        pg_catalog.pg_parameter_acl(6243) {
+            oid: Oid, parname: Text, paracl: ACL,
+        }
         pg_catalog.pg_init_privs(3394) {
             objoid: Oid, classoid: Oid, objsubid: Int4, privtype: InternalChar, initprivs: ACL,
         }
