@@ -10,7 +10,8 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, Result, bail};
 use archive::{Archive, printed};
 use coordinator::{
-    AdvanceRestore, Backup, CancelRestore, GetClusterStatus, PruneArchive, RestoreReport, SetArchive, StopArchive,
+    AdvanceRestore, Backup, CancelRestore, GetClusterStatus, PruneArchive, RestoreMode, RestoreReport, SetArchive,
+    StopArchive, Unfence,
 };
 use indicatif::HumanBytes;
 use interconnect::Network;
@@ -20,7 +21,7 @@ use model::catalog::{DEFAULT_SCHEMA, QualifiedName};
 use model::config::{ArchiveSettings, ClusterConfig};
 use model::version::FormatVersion;
 use model::{ByteSize, MAX_NAME_BYTES, SegmentId, Value};
-use protocol::TableChoice;
+use protocol::{RestoreSource, TableChoice};
 
 use crate::folder::ClusterFolder;
 use crate::leader;
@@ -65,7 +66,8 @@ pub struct RestoreOptions {
     /// The database that the table is in
     #[arg(long, requires = "table", default_value = model::catalog::DATABASE_NAME)]
     database: String,
-    #[arg(long, hide = true)]
+    /// Go on taking what the archive gains, read-only, until `ledgerline promote`
+    #[arg(long, conflicts_with_all = ["at", "table", "cancel"])]
     follow: bool,
 }
 
@@ -88,6 +90,12 @@ pub enum ArchiveCommand {
     },
     /// Stop archiving, and leave the archive as it is
     Stop {
+        /// The folder given to `up`, or to `host` on any machine
+        #[arg(long)]
+        dir: PathBuf,
+    },
+    /// Take writes again though a follower has been promoted, and stop archiving
+    Unfence {
         /// The folder given to `up`, or to `host` on any machine
         #[arg(long)]
         dir: PathBuf,
@@ -153,13 +161,13 @@ fn parse_moment(text: &str) -> Result<SystemTime> {
 }
 
 /// A running cluster whose version has archives.
-struct Client {
+pub struct Client {
     config: ClusterConfig,
     network: Arc<Network>,
 }
 
 impl Client {
-    async fn connect(dir: &Path) -> Result<Client> {
+    pub async fn connect(dir: &Path) -> Result<Client> {
         let cluster = ClusterFolder::open(dir)?;
         let client = Client { network: cluster.network()?, config: ClusterConfig::clone(&cluster.config) };
         let version = client.version().await?;
@@ -174,7 +182,7 @@ impl Client {
     }
 
     /// Waits for the answer for as long as the cluster has a leader, and asks again after a failover.
-    async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
+    pub async fn request<C: Call>(&self, request: &C) -> Result<C::Reply> {
         let leaderless = async {
             loop {
                 tokio::time::sleep(LEADER_CHECK_INTERVAL).await;
@@ -208,9 +216,6 @@ pub async fn backup(options: &BackupOptions) -> Result<()> {
 }
 
 pub async fn restore(options: RestoreOptions) -> Result<()> {
-    if options.follow {
-        bail!("following an archive is not supported");
-    }
     let client = Client::connect(&options.dir).await?;
     let Some(location) = options.from else {
         let was_unfinished = client.request(&CancelRestore).await?;
@@ -222,10 +227,24 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         name,
         database: options.database,
     });
-    let request = AdvanceRestore { location, table, at: options.at, run: rand::random() };
+    let mode = if options.follow { RestoreMode::Follow } else { RestoreMode::Plain };
+    drive_restore(&client, AdvanceRestore { location, table, at: options.at, run: rand::random(), mode }).await?;
+    if options.follow {
+        println!("The cluster goes on following the archive, and is read-only until `ledgerline promote`.");
+    }
+    Ok(())
+}
+
+pub fn describe(snapshot: &RestoreSource) -> String {
+    format!("{} (commit {})", printed(snapshot.moment), snapshot.commit)
+}
+
+/// Asks for each step of a restore, and shows its progress.
+pub async fn drive_restore(client: &Client, request: AdvanceRestore) -> Result<()> {
     let mut report = client.request(&request).await?;
-    let snapshot = format!("{} (commit {})", printed(report.source.moment), report.source.commit);
-    println!("Restoring to {snapshot}. If this is interrupted, run it again to go on.");
+    if !report.is_finished {
+        println!("Restoring to {}. If this is interrupted, run it again to go on.", describe(&report.source));
+    }
     while !report.is_finished {
         let RestoreReport { pass, passes, bytes_done, bytes, .. } = report;
         if pass > 0 {
@@ -237,7 +256,7 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         }
         report = client.request(&request).await?;
     }
-    println!("Restored to {snapshot}.");
+    println!("Restored to {}.", describe(&report.source));
     Ok(())
 }
 
@@ -251,6 +270,10 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
             Client::connect(&dir).await?.request(&StopArchive).await?;
             println!("The cluster is not archiving.");
         }
+        ArchiveCommand::Unfence { dir } => match Client::connect(&dir).await?.request(&Unfence).await? {
+            true => println!("The cluster takes writes again, and is not archiving. Give it a new archive."),
+            false => println!("The cluster is not fenced."),
+        },
         ArchiveCommand::Prune { dir, before } => {
             let bytes = Client::connect(&dir).await?.request(&PruneArchive { keep_from: before }).await?;
             println!("Deleted {} from the archive.", HumanBytes(bytes));

@@ -9,6 +9,7 @@ mod coordinators;
 mod copies;
 mod damage;
 mod databases;
+mod disks;
 mod exports;
 mod failover;
 mod foreign_keys;
