@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 use itertools::Itertools;
 use ledgerline_planner::Options;
 use model::Rule;
-use plan::physical::{Motion, Node, Operator, Routing};
+use plan::physical::{Motion, Operator, Routing};
 
 use crate::freight::{KESTREL, SCATTERED, freight, grown_freight};
 
@@ -125,19 +125,17 @@ fn limited_plans(condition: &str, is_policy: bool) -> Vec<(String, ledgerline_pl
     let catalog = &mut freight.catalog;
     catalog.define("CREATE ROLE ann IN ROLE pg_read_all_data; CREATE SCHEMA whole").unwrap();
     for table in TABLES {
-        let limit = match is_policy {
-            true => format!("ENABLE ROW LEVEL SECURITY; CREATE POLICY own ON {table} USING ({condition})"),
-            false => format!("SET SCHEMA whole; CREATE VIEW {table} AS SELECT * FROM whole.{table} WHERE {condition}"),
+        // Both have a view, since its projection alone makes some plans cheaper.
+        let view = format!("CREATE VIEW {table} WITH (security_invoker) AS SELECT * FROM whole.{table}");
+        let policy = format!("CREATE POLICY own ON whole.{table} USING ({condition})");
+        let limited = match is_policy {
+            true => format!("{view}; {policy}; ALTER TABLE whole.{table} ENABLE ROW LEVEL SECURITY"),
+            false => format!("{view} WHERE {condition}"),
         };
-        catalog.define(&format!("ALTER TABLE {table} {limit}")).unwrap();
+        catalog.define(&format!("ALTER TABLE {table} SET SCHEMA whole; {limited}")).unwrap();
     }
     catalog.role = catalog.catalog.roles().find("ann").map(|role| role.id);
     queries().into_iter().map(|(name, sql)| (name, freight.plan(&sql).unwrap())).collect()
-}
-
-fn are_alike(one: &Node, other: &Node) -> bool {
-    let outline = |node: &Node| (std::mem::discriminant(&node.operator), node.columns.len(), node.inputs.len());
-    outline(one) == outline(other) && one.inputs.iter().zip(&other.inputs).all(|(one, other)| are_alike(one, other))
 }
 
 #[test]
@@ -150,9 +148,7 @@ fn a_policy_costs_the_close_no_more_than_the_same_where() {
             limited_plans(condition, true).into_iter().zip(limited_plans(condition, false))
         {
             let ratio = policy.plan.cost / written.plan.cost;
-            // A view's projection makes the same rows seem narrower.
-            let is_dearer = ratio > 1.001 && !are_alike(&policy.plan.root, &written.plan.root);
-            dearer.extend(is_dearer.then(|| format!("{name} under {condition}: {ratio:.3}")));
+            dearer.extend((ratio > 1.001).then(|| format!("{name} under {condition}: {ratio:.3}")));
         }
     }
     assert_eq!(dearer, Vec::<String>::new());

@@ -5,7 +5,7 @@
 
 use model::catalog::{Access, CatalogChange, DefaultScope, Grants, ObjectClass, Privileges, Relation, no_such_schema};
 use model::version::{self, FormatVersion};
-use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState};
+use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState};
 
 use super::table::check_column_name;
 use crate::Statement;
@@ -177,6 +177,10 @@ impl Definer<'_> {
         let numbers: Vec<_> = columns.iter().map(|(name, _)| granted_column(relation, name)).collect::<Result<_>>()?;
         if !self.may_edit_grants(object, edit.verb)? {
             return Ok(());
+        }
+        // pg_restore's workers grant on a table's columns at once. REVOKE waits for nothing, so no grantee can delay it.
+        if edit.verb == GrantVerb::Grant {
+            self.lock(object, LockMode::ShareUpdate);
         }
         self.replace_access(object, |old| {
             let mut new = old.clone();
