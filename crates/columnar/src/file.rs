@@ -15,6 +15,10 @@ use crate::zone::Zone;
 pub trait FileBytes: Send + Sync {
     /// Unique in this process and never reused for other bytes: the key for caches.
     fn cache_key(&self) -> u64;
+    /// The same on both copies of a segment, and never used there for other rows. A patch leaves it as it was.
+    fn rows_key(&self) -> u64 {
+        self.cache_key()
+    }
     /// Fills `buffer`, or fails.
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()>;
     /// Where these bytes are on the disk, or `None` if they are in memory or cannot be found. They may not lie on both

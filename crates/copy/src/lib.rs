@@ -56,7 +56,7 @@ fn bad_format(message: impl Into<String>) -> SqlError {
 #[cold]
 fn null_in(column: &str, table: &str) -> SqlError {
     let message = format!("null value in column \"{column}\" of relation \"{table}\" violates not-null constraint");
-    SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+    SqlError::new(SqlState::NOT_NULL_VIOLATION, message).table("", table).column(column)
 }
 
 fn first_null(array: &dyn arrow::array::Array) -> Option<usize> {

@@ -4,12 +4,14 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{Run, SequenceOperation};
+use model::tid::{Tid, TidAliases};
 use model::{ObjectId, Result, Rules};
 
 use crate::Sleep;
 use crate::system::System;
 use crate::time::parse_datetime::Now;
 use crate::time::zone::Zone;
+use crate::value_formats::interval::IntervalStyle;
 
 /// It is the same on every site of a query.
 #[derive(Clone, Debug, Default)]
@@ -20,6 +22,10 @@ pub struct Context {
     pub is_day_first: bool,
     /// Whether `quote_ident` and `%I` quote even a plain name.
     pub quotes_all_identifiers: bool,
+    /// `None` is the style `postgres`.
+    pub interval_style: Option<IntervalStyle>,
+    /// What the short `tid`s that the client has been shown stand for.
+    pub tid_aliases: Option<TidAliases>,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -43,12 +49,25 @@ impl fmt::Debug for dyn Sequences {
     }
 }
 
+/// The settings by which values are spelled.
+#[derive(Clone, Copy)]
+pub(crate) struct Style<'a> {
+    pub zone: &'a Zone,
+    pub intervals: Option<IntervalStyle>,
+}
+
+impl Style<'_> {
+    pub const DEFAULT: Style<'static> = Style { zone: &Zone::Utc, intervals: None };
+}
+
 /// A [`Context`] whose time zone has been looked up.
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
     pub is_day_first: bool,
     pub quotes_all_identifiers: bool,
+    pub interval_style: Option<IntervalStyle>,
+    pub tid_aliases: Option<TidAliases>,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub transaction_start: i64,
@@ -67,6 +86,8 @@ impl Clock {
         let rules = context.rules.clone();
         Ok(Self {
             zone,
+            interval_style: context.interval_style,
+            tid_aliases: context.tid_aliases.clone(),
             is_day_first,
             quotes_all_identifiers,
             rules,
@@ -76,6 +97,15 @@ impl Clock {
             sleep,
             sequences,
         })
+    }
+
+    pub fn style(&self) -> Style<'_> {
+        Style { zone: &self.zone, intervals: self.interval_style }
+    }
+
+    /// The bytes that hold a `tid` which a client has given.
+    pub fn expand_tid(&self, tid: Tid) -> Result<Vec<u8>> {
+        Ok(self.tid_aliases.clone().unwrap_or_default().expand(tid)?.to_bytes().to_vec())
     }
 
     /// What a clock on the session's wall showed when the transaction began.

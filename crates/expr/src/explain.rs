@@ -2,7 +2,7 @@
 
 use model::{Layout, Type, Value};
 
-use crate::time::zone::Zone;
+use crate::context::Style;
 use crate::value_formats::text;
 use crate::vector::cell::Cell;
 use crate::{ColumnId, CompareOp, Expr, is_lossless_cast};
@@ -91,7 +91,7 @@ fn type_name(ty: Type) -> String {
 }
 
 fn literal(value: &Value, ty: Type) -> String {
-    let spelled = || text::to_string(&Cell::of(value, ty), ty, &Zone::Utc);
+    let spelled = || text::to_string(&Cell::of(value, ty), ty, Style::DEFAULT);
     match value {
         Value::Null => "NULL".to_owned(),
         Value::Bool(value) => value.to_string(),

@@ -2,14 +2,15 @@
 
 use std::sync::Arc;
 
+use model::tid::TidAliases;
 use model::{Rules, SqlState, Type, Value};
 
-use crate::Expr;
 use crate::aggregate::{Aggregate, AggregateFunction, SortKey};
 use crate::context::Context;
 use crate::program::{Action, Condition, Handler, Program, Step};
 use crate::system::SystemFunction;
 use crate::tree::{Column, ColumnId, CompareOp};
+use crate::{Expr, IntervalStyle};
 
 model::formats! {
     enum AggregateFunction {
@@ -46,8 +47,12 @@ model::formats! {
         2 => statement_start: i64,
         3 => rules: Rules,
         #[since(V2)] 4 => is_day_first: bool,
-        #[advisory(V3)] 5 => quotes_all_identifiers: bool; system, sleep, sequences
+        #[advisory(V3)] 5 => quotes_all_identifiers: bool,
+        #[since(V4)] 47 => interval_style: Option<IntervalStyle>,
+        #[since(V4)] 48 => tid_aliases: Option<TidAliases>; system, sleep, sequences
     }
+
+    enum IntervalStyle { 0 => Iso8601, 1 => SqlStandard, 2 => PostgresVerbose }
 
     struct SystemFunction { 0 => name: String, 1 => is_volatile: bool; id, is_declared_volatile, changes_state }
     newtype ColumnId(u32)

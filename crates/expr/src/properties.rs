@@ -142,7 +142,10 @@ impl Expr {
     }
 
     pub fn needs_coordinator(&self) -> bool {
-        self.any_node(|node| matches!(node, Expr::SystemFunctionCall { .. } | Expr::Cast { to: Type::Reg(_), .. }))
+        self.any_node(|node| match node {
+            Expr::Cast { to, .. } => matches!(to.element().unwrap_or(*to), Type::Reg(_)),
+            _ => matches!(node, Expr::SystemFunctionCall { .. }),
+        })
     }
 
     /// Whether some row could make it fail. If not, it may be run on rows that a filter or join would have removed.

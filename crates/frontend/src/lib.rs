@@ -15,6 +15,7 @@ mod oids;
 mod results;
 mod sql_port;
 mod startup;
+mod transcoding;
 mod wire;
 
 use std::io;

@@ -1,7 +1,7 @@
 //! Types as the protocol names them.
 
+use bytes::BufMut;
 use model::{Result, SqlError, Type};
-use pgwire::messages::data::FieldDescription;
 use session::Field;
 
 pub fn oid(ty: Type) -> u32 {
@@ -15,8 +15,13 @@ pub fn parameter_type(oid: u32) -> Result<Type> {
         .ok_or_else(|| SqlError::unsupported(format_args!("a parameter of the type with oid {oid}")))
 }
 
-pub fn describe(Field { name, ty, origin, row_type, modifier: _ }: &Field, format: expr::Format) -> FieldDescription {
-    let (table, column) = origin.map_or((0, 0), |(table, column)| (table.0 as i32, column.0 as i16));
-    let format = (format == expr::Format::Binary).into();
-    FieldDescription::new(name.clone(), table, column, row_type.unwrap_or(oid(*ty)), ty.size(), ty.modifier(), format)
+/// Appends what follows a field's name in a RowDescription.
+pub fn describe(Field { name: _, ty, origin, row_type, modifier: _ }: &Field, format: expr::Format, out: &mut Vec<u8>) {
+    let (table, column) = origin.unwrap_or_default();
+    out.put_u32(table.0);
+    out.put_u16(column.0);
+    out.put_u32(row_type.unwrap_or(oid(*ty)));
+    out.put_i16(ty.size());
+    out.put_i32(ty.modifier());
+    out.put_i16((format == expr::Format::Binary).into());
 }

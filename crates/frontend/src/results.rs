@@ -5,10 +5,10 @@ use expr::{Format, ValueWriter};
 use model::batch::BATCH_BYTES;
 use model::{Batch, Result, SqlError, SqlState, Type};
 use pgwire::messages::copy::{CopyDone, CopyOutResponse};
-use pgwire::messages::data::RowDescription;
 use plan::{CopyFormat, CopyOptions};
-use session::{Field, Fields, Rows, Session, Tag};
+use session::{ClientEncoding, Field, Fields, Rows, Session, Tag};
 
+use crate::transcoding::Transcoding;
 use crate::wire::{Outgoing, protocol_violation};
 
 /// The format of each of `count` values, from the protocol's shorthand: none for all text, or one for all alike.
@@ -26,10 +26,15 @@ pub fn formats(codes: &[i16], count: usize) -> Result<Vec<Format>> {
     }
 }
 
-pub fn description(fields: &Fields, formats: &[Format]) -> RowDescription {
-    RowDescription::new(
-        fields.iter().zip(formats).map(|(field, &format)| crate::oids::describe(field, format)).collect(),
-    )
+pub fn send_description(fields: &Fields, formats: &[Format], out: &mut Outgoing) -> Result<()> {
+    let mut description = (fields.len() as u16).to_be_bytes().to_vec();
+    for (field, &format) in fields.iter().zip(formats) {
+        description.put_slice(&out.encoding.encode(&field.name)?);
+        description.put_u8(0);
+        crate::oids::describe(field, format, &mut description);
+    }
+    out.send_with(b'T', |body| body.extend(description));
+    Ok(())
 }
 
 /// Sends up to `limit` rows, and returns how many there were.
@@ -77,7 +82,9 @@ fn write_rows(
     let columns = batch.columns().iter().zip(fields).zip(formats);
     let writers = columns.map(|((array, field), &format)| ValueWriter::new(array, field.ty, format, context));
     let writers = writers.collect::<Result<Vec<_>>>()?;
+    let transcoding = Transcoding::To(out.encoding);
     for row in 0..batch.rows() {
+        let row_start = out.buffer.len();
         out.send_with(b'D', |body| {
             body.put_u16(writers.len() as u16);
             for writer in &writers {
@@ -89,6 +96,11 @@ fn write_rows(
                 }
             }
         });
+        if transcoding.is_needed() {
+            let message = out.buffer.split_off(row_start);
+            let converted = transcoding.row(&message[5..], fields, formats)?;
+            out.send_with(b'D', |body| body.put_slice(&converted));
+        }
     }
     Ok(())
 }
@@ -100,6 +112,8 @@ pub async fn copy_out(session: &Session, mut rows: Rows, options: &CopyOptions, 
     let fields: Vec<_> = rows.fields.iter().map(|field| (field.name.clone(), field.ty)).collect();
     let at_once = rows_at_once(&rows.fields)?;
     let writer = copy::RowWriter::new(options, &fields, session.context());
+    let transcoding = Transcoding::To(if options.names_encoding { ClientEncoding::Utf8 } else { out.encoding });
+    let all_binary = vec![Format::Binary; columns];
     // As in PostgreSQL, a binary header has no message of its own. ADBC looks for a row right behind it.
     let mut prefix = writer.header().filter(|_| binary).unwrap_or_default();
     let mut emit = |out: &mut Outgoing, bytes: &[u8]| {
@@ -109,14 +123,21 @@ pub async fn copy_out(session: &Session, mut rows: Rows, options: &CopyOptions, 
         });
     };
     out.send(CopyOutResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
-    writer.header().filter(|_| !binary).inspect(|header| emit(out, header));
+    if let Some(header) = writer.header().filter(|_| !binary) {
+        emit(out, &transcoding.text(&header)?);
+    }
     let mut sent = 0;
     while let Some(batch) = session.fetch(&mut rows, at_once).await? {
         let mut bytes = 0;
+        let mut outcome = Ok(());
         writer.write(&batch, &mut |row| {
             bytes += row.len() as u64;
-            emit(out, row);
+            if outcome.is_ok() {
+                let row = if binary { transcoding.row(row, &rows.fields, &all_binary) } else { transcoding.text(row) };
+                outcome = row.map(|row| emit(out, &row));
+            }
         })?;
+        outcome?;
         session.show_copied(batch.rows() as u64, bytes);
         sent += batch.rows() as u64;
         out.flush_if_full().await?;

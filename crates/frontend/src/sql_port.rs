@@ -90,10 +90,18 @@ impl SqlPort {
         let is_trusted = !self.requires_authentication && LocalPeer::of(&client) == LocalPeer::Owner;
         let mut passwords = if is_trusted { PasswordPolicy::IfRoleHasOne } else { PasswordPolicy::Always };
         for _ in 0..MAX_PACKETS {
-            match (read_packet(&mut client).await?, &self.tls) {
+            let skips_request = self.tls.is_some() && begins_handshake(&client).await?;
+            let packet = if skips_request { (SSL_REQUEST, BytesMut::new()) } else { read_packet(&mut client).await? };
+            match (packet, &self.tls) {
                 ((SSL_REQUEST, _), Some(tls)) => {
-                    client.write_all(b"S").await?;
+                    if !skips_request {
+                        client.write_all(b"S").await?;
+                    }
                     let mut encrypted = Box::new(tls.accept(client).await?);
+                    // As in PostgreSQL, this keeps out a client of another protocol that was sent to the wrong port.
+                    if skips_request && encrypted.get_ref().1.alpn_protocol() != Some(b"postgresql") {
+                        break;
+                    }
                     let (code, packet) = read_packet(&mut encrypted).await?;
                     return Ok(Arrival {
                         channel: Either::Right(encrypted),
@@ -137,6 +145,13 @@ impl SqlPort {
 pub async fn is_direct(client: &TcpStream) -> io::Result<bool> {
     let mut header = [0; 8];
     Ok(client.peek(&mut header).await? == header.len() && !header.ends_with(&FORWARDED_BY.to_be_bytes()))
+}
+
+/// Whether a TLS record comes next, as with `sslnegotiation=direct`. No packet is long enough to begin with its byte.
+async fn begins_handshake(client: &TcpStream) -> io::Result<bool> {
+    let mut first = [0];
+    client.peek(&mut first).await?;
+    Ok(first == [0x16])
 }
 
 async fn read_packet(client: &mut (impl AsyncRead + Unpin)) -> io::Result<(u32, BytesMut)> {

@@ -52,8 +52,8 @@ pub async fn greet(
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
     match open(code, &packet, &warehouse, standby, passwords, &mut reader, &mut outgoing).await {
-        Ok((session, lease)) => {
-            session.show_client(address);
+        Ok((mut session, lease)) => {
+            session.show_client(address, socket.local_addr()?.as_socket());
             Ok(Some(Greeted { session, lease, reader, outgoing, socket, standby }))
         }
         Err(error) => {
@@ -72,7 +72,7 @@ impl Greeted {
         let _watch = AbortOnDropHandle::new(tokio::spawn(watch));
         let incoming = Incoming::start(reader, session.handle().clone(), session.memory().clone());
         let account = session.memory().clone();
-        let conversation = Conversation::new(session, Wire { incoming, outgoing }, lease);
+        let conversation = Conversation::new(session, Wire { incoming, outgoing, copy_decoder: None }, lease);
         session::preemptible(account, Box::pin(conversation.run())).await;
     }
 }

@@ -7,22 +7,24 @@ use bytes::{BufMut, Bytes, BytesMut};
 use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
 use pgwire::messages::copy::CopyInResponse;
-use pgwire::messages::response::{ErrorResponse, NoticeResponse};
 use pgwire::messages::{DecodeContext, Message, PgWireFrontendMessage as Request, ProtocolVersion};
 use plan::{CopyFormat, CopyOptions};
-use session::{CopySource, Handle};
+use session::{ClientEncoding, CopySource, Handle, StreamDecoder};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, BufReader, ReadHalf, WriteHalf};
 use tokio::sync::{Mutex, mpsc, watch};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::backlog::Backlog;
 use crate::sql_port::Channel;
+use crate::transcoding::message_in_utf8;
 
 /// Longer messages are skipped and refused. COPY data has no such limit, because it is passed on in pieces.
 const MAX_MESSAGE_BYTES: usize = 64 << 20;
 const COPY_PIECE_BYTES: usize = copy::PIECE_BYTES;
 /// The few messages of this length that a session reads ahead are of the order of the session itself.
 const UNRESERVED_BYTES: usize = 2 << 10;
+/// The most bytes of UTF-8 that a byte of another encoding becomes.
+const MAX_GROWTH: usize = 3;
 const FLUSH_BYTES: usize = 64 << 10;
 const HEARTBEAT_INTERVAL: Duration = Duration::from_secs(5);
 /// A ParameterStatus that says nothing new. The protocol allows one between any two messages.
@@ -33,6 +35,8 @@ type Reader = BufReader<Backlog<ReadHalf<Channel>>>;
 pub struct Wire {
     pub incoming: Incoming,
     pub outgoing: Outgoing,
+    /// For the COPY that is being read, unless it is in UTF-8.
+    pub copy_decoder: Option<StreamDecoder>,
 }
 
 pub struct Received {
@@ -42,10 +46,32 @@ pub struct Received {
     _memory: Reservation,
 }
 
+/// A message that has been read ahead. It is decoded later, since those before it may change the client's encoding.
+struct Frame {
+    kind: u8,
+    bytes: Result<BytesMut>,
+    memory: Reservation,
+}
+
+impl Frame {
+    fn decode(self, encoding: ClientEncoding) -> Received {
+        let Frame { kind, bytes, mut memory } = self;
+        let request = bytes.and_then(|frame| {
+            let may_grow = encoding != ClientEncoding::Utf8 && !frame[5..].is_ascii();
+            let length = (frame.len() - 5) * if may_grow { MAX_GROWTH } else { 1 };
+            memory.require(bytes_to_read(kind, length))?;
+            let request = decode(frame, encoding);
+            memory.require(bytes_to_keep(kind, length))?;
+            request
+        });
+        Received { kind, request, _memory: memory }
+    }
+}
+
 /// Reads ahead in a task of its own, so that a client that goes away is noticed while its statement runs.
 /// When memory is short, a message stays in the socket until the session asks for it.
 pub struct Incoming {
-    messages: mpsc::Receiver<Received>,
+    messages: mpsc::Receiver<Frame>,
     taken: u64,
     /// How many messages the session has asked for.
     asked: watch::Sender<u64>,
@@ -68,15 +94,15 @@ impl Incoming {
     }
 
     /// `None` when the client has gone, with or without saying so.
-    pub async fn next(&mut self) -> Option<Received> {
+    pub async fn next(&mut self, encoding: ClientEncoding) -> Option<Received> {
         self.asked.send_replace(self.taken + 1);
-        self.messages.recv().await.inspect(|_| self.taken += 1)
+        self.messages.recv().await.inspect(|_| self.taken += 1).map(|frame| frame.decode(encoding))
     }
 }
 
 async fn read_messages(
     mut socket: Reader,
-    out: &mpsc::Sender<Received>,
+    out: &mpsc::Sender<Frame>,
     mut demand: watch::Receiver<u64>,
     account: &Account,
 ) -> Result<()> {
@@ -119,7 +145,7 @@ fn bytes_to_read(kind: u8, length: usize) -> usize {
     bytes_to_keep(kind, length) + if length > COPY_PIECE_BYTES { length } else { 0 }
 }
 
-async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Reservation) -> Result<Received> {
+async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Reservation) -> Result<Frame> {
     let room = if length > MAX_MESSAGE_BYTES {
         let message =
             format!("a message of {} MiB is too long; the limit is {}", length >> 20, MAX_MESSAGE_BYTES >> 20);
@@ -130,7 +156,7 @@ async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Res
     let mut body = socket.take(length as u64);
     if let Err(error) = room {
         tokio::io::copy(&mut body, &mut tokio::io::sink()).await?;
-        return Ok(Received { kind, request: Err(error), _memory: memory });
+        return Ok(Frame { kind, bytes: Err(error), memory });
     }
     let mut frame = BytesMut::with_capacity(5 + length);
     frame.put_u8(kind);
@@ -140,24 +166,11 @@ async fn read_body(socket: &mut Reader, kind: u8, length: usize, mut memory: Res
             return Err(connection_lost());
         }
     }
-    let request = decode(frame);
-    memory.require(bytes_to_keep(kind, length))?;
-    Ok(Received { kind, request, _memory: memory })
+    Ok(Frame { kind, bytes: Ok(frame), memory })
 }
 
-fn decode(mut frame: BytesMut) -> Result<Request> {
-    // pgwire would quietly replace bytes that are not UTF-8, and so change what is stored.
-    let strings = match frame[0] {
-        b'Q' => 1,
-        b'P' => 2,
-        _ => 0,
-    };
-    if frame[5..].split(|&byte| byte == 0).take(strings).any(|text| std::str::from_utf8(text).is_err()) {
-        return Err(SqlError::new(
-            SqlState::CHARACTER_NOT_IN_REPERTOIRE,
-            "invalid byte sequence for encoding \"UTF8\"",
-        ));
-    }
+fn decode(frame: BytesMut, encoding: ClientEncoding) -> Result<Request> {
+    let mut frame = message_in_utf8(frame, encoding)?;
     let mut context = DecodeContext::new(ProtocolVersion::PROTOCOL3_0);
     (context.awaiting_frontend_ssl, context.awaiting_frontend_startup) = (false, false);
     Request::decode(&mut frame, &context).ok().flatten().ok_or_else(|| protocol_violation("invalid message format"))
@@ -168,7 +181,7 @@ pub fn is_client_message(kind: u8, body: &[u8]) -> bool {
     let mut frame = BytesMut::from(&[kind][..]);
     frame.put_u32(4 + body.len() as u32);
     frame.put_slice(body);
-    decode(frame).is_ok()
+    decode(frame, ClientEncoding::Utf8).is_ok()
 }
 
 struct Socket {
@@ -204,6 +217,7 @@ pub struct Outgoing {
     pub wants_heartbeats: bool,
     heartbeats: Option<AbortOnDropHandle<()>>,
     pub buffer: Vec<u8>,
+    pub encoding: ClientEncoding,
     /// The client's session, once it is open. Terminating the session ends any wait to write to a client that is not
     /// reading.
     pub session: Option<Arc<Handle>>,
@@ -212,7 +226,14 @@ pub struct Outgoing {
 impl Outgoing {
     pub fn new(socket: WriteHalf<Channel>) -> Self {
         let socket = Arc::new(Mutex::new(Socket { half: socket, unsent_heartbeat: &[] }));
-        Self { socket, wants_heartbeats: false, heartbeats: None, buffer: Vec::new(), session: None }
+        Self {
+            socket,
+            wants_heartbeats: false,
+            heartbeats: None,
+            buffer: Vec::new(),
+            encoding: ClientEncoding::Utf8,
+            session: None,
+        }
     }
 
     /// Heartbeats are sent only while a message is being answered, since an idle client reads nothing.
@@ -241,11 +262,43 @@ impl Outgoing {
     }
 
     pub fn error(&mut self, severity: &str, error: &SqlError) {
-        self.send(ErrorResponse::new(fields(severity, error)));
+        self.report(b'E', severity, error);
     }
 
     pub fn notice(&mut self, notice: &model::Notice) {
-        self.send(NoticeResponse::new(fields(notice.severity.name(), &notice.report)));
+        self.report(b'N', notice.severity.name(), &notice.report);
+    }
+
+    fn report(&mut self, kind: u8, severity: &str, error: &SqlError) {
+        let position = error.position.0.map(|position| position.to_string());
+        let subject = error.subject.clone().unwrap_or_default();
+        let always = [(b'S', severity), (b'V', severity), (b'C', error.state.as_str()), (b'M', &error.message)];
+        let sometimes = [
+            (b'D', &error.detail),
+            (b'H', &error.hint),
+            (b'P', &position),
+            (b'W', &error.context),
+            (b's', &subject.schema),
+            (b't', &subject.table),
+            (b'c', &subject.column),
+            (b'n', &subject.constraint),
+        ];
+        let present = sometimes.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
+        let encoding = self.encoding;
+        self.send_with(kind, |body| {
+            for (code, text) in always.into_iter().chain(present) {
+                body.push(code);
+                // A message may quote the client's input, which can be of any length and hold a NUL.
+                body.extend(encoding.encode_message(&text[..text.floor_char_boundary(4000)].replace('\0', " ")));
+                body.push(0);
+            }
+            body.push(0);
+        });
+    }
+
+    pub fn parameter_status(&mut self, name: &str, value: &str) {
+        let strings = self.encoding.encode_message(&format!("{name}\0{value}\0"));
+        self.send_with(b'S', |body| body.extend(strings));
     }
 
     pub async fn flush(&mut self) -> Result<()> {
@@ -268,25 +321,27 @@ impl Outgoing {
     }
 }
 
-fn fields(severity: &str, error: &SqlError) -> Vec<(u8, String)> {
-    // A message may quote the client's input, which can be of any length and hold a NUL.
-    let clean = |text: &str| text[..text.floor_char_boundary(4000)].replace('\0', " ");
-    let always = [(b'S', severity), (b'V', severity), (b'C', error.state.as_str()), (b'M', &error.message)];
-    let sometimes = [(b'D', &error.detail), (b'H', &error.hint), (b'W', &error.context)];
-    let present = sometimes.into_iter().filter_map(|(code, text)| Some((code, text.as_deref()?)));
-    always.into_iter().chain(present).map(|(code, text)| (code, clean(text))).collect()
-}
-
 impl CopySource for Wire {
     async fn begin(&mut self, options: &CopyOptions, columns: usize) -> Result<()> {
         let binary = options.format == CopyFormat::Binary;
+        self.copy_decoder = self.outgoing.encoding.stream_decoder().filter(|_| !options.names_encoding);
+        if binary && self.copy_decoder.is_some() {
+            let what = format!("binary COPY FROM under the client encoding {}", self.outgoing.encoding.name());
+            return Err(SqlError::unsupported(what).hint("Set client_encoding to UTF8."));
+        }
         self.outgoing.send(CopyInResponse::new(binary.into(), columns as i16, vec![binary.into(); columns]));
         self.outgoing.flush().await
     }
 
     async fn next(&mut self) -> Result<Option<Bytes>> {
         loop {
-            match self.incoming.next().await.ok_or_else(connection_lost)?.request? {
+            match self.incoming.next(self.outgoing.encoding).await.ok_or_else(connection_lost)?.request? {
+                Request::CopyData(data) if let Some(decoder) = &mut self.copy_decoder => {
+                    return Ok(Some(decoder.decode(&data.data, false)?.into()));
+                }
+                Request::CopyDone(_) if let Some(mut decoder) = self.copy_decoder.take() => {
+                    return decoder.decode(&[], true).and(Ok(None));
+                }
                 Request::CopyData(data) => return Ok(Some(data.data)),
                 Request::CopyDone(_) => return Ok(None),
                 Request::CopyFail(fail) => {

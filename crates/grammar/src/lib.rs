@@ -17,7 +17,7 @@ use prost::bytes::Buf;
 pub use raw::Token as TokenKind;
 pub use size::MAX_NESTING;
 use size::Size;
-pub use tokens::{Token, before_bad_escape, scan};
+pub use tokens::{Token, before_bad_escape, locate, position_of, scan};
 
 /// The most stack that the deepest step, which is decoding, takes for each level of [`Size::depth`].
 const STACK_BYTES_PER_LEVEL: usize = 16 << 10;
@@ -33,7 +33,7 @@ pub fn parse<T>(sql: &str, tokens: &[Token], read: impl FnOnce(&raw::Node) -> T)
     // Only the pages that are used take memory.
     let stack_bytes = BASE_STACK_BYTES + size.depth.min(MAX_LEVELS) * STACK_BYTES_PER_LEVEL;
     stacker::maybe_grow(stack_bytes, stack_bytes, || {
-        let encoded = library::parse(sql)?;
+        let encoded = library::parse(sql, tokens)?;
         let tree = raw::ParseResult::decode(Checkpointed(&encoded))
             .map_err(|error| SqlError::internal(format!("a parse tree could not be decoded: {error}")))?;
         drop(encoded);

@@ -4,9 +4,9 @@
 
 use std::ffi::{CStr, CString, c_int, c_void};
 
-use model::{Result, SqlError, SqlState};
+use model::{Position, Result, SqlError, SqlState};
 
-use crate::{syntax_error, too_complex};
+use crate::{Token, position_of, syntax_error, too_complex};
 
 #[allow(dead_code)]
 #[path = "../bindgen/src/declarations.rs"]
@@ -34,7 +34,11 @@ const STATES: [(&str, SqlState); 10] = [
 ];
 
 /// The serialised tree of a text.
-pub(crate) fn parse(sql: &str) -> Result<Vec<u8>> {
+pub(crate) fn parse(sql: &str, tokens: &[Token]) -> Result<Vec<u8>> {
+    let position = |cursor: c_int| {
+        let Ok(before) = usize::try_from(cursor - 1) else { return Position::default() };
+        position_of(sql, tokens, sql.char_indices().nth(before).map_or(sql.len(), |(byte, _)| byte))
+    };
     let sql = CString::new(sql).map_err(|_| zero_byte())?;
     // SAFETY: this sets a variable of the calling thread. The library works its limit out again if it finds itself on
     // the thread's own stack, and otherwise keeps this one. The caller has made room for the tree's depth.
@@ -44,7 +48,9 @@ pub(crate) fn parse(sql: &str) -> Result<Vec<u8>> {
     without_refusals(|| unsafe {
         let result = c::pg_query_parse_protobuf_opts(sql.as_ptr(), 0);
         let outcome = match result.error.as_ref() {
-            Some(failure) => Err(error(&CStr::from_ptr(failure.message).to_string_lossy())),
+            Some(failure) => {
+                Err(error(&CStr::from_ptr(failure.message).to_string_lossy()).at(position(failure.cursorpos)))
+            }
             None => Ok(std::slice::from_raw_parts(result.parse_tree.data.cast(), result.parse_tree.len).to_vec()),
         };
         c::pg_query_free_protobuf_parse_result(result);
@@ -80,7 +86,7 @@ mod tests {
     #[test]
     fn threads_can_parse_after_the_library_has_run_out_of_keys() {
         for _ in 0..1100 {
-            assert!(std::thread::spawn(|| super::parse("SELECT 1").is_ok()).join().unwrap());
+            assert!(std::thread::spawn(|| super::parse("SELECT 1", &[]).is_ok()).join().unwrap());
         }
     }
 }

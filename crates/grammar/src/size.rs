@@ -152,7 +152,7 @@ mod tests {
         for sql in statements {
             let estimate = Size::of(&crate::scan(&sql).unwrap().1).unwrap().bytes;
             let mut encoded_bytes = 0;
-            let peak = peak_bytes(|| encoded_bytes = crate::library::parse(&sql).unwrap().len());
+            let peak = peak_bytes(|| encoded_bytes = crate::library::parse(&sql, &[]).unwrap().len());
             assert!(peak > 2 * encoded_bytes, "jemalloc saw only {peak} bytes for {}", &sql[..30]);
             assert!(peak <= estimate, "{peak} bytes were taken and {estimate} estimated for {}", &sql[..30]);
         }

@@ -6,7 +6,7 @@
 use std::borrow::Cow;
 use std::ops::Range;
 
-use model::{Result, SqlError, SqlState};
+use model::{Position, Result, SqlError, SqlState};
 
 use crate::{TokenKind, library, syntax_error};
 
@@ -21,6 +21,8 @@ pub struct Token {
     pub kind: TokenKind,
     start: u32,
     end: u32,
+    /// Set by [`locate`].
+    pub position: Position,
 }
 
 impl Token {
@@ -76,6 +78,26 @@ pub fn scan(sql: &str) -> Result<(Cow<'_, str>, Vec<Token>)> {
     Ok((Cow::Owned(respelled), tokens))
 }
 
+/// Gives the tokens of a client's query string their positions, so that errors can point at them.
+pub fn locate(sql: &str, tokens: &mut [Token]) {
+    let mut bytes = 0;
+    let mut characters = 0;
+    for token in tokens {
+        characters += sql[bytes..token.range().start].chars().count();
+        bytes = token.range().start;
+        token.position = Position::after(characters);
+    }
+}
+
+/// The position of the token at a byte of the text, or else that of the end of the last token.
+pub fn position_of(sql: &str, tokens: &[Token], byte: usize) -> Position {
+    let end_of = |last: &Token| last.position.0?.checked_add(sql.get(last.range())?.chars().count() as u32);
+    match tokens.get(tokens.partition_point(|token| token.range().end <= byte)) {
+        Some(token) => token.position,
+        None => Position(tokens.last().and_then(end_of)),
+    }
+}
+
 /// If scanning fails at a string with a bad escape, the text that PostgreSQL parses before it scans that string.
 pub fn before_bad_escape(sql: &str) -> Option<&str> {
     /// Each try scans the text again.
@@ -116,7 +138,12 @@ fn tokens_of(sql: &str) -> Result<Vec<Token>> {
         _ => library::zero_byte(),
     })?;
     let tokens = scanned.iter().filter(|token| (token.start as usize) < sql.len());
-    let tokens = tokens.map(|token| Token { kind: token.token(), start: token.start as u32, end: token.end as u32 });
+    let tokens = tokens.map(|token| Token {
+        kind: token.token(),
+        start: token.start as u32,
+        end: token.end as u32,
+        position: Position::default(),
+    });
     Ok(tokens.filter(|token| !matches!(token.kind, TokenKind::SqlComment | TokenKind::CComment)).collect())
 }
 

@@ -1,5 +1,7 @@
 //! An error gives programs a SQLSTATE, and gives people the fact and a next step.
 
+use std::hash::{Hash, Hasher};
+use std::num::NonZeroU32;
 use std::{fmt, io};
 
 pub type Result<T, E = SqlError> = std::result::Result<T, E>;
@@ -166,6 +168,40 @@ pub struct Fields {
     /// Where it happened, such as the line and column of a COPY.
     pub context: Option<String>,
     pub retry: Retry,
+    pub subject: Option<Subject>,
+    pub position: Position,
+}
+
+/// The objects that an error is about, by name, so that a program need not read its message.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Subject {
+    pub schema: Option<String>,
+    pub table: Option<String>,
+    pub column: Option<String>,
+    pub constraint: Option<String>,
+}
+
+/// A character of the client's query string, counted from 1. Text from anywhere else, such as a view's, has none.
+///
+/// All positions are equal, since an expression or its error is the same wherever it was written.
+#[derive(Clone, Copy, Debug, Default, Eq)]
+pub struct Position(pub Option<NonZeroU32>);
+
+impl Position {
+    /// The position that has so many characters before it.
+    pub fn after(characters: usize) -> Self {
+        Self(NonZeroU32::new(characters as u32 + 1))
+    }
+}
+
+impl PartialEq for Position {
+    fn eq(&self, _: &Self) -> bool {
+        true
+    }
+}
+
+impl Hash for Position {
+    fn hash<H: Hasher>(&self, _: &mut H) {}
 }
 
 /// When a second attempt at a statement may succeed. The SQLSTATE does not say: a conflict has that of a failover, and a
@@ -186,7 +222,16 @@ pub enum Retry {
 impl SqlError {
     pub fn new(state: SqlState, message: impl Into<String>) -> Self {
         let message = message.into();
-        Self(Box::new(Fields { state, message, detail: None, hint: None, context: None, retry: Retry::Never }))
+        Self(Box::new(Fields {
+            state,
+            message,
+            detail: None,
+            hint: None,
+            context: None,
+            retry: Retry::Never,
+            subject: None,
+            position: Position::default(),
+        }))
     }
 
     #[must_use]
@@ -210,6 +255,33 @@ impl SqlError {
     #[must_use]
     pub fn retry(mut self, retry: Retry) -> Self {
         self.0.retry = retry;
+        self
+    }
+
+    /// Gives it a position, unless it has one already.
+    #[must_use]
+    pub fn at(mut self, position: Position) -> Self {
+        self.0.position = Position(self.position.0.or(position.0));
+        self
+    }
+
+    #[must_use]
+    pub fn table(mut self, schema: &str, table: &str) -> Self {
+        let subject = self.0.subject.get_or_insert_default();
+        subject.schema = (!schema.is_empty()).then(|| schema.to_owned());
+        subject.table = Some(table.to_owned());
+        self
+    }
+
+    #[must_use]
+    pub fn column(mut self, name: &str) -> Self {
+        self.0.subject.get_or_insert_default().column = Some(name.to_owned());
+        self
+    }
+
+    #[must_use]
+    pub fn constraint(mut self, name: &str) -> Self {
+        self.0.subject.get_or_insert_default().constraint = Some(name.to_owned());
         self
     }
 

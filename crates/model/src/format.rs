@@ -11,7 +11,7 @@ use crate::archive_settings::ArchiveSettings;
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
 use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
-use crate::error::{Fields, Retry, SqlError, SqlState};
+use crate::error::{Fields, Retry, SqlError, SqlState, Subject};
 use crate::ids::{QueryId, Site};
 use crate::numeric::{Long, Numeric};
 use crate::rules::{Rule, RuleSet, Rules};
@@ -39,6 +39,14 @@ crate::formats! {
         3 => hint: Option<String>,
         4 => context: Option<String>,
         5 => retry: Retry,
+        #[advisory(V4)] 6 => subject: Option<Subject>; position
+    }
+
+    struct Subject {
+        0 => schema: Option<String>,
+        1 => table: Option<String>,
+        2 => column: Option<String>,
+        3 => constraint: Option<String>,
     }
 
     enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory, #[since(V2)] 60 => WithoutCheckpoints }
@@ -138,6 +146,7 @@ crate::formats! {
         29 => ZeroBasedArray(0 => element: Element),
         30 => Xid,
         31 => Xid8,
+        #[since(V4)] 47 => Tid,
         32 => AclItem,
         33 => NodeTree,
         34 => AnyArray,

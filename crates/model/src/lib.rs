@@ -27,6 +27,7 @@ pub mod scram;
 mod snapshot;
 pub mod statistics;
 pub mod strings;
+pub mod tid;
 mod types;
 mod value;
 pub mod version;
@@ -35,7 +36,7 @@ pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
-pub use error::{Result, Retry, SqlError, SqlState};
+pub use error::{Position, Result, Retry, SqlError, SqlState};
 pub use ids::*;
 pub use lock::{LockMode, Lockable};
 pub use notice::{Notice, Severity};

@@ -27,6 +27,7 @@ pub const TYPES: &[KnownType] = &[
     known(24, 1008, "regproc", Type::Reg(Registry::Proc)),
     known(25, 1009, "text", Type::Text),
     known(26, 1028, "oid", Type::Oid),
+    known(27, 1010, "tid", Type::Tid),
     known(28, 1011, "xid", Type::Xid),
     known(30, 0, "oidvector", Type::OidVector),
     known(114, 199, "json", Type::Json),
@@ -96,6 +97,7 @@ impl Type {
     pub const BYTEA_ARRAY: Type = Type::Array(Element::plain(17));
     pub const FLOAT4_ARRAY: Type = Type::Array(Element::plain(700));
     pub const CLASS_ARRAY: Type = Type::Array(Element::plain(2205));
+    pub const TYPE_ARRAY: Type = Type::Array(Element::plain(2206));
     pub const ACL: Type = Type::Array(Element::plain(1033));
 
     /// The type of arrays of this, if there is one.
@@ -171,6 +173,7 @@ impl Type {
         match self {
             Type::Bool | Type::InternalChar => 1,
             Type::Oid | Type::Xid | Type::Reg(_) | Type::Void => 4,
+            Type::Tid => 6,
             Type::AclItem => 12,
             Type::Uuid => 16,
             Type::Name => 64,

@@ -72,6 +72,8 @@ pub enum Type {
     Xid,
     /// A transaction id, as `pg_current_xact_id` gives it.
     Xid8,
+    /// The name of a stored row, held as the bytes of a [`crate::tid::Tid`].
+    Tid,
     /// One grantee's privileges, held as the text that shows them, such as `analysts=r/loader`.
     AclItem,
     /// `pg_node_tree`: a stored expression, held as SQL text.
@@ -143,7 +145,7 @@ impl Type {
             Type::Name | Type::InternalChar | Type::Json | Type::Jsonb | Type::Void => Layout::Text,
             Type::Xid | Type::Xid8 => Layout::I64,
             Type::AclItem | Type::NodeTree | Type::AnyArray => Layout::Text,
-            Type::Uuid | Type::Bytea | Type::Reg(_) => Layout::Bytes,
+            Type::Uuid | Type::Bytea | Type::Tid | Type::Reg(_) => Layout::Bytes,
             Type::Array(_) | Type::Int2Vector | Type::OidVector | Type::Numbered(_) => Layout::Bytes,
             Type::ZeroBasedArray(_) | Type::Record(_) => Layout::Bytes,
         }
@@ -280,6 +282,7 @@ impl fmt::Display for Type {
             Type::Numbered(_) | Type::Record(_) => "record",
             Type::Xid => "xid",
             Type::Xid8 => "xid8",
+            Type::Tid => "tid",
             Type::AclItem => "aclitem",
             Type::NodeTree => "pg_node_tree",
             Type::AnyArray => "anyarray",

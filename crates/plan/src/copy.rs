@@ -49,6 +49,8 @@ pub struct CopyOptions {
     pub fills_missing_fields: bool,
     /// `None` for UTF-8.
     pub encoding: Option<Encoding>,
+    /// Whether ENCODING was given, and so takes the place of the client's. Only the coordinator knows.
+    pub names_encoding: bool,
     /// Positions among the copied columns.
     pub force_quote: Vec<usize>,
     pub force_not_null: Vec<usize>,
@@ -68,6 +70,7 @@ impl CopyOptions {
             may_mix_line_ends: false,
             fills_missing_fields: false,
             encoding: None,
+            names_encoding: false,
             force_quote: Vec::new(),
             force_not_null: Vec::new(),
             force_null: Vec::new(),

@@ -35,7 +35,7 @@ model::formats! {
         8 => force_not_null: Vec<usize>,
         9 => force_null: Vec<usize>,
         #[since(V2)] 10 => fills_missing_fields: bool,
-        #[since(V2)] 11 => encoding: Option<Encoding>,
+        #[since(V2)] 11 => encoding: Option<Encoding>; names_encoding
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }
@@ -95,6 +95,7 @@ model::formats! {
         1 => SegmentId,
         2 => RowId,
         #[since(V2)] 140 => PartitionId,
+        #[since(V4)] 147 => Tid,
     }
 
 

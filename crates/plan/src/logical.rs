@@ -187,6 +187,8 @@ pub enum ScanColumn {
     RowId,
     /// `tableoid`: the `Oid` of the partition that holds the row.
     PartitionId,
+    /// `ctid`. Unlike a row id, it means the same row to later statements.
+    Tid,
 }
 
 #[derive(Clone, Debug, PartialEq)]

@@ -20,6 +20,7 @@
 //! | `login`, `parsing`, `copy_in`, `role_changes`, `temporary`, `xact_id` | one step each, which needs no session |
 
 mod advisory;
+mod client_encoding;
 mod conflict_locks;
 mod copy_in;
 mod identity;
@@ -37,6 +38,7 @@ mod warehouse;
 mod written;
 mod xact_id;
 
+pub use client_encoding::{ClientEncoding, StreamDecoder};
 pub use copy_in::CopySource;
 pub use dispatch::{Field, Fields, Rows, preemptible};
 pub use login::{Challenge, Demand, Entry, Login, PasswordPolicy};

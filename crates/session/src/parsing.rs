@@ -62,15 +62,22 @@ impl ParseQueue {
     }
 
     /// A session that already has a turn does not wait for another, since it might be waiting for itself.
-    pub(crate) async fn parse(&self, sql: &str, account: &Account, guard: Guard, has_turn: bool) -> Result<Script> {
+    pub(crate) async fn parse(
+        &self,
+        sql: &str,
+        parser: fn(&str) -> Result<Vec<Parsed>>,
+        account: &Account,
+        guard: Guard,
+        has_turn: bool,
+    ) -> Result<Script> {
         let marks = sql.bytes().filter(|byte| byte.is_ascii() && !byte.is_ascii_alphanumeric()).count();
         let bytes = |each_mark: usize| TEXT_COPIES * sql.len() + marks * each_mark;
         let turn = guard.clone().run(async { Ok(self.turn(bytes(TREE_BYTES), has_turn).await) }).await?;
-        let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| guard.watch(|| sql::parse(sql)));
+        let parse = || account.require(bytes(TOKEN_BYTES))?.weigh(|| guard.watch(|| parser(sql)));
         // PostgreSQL's grammar has no preemption points, and takes seconds over a long statement.
         let weighed = if bytes(TREE_BYTES) >= UNIT_BYTES { tokio::task::block_in_place(parse) } else { parse() };
         let (statements, memory) = match weighed {
-            Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (sql::parse(sql)?, account.reservation()),
+            Err(_) if sql.len() <= ALWAYS_PARSED_BYTES => (parser(sql)?, account.reservation()),
             weighed => weighed?,
         };
         Ok(Script { statements, memory: Arc::new(memory), turn: turn.map(Arc::new) })

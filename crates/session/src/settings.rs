@@ -11,6 +11,7 @@ use std::time::Duration;
 use model::catalog::{Role, Roles};
 use model::{Result, Rule, RuleSet, SqlError, SqlState};
 
+use crate::client_encoding::ClientEncoding;
 use crate::identity::Identity;
 
 pub(crate) const SERVER_VERSION: &str = "15.0";
@@ -26,6 +27,8 @@ pub(crate) enum Kind {
     /// Any of these spellings, whatever their case and punctuation, means the default. Nothing else is supported.
     Only(&'static [&'static str]),
     Isolation,
+    Encoding,
+    IntervalStyle,
     /// A list of the names of rules.
     Rules,
 }
@@ -70,9 +73,11 @@ pub(crate) const DAY_FIRST: &str = "ISO, DMY";
 
 const DEFINITIONS: &[Definition] = &[
     reported("application_name", "", Kind::Text),
+    // The unit of `relpages`.
+    setting("block_size", "8192", Kind::ReadOnly),
     setting("bytea_output", "hex", Kind::Only(&["hex"])),
     setting("check_function_bodies", "on", Kind::Bool),
-    reported("client_encoding", "UTF8", Kind::Only(&["utf8", "unicode", "sqlascii"])),
+    reported("client_encoding", "UTF8", Kind::Encoding),
     setting("client_min_messages", "notice", Kind::Text),
     reported("DateStyle", "ISO, MDY", Kind::DateStyle),
     setting("default_table_access_method", "columnar", Kind::Only(&["columnar", "heap", "aocolumn", "aorow"])),
@@ -84,7 +89,7 @@ const DEFINITIONS: &[Definition] = &[
     setting("idle_in_transaction_session_timeout", "0", Kind::Milliseconds),
     reported("in_hot_standby", "off", Kind::ReadOnly),
     reported("integer_datetimes", "on", Kind::ReadOnly),
-    reported("IntervalStyle", "postgres", Kind::Only(&["postgres"])),
+    reported("IntervalStyle", "postgres", Kind::IntervalStyle),
     reported("is_superuser", "", Kind::ReadOnly),
     setting("lc_collate", "C", Kind::ReadOnly),
     setting("lc_ctype", "C", Kind::ReadOnly),
@@ -490,6 +495,11 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
             "dmy" | "euro" | "european" => Ok(DAY_FIRST.to_owned()),
             _ => Err(unsupported()),
         },
+        Kind::Encoding => Ok(ClientEncoding::named(value).ok_or_else(unsupported)?.name().to_owned()),
+        Kind::IntervalStyle => {
+            let style = value.to_ascii_lowercase();
+            if style == "postgres" || expr::IntervalStyle::named(&style).is_some() { Ok(style) } else { Err(invalid()) }
+        }
         Kind::TimeZone => expr::check_time_zone(value),
         Kind::Only(spellings) => {
             spellings.contains(&letters.as_str()).then(|| definition.default.to_owned()).ok_or_else(unsupported)
@@ -497,7 +507,7 @@ pub(crate) fn canonical(name: &str, value: &str) -> Result<String> {
         Kind::Isolation => match letters.as_str() {
             "readcommitted" | "readuncommitted" => Ok("read committed".to_owned()),
             "repeatableread" => Ok("repeatable read".to_owned()),
-            "serializable" => Err(unsupported()),
+            "serializable" => Ok(letters),
             _ => Err(invalid()),
         },
     }

@@ -64,9 +64,8 @@ pub(crate) struct Transaction {
 
 impl Transaction {
     pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, memory: &Account, started: i64) -> Self {
-        let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
         Self {
-            isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
+            isolation: Isolation::named(settings.text("default_transaction_isolation")),
             read_only: settings.is_on("default_transaction_read_only"),
             started,
             ..Self::without_session(leader, memory)
@@ -129,7 +128,7 @@ impl Transaction {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        if self.isolation != Isolation::RepeatableRead {
+        if self.isolation == Isolation::ReadCommitted {
             let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
@@ -208,7 +207,7 @@ impl Transaction {
         let view = self.view().await?;
         if !statement.is_lock_table() {
             self.has_read = true;
-            if self.isolation == Isolation::RepeatableRead {
+            if self.isolation != Isolation::ReadCommitted {
                 self.snapshot.get_or_insert_with(|| view.snapshot.releasable());
             }
         }

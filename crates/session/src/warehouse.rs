@@ -1,7 +1,7 @@
 //! What the sessions of one coordinator share.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use dispatch::Dispatcher;
 use interconnect::Network;
@@ -23,6 +23,7 @@ pub struct Warehouse {
     pub(crate) monitor: Arc<Monitor>,
     pub(crate) broker: Arc<Broker>,
     pub(crate) parse_queue: ParseQueue,
+    pub(crate) started: SystemTime,
     entry: Entry,
 }
 
@@ -43,7 +44,7 @@ impl Warehouse {
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
         let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
         tokio::spawn(spread_tables(services));
-        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, entry })
+        Arc::new(Warehouse { locator, dispatcher, monitor, broker, parse_queue, started: SystemTime::now(), entry })
     }
 
     /// The frontend needs this to forward its clients to the leader. Sessions do not use it.

@@ -91,7 +91,8 @@ impl Assertion {
         let repeated = plan.extend(computed).aggregate(groups, aggregates).filter(is_repeated);
 
         let message = format!("duplicate key value violates unique constraint \"{}\"", key.name);
-        let assertion = Assertion::empty(repeated, columns, SqlError::new(SqlState::UNIQUE_VIOLATION, message));
+        let error = SqlError::new(SqlState::UNIQUE_VIOLATION, message).table(&table.name.schema, &table.name.name);
+        let assertion = Assertion::empty(repeated, columns, error.constraint(&key.name));
         assertion.showing(&stored, &shown, "already exists".to_owned())
     }
 

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use model::{Position, SqlError, SqlState};
 use plan::{FrameExclusion, FrameUnits};
 
 use crate::command::Name;
@@ -31,6 +32,35 @@ nodes_with_ids!(Expr, Call, Query, Select, FromItem, TableFunction, Join);
 pub(crate) struct Expr {
     identity: Identity,
     pub kind: ExprKind,
+}
+
+impl Expr {
+    pub fn at(position: Position, kind: ExprKind) -> Self {
+        Self { identity: Identity::at(position), kind }
+    }
+
+    /// Points an error from binding this expression at it, if the fault lies in how it is written.
+    pub fn blame(&self, error: SqlError) -> SqlError {
+        if !error.state.is_caused_by_data() {
+            let is_of_text = matches!(&error.state.as_str()[..2], "42" | "3F" | "0A");
+            let is_of_rights = error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+            return if is_of_text && !is_of_rights { error.at(self.identity.position()) } else { error };
+        }
+        let operands = match &self.kind {
+            ExprKind::Cast(operand, _) => vec![&**operand],
+            ExprKind::Infix(left, _, right) => vec![&**left, &**right],
+            ExprKind::Between { low, high, .. } => vec![&**low, &**high],
+            ExprKind::InList { items, .. } => items.iter().collect(),
+            ExprKind::Call(call) => call.args.iter().collect(),
+            _ => Vec::new(),
+        };
+        let is_quoted = |operand: &&Expr| match &operand.kind {
+            ExprKind::Literal(Literal::Text(text)) => error.message.contains(&format!("\"{text}\"")),
+            _ => false,
+        };
+        let position = operands.into_iter().find(is_quoted).map(|literal| literal.identity.position());
+        error.at(position.unwrap_or_default())
+    }
 }
 
 impl From<ExprKind> for Expr {
@@ -404,6 +434,8 @@ pub(crate) enum JoinConstraint {
 pub(crate) struct Write {
     pub with: Option<With>,
     pub table: Name,
+    /// Where the table is named.
+    pub position: Position,
     pub only: bool,
     pub alias: Option<Alias>,
     pub action: WriteAction,

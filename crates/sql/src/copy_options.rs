@@ -63,6 +63,7 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
     if find("escape").is_none() {
         options.escape = options.quote;
     }
+    options.names_encoding = find("encoding").is_some();
     check_unambiguous(&options)?;
     Ok(options)
 }

@@ -5,17 +5,27 @@
 
 use std::sync::atomic::{AtomicU64, Ordering};
 
+use model::Position;
+
 /// The key of a note about a node. It is never stored or sent, and its value decides nothing.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct NodeId(u64);
 
-/// The field in which a node holds its id.
-pub(crate) struct Identity(NodeId);
+/// The field in which a node holds its id, and where it was written.
+pub(crate) struct Identity(NodeId, Position);
 
 impl Identity {
     pub fn new() -> Self {
+        Self::at(Position::default())
+    }
+
+    pub fn at(position: Position) -> Self {
         static NEXT: AtomicU64 = AtomicU64::new(0);
-        Self(NodeId(NEXT.fetch_add(1, Ordering::Relaxed)))
+        Self(NodeId(NEXT.fetch_add(1, Ordering::Relaxed)), position)
+    }
+
+    pub fn position(&self) -> Position {
+        self.1
     }
 
     pub fn id(&self) -> NodeId {
@@ -32,7 +42,7 @@ impl Default for Identity {
 /// A copy of a node gets a new id, since it may mean something else in its new place.
 impl Clone for Identity {
     fn clone(&self) -> Self {
-        Self::new()
+        Self::at(self.1)
     }
 }
 

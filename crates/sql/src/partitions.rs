@@ -82,7 +82,8 @@ impl Binder<'_> {
         };
         let mut checks = Vec::new();
         if table.id != root.id {
-            let error = violation(&table.name.name, "partition constraint".to_owned());
+            let error = violation(&table.name.name, "partition constraint".to_owned())
+                .table(&table.name.schema, &table.name.name);
             checks.push(Check { violated: negated(is_in(table.id)?), error });
         }
         checks.extend(self.partition_null_checks(table, values)?);
@@ -98,6 +99,7 @@ impl Binder<'_> {
                 let violated =
                     Expr::Case { branches: vec![(is_in(partition.id)?, fails)], otherwise: Box::new(Expr::FALSE) };
                 let error = violation(&partition.name.name, format!("check constraint \"{}\"", check.name));
+                let error = error.table(&partition.name.schema, &partition.name.name).constraint(&check.name);
                 checks.push(Check { violated, error });
             }
         }
@@ -122,7 +124,8 @@ impl Binder<'_> {
                         column.name, partition.name.name
                     );
                     let violated = Expr::And(vec![is_null((*value).into()), is_in(partition.id)?]);
-                    checks.push(Check { violated, error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message) });
+                    let error = SqlError::new(SqlState::NOT_NULL_VIOLATION, message).column(&column.name);
+                    checks.push(Check { violated, error: error.table(&partition.name.schema, &partition.name.name) });
                 }
             }
         }

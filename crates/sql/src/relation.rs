@@ -8,6 +8,7 @@ use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -160,9 +161,17 @@ impl Binder<'_> {
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
-        let plan = Logical::SystemScan(scan)
-            .extend(vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))]);
-        (plan, Source { name, hidden: vec![own_id], ..Source::anonymous(fields) })
+        let mut constants = vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))];
+        let mut hidden = vec![own_id];
+        if fields.iter().any(|field| field.name == "oid") {
+            /// What PostgreSQL shows for a row whose writer has been forgotten.
+            const FROZEN: i128 = 2;
+            let writer = self.field("xmin".to_owned(), Type::Xid);
+            constants.push((writer.column, Expr::Literal(Value::Int(FROZEN), Type::Xid)));
+            hidden.push(writer);
+        }
+        let plan = Logical::SystemScan(scan).extend(constants);
+        (plan, Source { name, hidden, ..Source::anonymous(fields) })
     }
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
@@ -217,10 +226,15 @@ impl Binder<'_> {
         columns.push((segment_id, ScanColumn::SegmentId));
         let table_oid = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
         columns.push((table_oid, ScanColumn::PartitionId));
-        let hidden = vec![
+        let mut hidden = vec![
             Field { name: SEGMENT_ID.to_owned(), column: segment_id },
             Field { name: "tableoid".to_owned(), column: table_oid },
         ];
+        if version::allows(FormatVersion::V4) && fields.iter().all(|field| field.name != "ctid") {
+            let tid = self.columns.add(format!("{alias}.ctid"), Type::Tid);
+            columns.push((tid, ScanColumn::Tid));
+            hidden.push(Field { name: "ctid".to_owned(), column: tid });
+        }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
         (
             Scan { table: table.clone(), alias, columns, recent: None },

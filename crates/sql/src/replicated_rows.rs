@@ -1,4 +1,4 @@
-//! Has all copies of a replicated table change the same rows, when a volatile subquery chooses them.
+//! Has all copies of a replicated table change the same rows, when a volatile subquery or `ctid` chooses them.
 //!
 //! A row id means nothing in another copy, so each copy usually runs the whole search by itself. A volatile one would then
 //! choose other rows in each. So that search runs once, and each copy finds the chosen rows again by their values.
@@ -16,7 +16,7 @@ use plan::logical::{JoinKind, Logical, Scan, ScanColumn};
 
 use crate::binder::Binder;
 use crate::scalar::check_comparable;
-use crate::write::RowAddress;
+use crate::write::{RowAddress, reads};
 
 impl Binder<'_> {
     /// Takes the search of an UPDATE or DELETE. Returns one with the same columns, and the address of the rows to change.
@@ -26,26 +26,33 @@ impl Binder<'_> {
         table: &Arc<Table>,
         address: RowAddress,
     ) -> Result<(Logical, RowAddress)> {
-        if table.distribution != Distribution::Replicated || !has_correlated_call(&search) {
+        if table.distribution != Distribution::Replicated {
+            return Ok((search, address));
+        }
+        let is_by_tid = target_tid(&search).is_some_and(|tid| reads(&search, tid));
+        if !is_by_tid && !has_correlated_call(&search) {
             return Ok((search, address));
         }
         let (own_rows, _, own_address) = self.scan_to_change(table, None)?;
-        let by_row_id = SortKey { expr: own_address.row_id.into(), descending: false, nulls_first: false };
-        let (own_rows, own_identity) = self.identified(own_rows, vec![by_row_id])?;
-        let identity = self.identify_searched_rows(&mut search)?;
+        let by_row_id =
+            |address: RowAddress| SortKey { expr: address.row_id.into(), descending: false, nulls_first: false };
+        let (own_rows, own_identity) = self.identified(own_rows, vec![by_row_id(own_address)])?;
+        // Rows that are alike differ in `ctid`, so the copy that is searched must change the very rows that it chose.
+        let order = Vec::from_iter(is_by_tid.then(|| by_row_id(address)));
+        let identity = self.identify_searched_rows(&mut search, order)?;
         let same = |(own, chosen)| expr::compare(CompareOp::NotDistinct, own, chosen);
         let condition = Expr::all(own_identity.into_iter().zip(identity).map(same).collect::<Result<_>>()?);
         Ok((own_rows.join(JoinKind::Inner, search, condition), own_address))
     }
 
     /// The target's scan is the first leaf of a search. Returns the values that name each of its rows.
-    fn identify_searched_rows(&mut self, node: &mut Logical) -> Result<Vec<Expr>> {
+    fn identify_searched_rows(&mut self, node: &mut Logical, order: Vec<SortKey>) -> Result<Vec<Expr>> {
         if let Logical::Scan(_) = node {
             let identity;
-            (*node, identity) = self.identified(node.take(), Vec::new())?;
+            (*node, identity) = self.identified(node.take(), order)?;
             return Ok(identity);
         }
-        let identity = self.identify_searched_rows(node.inputs_mut().remove(0))?;
+        let identity = self.identify_searched_rows(node.inputs_mut().remove(0), order)?;
         if let Logical::Project { exprs, .. } = node {
             exprs.extend(identity.iter().filter_map(|value| Some((value.as_column()?, value.clone()))));
         }
@@ -63,6 +70,13 @@ impl Binder<'_> {
         let (rows, number) = self.number_rows(scan.extend(keys), WindowFunction::RowNumber, identity.clone(), order);
         identity.push(number);
         Ok((rows, identity))
+    }
+}
+
+fn target_tid(search: &Logical) -> Option<Column> {
+    match search {
+        Logical::Scan(scan) => Some(scan.columns.iter().find(|(_, source)| *source == ScanColumn::Tid)?.0),
+        _ => target_tid(search.inputs().first()?),
     }
 }
 

@@ -31,6 +31,7 @@ pub(crate) fn has_defined_columns(name: &str) -> bool {
 pub(crate) fn column_names(function: &str) -> Option<&'static [&'static str]> {
     match function {
         EXPAND_ARRAY => Some(&["x", "n"]),
+        "aclexplode" => Some(&["grantor", "grantee", "privilege_type", "is_grantable"]),
         "pg_options_to_table" => Some(&["option_name", "option_value"]),
         "pg_partition_ancestors" => Some(&["relid"]),
         "pg_partition_tree" => Some(&["relid", "parentrelid", "isleaf", "level"]),

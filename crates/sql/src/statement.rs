@@ -80,7 +80,9 @@ pub enum Statement {
     ResetAll,
     /// No name means all.
     Show(Option<String>),
-    DiscardAll,
+    Discard(Discard),
+    /// SET SESSION CHARACTERISTICS.
+    SetDefaultMode(TransactionMode),
     /// There is no LISTEN for it to undo. Connection pools send it.
     Unlisten,
     Declare {
@@ -304,6 +306,34 @@ pub struct TransactionMode {
 pub enum Isolation {
     ReadCommitted,
     RepeatableRead,
+    /// One snapshot, and no writes. Such a transaction takes its place in the order of commits at that snapshot.
+    Serializable,
+}
+
+impl Isolation {
+    pub fn name(self) -> &'static str {
+        match self {
+            Isolation::ReadCommitted => "read committed",
+            Isolation::RepeatableRead => "repeatable read",
+            Isolation::Serializable => "serializable",
+        }
+    }
+
+    /// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL.
+    pub fn named(name: &str) -> Self {
+        [Self::RepeatableRead, Self::Serializable]
+            .into_iter()
+            .find(|it| it.name() == name)
+            .unwrap_or(Self::ReadCommitted)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    All,
+    Plans,
+    Sequences,
+    Temp,
 }
 
 #[derive(Clone, Debug)]

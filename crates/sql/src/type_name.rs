@@ -92,6 +92,12 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         {
             by_name(element, modifiers)?.into_array()?.ty
         }
+        // These domains are read as their base types.
+        ("information_schema.sql_identifier", []) => Type::Name,
+        ("information_schema.character_data", []) => Type::Varchar(None),
+        ("information_schema.yes_or_no", []) => Type::Varchar(Some(3)),
+        ("information_schema.cardinal_number", []) => Type::Int4,
+        ("information_schema.time_stamp", []) => return by_name("timestamptz", &[2]),
         ("numeric", [0, ..]) => return invalid("NUMERIC precision 0 must be between 1 and 1000".to_owned()),
         ("numeric", &[precision] | &[precision, _]) => {
             let scale = modifiers.get(1).copied().unwrap_or(0);

@@ -27,7 +27,8 @@ impl Validation {
     pub fn assertion(&self, query: Query) -> Assertion {
         let (check, relation) = (&self.check.name, &self.rows.name.name);
         let message = format!("check constraint \"{check}\" of relation \"{relation}\" is violated by some row");
-        Assertion::empty(query.root, query.columns, SqlError::new(SqlState::CHECK_VIOLATION, message))
+        let error = SqlError::new(SqlState::CHECK_VIOLATION, message).table(&self.rows.name.schema, relation);
+        Assertion::empty(query.root, query.columns, error.constraint(check))
     }
 }
 

@@ -69,7 +69,7 @@ impl RowAddress {
 }
 
 /// Whether any expression of the plan, or of a subquery in it, uses the column.
-fn reads(plan: &Logical, column: Column) -> bool {
+pub(crate) fn reads(plan: &Logical, column: Column) -> bool {
     let is_computed_from = |expr: &&Expr| expr.columns().contains(&column.id);
     let mut is_read = false;
     plan.visit(&mut |node| {
@@ -191,11 +191,11 @@ impl Binder<'_> {
 
     /// Outputs the RETURNING list, or else the number of rows.
     fn written_rows(&mut self, write: &ast::Write) -> Result<(Arc<Table>, Rows)> {
-        let ast::Write { with, table: name, only, alias, action, returning, assigned_field } = write;
+        let ast::Write { with, table: name, only, alias, action, returning, assigned_field, position } = write;
         self.refuse_writing_to_system(name)?;
         let alias = alias.as_ref();
         let is_plain_insert = matches!(action, ast::WriteAction::Insert { on_conflict: None, .. });
-        let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name))? {
+        let table = match self.find_relation(name)?.ok_or_else(|| no_such_relation(name).at(*position))? {
             Relation::View(_) => return Err(SqlError::unsupported("writing to a view")),
             Relation::Table(table) if table.external.is_some() && is_plain_insert => table,
             _ if *only => without_partitions(&self.table(name)?),
@@ -655,7 +655,9 @@ impl Binder<'_> {
             );
             checks.push(Check {
                 violated: is_null((*value).into()),
-                error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
+                error: SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+                    .table(&table.name.schema, relation)
+                    .column(&stored.name),
             });
         }
         checks
@@ -675,7 +677,8 @@ impl Binder<'_> {
             if !check.is_unvalidated && !may_vary && is_arithmetic_on(&violated, old) {
                 continue;
             }
-            checks.push(Check { violated, error: SqlError::new(SqlState::CHECK_VIOLATION, message) });
+            let error = SqlError::new(SqlState::CHECK_VIOLATION, message).table(&table.name.schema, relation);
+            checks.push(Check { violated, error: error.constraint(&check.name) });
         }
         Ok(checks)
     }

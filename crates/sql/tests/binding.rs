@@ -126,7 +126,6 @@ fn what_would_be_ignored_is_refused() {
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
         "SELECT * FROM load FOR UPDATE SKIP LOCKED",
         "SELECT * FROM (WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone) t",
-        "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "COPY load TO PROGRAM 'true'",
     ] {
         assert_eq!(refusal(sql), Some(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");

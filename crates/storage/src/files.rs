@@ -493,6 +493,10 @@ impl FileBytes for PatchReader {
         self.patch.cache_key()
     }
 
+    fn rows_key(&self) -> u64 {
+        self.base.rows_key()
+    }
+
     fn read_at(&self, offset: u64, buffer: &mut [u8]) -> Result<()> {
         let (part, offset) = self.part_at(offset);
         part.read_at(offset, buffer)

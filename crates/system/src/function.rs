@@ -72,6 +72,11 @@ impl<'a> Args<'a> {
         text
     }
 
+    pub fn elements(self, position: usize) -> impl Iterator<Item = Value> {
+        let Value::Bytes(array) = &self.values[position] else { unreachable!("the parameter is an array") };
+        expr::array_elements(array, self.signature.parameters[position])
+    }
+
     /// False for one that was left out.
     pub fn is_true(self, position: usize) -> bool {
         self.values.get(position) == Some(&Value::Bool(true))

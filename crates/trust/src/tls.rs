@@ -67,7 +67,10 @@ impl Identity {
     pub fn acceptor(&self) -> Fallible<TlsAcceptor> {
         let builder = ServerConfig::builder_with_provider(provider().into());
         let builder = builder.with_safe_default_protocol_versions()?.with_no_client_auth();
-        Ok(without_resumption(builder.with_single_cert(self.chain()?, self.private_key()?)?))
+        let mut config = builder.with_single_cert(self.chain()?, self.private_key()?)?;
+        // The SQL port and the console share this.
+        config.alpn_protocols = vec![b"postgresql".to_vec(), b"http/1.1".to_vec()];
+        Ok(without_resumption(config))
     }
 
     pub fn chain(&self) -> Fallible<Vec<CertificateDer<'static>>> {

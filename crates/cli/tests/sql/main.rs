@@ -6,6 +6,7 @@ mod checkpoints;
 mod clients;
 mod close;
 mod console;
+mod ctid;
 mod definitions;
 mod drivers;
 mod dump;

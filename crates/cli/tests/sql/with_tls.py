@@ -71,6 +71,7 @@ def whatever_is_wrong_is_refused(via):
 for port in PORTS:
     for check in rows_go_in_and_come_out_whole, a_cancel_works_in_the_clear_and_encrypted, whatever_is_wrong_is_refused:
         check({"host": "127.0.0.1", "port": port})
+    assert connect(host="127.0.0.1", port=port, sslnegotiation="direct").execute("SELECT 1").fetchall() == [(1,)]
     connect(host="warehouse.example", hostaddr="127.0.0.1", port=port, ssl_max_protocol_version="TLSv1.2").close()
 # Nothing listens at the first address.
 connect(host="127.0.0.2,localhost", port=f"{PORTS[0]},{PORTS[1]}").close()

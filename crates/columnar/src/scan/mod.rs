@@ -36,6 +36,7 @@ use std::sync::{Arc, OnceLock};
 use expr::{Column, ColumnId, Context};
 use memory::{Account, Reservation};
 use model::catalog::TableColumn;
+use model::tid::Tid;
 use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
 use plan::Stretch;
@@ -111,6 +112,7 @@ enum ColumnOrigin {
     Stored(ColumnNumber, Value),
     Constant(Value),
     RowId,
+    Tid(SegmentId),
     PartitionId(Vec<(usize, ObjectId)>),
 }
 
@@ -121,6 +123,7 @@ enum Origin<'a> {
     File(usize),
     Constant(&'a Value),
     RowId,
+    Tid(SegmentId),
     PartitionId(&'a [(usize, ObjectId)]),
 }
 
@@ -167,6 +170,7 @@ impl Scan {
             ScanColumn::Stored(stored) => (column.ty, ColumnOrigin::Stored(stored.number, stored.missing.clone())),
             ScanColumn::SegmentId => (column.ty, ColumnOrigin::Constant(Value::Int(request.segment.0.into()))),
             ScanColumn::RowId => (column.ty, ColumnOrigin::RowId),
+            ScanColumn::Tid => (column.ty, ColumnOrigin::Tid(request.segment)),
             ScanColumn::PartitionId => (column.ty, ColumnOrigin::PartitionId(request.partitions.clone())),
         };
         let ids: Vec<ColumnId> = columns.iter().map(|column| column.id).collect();
@@ -403,6 +407,7 @@ impl Scan {
             (Some(position), _) => Origin::File(position),
             (None, ColumnOrigin::Stored(_, value) | ColumnOrigin::Constant(value)) => Origin::Constant(value),
             (None, ColumnOrigin::RowId) => Origin::RowId,
+            (None, ColumnOrigin::Tid(segment)) => Origin::Tid(*segment),
             (None, ColumnOrigin::PartitionId(partitions)) => Origin::PartitionId(partitions),
         }
     }
@@ -428,6 +433,10 @@ impl Scan {
         match self.origin(stored, column) {
             Origin::File(position) => file_zone(position),
             Origin::Constant(value) => Zone::of_constant(value, rows),
+            Origin::Tid(_) => {
+                let [low, high] = Tid::BOUNDS.map(|tid| Zone::of_constant(&Value::Bytes(tid.to_bytes().into()), rows));
+                low.union(high)
+            }
             Origin::RowId | Origin::PartitionId(_) => Zone::UNKNOWN,
         }
     }

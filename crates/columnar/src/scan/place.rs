@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
+use arrow::array::{Array, ArrayRef, BinaryArray, BooleanBufferBuilder, Int64Array, StringArray, UInt32Array};
 use arrow::buffer::{BooleanBuffer, ScalarBuffer};
 use memory::PendingReads;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
@@ -355,6 +355,14 @@ impl<'a> Place<'a> {
             Origin::PartitionId(partitions) => {
                 let (_, id) = partitions[partitions.partition_point(|(end, _)| *end <= *file)];
                 Arc::new(Int64Array::from_value(id.0.into(), positions.map_or(self.rows() as usize, <[u32]>::len)))
+            }
+            Origin::Tid(segment) => {
+                let key = self.scan.files[*file].bytes.rows_key();
+                let tid = |row: u32| model::tid::Tid::of_row(segment, key, self.first_row() + row).to_bytes();
+                Arc::new(match positions {
+                    Some(positions) => BinaryArray::from_iter_values(positions.iter().map(|&row| tid(row))),
+                    None => BinaryArray::from_iter_values((0..self.rows()).map(tid)),
+                })
             }
             Origin::RowId => {
                 let id = |row: u32| row_id(*file, self.first_row() + row);

@@ -373,6 +373,15 @@ impl Compiler<'_> {
                 let input = coerce(Expr::clone(input), by, Coercion::Explicit)?;
                 return self.compile(&call_system_function(&name, &system.overloads(&name), vec![input])?);
             }
+            Expr::Cast { input, to, .. }
+                if let (Some(element @ Type::Reg(_)), Some(system)) = (to.element(), &self.clock.system) =>
+            {
+                let name = format!("({element} array)");
+                let texts = coerce(Expr::clone(input), Type::TEXT_ARRAY, Coercion::Explicit)?;
+                let call =
+                    call_system_function(&name, &system.overloads(&name), vec![crate::ignoring_subscripts(texts)?])?;
+                return Ok(Node { ty: *to, ..self.compile(&call)? });
+            }
             Expr::Cast { input, to, explicit } => {
                 let overload = if *explicit { &cast::EXPLICIT } else { &cast::ASSIGNMENT };
                 let args = std::slice::from_ref(&**input);

@@ -275,7 +275,7 @@ fn to_string(r: Row, out: &mut Vec<u8>) -> Result<Written> {
         match null.filter(|_| is_null(element)) {
             Some(null) => append(out, null)?,
             None if ty == Text => append(out, array::text_bytes(element))?,
-            None => text::append(&array::cell(element, ty), ty, r.zone(), out)?,
+            None => text::append(&array::cell(element, ty), ty, r.style(), out)?,
         }
     }
     WRITTEN

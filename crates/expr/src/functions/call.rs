@@ -205,6 +205,10 @@ impl<'a> Row<'a> {
         self.args[position].ty
     }
 
+    pub fn style(self) -> crate::context::Style<'a> {
+        self.call.clock.style()
+    }
+
     pub fn zone(self) -> &'a Zone {
         &self.call.clock.zone
     }

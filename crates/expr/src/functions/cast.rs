@@ -69,7 +69,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
     let value = match (value, from, to) {
         (Cell::Text(text), Char(None), Text | Varchar(_) | Name) => Cell::Text(without_padding(text)),
         (Cell::Text(text), Char(Some(_)), Char(None) | Bytea | InternalChar) => {
-            Cell::Text(text::to_string(&Cell::Text(text), from, &clock.zone).into())
+            Cell::Text(text::to_string(&Cell::Text(text), from, clock.style()).into())
         }
         (value, ..) => value,
     };
@@ -84,7 +84,7 @@ pub fn convert<'a>(value: Cell<'a>, from: Type, to: Type, explicit: bool, clock:
             let spelled = match value {
                 Cell::Text(text) => text,
                 Cell::Bool(value) => value.to_string().into(),
-                other => text::to_string(&other, from, &clock.zone).into(),
+                other => text::to_string(&other, from, clock.style()).into(),
             };
             ok(fit_text(spelled, to, explicit)?)
         }
@@ -214,7 +214,7 @@ fn kernel(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
         {
             let values = View::new(arg.array(), from, false);
             let write =
-                |row, out: &mut Vec<u8>| text::append(&values.cell(row), from, &call.clock.zone, out).and(WRITTEN);
+                |row, out: &mut Vec<u8>| text::append(&values.cell(row), from, call.clock.style(), out).and(WRITTEN);
             build_text(args, |row, results| results.write(|out| write(row, out)))
         }
         (Type::Float4, Type::Float8) => map(arg, |value: f32| (f64::from(value), false)),

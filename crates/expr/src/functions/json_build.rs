@@ -7,10 +7,10 @@ use super::call::Row;
 use super::json_arguments::texts;
 use super::{ANY, ANY_ARRAY, Overload, WRITTEN, writer};
 use crate::array::Elements;
+use crate::context::Style;
 use crate::json::strings::quote;
 use crate::json::{List, normal};
 use crate::record::{self, ANY_RECORD};
-use crate::time::zone::Zone;
 use crate::value_formats::text;
 use crate::vector::cell::{Cell, Written, append};
 
@@ -49,11 +49,11 @@ fn normalized(r: Row, write: fn(Row, &mut Vec<u8>) -> Result<Written>, out: &mut
 /// A second argument asks for a line for each element or field.
 fn whole(r: Row, out: &mut Vec<u8>) -> Result<Written> {
     let separator = if r.int_or(1, 0) == 0 { "," } else { ",\n " };
-    write_value(r.cell(0), r.ty(0), r.zone(), separator, out).and(WRITTEN)
+    write_value(r.cell(0), r.ty(0), r.style(), separator, out).and(WRITTEN)
 }
 
 fn argument(r: Row, position: usize, out: &mut Vec<u8>) -> Result<()> {
-    write_value(r.cell(position), r.ty(position), r.zone(), ",", out)
+    write_value(r.cell(position), r.ty(position), r.style(), ",", out)
 }
 
 fn build_array(r: Row, out: &mut Vec<u8>) -> Result<Written> {
@@ -129,16 +129,16 @@ fn join_values(r: Row, out: &mut Vec<u8>) -> Result<Written> {
 }
 
 /// `separator` goes between the value's own elements or fields.
-fn write_value(cell: Cell, ty: Type, zone: &Zone, separator: &'static str, out: &mut Vec<u8>) -> Result<()> {
+fn write_value(cell: Cell, ty: Type, style: Style, separator: &'static str, out: &mut Vec<u8>) -> Result<()> {
     match (&cell, ty) {
         (Cell::Null, _) => append(out, "null"),
         (&Cell::Bool(value), _) => append(out, if value { "true" } else { "false" }),
         (Cell::Text(text), Type::Text | Type::Varchar(_)) => quote(text.as_bytes(), out),
-        (Cell::Float(value), _) if value.is_finite() => text::append(&cell, ty, zone, out),
-        _ if matches!(ty, Json | Jsonb) || ty.is_exact_number() => text::append(&cell, ty, zone, out),
+        (Cell::Float(value), _) if value.is_finite() => text::append(&cell, ty, style, out),
+        _ if matches!(ty, Json | Jsonb) || ty.is_exact_number() => text::append(&cell, ty, style, out),
         (Cell::Bytes(array), _) if let Some(element) = ty.element() => {
             let mut list = List::open("[", separator, out);
-            Elements::of(array, ty).cells().try_for_each(|cell| write_value(cell, element, zone, ",", list.item()))?;
+            Elements::of(array, ty).cells().try_for_each(|cell| write_value(cell, element, style, ",", list.item()))?;
             list.close("]")
         }
         (Cell::Bytes(record), Type::Record(_)) => {
@@ -147,15 +147,15 @@ fn write_value(cell: Cell, ty: Type, zone: &Zone, separator: &'static str, out: 
                 let out = list.item();
                 quote(field.name, out)?;
                 out.push(b':');
-                write_value(field.cell(), field.ty, zone, ",", out)?;
+                write_value(field.cell(), field.ty, style, ",", out)?;
             }
             list.close("}")
         }
         (_, Type::Timestamp | Type::TimestampTz) => {
-            quote(as_iso_8601(&text::to_string(&cell, ty, zone)).as_bytes(), out)
+            quote(as_iso_8601(&text::to_string(&cell, ty, style)).as_bytes(), out)
         }
         (_, Type::Numbered(_)) => Err(SqlError::unsupported("a row of _pg_expandarray as JSON")),
-        _ => quote(text::to_string(&cell, ty, zone).as_bytes(), out),
+        _ => quote(text::to_string(&cell, ty, style).as_bytes(), out),
     }
 }
 

@@ -124,7 +124,7 @@ pub fn spelled(r: Row<'_>, position: usize) -> Option<Cow<'_, str>> {
     match r.cell(position) {
         Cell::Null => None,
         Cell::Text(text) if r.ty(position) == Text => Some(text),
-        other => Some(text::to_string(&other, r.ty(position), r.zone()).into()),
+        other => Some(text::to_string(&other, r.ty(position), r.style()).into()),
     }
 }
 
@@ -203,7 +203,7 @@ fn join(r: Row, first: usize, separator: &str, out: &mut Vec<u8>) -> Result<Writ
         }
         match r.ty(position) {
             Text => append(out, r.text(position))?,
-            ty => text::append(&r.cell(position), ty, r.zone(), out)?,
+            ty => text::append(&r.cell(position), ty, r.style(), out)?,
         }
     }
     WRITTEN

@@ -4,12 +4,12 @@ use itertools::Itertools;
 use model::{Registry, Result, SqlError, SqlState, Type, Value};
 
 use super::scale::{self, fixed_scale};
-use crate::Expr;
 use crate::context::Clock;
 use crate::functions::cast;
 use crate::time::parse_datetime::mentions_present;
 use crate::type_properties::{Category, classify, digits, needs_key};
 use crate::vector::cell::Cell;
+use crate::{Expr, IntervalStyle};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Coercion {
@@ -66,10 +66,15 @@ pub fn coerce(expr: Expr, to: Type, coercion: Coercion) -> Result<Expr> {
         Expr::Parameter(number, Type::Unknown) if matches!(to, Type::Reg(_)) => Expr::Parameter(number, Type::Text),
         Expr::Parameter(number, Type::Unknown) => return Ok(Expr::Parameter(number, to)),
         Expr::Literal(Value::Null, _) => return Ok(Expr::null(to)),
-        _ if matches!(to.element(), Some(Type::Reg(_))) => {
+        _ if matches!(to.element(), Some(Type::Reg(registry)) if !matches!(registry, Registry::Type | Registry::Class)) =>
+        {
             return Err(SqlError::unsupported(format_args!("a cast to {to}")));
         }
-        Expr::Literal(ref value, _) if depends_on_date_order(value, from, to) => expr,
+        Expr::Literal(ref value, _)
+            if depends_on_date_order(value, from, to) || depends_on_interval_style(value, from, to) =>
+        {
+            expr
+        }
         Expr::Literal(ref value, _) if !depends_on_session(value, from, to) => {
             let converted = cast::convert(Cell::of(value, from), from, to, explicit, &Clock::default());
             match converted.and_then(|cell| cell.into_value(to)) {
@@ -108,14 +113,23 @@ pub fn key_of(expr: Expr) -> Expr {
 
 /// Whether it is a text such as `01/02/2024`, which `DateStyle` decides how to read.
 fn depends_on_date_order(value: &Value, from: Type, to: Type) -> bool {
-    let read = |is_day_first| {
-        let clock = Clock { is_day_first, ..Clock::default() };
-        cast::convert(Cell::of(value, from), from, to, true, &clock).and_then(|cell| cell.into_value(to)).ok()
-    };
     matches!(to.element().unwrap_or(to), Type::Date | Type::Timestamp | Type::TimestampTz)
         && from.element().unwrap_or(from).layout() == model::Layout::Text
         && !matches!(value, Value::Text(text) if text.bytes().take_while(u8::is_ascii_digit).count() > 2)
-        && read(false) != read(true)
+        && is_read_otherwise_by(&Clock { is_day_first: true, ..Clock::default() }, value, from, to)
+}
+
+/// Whether it is a text such as `-1 2:00`, whose sign the SQL standard applies to every field.
+fn depends_on_interval_style(value: &Value, from: Type, to: Type) -> bool {
+    let standard = || Clock { interval_style: Some(IntervalStyle::SqlStandard), ..Clock::default() };
+    to.element().unwrap_or(to) == Type::Interval
+        && matches!(value, Value::Text(text) if text.contains('-'))
+        && is_read_otherwise_by(&standard(), value, from, to)
+}
+
+fn is_read_otherwise_by(other: &Clock, value: &Value, from: Type, to: Type) -> bool {
+    let read = |clock: &Clock| cast::convert(Cell::of(value, from), from, to, true, clock)?.into_value(to);
+    read(&Clock::default()).ok() != read(other).ok()
 }
 
 fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
@@ -124,6 +138,8 @@ fn depends_on_session(value: &Value, from: Type, to: Type) -> bool {
     let is_datetime = matches!(to, Type::Date | Type::Time | Type::Timestamp);
     matches!(from, Type::TimestampTz | Type::Numbered(_) | Type::Record(_))
         || matches!(to, Type::TimestampTz | Type::Reg(_))
+        || from == Type::Interval && to.layout() == model::Layout::Text
+        || to == Type::Tid
         || is_datetime && matches!(value, Value::Text(text) if mentions_present(text))
 }
 

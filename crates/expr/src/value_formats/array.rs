@@ -8,7 +8,7 @@ use model::{Result, SqlError, SqlState, Type};
 use super::{binary, text};
 use crate::array::{self, Elements, element_of, other_lower_bound, too_many_dimensions};
 use crate::context::Clock;
-use crate::time::zone::Zone;
+use crate::context::Style;
 use crate::vector::cell::Cell;
 
 const NULL_LENGTH: i32 = -1;
@@ -97,7 +97,7 @@ fn read_item(characters: &mut Peekable<Chars>) -> Option<Option<String>> {
     (kept > 0).then(|| Some(item).filter(|item| has_escape || !item.eq_ignore_ascii_case("null")))
 }
 
-pub fn write_text(array: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+pub fn write_text(array: &[u8], ty: Type, style: Style, out: &mut Vec<u8>) {
     let elements = Elements::of(array, ty);
     let is_vector = is_vector(ty);
     let element = elements.ty;
@@ -109,7 +109,7 @@ pub fn write_text(array: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
     for (position, cell) in elements.cells().enumerate() {
         out.extend((position > 0).then_some(if is_vector { b' ' } else { b',' }));
         item.clear();
-        text::write(&cell, element, zone, &mut item);
+        text::write(&cell, element, style, &mut item);
         match cell {
             Cell::Null => out.extend_from_slice(b"NULL"),
             _ if !needs_quotes(&item, b"{}") && !item.eq_ignore_ascii_case(b"null") => out.extend_from_slice(&item),
@@ -199,11 +199,11 @@ fn fields_of(record: &[u8], ty: Type) -> Vec<(Cell<'_>, Type)> {
     }
 }
 
-pub fn write_record_text(record: &[u8], ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+pub fn write_record_text(record: &[u8], ty: Type, style: Style, out: &mut Vec<u8>) {
     out.push(b'(');
     for (position, (cell, ty)) in fields_of(record, ty).into_iter().enumerate() {
         out.extend((position > 0).then_some(b','));
-        match text::to_string(&cell, ty, zone).as_bytes() {
+        match text::to_string(&cell, ty, style).as_bytes() {
             item if cell != Cell::Null && needs_quotes(item, b"()") => write_quoted(item, |byte| byte, out),
             item => out.extend_from_slice(item),
         }

@@ -1,12 +1,13 @@
 //! PostgreSQL's binary format: big-endian, with dates counted from 2000 and numerics in base 10,000.
 
+use model::tid::Tid;
 use model::{Interval, Numeric, Result, SqlError, SqlState, Type};
 
 use super::{ValueReader, array, fit_text, text};
+use crate::context::Style;
 use crate::numeric::digits;
 use crate::reg;
 use crate::time::calendar::days_from_civil;
-use crate::time::zone::Zone;
 use crate::time::{self, DAY};
 use crate::vector::cell::Cell;
 
@@ -69,6 +70,8 @@ pub fn read(bytes: &[u8], ty: Type) -> Result<Cell<'_>> {
             let bits = i128::from_be_bytes(exactly(bytes, ty)?);
             Interval { micros: (bits >> 64) as i64, days: (bits >> 32) as i32, months: bits as i32 }.into()
         }
+        Type::Tid if ![Tid::SHORT_BYTES, Tid::BYTES].contains(&bytes.len()) => return Err(malformed(ty)),
+        Type::Tid => Tid::from_bytes(bytes).to_bytes().to_vec().into(),
         Type::Uuid if bytes.len() != 16 => return Err(malformed(ty)),
         Type::Uuid | Type::Bytea => bytes.into(),
     })
@@ -97,7 +100,7 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
     match (cell, ty) {
         (Cell::Text(text), Type::InternalChar) => out.push(text.bytes().next().unwrap_or(0)),
         (Cell::Text(text), Type::Jsonb) => out.extend([JSONB_VERSION].iter().chain(text.as_bytes())),
-        (Cell::Null | Cell::Text(_), _) => text::write(cell, ty, &Zone::Utc, out),
+        (Cell::Null | Cell::Text(_), _) => text::write(cell, ty, Style::DEFAULT, out),
         (&Cell::Bool(value), _) => out.push(value.into()),
         (&Cell::Int(value), Type::Int2) => out.extend((value as i16).to_be_bytes()),
         (&Cell::Int(days), Type::Date) if time::is_finite_date(days) => {
@@ -117,6 +120,9 @@ pub fn write(cell: &Cell, ty: Type, out: &mut Vec<u8>) {
             out.extend(interval.micros.to_be_bytes());
             out.extend(interval.days.to_be_bytes());
             out.extend(interval.months.to_be_bytes());
+        }
+        (Cell::Bytes(bytes), Type::Tid) if Tid::from_bytes(bytes).is_short() => {
+            out.extend(bytes.iter().take(Tid::SHORT_BYTES))
         }
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend(reg::parts(bytes).0.to_be_bytes()),
         (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_binary(bytes, ty, out),

@@ -3,6 +3,7 @@
 pub mod array;
 pub mod binary;
 mod float;
+pub mod interval;
 mod plain;
 pub mod text;
 
@@ -40,7 +41,7 @@ impl ValueWriter {
             if ty.element().unwrap_or(ty) == Type::TimestampTz || matches!(ty, Type::Numbered(_)) || ty.has_records() {
                 Clock::new(context)?
             } else {
-                Clock::default()
+                Clock { interval_style: context.interval_style, ..Clock::default() }
             };
         Ok(Self { values: View::new(array, ty, false), format, clock })
     }
@@ -51,7 +52,7 @@ impl ValueWriter {
             return false;
         }
         match self.format {
-            Format::Text => text::write(&self.values.cell(row), self.values.ty, &self.clock.zone, out),
+            Format::Text => text::write(&self.values.cell(row), self.values.ty, self.clock.style(), out),
             Format::Binary => binary::write(&self.values.cell(row), self.values.ty, out),
         }
         true
@@ -75,6 +76,10 @@ impl ValueReader {
         match (value, self.format) {
             (None, _) => self.builder.push_null(),
             (Some(bytes), Format::Text) => self.push_checked_text(Self::check_encoding(bytes)?),
+            // Reading their text expands the `tid`s that are short, in an array too.
+            (Some(bytes), Format::Binary) if self.ty.element().unwrap_or(self.ty) == Type::Tid => {
+                self.push_checked_text(&text::to_string(&binary::read(bytes, self.ty)?, self.ty, self.clock.style()))
+            }
             (Some(bytes), Format::Binary) => self.builder.push(&binary::read(bytes, self.ty)?),
         }
     }

@@ -1,11 +1,12 @@
-//! PostgreSQL's text format, with `DateStyle` at `ISO`, `IntervalStyle` at `postgres` and `bytea_output` at `hex`.
+//! PostgreSQL's text format, with `DateStyle` at `ISO` and `bytea_output` at `hex`.
 
 use std::num::IntErrorKind;
 
-use model::{Interval, Result, SqlError, Type};
+use model::tid::Tid;
+use model::{Result, SqlError, Type};
 
-use super::{array, fit_text, float};
-use crate::context::Clock;
+use super::{array, fit_text, float, interval};
+use crate::context::{Clock, Style};
 use crate::errors::invalid_syntax;
 use crate::numeric::digits;
 use crate::padding::missing_blanks;
@@ -13,7 +14,7 @@ use crate::reg;
 use crate::spaces::trim_spaces;
 use crate::time::calendar::{Civil, historical_year};
 use crate::time::zone::{Zone, format_offset};
-use crate::time::{self, DAY, SECOND, parse_datetime, parse_interval};
+use crate::time::{self, DAY, SECOND, parse_datetime};
 use crate::vector::cell::{Cell, check_size};
 
 pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
@@ -24,6 +25,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
         }
         Type::AclItem | Type::NodeTree | Type::AnyArray => fit_text(text.into(), ty, false)?.into(),
         Type::Xid | Type::Xid8 => read_xid(text, ty)?.into(),
+        Type::Tid => clock.expand_tid(Tid::parse(text).ok_or_else(|| invalid_syntax(ty, text))?)?.into(),
         Type::Oid => read_oid(text)?.into(),
         Type::Reg(_) => match reg::reg_number(text) {
             Some(oid) => reg::nameless(oid).into(),
@@ -44,7 +46,7 @@ pub fn read<'a>(text: &'a str, ty: Type, clock: &Clock) -> Result<Cell<'a>> {
                 None => parse_datetime::parse(text, ty, clock.now())?.into(),
             }
         }
-        Type::Interval => parse_interval::parse(text)?.into(),
+        Type::Interval => interval::read(text, clock.interval_style)?.into(),
         Type::Uuid => read_uuid(text).ok_or_else(|| invalid_syntax(ty, text))?.into(),
         Type::Bytea => match text.strip_prefix("\\x") {
             Some(hex) => read_hex(hex)?.into(),
@@ -147,28 +149,30 @@ pub fn read_escaped(text: &str) -> Result<Vec<u8>> {
     }
 }
 
-pub fn to_string(cell: &Cell, ty: Type, zone: &Zone) -> String {
+pub fn to_string(cell: &Cell, ty: Type, style: Style) -> String {
     let mut out = Vec::new();
-    write(cell, ty, zone, &mut out);
+    write(cell, ty, style, &mut out);
     String::from_utf8(out).expect("values are spelled in UTF-8")
 }
 
 /// Writes to the bytes of a batch, if there is room.
-pub fn append(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) -> Result<()> {
-    write(cell, ty, zone, out);
+pub fn append(cell: &Cell, ty: Type, style: Style, out: &mut Vec<u8>) -> Result<()> {
+    write(cell, ty, style, out);
     check_size(out.len())
 }
 
-pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
+pub fn write(cell: &Cell, ty: Type, style: Style, out: &mut Vec<u8>) {
     match (cell, ty) {
         (Cell::Null, _) => {}
         (&Cell::Bool(value), _) => out.push(if value { b't' } else { b'f' }),
         (&Cell::Int(time), Type::Time) => write_clock(time.unsigned_abs(), out),
-        (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => write_datetime(value, ty, zone, out),
+        (&Cell::Int(value), Type::Date | Type::Timestamp | Type::TimestampTz) => {
+            write_datetime(value, ty, style.zone, out)
+        }
         (&Cell::Int(value), _) => out.extend_from_slice(itoa::Buffer::new().format(value).as_bytes()),
         (&Cell::Float(value), _) => write_float(value, ty, out),
         (Cell::Numeric(value), _) => digits::write(value, out),
-        (&Cell::Interval(value), _) => write_interval(value, out),
+        (&Cell::Interval(value), _) => interval::write(value, style.intervals, out),
         (Cell::Text(text), _) => {
             out.extend_from_slice(text.as_bytes());
             if let Type::Char(Some(length)) = ty {
@@ -183,9 +187,10 @@ pub fn write(cell: &Cell, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
             }
             out.extend_from_slice(&spelled);
         }
+        (Cell::Bytes(bytes), Type::Tid) => out.extend_from_slice(Tid::from_bytes(bytes).to_string().as_bytes()),
         (Cell::Bytes(bytes), Type::Reg(_)) => out.extend_from_slice(reg::parts(bytes).1),
-        (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_text(bytes, ty, zone, out),
-        (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_text(bytes, ty, zone, out),
+        (Cell::Bytes(bytes), Type::Numbered(_) | Type::Record(_)) => array::write_record_text(bytes, ty, style, out),
+        (Cell::Bytes(bytes), _) if ty.element().is_some() => array::write_text(bytes, ty, style, out),
         (Cell::Bytes(bytes), _) => {
             out.extend_from_slice(b"\\x");
             write_hex(bytes, out);
@@ -254,7 +259,7 @@ pub fn write_padded(value: u64, width: usize, out: &mut Vec<u8>) {
     out.extend_from_slice(digits.as_bytes());
 }
 
-fn write_clock(micros: u64, out: &mut Vec<u8>) {
+pub(super) fn write_clock(micros: u64, out: &mut Vec<u8>) {
     let seconds = micros / SECOND as u64;
     let fraction = micros % SECOND as u64;
     write_padded(seconds / 3600, 2, out);
@@ -291,25 +296,6 @@ fn write_datetime(value: i64, ty: Type, zone: &Zone, out: &mut Vec<u8>) {
     }
 }
 
-/// A positive field shows its sign only after a negative one.
-fn write_interval(interval: Interval, out: &mut Vec<u8>) {
-    let mut previous = 0;
-    for (count, unit) in [(interval.months / 12, "year"), (interval.months % 12, "mon"), (interval.days, "day")] {
-        if count != 0 {
-            let space = if previous == 0 { "" } else { " " };
-            let sign = if previous < 0 && count > 0 { "+" } else { "" };
-            let plural = if count == 1 { "" } else { "s" };
-            out.extend_from_slice(format!("{space}{sign}{count} {unit}{plural}").as_bytes());
-            previous = count;
-        }
-    }
-    if interval.micros != 0 || previous == 0 {
-        out.extend((previous != 0).then_some(b' '));
-        out.extend(if interval.micros < 0 { Some(b'-') } else { (previous < 0).then_some(b'+') });
-        write_clock(interval.micros.unsigned_abs(), out);
-    }
-}
-
 #[cfg(test)]
 mod tests {
     use rand::prelude::*;
@@ -328,7 +314,7 @@ mod tests {
                 for (value, ty) in [(value, Type::Float8), (f64::from(value as f32), Type::Float4)] {
                     let mut expected = Vec::new();
                     write_any_float(value, ty, &mut expected);
-                    assert_eq!(to_string(&value.into(), ty, &Zone::Fixed(0)).as_bytes(), expected, "{value}");
+                    assert_eq!(to_string(&value.into(), ty, Style::DEFAULT).as_bytes(), expected, "{value}");
                 }
             }
         }

@@ -17,12 +17,12 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
-use pgwire::messages::startup::ParameterStatus;
 use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 
 use self::feed::{Feed, GATHERING_TIMEOUT};
 use crate::oids;
-use crate::results::{copy_out, description, formats, send_rows};
+use crate::results::{copy_out, formats, send_description, send_rows};
+use crate::transcoding::Transcoding;
 use crate::wire::{Received, Wire, protocol_violation};
 
 /// How long a client is given to make room for the error that ends its session.
@@ -148,7 +148,7 @@ impl Conversation {
         let idled = async move { tokio::time::sleep(idle_timeout?).map(Some).await };
         tokio::select! {
             biased;
-            received = self.wire.incoming.next() => Ok(received),
+            received = self.wire.incoming.next(self.wire.outgoing.encoding) => Ok(received),
             error = self.session.handle().terminated() => Err(error),
             error = self.lease.dismissed() => Err(error),
             Some(()) = idled => Err(SqlError::new(
@@ -220,7 +220,7 @@ impl Conversation {
                 Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
                 Outcome::Rows(mut rows, tag) => {
                     let formats = formats(&[], rows.fields.len())?;
-                    out.send(description(&rows.fields, &formats));
+                    send_description(&rows.fields, &formats, out)?;
                     tag.spell(send_rows(&self.session, &mut rows, &formats, u64::MAX, out).await?)
                 }
             };
@@ -257,12 +257,14 @@ impl Conversation {
         let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
+        let transcoding = Transcoding::From(self.session.client_encoding());
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
             let value = self.session.memory().guarded(|| {
                 let mut reader = ValueReader::new(ty, format, context)?;
-                reader.push(bytes.as_deref())?;
+                reader
+                    .push(bytes.as_ref().map(|bytes| transcoding.value(bytes, ty, format)).transpose()?.as_deref())?;
                 Ok(Value::from_array(&reader.finish(), 0))
             })?;
             // A value may be far longer than its spelling.
@@ -293,11 +295,10 @@ impl Conversation {
         } else {
             // A cursor is a portal too, and drivers describe one before they fetch from it.
             let fields = self.session.cursor_fields(name).ok_or_else(|| no_such_portal(name))?;
-            self.wire.outgoing.send(description(&fields, &formats(&[], fields.len())?));
-            return Ok(());
+            return send_description(&fields, &formats(&[], fields.len())?, &mut self.wire.outgoing);
         };
         match &fields {
-            Some(fields) => self.wire.outgoing.send(description(fields, &formats)),
+            Some(fields) => send_description(fields, &formats, &mut self.wire.outgoing)?,
             None => self.wire.outgoing.send(NoData::new()),
         }
         Ok(())
@@ -348,7 +349,9 @@ impl Conversation {
         Ok(())
     }
 
+    /// Follows each statement, which may have changed the encoding too.
     async fn send_notices(&mut self) -> Result<()> {
+        self.wire.outgoing.encoding = self.session.client_encoding();
         let (notices, _memory) = self.session.take_notices();
         for notice in notices {
             self.wire.outgoing.notice(&notice);
@@ -365,7 +368,7 @@ impl Conversation {
         for (name, value) in self.session.reported_settings() {
             if self.reported.get(name).is_none_or(|reported| reported != value) {
                 self.reported.insert(name, value.to_owned());
-                self.wire.outgoing.send(ParameterStatus::new(name.to_owned(), value.to_owned()));
+                self.wire.outgoing.parameter_status(name, value);
             }
         }
         self.wire.outgoing.set_answering(false);

@@ -40,6 +40,11 @@ impl Privileges {
         Self::from_name(if word == "TEMP" { "TEMPORARY" } else { &word })
     }
 
+    /// The name of the privilege that a letter of an `aclitem` stands for.
+    pub fn name_of_letter(letter: char) -> Option<&'static str> {
+        Some(Self::all().iter_names().nth(LETTERS.find(letter)?)?.0)
+    }
+
     fn letters(self) -> String {
         Self::all()
             .iter()

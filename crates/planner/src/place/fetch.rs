@@ -304,7 +304,7 @@ impl Planner<'_> {
 fn stored_columns(scan: &Scan) -> Vec<Carried> {
     let carried = |(name, source): &(Column, ScanColumn)| match source {
         ScanColumn::Stored(stored) => Some(Carried { name: *name, scanned: name.id, stored: stored.clone() }),
-        ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId => None,
+        ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId | ScanColumn::Tid => None,
     };
     scan.columns.iter().filter_map(carried).collect()
 }

@@ -174,7 +174,7 @@ impl Planner<'_> {
                     let segments = self.cluster.segments.min(rows);
                     ColumnProfile { distinct: segments, domain: segments, ..unknown }
                 }
-                ScanColumn::RowId => unknown,
+                ScanColumn::RowId | ScanColumn::Tid => unknown,
                 ScanColumn::PartitionId => {
                     let partitions = (scan.table.storages().len() as f64).clamp(1.0, rows.max(1.0));
                     ColumnProfile { distinct: partitions, domain: partitions, ..unknown }
@@ -211,6 +211,8 @@ impl Planner<'_> {
         };
         let narrow_segments = self.environment.narrow_segments(&scan.table);
         Ok(match &scan.table.distribution {
+            // Each copy has files of its own, so `ctid` is always that of the first.
+            Distribution::Replicated if has(ScanColumn::Tid) => Sites::One(SegmentId(0)).into(),
             // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
             Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
                 if holders == Sites::Spread { self.cluster.worker } else { holders }.into()

@@ -96,7 +96,7 @@ fn stored_column(node: &Logical, column: Column) -> Option<StoredColumn> {
     match node {
         Logical::Scan(scan) => match &scan.columns.iter().find(|(own, _)| *own == column)?.1 {
             ScanColumn::Stored(stored) => Some(StoredColumn { is_nullable: !stored.not_null }),
-            ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId => None,
+            ScanColumn::SegmentId | ScanColumn::RowId | ScanColumn::PartitionId | ScanColumn::Tid => None,
         },
         Logical::Project { input, exprs } => {
             stored_column(input, uncast(&exprs.iter().find(|(own, _)| *own == column)?.1).as_column()?)

@@ -6,6 +6,7 @@ use dispatch::ReadView;
 use model::catalog::{Catalog, Drift, Moment, Past, Privileges, QualifiedName, Routine};
 use model::scram::Salt;
 use model::{ObjectId, Result, RoleId, Type, Value};
+use system::IntoValue;
 
 use super::Session;
 use crate::provisions::Supply;
@@ -180,6 +181,7 @@ impl sql::Environment for Environment<'_> {
         let text = |text: Option<String>| (text.map_or(Value::Null, Value::Text), Type::Text);
         let identifier = |name: Option<String>| (name.map_or(Value::Null, Value::Text), Type::Name);
         let session = self.session;
+        let client = || session.handle().activity().client.clone();
         let identity = self.present.identity();
         Some(Ok(match (name, args) {
             ("version", []) => {
@@ -197,6 +199,19 @@ impl sql::Environment for Environment<'_> {
                 identifier(self.usable_by(user, self.search_path_of(self.present, user)).into_iter().find(exists))
             }
             ("pg_backend_pid", []) => (Value::Int(session.handle().pid.into()), Type::Int4),
+            ("pg_client_encoding", []) => identifier(Some(session.client_encoding().name().to_owned())),
+            ("inet_client_addr", []) => text(client().map(|(address, _)| address)),
+            ("inet_client_port", []) => (client().map(|(_, port)| port).into_value(), Type::Int4),
+            ("inet_server_addr", []) => text(session.server_address.map(|address| address.ip().to_string())),
+            ("inet_server_port", []) => (session.server_address.map(|address| address.port()).into_value(), Type::Int4),
+            ("pg_postmaster_start_time" | "pg_conf_load_time", []) => {
+                (crate::system_views::timestamp(session.warehouse.started).into_value(), Type::TimestampTz)
+            }
+            ("pg_current_xact_id_if_assigned" | "txid_current_if_assigned", []) => {
+                let ty = if name.starts_with("txid") { Type::Int8 } else { Type::Xid8 };
+                let txn = session.transaction.as_ref().and_then(|transaction| transaction.id());
+                (txn.map_or(Value::Null, |txn| Value::Int(xact_id::number(txn))), ty)
+            }
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
                 let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };

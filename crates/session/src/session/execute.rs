@@ -51,7 +51,8 @@ impl Session {
         self.arm();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
-        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard(), false).await?;
+        let script =
+            self.warehouse.parse_queue.parse(sql, sql::parse_for_client, &self.memory, self.guard(), false).await?;
         self.script_turn = script.turn.as_ref().map(Arc::downgrade).unwrap_or_default();
         self.script_memory = Arc::downgrade(&script.memory);
         self.script_has_several = script.statements.len() > 1;
@@ -170,7 +171,8 @@ impl Session {
 
     /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
     pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
-        self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await
+        let batch = self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await?;
+        batch.map(|batch| self.shorten_tids(batch, &rows.fields)).transpose()
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
@@ -423,6 +425,10 @@ impl Session {
         if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+        }
+        if self.open_transaction().isolation == sql::Isolation::Serializable {
+            return Err(SqlError::unsupported(format_args!("{verb} in a SERIALIZABLE transaction"))
+                .hint("Only a transaction that reads can be SERIALIZABLE. Use REPEATABLE READ."));
         }
         Ok(true)
     }

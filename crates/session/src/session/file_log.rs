@@ -372,7 +372,7 @@ impl Session {
 
     pub(super) async fn parse_own(&self, sql: &str) -> Result<crate::parsing::Script> {
         let has_turn = self.script_turn.strong_count() > 0;
-        self.warehouse.parse_queue.parse(sql, &self.memory, self.guard(), has_turn).await
+        self.warehouse.parse_queue.parse(sql, sql::parse, &self.memory, self.guard(), has_turn).await
     }
 
     /// Runs one statement in the open transaction, with the user's own rights.

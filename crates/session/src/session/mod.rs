@@ -42,6 +42,7 @@ mod routines;
 mod sequences;
 mod setting_calls;
 mod statements;
+mod tids;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -60,6 +61,7 @@ pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
+use crate::client_encoding::ClientEncoding;
 use crate::login::Login;
 use crate::settings::Settings;
 use crate::system_views::history::PendingHistoryRequests;
@@ -114,6 +116,9 @@ pub struct Session {
     routines: Routines,
     current_values: Arc<parking_lot::Mutex<CurrentValues>>,
     own_sequences: Arc<OwnSequences>,
+    shown_tids: parking_lot::Mutex<Option<tids::ShownTids>>,
+    /// The address to which the client connected.
+    server_address: Option<SocketAddr>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
     /// Rises as each transaction ends.
@@ -212,6 +217,8 @@ impl Session {
             notices: Vec::new(),
             current_values: Arc::default(),
             own_sequences: Arc::default(),
+            shown_tids: parking_lot::Mutex::default(),
+            server_address: None,
             has_published: false,
             transactions_ended: 0,
             savepoints_made: 0,
@@ -239,7 +246,12 @@ impl Session {
         self.settings.identity().session_role()
     }
 
-    pub fn show_client(&self, address: SocketAddr) {
+    pub fn client_encoding(&self) -> ClientEncoding {
+        ClientEncoding::named(self.settings.text("client_encoding")).expect("it was checked when set")
+    }
+
+    pub fn show_client(&mut self, address: SocketAddr, server_address: Option<SocketAddr>) {
+        self.server_address = server_address;
         self.handle.activity().client = Some((address.ip().to_string(), address.port()));
     }
 
@@ -271,6 +283,8 @@ impl Session {
             time_zone: self.settings.text("timezone").to_owned(),
             is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
             quotes_all_identifiers: self.settings.is_on("quote_all_identifiers"),
+            interval_style: expr::IntervalStyle::named(self.settings.text("intervalstyle")),
+            tid_aliases: self.shown_tids.lock().as_ref().map(|shown| shown.aliases.clone()),
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()

@@ -5,13 +5,13 @@ use std::sync::Arc;
 use dispatch::{
     Delivery, Dispatch, Field, Fields, Finished, QueryOrigin, QueryRecord, ReadView, Rows, SequenceUser, Spool, fields,
 };
-use model::catalog::{CatalogChange, Distribution, Table};
+use model::catalog::{CatalogChange, Distribution, Relation, Table};
 use model::{QueryId, Result, Rule, Rules, SqlError, SqlState, Type};
 use monitor::{CopyKind, TransactionStatus as Status};
 use plan::RowOrder;
 use plan::logical::Query;
 use plan::{CopyOptions, CopyOrigin, RejectPolicy};
-use sql::{Fetch, Isolation, Statement, Target, TransactionMode, Write, WriteVerb};
+use sql::{Discard, Fetch, Isolation, Statement, Target, TransactionMode, Write, WriteVerb};
 
 use super::foreign_keys::{Agenda, transition_storages};
 use super::{Cursor, ENTRY_BYTES, Session, TempSchema, explain};
@@ -95,7 +95,8 @@ impl Session {
             // A patch from an old snapshot would conflict with a change to any row of its file.
             disabled.insert(Rule::ColumnPatches);
         }
-        let context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
+        let mut context = expr::Context { rules: Rules::without(disabled), ..self.context_at(&view) };
+        context.tid_aliases.take_if(|_| !super::tids::reads_tids(&query));
         let record = self.record_query(view.leader.next_query_id());
         self.update_own_sequences();
         Dispatch {
@@ -438,13 +439,30 @@ impl Session {
                 };
                 Ok(Outcome::Rows(Rows::of_text(fields, rows), Tag::Plain("SHOW")))
             }
-            Statement::DiscardAll => {
+            Statement::SetDefaultMode(TransactionMode { isolation, read_only }) => {
+                let isolation = isolation.map(|level| ("default_transaction_isolation", level.name()));
+                let read_only =
+                    read_only.map(|is_on| ("default_transaction_read_only", if is_on { "on" } else { "off" }));
+                for (name, value) in isolation.into_iter().chain(read_only) {
+                    self.settings_to_change().set(name, Some(value), false)?;
+                }
+                done("SET")
+            }
+            // A prepared statement is planned anew each time that it runs.
+            Statement::Discard(Discard::Plans) => done("DISCARD PLANS"),
+            Statement::Discard(Discard::Sequences) => {
+                self.current_values = Arc::default();
+                done("DISCARD SEQUENCES")
+            }
+            Statement::Discard(Discard::Temp) => Box::pin(self.discard_temp()).await.and(done("DISCARD TEMP")),
+            Statement::Discard(Discard::All) => {
                 self.refuse_in_block("DISCARD ALL")?;
                 self.settings.reset_all();
                 self.settings.set_identity(self.settings.login().clone(), false);
                 self.deallocate_all();
                 self.close_all_cursors();
                 self.advisory.unlock_all();
+                *self.shown_tids.get_mut() = None;
                 self.current_values = Arc::default();
                 self.drop_temp_tables().await.and(done("DISCARD ALL"))
             }
@@ -473,6 +491,27 @@ impl Session {
                 done("DEALLOCATE ALL")
             }
             _ => Err(SqlError::unsupported("this statement, in this place,")),
+        }
+    }
+
+    /// Unlike DISCARD ALL, it is a part of the open transaction.
+    async fn discard_temp(&mut self) -> Result<()> {
+        loop {
+            let catalog = self.open_transaction().view().await?.catalog;
+            // A table takes the sequences that it owns with it.
+            let temporary = catalog.relations().filter(|relation| relation.name().schema == self.temp_schema);
+            let Some(relation) = temporary.min_by_key(|relation| relation.as_sequence().is_some()) else {
+                return Ok(());
+            };
+            let kind = match relation {
+                Relation::Sequence(_) => "SEQUENCE",
+                Relation::View(_) => "VIEW",
+                Relation::Table(table) if table.external.is_some() => "EXTERNAL TABLE",
+                Relation::Table(_) | Relation::Partition(_) => "TABLE",
+            };
+            let name = expr::quote_identifier(&relation.name().name);
+            let drop = sql::parse(&format!("DROP {kind} pg_temp.{name} CASCADE"))?;
+            Box::pin(self.execute_unguarded(&drop[0], &[], &mut super::routines::NoClient)).await?;
         }
     }
 
@@ -591,9 +630,8 @@ impl Session {
         let default_name = format!("default_{name}");
         scratch.set(&default_name, value, false)?;
         let mode = match scratch.text(&default_name) {
-            "repeatable read" => TransactionMode { isolation: Some(Isolation::RepeatableRead), read_only: None },
-            "read committed" => TransactionMode { isolation: Some(Isolation::ReadCommitted), read_only: None },
-            switch => TransactionMode { isolation: None, read_only: Some(switch == "on") },
+            switch @ ("on" | "off") => TransactionMode { isolation: None, read_only: Some(switch == "on") },
+            level => TransactionMode { isolation: Some(Isolation::named(level)), read_only: None },
         };
         // PostgreSQL 15 lets RESET skip the checks, by a mistake. Later versions refuse it, with this SQLSTATE.
         self.open_transaction().set_mode(mode).map_err(|error| match value {
@@ -604,10 +642,7 @@ impl Session {
 
     pub(super) fn show(&self, name: &str) -> Result<String> {
         let value = match (name, &self.transaction) {
-            ("transaction_isolation", Some(transaction)) => match transaction.isolation {
-                Isolation::ReadCommitted => "read committed",
-                Isolation::RepeatableRead => "repeatable read",
-            },
+            ("transaction_isolation", Some(transaction)) => transaction.isolation.name(),
             ("transaction_read_only", _) if self.is_read_only() => "on",
             ("transaction_read_only", _) => "off",
             _ => self.settings.get(name)?,

@@ -101,7 +101,7 @@ impl Watcher {
     }
 }
 
-fn timestamp(time: SystemTime) -> i64 {
+pub(crate) fn timestamp(time: SystemTime) -> i64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
 

@@ -48,7 +48,7 @@ pub(crate) const MODULE: Module<Live> = Module {
             min_val: Text = shown.kind.range().map(|(least, _)| least.to_string()),
             max_val: Text = shown.kind.range().map(|(_, most)| most.to_string()),
             enumvals: TEXT_ARRAY = matches!(shown.kind, Kind::Isolation)
-                .then(|| array(Type::TEXT_ARRAY, ["repeatable read", "read committed", "read uncommitted"])),
+                .then(|| array(Type::TEXT_ARRAY, ["serializable", "repeatable read", "read committed", "read uncommitted"])),
             boot_val: Text = shown.default,
             reset_val: Text = &shown.after_reset,
             sourcefile: Text = NULL,

@@ -44,6 +44,7 @@ pub(crate) const SIZES: Module<Live> = Module {
         function("pg_indexes_size", RELATION, Type::Int8, indexes_size),
         function("pg_database_size", &[Type::Name], Type::Int8, database_size).prepared_by(measure),
         function("pg_database_size", &[Type::Oid], Type::Int8, database_size).prepared_by(measure),
+        function("pg_tablespace_size", &[Type::Oid], Type::Int8, tablespace_size).prepared_by(measure),
     ],
 };
 
@@ -95,6 +96,15 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
         }
         _ => return Err(SqlError::unsupported("the size of another database")),
     }
+    total_size(live)
+}
+
+fn tablespace_size(live: &Live, args: Args) -> Result<Value> {
+    const PG_DEFAULT: ObjectId = ObjectId(1663);
+    if args.object(0) == PG_DEFAULT { total_size(live) } else { Ok(Value::Null) }
+}
+
+fn total_size(live: &Live) -> Result<Value> {
     let total = |sizes: &HashMap<_, TableSize>| {
         live.watcher.view.catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
     };

@@ -210,7 +210,9 @@ impl Definer<'_> {
                 assertions.push(Assertion::empty(
                     nulls,
                     binder.columns,
-                    SqlError::new(SqlState::NOT_NULL_VIOLATION, message),
+                    SqlError::new(SqlState::NOT_NULL_VIOLATION, message)
+                        .table(&new.name.schema, relation)
+                        .column(&column.name),
                 ));
             }
         }

@@ -73,6 +73,12 @@ impl Reference {
         join(JoinKind::Anti, keys, read(&self.parent, &self.foreign.referenced, None, columns)?)
     }
 
+    fn violation(&self, message: String) -> SqlError {
+        SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message)
+            .table(&self.child.name.schema, &self.child.name.name)
+            .constraint(&self.foreign.name)
+    }
+
     fn all_present(&self, (rows, values): Keys, mut columns: Columns) -> Result<Assertion> {
         let Reference { child, parent, foreign } = self;
         let nulls = values.iter().map(|value| is_null((*value).into()));
@@ -87,7 +93,7 @@ impl Reference {
             child.name.name, foreign.name
         );
         let fault = format!("is not present in table \"{}\"", parent.name.name);
-        let assertion = Assertion::empty(orphans, columns, SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
+        let assertion = Assertion::empty(orphans, columns, self.violation(message));
         assertion.showing(&stored_columns(child, &foreign.columns), &values, fault)
     }
 
@@ -100,7 +106,7 @@ impl Reference {
             parent.name.name, foreign.name, child.name.name
         );
         let fault = format!("is still referenced from table \"{}\"", child.name.name);
-        let assertion = Assertion::empty(referrers, columns, SqlError::new(SqlState::FOREIGN_KEY_VIOLATION, message));
+        let assertion = Assertion::empty(referrers, columns, self.violation(message));
         assertion.showing(&stored_columns(parent, &foreign.referenced), &values, fault)
     }
 }

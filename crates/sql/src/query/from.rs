@@ -3,7 +3,7 @@
 //! While FROM is bound, the level's sources are the items to the left, which LATERAL and function arguments can see.
 
 use expr::{CompareOp, Expr};
-use model::Result;
+use model::{Result, SqlState};
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
@@ -51,7 +51,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
-        let item = self.bind_item(item)?;
+        let item = self.bind_item(item).map_err(|error| match error.state {
+            SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_FUNCTION => error.at(item.identity.position()),
+            _ => error,
+        })?;
         if let Logical::CteScan { columns, .. } = &item.plan {
             columns.iter().for_each(|(own, id)| self.note_if_constant(*own, &expr::Column { id: *id, ..*own }.into()));
         }
@@ -144,6 +147,10 @@ impl Binder<'_> {
             && let Some(read) = self.replacing_table_function(identity.id(), name, &args, with_ordinality, alias)?
         {
             return Ok(read);
+        }
+        if name == "pg_show_all_settings" && args.is_empty() && !with_ordinality {
+            let (plan, settings) = self.read_relation(&["pg_catalog".to_owned(), "pg_settings".to_owned()], None)?;
+            return Ok((plan, Source { name: vec![name.to_owned()], ..Source::anonymous(settings.fields) }));
         }
         if name == "gp_read_error_log" && !with_ordinality {
             return self.read_error_log(&args);

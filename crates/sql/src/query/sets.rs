@@ -89,6 +89,13 @@ impl Binder<'_> {
                 ];
                 columns.into_iter().map(|array| Ok(self.elements(expr::ignoring_subscripts(array)?)?.1)).collect()
             }
+            ("aclexplode", [_]) => {
+                let column = |(position, ty)| {
+                    let texts = self.any_function("(acl column)", vec![args[0].clone(), Expr::bigint(position)])?;
+                    Ok(self.elements(expr::coerce(texts, expr::array_type(ty)?, Coercion::Explicit)?)?.1)
+                };
+                (0..).zip([Type::Oid, Type::Oid, Type::Text, Type::Bool]).map(column).collect()
+            }
             ("pg_options_to_table", [_]) => ["option_names", "option_values"]
                 .map(|part| self.elements_from(part, name, args.clone()))
                 .into_iter()

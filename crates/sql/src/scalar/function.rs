@@ -241,9 +241,10 @@ impl Binder<'_> {
             _ if name.starts_with('(') => return Err(no_such_function(name, &args)),
             ("user" | "current_role", []) => return self.scalar_function("current_user", args),
             ("current_catalog", []) => return self.scalar_function("current_database", args),
-            ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [arg])
-                if !matches!(arg.ty(), Type::Record(_)) =>
-            {
+            (
+                "bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "bpchar" | "date" | "timestamptz",
+                [arg],
+            ) if !matches!(arg.ty(), Type::Record(_)) => {
                 let ty = type_name::by_name(name, &[])?.ty;
                 self.modifiers.note_cast(arg.ty(), ty);
                 let missing = no_such_function(name, &args);

@@ -103,7 +103,7 @@ impl Binder<'_> {
         self.modifiers.is_in_choice |= crate::modifiers::is_choice(expr);
         let value = self.nested(|binder| binder.record_scalar(expr, |binder| binder.scalar_node(expr)));
         self.modifiers.is_in_choice = was_in_choice;
-        let value = long_constant::without_overflow(value?);
+        let value = long_constant::without_overflow(value.map_err(|error| expr.blame(error))?);
         self.check_object_names(&value, 2)?;
         self.note_modifier(expr, &value, stable_values);
         self.record_subquery(expr, &value);

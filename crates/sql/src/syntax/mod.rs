@@ -20,7 +20,7 @@ mod redact;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
-use model::{Result, SqlError, SqlState};
+use model::{Position, Result, SqlError, SqlState};
 pub use redact::without_passwords;
 use text::Text;
 
@@ -32,8 +32,25 @@ pub(crate) use crate::command::*;
 /// As in PostgreSQL, an error of grammar fails the whole string, and so does one in Greenplum's clauses. Any other
 /// waits until its statement is bound.
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
+    parse_script(sql, |_, _| {})
+}
+
+/// Like [`parse`], for the text that a client has sent. Its errors, and those of binding it, have positions.
+pub fn parse_for_client(sql: &str) -> Result<Vec<Parsed>> {
+    parse_script(sql, grammar::locate).map_err(|error| {
+        // The scanner gives no position, but it quotes all the rest of the text if a string or a comment never ends.
+        let quoted = error.message.split_once(" at or near \"").filter(|(fault, _)| fault.starts_with("unterminated"));
+        match quoted.and_then(|(_, rest)| sql.strip_suffix(rest.strip_suffix('"')?)) {
+            Some(before) => error.at(Position::after(before.chars().count())),
+            None => error,
+        }
+    })
+}
+
+fn parse_script(sql: &str, locate: fn(&str, &mut [grammar::Token])) -> Result<Vec<Parsed>> {
     let parse_all = || {
-        let (sql, tokens) = grammar::scan(sql).map_err(|error| earlier_syntax_error(sql).unwrap_or(error))?;
+        let (sql, mut tokens) = grammar::scan(sql).map_err(|error| earlier_syntax_error(sql).unwrap_or(error))?;
+        locate(&sql, &mut tokens);
         let mut statements = Vec::new();
         for text in text::statements(&sql, &tokens) {
             statements.push(Parsed::new(parse_statement(text)?));

@@ -28,7 +28,6 @@ pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_DATABASE, PG_COLLATION, PG_AM, PG_TABLESPACE],
     functions: &[
         function("getdatabaseencoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
-        function("pg_client_encoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
         function("pg_encoding_to_char", &[Type::Int4], Type::Name, |_, args| {
             let name = usize::try_from(args.int(0)).ok().and_then(|number| ENCODING_NAMES.split(' ').nth(number));
             Ok(name.unwrap_or_default().into_value())

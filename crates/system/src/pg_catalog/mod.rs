@@ -3,6 +3,7 @@
 //! Each has PostgreSQL 15's columns, in its order, and most have its oid. As there, anyone may read them.
 
 mod absent;
+mod acl_items;
 mod comments;
 mod constraints;
 mod database;
@@ -21,6 +22,7 @@ mod routines;
 mod sequences;
 mod server;
 mod types;
+mod usage;
 
 pub(crate) use constraints::{check_clause, is_enforced, referenced_key};
 pub(crate) use definitions::{expression, view_definition};
@@ -32,6 +34,7 @@ use crate::{Module, Snapshot};
 
 pub(crate) const MODULES: &[Module<Snapshot>] = &[
     absent::MODULE,
+    acl_items::MODULE,
     comments::MODULE,
     constraints::MODULE,
     database::MODULE,
@@ -49,6 +52,8 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     server::ABSENT,
     server::MODULE,
     types::MODULE,
+    usage::MODULE,
+    usage::UNTRACKED,
 ];
 
 /// For a column that names no object.

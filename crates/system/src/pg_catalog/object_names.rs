@@ -22,6 +22,8 @@ pub const MODULE: Module<Snapshot> = Module {
         function("regrole", &[Text], Reg(Role), cast),
         function("regtype", &[Oid], Reg(Registry::Type), cast),
         function("regtype", &[Text], Reg(Registry::Type), cast),
+        function("(regclass array)", &[Type::TEXT_ARRAY], Type::CLASS_ARRAY, cast_elements),
+        function("(regtype array)", &[Type::TEXT_ARRAY], Type::TYPE_ARRAY, cast_elements),
         function("to_regclass", &[Text], Reg(Class), try_cast),
         function("to_regnamespace", &[Text], Reg(Namespace), try_cast),
         function("to_regproc", &[Text], Reg(Proc), try_cast),
@@ -72,7 +74,10 @@ fn is_routine(snapshot: &Snapshot, args: Args) -> Result<Value> {
 }
 
 fn cast(snapshot: &Snapshot, args: Args) -> Result<Value> {
-    let Reg(registry) = args.signature.returns else { unreachable!("it is declared to give a named oid") };
+    let returns = args.signature.returns;
+    let Reg(registry) = returns.element().unwrap_or(returns) else {
+        unreachable!("it is declared to give a named oid")
+    };
     let id = match &args.values[0] {
         Value::Text(text) => {
             expr::reg_number(text).map_or_else(|| snapshot.resolve(registry, text), |n| Ok(ObjectId(n)))?
@@ -81,6 +86,12 @@ fn cast(snapshot: &Snapshot, args: Args) -> Result<Value> {
     };
     let nameless = || if id.0 == 0 { "-".to_owned() } else { id.to_string() };
     Ok(expr::reg_value(id.0, &snapshot.spell(registry, id).unwrap_or_else(nameless)))
+}
+
+fn cast_elements(snapshot: &Snapshot, args: Args) -> Result<Value> {
+    let element =
+        |text: Value| if text.is_null() { Ok(NULL) } else { cast(snapshot, Args { values: &[text], ..args }) };
+    Ok(array(args.signature.returns, args.elements(0).map(element).collect::<Result<Vec<_>>>()?))
 }
 
 fn try_cast(snapshot: &Snapshot, args: Args) -> Result<Value> {

@@ -31,7 +31,6 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_TABLES,
         PG_VIEWS,
         PG_MATVIEWS,
-        PG_STAT_USER_TABLES,
         GP_DISTRIBUTION_POLICY,
     ],
     functions: &[],
@@ -162,9 +161,21 @@ fn is_dropped(column: &TableColumn) -> bool {
     column.ty == Type::Unknown
 }
 
+/// Those of the relations, and then the columns of each index, with its table.
+fn all_attributes(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, Option<&Index>, Cow<'_, TableColumn>)> {
+    let of_indexes = snapshot.indexes().flat_map(|(table, index)| {
+        let indexed = index.columns.iter().filter_map(|number| table.columns().iter().find(|it| it.number == *number));
+        (1..).map(ColumnNumber).zip(indexed).map(move |(number, column)| {
+            let own = TableColumn { number, not_null: false, default: None, missing: NULL, ..column.clone() };
+            (table, Some(index), Cow::Owned(own))
+        })
+    });
+    snapshot.relations().flat_map(attributes).map(|(relation, column)| (relation, None, column)).chain(of_indexes)
+}
+
 const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
-    for (relation, column) in snapshot.relations().flat_map(attributes) => {
-        attrelid: Oid = relation.id(),
+    for (relation, index, column) in all_attributes(snapshot) => {
+        attrelid: Oid = index.map_or(relation.id(), |index| index.id),
         attname: Name = &column.name,
         atttypid: Oid = if is_dropped(column) { NO_OID } else { column.ty.oid() },
         attstattarget: Int4 = if is_dropped(column) { 0 } else { -1 },
@@ -180,7 +191,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attnotnull: Bool = column.not_null,
         atthasdef: Bool = column.default.is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
-        attidentity: InternalChar = match identity_of(relation, column) {
+        attidentity: InternalChar = match identity_of(relation, column).filter(|_| index.is_none()) {
             Some((_, Identity::Always)) => "a",
             Some((_, Identity::ByDefault)) => "d",
             None => "",
@@ -337,35 +348,6 @@ const PG_MATVIEWS: System = relation!(pg_catalog.pg_matviews(12038), |snapshot|
         hasindexes: Bool = !view.indexes().is_empty(),
         ispopulated: Bool = is_populated(view),
         definition: Text = view_definition(snapshot, view, false),
-    }
-);
-
-/// Tools join to it to learn a table's size. Nothing else is counted.
-const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(12157), |snapshot|
-    for table in snapshot.catalog.tables() => {
-        relid: Oid = table.id,
-        schemaname: Name = &table.name.schema,
-        relname: Name = &table.name.name,
-        seq_scan: Int8 = NULL,
-        seq_tup_read: Int8 = NULL,
-        idx_scan: Int8 = NULL,
-        idx_tup_fetch: Int8 = NULL,
-        n_tup_ins: Int8 = NULL,
-        n_tup_upd: Int8 = NULL,
-        n_tup_del: Int8 = NULL,
-        n_tup_hot_upd: Int8 = NULL,
-        n_live_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.rows),
-        n_dead_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.deleted_rows),
-        n_mod_since_analyze: Int8 = NULL,
-        n_ins_since_vacuum: Int8 = NULL,
-        last_vacuum: TimestampTz = NULL,
-        last_autovacuum: TimestampTz = NULL,
-        last_analyze: TimestampTz = NULL,
-        last_autoanalyze: TimestampTz = NULL,
-        vacuum_count: Int8 = NULL,
-        autovacuum_count: Int8 = NULL,
-        analyze_count: Int8 = NULL,
-        autoanalyze_count: Int8 = NULL,
     }
 );
 

@@ -150,7 +150,7 @@ impl Traits {
         let alignment = match ty {
             Type::Array(element) if Traits::of(element.ty()).alignment == 'd' => 'd',
             Type::Bool | Type::InternalChar | Type::Name | Type::Uuid | Type::Unknown => 'c',
-            Type::Int2 => 's',
+            Type::Int2 | Type::Tid => 's',
             Type::Interval | Type::Numbered(_) | Type::Record(_) | Type::AnyArray => 'd',
             _ if ty.size() == 8 => 'd',
             _ => 'i',
@@ -166,7 +166,7 @@ impl Traits {
             Type::Name => C_COLLATION,
             _ => NO_OID,
         };
-        Self { category, is_by_value: (1..=8).contains(&ty.size()), alignment, storage, collation }
+        Self { category, is_by_value: matches!(ty.size(), 1 | 2 | 4 | 8), alignment, storage, collation }
     }
 }
 

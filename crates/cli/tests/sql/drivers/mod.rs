@@ -1,4 +1,4 @@
-//! The JDBC and ADBC drivers, dbt and SQLMesh. Each has a program that prints what it sees, which must be what it sees of PostgreSQL.
+//! Drivers and tools. Each has a program that prints what it sees, which must be what it sees of PostgreSQL.
 
 use std::process::Stdio;
 use std::time::Duration;
@@ -15,6 +15,8 @@ const PROGRAMS: &str = "crates/cli/tests/sql/drivers";
 const JDBC_DRIVER: &str = "target/postgresql-42.7.15.jar";
 /// And makes this Python environment for dbt and SQLMesh, which want other versions of some libraries than `.venv` has.
 const TRANSFORMERS: &str = "target/transformers";
+/// And this one for pgAdmin and pyodbc.
+const DESKTOP: &str = "target/desktop";
 
 fn java(program: &str, dsn: &str, options: &str) -> Command {
     let (user, address) = dsn.trim_start_matches("postgresql://").split_once('@').unwrap();
@@ -35,6 +37,12 @@ fn java_with_url(program: &str, url: &str) -> Command {
     command
 }
 
+async fn printed_by(command: &mut Command) -> String {
+    let output = command.output().await.expect("scripts/test installs the program");
+    assert!(output.status.success(), "{command:?}: {}", String::from_utf8_lossy(&output.stderr));
+    String::from_utf8(output.stdout).unwrap()
+}
+
 async fn assert_sees_the_same_of_both(transcript: impl AsyncFn(&str) -> String) {
     let (cluster, postgres) = tokio::join!(Cluster::start(LEDGERLINE, 3, 1), Postgres::start());
     let (ours, reference) = (cluster.dsn(), postgres.dsn());
@@ -47,12 +55,7 @@ async fn assert_sees_the_same_of_both(transcript: impl AsyncFn(&str) -> String) 
 
 #[tokio::test]
 async fn jdbc_batches_prepares_fetches_and_reads_metadata() {
-    assert_sees_the_same_of_both(async |dsn| {
-        let output = java("Jdbc.java", dsn, "").output().await.expect("java");
-        assert!(output.status.success(), "{dsn}: {}", String::from_utf8_lossy(&output.stderr));
-        String::from_utf8(output.stdout).unwrap()
-    })
-    .await;
+    assert_sees_the_same_of_both(async |dsn| printed_by(&mut java("Jdbc.java", dsn, "")).await).await;
 }
 
 #[tokio::test]
@@ -70,6 +73,35 @@ async fn dbt_merges_a_model_and_a_snapshot_night_after_night() {
 async fn sqlmesh_keeps_its_state_applies_plans_and_runs() {
     let program = format!("{PROGRAMS}/with_sqlmesh.py");
     assert_sees_the_same_of_both(async |dsn| python_in(TRANSFORMERS, &program, &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn pgadmin_browses_a_schema_and_edits_rows() {
+    let program = format!("{PROGRAMS}/with_pgadmin.py");
+    assert_sees_the_same_of_both(async |dsn| python_in(DESKTOP, &program, &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn odbc_finds_keys_and_indexes() {
+    let program = format!("{PROGRAMS}/with_odbc.py");
+    assert_sees_the_same_of_both(async |dsn| python_in(DESKTOP, &program, &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn libpq_gets_the_fields_of_errors_and_text_in_its_own_encoding() {
+    assert_sees_the_same_of_both(async |dsn| python(&format!("{PROGRAMS}/with_libpq.py"), &[dsn]).await).await;
+}
+
+#[tokio::test]
+async fn sequelize_syncs_its_models_and_reads_its_errors() {
+    assert_sees_the_same_of_both(async |dsn| {
+        let address: tokio_postgres::Config = dsn.split('?').next().unwrap().parse().unwrap();
+        let mut node = Command::new("node");
+        node.current_dir(REPOSITORY).env("NODE_PATH", "target/sequelize/node_modules");
+        node.args([&format!("{PROGRAMS}/with_sequelize.js"), "127.0.0.1", &address.get_ports()[0].to_string()]);
+        printed_by(node.args(address.get_user()).args(address.get_dbname()).kill_on_drop(true)).await
+    })
+    .await;
 }
 
 #[tokio::test]

@@ -31,7 +31,7 @@ mod frame_option {
 
 impl Lowering<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Expr> {
-        self.nested(|lowering| lowering.expr_node(node)).map(Expr::from)
+        self.nested(|lowering| lowering.expr_node(node)).map(|kind| Expr::at(self.position_of(node), kind))
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {

@@ -19,7 +19,7 @@ mod write;
 
 use grammar::raw::node::Node as Kind;
 use grammar::raw::{self, Node};
-use model::{Result, SqlError};
+use model::{Position, Result, SqlError};
 
 use super::extension_clauses::Extensions;
 use super::long_lists::LongList;
@@ -158,6 +158,33 @@ impl Lowering<'_> {
         let modifiers = tokens.iter().take_while(|token| is_modifier(token.kind)).count();
         let words: Vec<_> = tokens.iter().take(modifiers + 1).map(|token| &self.text.sql[token.range()]).collect();
         SqlError::unsupported(words.join(" ").to_uppercase())
+    }
+
+    /// Where PostgreSQL points if a node is at fault.
+    fn position_of(&self, node: &Node) -> Position {
+        let location = match &node.node {
+            Some(Kind::ColumnRef(it)) => it.location,
+            Some(Kind::AConst(it)) => it.location,
+            Some(Kind::ParamRef(it)) => it.location,
+            Some(Kind::TypeCast(it)) => it.location,
+            Some(Kind::AExpr(it)) => it.location,
+            Some(Kind::FuncCall(it)) => it.location,
+            Some(Kind::SubLink(it)) => it.location,
+            Some(Kind::RangeVar(it)) => it.location,
+            Some(Kind::RangeFunction(it)) if let Some([call, ..]) = it.functions.first().map(items) => {
+                return self.position_of(call);
+            }
+            _ => -1,
+        };
+        self.position_at(location)
+    }
+
+    /// A piece of a long list is parsed apart from the statement, so its locations are not the statement's.
+    fn position_at(&self, location: i32) -> Position {
+        match usize::try_from(location) {
+            Ok(byte) if !self.is_in_piece => grammar::position_of(&self.text.sql, &self.text.tokens, byte),
+            _ => Position::default(),
+        }
     }
 
     /// Goes one level deeper into the tree.

@@ -260,7 +260,7 @@ impl Lowering<'_> {
             Kind::RangeTableSample(sample) => (FromSource::Sample(self.sample(sample)?), &None),
             _ => return Err(SqlError::unsupported("this kind of FROM item")),
         };
-        Ok(FromItem { identity: Identity::new(), source, alias: alias(given)? })
+        Ok(FromItem { identity: Identity::at(self.position_of(node)), source, alias: alias(given)? })
     }
 
     /// The FOR SYSTEM_TIME that stood after a table's name, or after its alias.

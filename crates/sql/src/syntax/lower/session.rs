@@ -1,14 +1,15 @@
 //! Statements about the session itself: transactions, settings, cursors and prepared statements.
 
+use expr::{Coercion, Expr};
 use grammar::raw::{self, Node, TransactionStmtKind, VariableSetKind};
-use model::{Result, SqlError};
+use model::{Interval, Result, SqlError, SqlState, Type, Value};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
 use crate::command::Parsed;
 use crate::refusal::refuse;
 use crate::type_name::resolve;
-use crate::{Fetch, Isolation, Statement, TransactionMode};
+use crate::{Discard, Fetch, Isolation, Statement, TransactionMode};
 
 impl Lowering<'_> {
     pub(super) fn prepare(&mut self, prepare: &raw::PrepareStmt) -> Result<Statement> {
@@ -44,13 +45,9 @@ fn transaction_mode(given: &[Node]) -> Result<TransactionMode> {
     let mut mode = TransactionMode::default();
     for (name, value) in options(given)? {
         match (name, value_text(required(&value)?)?.as_str()) {
-            ("transaction_isolation", "serializable") => {
-                return Err(SqlError::unsupported("isolation level SERIALIZABLE"));
-            }
-            ("transaction_isolation", "repeatable read") => mode.isolation = Some(Isolation::RepeatableRead),
-            ("transaction_isolation", _) => mode.isolation = Some(Isolation::ReadCommitted),
+            ("transaction_isolation", level) => mode.isolation = Some(Isolation::named(level)),
             ("transaction_read_only", value) => mode.read_only = Some(value == "1"),
-            // It has an effect only under SERIALIZABLE.
+            // No SERIALIZABLE transaction writes, so every snapshot is safe at once.
             ("transaction_deferrable", _) => {}
             _ => return Err(malformed()),
         }
@@ -63,9 +60,7 @@ pub(super) fn set(set: &raw::VariableSetStmt) -> Result<Statement> {
     let local = set.is_local;
     Ok(match set.kind() {
         VariableSetKind::VarSetValue => {
-            let is_interval = set.args.iter().any(|value| matches!(value.node, Some(Kind::TypeCast(_))));
-            refuse(is_interval, "SET TIME ZONE INTERVAL")?;
-            let mut values = set.args.iter().map(value_text).collect::<Result<Vec<_>>>()?;
+            let mut values = set.args.iter().map(setting_text).collect::<Result<Vec<_>>>()?;
             if name == "search_path" {
                 values = values.iter().map(|schema| expr::quote_identifier(schema)).collect();
             }
@@ -79,7 +74,9 @@ pub(super) fn set(set: &raw::VariableSetStmt) -> Result<Statement> {
             refuse(local, "SET LOCAL TRANSACTION SNAPSHOT")?;
             Statement::ImportSnapshot(value_text(set.args.first().ok_or_else(malformed)?)?)
         }
-        VariableSetKind::VarSetMulti if name == "session characteristics" => session_characteristics(&set.args)?,
+        VariableSetKind::VarSetMulti if name == "session characteristics" => {
+            Statement::SetDefaultMode(transaction_mode(&set.args)?)
+        }
         VariableSetKind::VarSetMulti => return Err(SqlError::unsupported(format!("SET {}", set.name))),
         VariableSetKind::VarSetCurrent => return Err(SqlError::unsupported("SET ... FROM CURRENT")),
         VariableSetKind::VarReset => Statement::Reset(name),
@@ -88,18 +85,24 @@ pub(super) fn set(set: &raw::VariableSetStmt) -> Result<Statement> {
     })
 }
 
-fn session_characteristics(given: &[Node]) -> Result<Statement> {
-    let (name, value) = match transaction_mode(given)? {
-        TransactionMode { isolation: Some(isolation), read_only: None } => {
-            let level = if isolation == Isolation::RepeatableRead { "repeatable read" } else { "read committed" };
-            ("default_transaction_isolation", level)
+/// The value of a setting. SET TIME ZONE also takes an interval, which is passed on as a number of hours.
+fn setting_text(value: &Node) -> Result<String> {
+    let Some(Kind::TypeCast(cast)) = &value.node else { return value_text(value) };
+    let text = value_text(required(&cast.arg)?)?;
+    let literal = Expr::Literal(Value::Text(text.clone()), Type::Unknown);
+    let has_fields = !required(&cast.type_name)?.typmods.is_empty();
+    refuse(has_fields && !text.contains(':'), "an interval with fields that is not written as hours:minutes, here,")?;
+    let interval = expr::coerce(literal, Type::Interval, Coercion::Explicit)?;
+    match expr::evaluate_constant(&interval, &expr::Context::default())? {
+        Value::Interval(Interval { months: 0, days: 0, micros }) => {
+            // The zone is cut off at whole seconds, which a rounded quotient might fall just short of.
+            Ok((((micros / 1_000_000) as f64 + 0.5 * micros.signum() as f64) / 3600.0).to_string())
         }
-        TransactionMode { isolation: None, read_only: Some(read_only) } => {
-            ("default_transaction_read_only", if read_only { "on" } else { "off" })
+        _ => {
+            let message = format!("invalid value for parameter \"TimeZone\": \"INTERVAL '{text}'\"");
+            Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, message))
         }
-        _ => return Err(SqlError::unsupported("setting several session characteristics at once")),
-    };
-    Ok(Statement::Set { name: name.to_owned(), value: Some(value.to_owned()), local: false })
+    }
 }
 
 pub(super) fn show(show: &raw::VariableShowStmt) -> Statement {
@@ -107,8 +110,13 @@ pub(super) fn show(show: &raw::VariableShowStmt) -> Statement {
 }
 
 pub(super) fn discard(discard: &raw::DiscardStmt) -> Result<Statement> {
-    refuse(discard.target() != raw::DiscardMode::DiscardAll, "DISCARD of anything but ALL")?;
-    Ok(Statement::DiscardAll)
+    Ok(Statement::Discard(match discard.target() {
+        raw::DiscardMode::DiscardAll => Discard::All,
+        raw::DiscardMode::DiscardPlans => Discard::Plans,
+        raw::DiscardMode::DiscardSequences => Discard::Sequences,
+        raw::DiscardMode::DiscardTemp => Discard::Temp,
+        raw::DiscardMode::Undefined => return Err(malformed()),
+    }))
 }
 
 pub(super) fn fetch(fetch: &raw::FetchStmt) -> Result<Fetch> {

@@ -117,6 +117,7 @@ impl Lowering<'_> {
         Ok(Command::Write(Box::new(Write {
             with: self.with(with)?,
             table: relation_name(table),
+            position: self.position_at(table.location),
             only: !table.inh,
             alias: alias(&table.alias)?,
             action,

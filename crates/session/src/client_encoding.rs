@@ -1,0 +1,128 @@
+//! The encodings in which a client may speak. Within the server, all text is UTF-8.
+//!
+//! Invariant: no character is replaced or dropped. One that the other side lacks fails its statement.
+
+use std::borrow::Cow;
+
+use encoding_rs::{Decoder, DecoderResult, Encoding, mem};
+use model::{Result, SqlError, SqlState};
+
+/// PostgreSQL's name for each, and its label in the Encoding Standard. That standard has no true LATIN1.
+#[rustfmt::skip]
+const LABELS: [(&str, &str); 32] = [
+    ("LATIN2", "iso-8859-2"), ("LATIN3", "iso-8859-3"), ("LATIN4", "iso-8859-4"), ("LATIN6", "iso-8859-10"),
+    ("LATIN7", "iso-8859-13"), ("LATIN8", "iso-8859-14"), ("LATIN9", "iso-8859-15"), ("LATIN10", "iso-8859-16"),
+    ("ISO_8859_5", "iso-8859-5"), ("ISO_8859_6", "iso-8859-6"), ("ISO_8859_7", "iso-8859-7"), ("ISO_8859_8", "iso-8859-8"),
+    ("WIN866", "ibm866"), ("WIN874", "windows-874"), ("WIN1250", "windows-1250"), ("WIN1251", "windows-1251"),
+    ("WIN1252", "windows-1252"), ("WIN1253", "windows-1253"), ("WIN1254", "windows-1254"), ("WIN1255", "windows-1255"),
+    ("WIN1256", "windows-1256"), ("WIN1257", "windows-1257"), ("WIN1258", "windows-1258"), ("KOI8R", "koi8-r"),
+    ("KOI8U", "koi8-u"), ("SJIS", "shift_jis"), ("EUC_JP", "euc-jp"), ("UHC", "windows-949"), ("GBK", "gbk"),
+    ("GB18030", "gb18030"), ("BIG5", "big5"), ("KOI8R", "koi8"),
+];
+
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum ClientEncoding {
+    #[default]
+    Utf8,
+    Latin1,
+    Other(&'static str, &'static Encoding),
+}
+
+impl ClientEncoding {
+    /// Case and punctuation do not count. SQL_ASCII asks for no conversion.
+    pub(crate) fn named(given: &str) -> Option<Self> {
+        fn letters(name: &str) -> impl Iterator<Item = u8> {
+            name.bytes().filter(u8::is_ascii_alphanumeric).map(|letter| letter.to_ascii_lowercase())
+        }
+        let is_any = |names: &[&str]| names.iter().any(|name| letters(name).eq(letters(given)));
+        if is_any(&["utf8", "unicode", "sql_ascii"]) {
+            return Some(Self::Utf8);
+        }
+        if is_any(&["latin1", "iso-8859-1"]) {
+            return Some(Self::Latin1);
+        }
+        let (name, label) = LABELS.into_iter().find(|(name, label)| is_any(&[name, label]))?;
+        Some(Self::Other(name, Encoding::for_label(label.as_bytes())?))
+    }
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Utf8 => "UTF8",
+            Self::Latin1 => "LATIN1",
+            Self::Other(name, _) => name,
+        }
+    }
+
+    pub fn decode(self, bytes: &[u8]) -> Result<Cow<'_, str>> {
+        let text = match self {
+            Self::Utf8 => std::str::from_utf8(bytes).ok().map(Cow::Borrowed),
+            Self::Latin1 => Some(mem::decode_latin1(bytes)),
+            Self::Other(_, encoding) => encoding.decode_without_bom_handling_and_without_replacement(bytes),
+        };
+        text.ok_or_else(|| self.invalid_bytes())
+    }
+
+    pub fn encode(self, text: &str) -> Result<Cow<'_, [u8]>> {
+        self.try_encode(text).ok_or_else(|| {
+            let lacking = text.chars().find(|it| !self.has(*it)).unwrap_or_default().to_string();
+            let bytes: Vec<_> = lacking.bytes().map(|byte| format!("{byte:#04x}")).collect();
+            let message = format!(
+                "character with byte sequence {} in encoding \"UTF8\" has no equivalent in encoding \"{}\"",
+                bytes.join(" "),
+                self.name()
+            );
+            SqlError::new(SqlState::UNTRANSLATABLE_CHARACTER, message)
+        })
+    }
+
+    /// For an error or a notice, which must get through. A question mark stands for each character that it lacks.
+    pub fn encode_message(self, text: &str) -> Vec<u8> {
+        let plain: String = text.chars().map(|it| if self.has(it) { it } else { '?' }).collect();
+        self.try_encode(&plain).unwrap_or_default().into_owned()
+    }
+
+    fn has(self, character: char) -> bool {
+        self.try_encode(character.encode_utf8(&mut [0; 4])).is_some()
+    }
+
+    fn try_encode(self, text: &str) -> Option<Cow<'_, [u8]>> {
+        match self {
+            Self::Utf8 => Some(text.as_bytes().into()),
+            Self::Latin1 => mem::is_str_latin1(text).then(|| mem::encode_latin1_lossy(text)),
+            Self::Other(_, encoding) => {
+                let (bytes, _, lacks_some) = encoding.encode(text);
+                (!lacks_some).then_some(bytes)
+            }
+        }
+    }
+
+    fn invalid_bytes(self) -> SqlError {
+        let message = format!("invalid byte sequence for encoding \"{}\"", self.name());
+        SqlError::new(SqlState::CHARACTER_NOT_IN_REPERTOIRE, message)
+    }
+
+    /// `None` if there is nothing to convert.
+    pub fn stream_decoder(self) -> Option<StreamDecoder> {
+        let state =
+            if let Self::Other(_, encoding) = self { Some(encoding.new_decoder_without_bom_handling()) } else { None };
+        (self != Self::Utf8).then_some(StreamDecoder { encoding: self, state })
+    }
+}
+
+/// Decodes text that comes in pieces, which may end within a character.
+pub struct StreamDecoder {
+    encoding: ClientEncoding,
+    state: Option<Decoder>,
+}
+
+impl StreamDecoder {
+    pub fn decode(&mut self, piece: &[u8], is_last: bool) -> Result<String> {
+        let Some(decoder) = &mut self.state else { return self.encoding.decode(piece).map(Cow::into_owned) };
+        let mut text =
+            String::with_capacity(decoder.max_utf8_buffer_length_without_replacement(piece.len()).unwrap_or(0));
+        match decoder.decode_to_string_without_replacement(piece, &mut text, is_last) {
+            (DecoderResult::InputEmpty, _) => Ok(text),
+            _ => Err(self.encoding.invalid_bytes()),
+        }
+    }
+}
