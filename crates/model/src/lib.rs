@@ -29,6 +29,7 @@ pub mod statistics;
 pub mod strings;
 pub mod tid;
 mod types;
+pub mod units;
 mod value;
 pub mod version;
 pub mod vocabulary;
