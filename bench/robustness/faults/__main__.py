@@ -6,6 +6,7 @@
     python bench/robustness/faults --racks                          # the hosts are in three racks, and whole racks are lost too
     python bench/robustness/faults --stalls .                       # staged power cuts, partitions and clients that vanish
     python bench/robustness/faults --features                       # also keys, sequences, partitions, ALTER, procedures, exports and locks
+    python bench/robustness/faults --audit                          # features, and the audit of definitions, and ctids
     python bench/robustness/faults --undo                           # features, and reads, clones and UNDROP of past moments
     python bench/robustness/faults --archive                        # racks and features, on seven hosts with an archive, which is then restored
     python bench/robustness/faults --growth                         # features, and each fault strikes while a host is being added or retired
@@ -31,7 +32,7 @@ from random import Random
 sys.path.insert(0, str(Path(__file__).resolve().parent.parent))
 sys.path.append(str(Path(__file__).resolve().parents[2]))
 
-from faults import close, repertoire, soak, stalls, trial, with_archive, with_features, with_growth, with_undo
+from faults import close, repertoire, soak, stalls, trial, with_archive, with_audit, with_features, with_growth, with_undo
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, set_aside
 from servers import RELEASE_BUILD
 
@@ -49,7 +50,7 @@ def deal(args):
         deck = [card for card in deck if card[0] in with_archive.FAULTS]
     if args.growth:
         deck = [card for card in deck if card[0] in with_growth.FAULTS]
-    if args.undo:
+    if args.undo or args.audit:
         deck = [card for card in deck if card[0] in with_undo.FAULTS]
     while len(cards) < args.faults:
         cards += random.sample(deck, len(deck))
@@ -119,6 +120,7 @@ parser.add_argument("--racks", action="store_true", help="put the hosts in three
 parser.add_argument("--features", action="store_true", help="with the clients of bench/robustness/features too")
 parser.add_argument("--archive", action="store_true", help="with racks, features and an archive; retire a host, and end by restoring random moments")
 parser.add_argument("--growth", action="store_true", help="with features; add or retire a host before each fault")
+parser.add_argument("--audit", action="store_true", help="with features, and a client whose definitions must be audited and whose ctids must hold")
 parser.add_argument("--undo", action="store_true", help="with features, and a client that reads, clones, drops and brings back the past")
 parser.add_argument("--soak", type=float, metavar="MINUTES", help="instead, one cluster under the close, loads and faults, which must not creep")
 parser.add_argument("--close", metavar="OPTIONS", help="instead, lose hosts during the close, run with these options")
@@ -134,6 +136,7 @@ if arguments.soak:
     arguments.clusters = 1
 if arguments.trial:
     kinds = {"soak": soak, "close": close, "stalls": stalls, "archive": with_archive, "growth": with_growth, "undo": with_undo, "features": with_features}
+    kinds = {"audit": with_audit, **kinds}
     kind = next((module for option, module in kinds.items() if getattr(arguments, option)), trial)
     kind.run(arguments, *json.loads(arguments.trial))
 else:

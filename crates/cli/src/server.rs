@@ -131,10 +131,11 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         if config.load_folder.is_some() {
             control.spawn(keep_watching_the_load_folder(folder.clone(), process));
         }
+        let logbook = dir.join("logbook");
         let shared = config.clone();
         let coordinator =
             control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
-        let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry);
+        let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry, &logbook);
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_leading(coordinator.clone()));
         tokio::select! {

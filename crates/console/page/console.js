@@ -5,7 +5,9 @@
 import { figure, make } from "./elements.js";
 import { drawMap, summarise } from "./map.js";
 import { endedQueries, failovers, isOpen, openQueries } from "./queries.js";
+import { RECORDS } from "./records.js";
 import { queryDetail } from "./stages.js";
+import { archiveFigures, lockList, moveList } from "./upkeep.js";
 
 const INTERVAL_MS = 2000;
 const PATIENCE_MS = 20_000;
@@ -15,6 +17,8 @@ let authorization = null;
 let consoles = [];
 /** The chosen query's id, if it has ended and been drawn. */
 let settled = null;
+/** The page of records that is drawn. It is read once each time that it is chosen, since that may read the whole history. */
+let drawnRecords = null;
 /** Rises with each refresh, so that one that has been overtaken stops. */
 let round = 0;
 let isPressed = false;
@@ -36,6 +40,14 @@ async function refresh() {
       if (mine !== round) return;
       // Redrawing would spoil a click or a selection.
       if (!isPressed && !getSelection().toString()) draw(overview, chosen, detail);
+      const records = location.hash.slice(1);
+      if (RECORDS.has(records) && records !== drawnRecords) {
+        part("records").replaceChildren(make("p.empty", {}, "Reading…"));
+        const rows = await ask(`records/${records}`);
+        if (mine !== round) return;
+        part("records").replaceChildren(RECORDS.get(records)(rows));
+        drawnRecords = records;
+      }
     }
   } catch (error) {
     if (mine !== round) return;
@@ -45,13 +57,17 @@ async function refresh() {
   setTimeout(() => mine === round && refresh(), INTERVAL_MS);
 }
 
-function draw({ user, hosts, processes, queries, history, consoles: urls }, chosen, detail) {
+function draw({ user, hosts, processes, queries, history, locks, archive, moves, consoles: urls }, chosen, detail) {
   const { health: [kind, health], ...summary } = summarise(hosts, processes);
   const inState = (state) => String(queries.filter((query) => query.state === state).length);
   consoles = urls;
   document.body.className = "";
   part("trouble").hidden = part("login").hidden = true;
-  part("user").hidden = document.querySelector("main").hidden = false;
+  part("user").hidden = document.querySelector("nav").hidden = false;
+  const tab = RECORDS.has(location.hash.slice(1)) ? location.hash : "";
+  part("cluster").hidden = tab !== "";
+  part("records").hidden = tab === "";
+  for (const link of document.querySelectorAll("nav a")) link.className = link.hash === tab ? "chosen" : "";
   part("user").textContent = user;
   part("health").replaceChildren(make(`span.badge.${kind}`, {}, health));
   part("figures").replaceChildren(
@@ -64,6 +80,9 @@ function draw({ user, hosts, processes, queries, history, consoles: urls }, chos
   part("open").replaceChildren(openQueries(queries, cancel));
   part("ended").replaceChildren(endedQueries(queries));
   part("history").replaceChildren(failovers(history));
+  part("locks").replaceChildren(lockList(locks));
+  part("archive").replaceChildren(archiveFigures(archive));
+  part("moves").replaceChildren(moveList(moves, processes));
   drawDetail(chosen, detail);
 }
 
@@ -107,9 +126,11 @@ function showTrouble(error) {
 
 function askForLogin(reason) {
   round += 1;
-  authorization = settled = null;
-  for (const id of ["health", "figures", "map", "open", "ended", "history", "detail"]) part(id).replaceChildren();
-  part("trouble").hidden = part("user").hidden = document.querySelector("main").hidden = true;
+  authorization = settled = drawnRecords = null;
+  for (const id of ["health", "figures", "map", "open", "ended", "history", "detail", "locks", "archive", "moves", "records"]) {
+    part(id).replaceChildren();
+  }
+  for (const element of document.querySelectorAll("#trouble, #user, nav, main")) element.hidden = true;
   part("refusal").textContent = reason;
   part("login").hidden = false;
   part("login").user.focus();
@@ -127,5 +148,8 @@ part("login").onsubmit = (event) => {
 part("user").onclick = () => askForLogin("");
 addEventListener("pointerdown", (event) => (isPressed = event.button === 0));
 for (const kind of ["pointerup", "pointercancel"]) addEventListener(kind, () => (isPressed = false));
-addEventListener("hashchange", () => part("login").hidden && refresh());
+addEventListener("hashchange", () => {
+  drawnRecords = null;
+  if (part("login").hidden) refresh();
+});
 refresh();

@@ -36,6 +36,11 @@ function scaled(number, step, units) {
 export const count = (number) => scaled(Number(number), 1000, ["", "K", "M", "B", "T"]);
 export const bytes = (number) => (number > 0 ? scaled(number, 1024, [" B", " KiB", " MiB", " GiB", " TiB"]) : "–");
 
+export function moment(seconds) {
+  const style = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hour12: false };
+  return new Date(1000 * seconds).toLocaleString(undefined, style);
+}
+
 export function duration(milliseconds) {
   const ms = Number(milliseconds);
   if (ms < 1000) return `${ms.toFixed(ms < 10 ? 1 : 0)} ms`;

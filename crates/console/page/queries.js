@@ -1,6 +1,6 @@
 // The lists of queries, from gp_stat_queries, and of failovers, from gp_configuration_history.
 
-import { bar, bytes, duration, make, percent, table } from "./elements.js";
+import { bar, bytes, duration, make, moment, percent, table } from "./elements.js";
 
 export const isOpen = (query) => ["planning", "queued", "running"].includes(query.state);
 export const stateBadge = ({ state, sqlstate }) => make(`span.badge.${state}`, { title: sqlstate ?? "" }, state);
@@ -36,9 +36,8 @@ export function endedQueries(queries) {
 }
 
 export function failovers(events) {
-  const style = { month: "short", day: "numeric", hour: "2-digit", minute: "2-digit", second: "2-digit", hour12: false };
   const columns = [
-    ["When", "", (event) => new Date(1000 * event.time).toLocaleString(undefined, style)],
+    ["When", "", (event) => moment(event.time)],
     ["Host", "", (event) => event.hostname],
     ["Of", "", (event) => (event.content < 0 ? "coordinator" : `segment ${event.content}`)],
     ["Event", "", (event) => make(event.event.endsWith("lost") ? "span.bad" : "span", {}, event.event)],

@@ -12,7 +12,7 @@ use crate::routes::Refusal;
 const MAX_QUERIES: usize = 300;
 const MAX_EVENTS: usize = 100;
 
-async fn select(session: &Session, sql: &str) -> Result<Value, Refusal> {
+pub(crate) async fn select(session: &Session, sql: &str) -> Result<Value, Refusal> {
     let object = |row: &SimpleQueryRow| -> Value {
         row.columns().iter().enumerate().map(|(position, column)| (column.name(), row.get(position))).collect()
     };
@@ -30,6 +30,13 @@ pub(crate) async fn overview(session: &Session, config: &ClusterConfig) -> Resul
         "SELECT extract(epoch FROM time) AS time, content, hostname, event
          FROM pg_catalog.gp_configuration_history ORDER BY number DESC LIMIT {MAX_EVENTS}"
     );
+    let locks = format!(
+        "SELECT pid, usename, locktype, relation::regclass, mode, granted, left(query, 300) AS query,
+                CASE WHEN NOT granted THEN array_to_string(pg_blocking_pids(pid), ', ') END AS blockers
+         FROM pg_catalog.pg_locks LEFT JOIN pg_catalog.pg_stat_activity USING (pid) ORDER BY granted, pid LIMIT {MAX_EVENTS}"
+    );
+    let archive = "SELECT *, extract(epoch FROM archived_until) AS until FROM pg_catalog.gp_stat_archive";
+    let moves = format!("SELECT * FROM pg_catalog.gp_pending_moves ORDER BY state, object LIMIT {MAX_EVENTS}");
     Ok(json!({
         "user": select(session, "SELECT current_user").await?[0]["current_user"],
         "hosts": config.hosts.iter().map(|host| host.name.as_str()).collect::<Value>(),
@@ -37,7 +44,32 @@ pub(crate) async fn overview(session: &Session, config: &ClusterConfig) -> Resul
         "processes": select(session, "SELECT * FROM pg_catalog.gp_segment_configuration").await?,
         "queries": select(session, &queries).await?,
         "history": select(session, &history).await?,
+        "locks": select(session, &locks).await?,
+        "archive": select(session, archive).await?,
+        "moves": select(session, &moves).await?,
     }))
+}
+
+/// The query behind a page of records. The history and the audit come newest first, so only their ends are read.
+pub(crate) fn records_query(page: &str) -> Option<String> {
+    let rows = match page {
+        "statements" => format!(
+            "extract(epoch FROM query_start) AS time, usename, state, sqlstate, elapsed_ms, rows, spill_bytes, left(plan, 8000) AS plan
+             FROM pg_catalog.gp_query_history WHERE application_name <> '{APPLICATION_NAME}'"
+        ),
+        "totals" => String::from(
+            "pg_get_userbyid(userid) AS usename, calls, total_exec_time, mean_exec_time, max_exec_time, rows,
+                8192 * temp_blks_written AS spill_bytes
+             FROM pg_catalog.pg_stat_statements ORDER BY total_exec_time DESC",
+        ),
+        "audit" => format!(
+            "extract(epoch FROM time) AS time, usename, client_addr, event, command, outcome AS state, sqlstate,
+                left(array_to_string(objects, ', '), 80) AS objects
+             FROM pg_catalog.gp_audit_log WHERE (event, application_name) IS DISTINCT FROM ('login', '{APPLICATION_NAME}')"
+        ),
+        _ => return None,
+    };
+    Some(format!("SELECT left(query, 4000) AS query, {rows} LIMIT {MAX_EVENTS}"))
 }
 
 pub(crate) async fn query(session: &Session, id: i64) -> Result<Value, Refusal> {

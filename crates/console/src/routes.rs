@@ -35,6 +35,8 @@ const FILES: &[(&str, &str, &str)] = &[
     ("/elements.js", SCRIPT, include_str!("../page/elements.js")),
     ("/map.js", SCRIPT, include_str!("../page/map.js")),
     ("/queries.js", SCRIPT, include_str!("../page/queries.js")),
+    ("/records.js", SCRIPT, include_str!("../page/records.js")),
+    ("/upkeep.js", SCRIPT, include_str!("../page/upkeep.js")),
     ("/stages.js", SCRIPT, include_str!("../page/stages.js")),
 ];
 
@@ -83,6 +85,9 @@ impl Console {
             (&Method::GET, ["", "api", "overview"]) => api::overview(&log_in().await?, &config).await?,
             (&Method::GET, ["", "api", "queries", id]) if let Ok(id) = id.parse() => {
                 api::query(&log_in().await?, id).await?
+            }
+            (&Method::GET, ["", "api", "records", page]) if let Some(sql) = api::records_query(page) => {
+                api::select(&log_in().await?, &sql).await?
             }
             (&Method::POST, ["", "api", "queries", id, "cancel"]) if let Ok(id) = id.parse() => {
                 api::cancel(&log_in().await?, id).await?

@@ -13,7 +13,7 @@ use model::{Batch, ObjectId, Result, Type, Value};
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + Send + 'a>>;
 
 /// A batch may have no rows, so that a long search can be stopped.
-pub type Batches<'a> = Box<dyn Iterator<Item = Batch> + Send + 'a>;
+pub type Batches<'a> = Box<dyn Iterator<Item = Result<Batch>> + Send + 'a>;
 
 pub trait System: Send + Sync {
     fn relation(&self, name: &QualifiedName) -> Option<&'static Heading>;

@@ -1,7 +1,7 @@
 //! The first messages of a connection: cancel requests, and the parameters that open a session.
 
 use std::io;
-use std::net::Shutdown;
+use std::net::{Shutdown, SocketAddr};
 use std::sync::Arc;
 
 use bytes::Buf;
@@ -51,9 +51,10 @@ pub async fn greet(
     let socket = socket_of(&channel)?;
     let (mut reader, writer) = tokio::io::split(channel);
     let mut outgoing = Outgoing::new(writer);
-    match open(code, &packet, &warehouse, standby, passwords, &mut reader, &mut outgoing).await {
+    match open(code, &packet, &warehouse, Origin { address, standby, passwords }, &mut reader, &mut outgoing).await {
         Ok((mut session, lease)) => {
             session.show_client(address, socket.local_addr()?.as_socket());
+            session.audit_login();
             Ok(Some(Greeted { session, lease, reader, outgoing, socket, standby }))
         }
         Err(error) => {
@@ -96,12 +97,18 @@ async fn end_if_abandoned(
     let _ = socket.shutdown(Shutdown::Both);
 }
 
+/// Where a client comes from, and what that asks of it.
+struct Origin {
+    address: SocketAddr,
+    standby: Option<CoordinatorId>,
+    passwords: PasswordPolicy,
+}
+
 async fn open(
     version: u32,
     packet: &[u8],
     warehouse: &Result<Arc<Warehouse>>,
-    standby: Option<CoordinatorId>,
-    passwords: PasswordPolicy,
+    Origin { address, standby, passwords }: Origin,
     incoming: &mut (impl AsyncRead + Unpin),
     outgoing: &mut Outgoing,
 ) -> Result<(Session, ClientLease)> {
@@ -139,9 +146,19 @@ async fn open(
     }
     let user = user.ok_or_else(|| protocol_violation("no PostgreSQL user name specified in startup packet"))?;
     let warehouse = warehouse.clone()?;
-    let login = authenticate(&user, passwords, &warehouse, incoming, outgoing).await?;
-    let lease = warehouse.coordinator().admit_client(standby)?;
-    let session = Session::open(warehouse, &login, database.unwrap_or(user), &settings).await?;
+    let log_in = async {
+        let login = authenticate(&user, passwords, &warehouse, incoming, outgoing).await?;
+        let lease = warehouse.coordinator().admit_client(standby)?;
+        let session =
+            Session::open(warehouse.clone(), &login, database.unwrap_or_else(|| user.clone()), &settings).await?;
+        Ok::<_, SqlError>((session, lease))
+    };
+    let outcome = log_in.await;
+    // psql hangs up when it is asked for a password, and comes again once its user has typed one.
+    if let Some(error) = outcome.as_ref().err().filter(|error| error.state != SqlState::IO_ERROR) {
+        warehouse.record_refusal(&user, address, error).await;
+    }
+    let (session, lease) = outcome?;
     outgoing.send(Authentication::Ok);
     outgoing.send(BackendKeyData::new(session.handle().pid, SecretKey::I32(session.handle().secret)));
     Ok((session, lease))

@@ -1,15 +1,19 @@
 //! The formats of the calls that report a cluster's status, and of those by which coordinators see each other's sessions.
+//! The logbook's entries are stored, and the rest is only sent.
 
 use std::sync::Arc;
-use std::time::SystemTime;
+use std::time::{Duration, SystemTime};
 
 use executor::ListJobs;
 use leader::{CopyStatus, Event};
 use model::call::Address;
-use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId, SqlState};
 use segment_api::ProcessHealth;
 
 use crate::activity::{Activity, CopyKind, CopyProgress, TransactionStatus};
+use crate::logbook::chunks::ChunkId;
+use crate::logbook::copies::{CopyBook, ListChunks, ReadChunk};
+use crate::logbook::{Action, ActionKind, Actor, Book, Entry, Event as LoggedEvent, Execution, Outcome, RecordedQuery};
 use crate::metrics::{Process, ProcessKind};
 use crate::peers::{GetQueryTotals, ListQueries, ListSessions, SessionStatus, Signal, SignalSession};
 use crate::status::{GetLiveStatus, LiveStatus};
@@ -60,6 +64,59 @@ model::formats! {
         9 => query: Option<QueryId>,
         10 => waits_for_lock: bool,
         11 => copy: Option<CopyProgress>,
+    }
+
+    #[since(V4)] call ListChunks { 0 => book: Book, 1 => digest: u64 }
+    #[since(V4)] call ReadChunk { 0 => book: Book, 1 => id: ChunkId, 2 => offset: u64 }
+    #[since(V4)] call CopyBook { 0 => book: Book, 1 => from: CoordinatorId }
+    enum Book { 0 => QuickStatements, 1 => SlowStatements, 2 => Access, 3 => Changes }
+    struct ChunkId { 0 => begun: u64, 1 => writer: CoordinatorId, 2 => nonce: u32 }
+    struct Entry { 0 => time: SystemTime, 1 => actor: Actor, 2 => event: LoggedEvent }
+    enum ActionKind { 0 => Login, 1 => Denial, 2 => Definition, 3 => Role, 4 => Grant }
+    enum Outcome { 0 => Succeeded, 1 => Failed(0 => state: SqlState), 2 => OfCommit { 0 => key: u64, 1 => is_first: bool } }
+
+    enum LoggedEvent {
+        0 => Statement(0 => execution: Execution),
+        1 => StatisticsReset,
+        2 => Audit(0 => action: Action),
+        3 => CommitEnded(0 => key: u64, 1 => error: Option<SqlState>),
+    }
+
+    struct Actor {
+        0 => pid: Option<i32>,
+        1 => role: Option<(RoleId, String)>,
+        2 => database: String,
+        3 => application_name: String,
+        4 => client: Option<(String, u16)>,
+    }
+
+    struct Execution {
+        0 => text: Arc<str>,
+        1 => normalized: Arc<str>,
+        2 => fingerprint: u64,
+        3 => calls: u32,
+        4 => elapsed: Duration,
+        5 => rows: u64,
+        6 => error: Option<SqlState>,
+        7 => query: Option<RecordedQuery>,
+    }
+
+    struct RecordedQuery {
+        0 => id: u64,
+        1 => attempts: u32,
+        2 => queued: Duration,
+        3 => spilled_bytes: u64,
+        4 => plan: String,
+        5 => hides_counts: bool,
+    }
+
+    struct Action {
+        0 => kind: ActionKind,
+        1 => command: Option<String>,
+        2 => acting_role: Option<String>,
+        3 => objects: Vec<String>,
+        4 => text: Option<Arc<str>>,
+        5 => outcome: Outcome,
     }
 
     struct CopyProgress {

@@ -7,6 +7,7 @@
 //! | `activity` | holds what one session says that it is doing |
 //! | `interrupt` | cancels, times out or terminates a session's statement |
 //! | `metrics` | asks the segments and coordinators about their memory, jobs and tables |
+//! | `logbook` | keeps the history of statements and the audit on the coordinators' disks |
 //! | `status` | answers `ledgerline status` |
 //!
 //! Sessions write here and `dispatch` is read from here; neither is called back. The system views that show all this
@@ -15,6 +16,7 @@
 mod activity;
 mod format;
 mod interrupt;
+pub mod logbook;
 mod metrics;
 mod peers;
 mod sessions;

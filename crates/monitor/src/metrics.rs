@@ -22,6 +22,7 @@ use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, 
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
 use crate::ListQueries;
+use crate::logbook::Logbook;
 use crate::sessions::SessionRegistry;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,6 +70,7 @@ impl TableSize {
 pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
+    pub(crate) logbook: Logbook,
     pub(crate) network: Arc<Network>,
     pub(crate) locator: Arc<Locator>,
     /// For signals that are sent from the executor's threads.
@@ -84,16 +86,19 @@ impl Monitor {
         network: Arc<Network>,
         locator: Arc<Locator>,
         broker: Arc<Broker>,
+        logbook: &std::path::Path,
     ) -> Arc<Monitor> {
         let monitor = Arc::new(Monitor {
             sessions: SessionRegistry::default(),
             dispatcher,
+            logbook: Logbook::new(logbook),
             network,
             locator,
             runtime: tokio::runtime::Handle::current(),
             node_metrics_turn: tokio::sync::Mutex::default(),
         });
         crate::peers::serve(&monitor);
+        crate::logbook::start(&monitor);
         crate::status::serve(&monitor, broker);
         monitor
     }

@@ -106,27 +106,33 @@ pub(crate) fn serve(monitor: &Arc<Monitor>) {
 }
 
 impl Monitor {
-    async fn ask_coordinator<C: Call>(&self, id: CoordinatorId, question: &C) -> Option<C::Reply> {
+    pub(crate) async fn ask_coordinator<C: Call>(&self, id: CoordinatorId, question: &C) -> Option<C::Reply> {
         let address = self.locator.coordinator().config().motion_address(id);
         tokio::time::timeout(TIMEOUT, self.network.call(&address, question)).await.ok()?.ok()
     }
 
-    async fn ask_peers<C: Call>(&self, question: &C) -> Vec<C::Reply> {
-        let ask = async |id| {
-            let is_unlinked = async {
-                tokio::time::sleep(AGE_OF_NEWS).await;
-                !self.locator.linked_peers().contains(&id)
-            };
-            tokio::select! {
-                // After a stall here both may be ready.
-                biased;
-                reply = self.ask_coordinator(id, question) => reply,
-                true = is_unlinked => None,
-            }
-        };
+    pub(crate) fn peers(&self) -> Vec<CoordinatorId> {
         let coordinator = self.locator.coordinator();
-        let peers = coordinator.config().coordinator_ids().filter(|id| *id != coordinator.id());
-        join_all(peers.map(ask)).await.into_iter().flatten().collect()
+        coordinator.config().coordinator_ids().filter(|id| *id != coordinator.id()).collect()
+    }
+
+    /// Gives up early on work that needs a coordinator which has no link to the leader.
+    pub(crate) async fn while_linked<T>(&self, id: CoordinatorId, work: impl Future<Output = T>) -> Option<T> {
+        let is_unlinked = async {
+            tokio::time::sleep(AGE_OF_NEWS).await;
+            !self.locator.linked_peers().contains(&id)
+        };
+        tokio::select! {
+            // After a stall here both may be ready.
+            biased;
+            outcome = work => Some(outcome),
+            true = is_unlinked => None,
+        }
+    }
+
+    async fn ask_peers<C: Call>(&self, question: &C) -> Vec<C::Reply> {
+        let ask = async |id| self.while_linked(id, self.ask_coordinator(id, question)).await.flatten();
+        join_all(self.peers().into_iter().map(ask)).await.into_iter().flatten().collect()
     }
 
     fn own_sessions(&self) -> Vec<SessionStatus> {

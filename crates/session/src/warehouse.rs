@@ -1,5 +1,6 @@
 //! What the sessions of one coordinator share.
 
+use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::{Duration, SystemTime};
 
@@ -9,7 +10,8 @@ use leader::{Coordinator, LeaderHandle, Locator};
 use memory::Broker;
 use model::call::Address;
 use model::config::ClusterConfig;
-use model::{CoordinatorId, Result};
+use model::{CoordinatorId, Result, SqlError, SqlState};
+use monitor::logbook::{Actor, Book, Event, Outcome};
 use monitor::{Monitor, Signal};
 
 use crate::login::{Demand, Entry, PasswordPolicy};
@@ -35,11 +37,12 @@ impl Warehouse {
         config: Arc<ClusterConfig>,
         address: Address,
         entry: Entry,
+        logbook: &std::path::Path,
     ) -> Arc<Warehouse> {
         let parse_queue = ParseQueue::new(config.coordinator_memory.bytes());
         let locator = Locator::start(coordinator, network.clone(), &config);
         let dispatcher = Arc::new(Dispatcher::new(network.clone(), broker.clone(), config, address));
-        let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone());
+        let monitor = Monitor::start(dispatcher.clone(), network, locator.clone(), broker.clone(), logbook);
         tokio::spawn(temporary::drop_orphans(locator.clone()));
         tokio::spawn(end_sessions_while_unfit(locator.clone(), monitor.clone()));
         let services = Services { locator: locator.clone(), dispatcher: dispatcher.clone(), broker: broker.clone() };
@@ -70,6 +73,15 @@ impl Warehouse {
     pub async fn knock(&self, name: &str, passwords: PasswordPolicy) -> Result<Demand> {
         let snapshot = self.leader().await?.snapshot().await?;
         Ok(self.entry.demand(name, passwords, snapshot.catalog()))
+    }
+
+    /// Audits a log-in that failed. A name that is no role's is left out: it may be a password, typed in the wrong place.
+    pub async fn record_refusal(&self, user: &str, client: SocketAddr, error: &SqlError) {
+        let snapshot = async { self.leader().await?.snapshot().await };
+        let snapshot = if error.state == SqlState::CANNOT_CONNECT_NOW { None } else { snapshot.await.ok() };
+        let role = snapshot.and_then(|it| it.catalog().roles().find(user).map(|role| (role.id, role.name.clone())));
+        let actor = Actor { role, client: Some((client.ip().to_string(), client.port())), ..Actor::default() };
+        self.monitor.record(Book::Access, actor, Event::login(Outcome::Failed(error.state)));
     }
 
     /// Carries out a client's cancel request, which may have come to another coordinator than its session's.

@@ -517,6 +517,21 @@ pub struct Parsed {
     pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
+    /// Set if a client sent it.
+    pub summary: Option<Arc<Summary>>,
+}
+
+/// A statement's text as it may be recorded: short, and without secrets.
+pub struct Summary {
+    pub text: Arc<str>,
+    /// With parameters for its constants, and without comments.
+    pub normalized: Arc<str>,
+    /// The same for statements that differ only in constants, case and spacing.
+    pub fingerprint: u64,
+}
+
+impl Summary {
+    pub const MAX_BYTES: usize = 16 << 10;
 }
 
 impl Parsed {
@@ -529,6 +544,7 @@ impl Parsed {
             most_rows: None,
             feed_rows: None,
             is_read_on_demand: false,
+            summary: None,
         }
     }
 

@@ -106,7 +106,10 @@ impl Definer<'_> {
             Command::Query(query) if let Some(statement) = self.truncate_error_log(query)? => statement,
             Command::Query(query) => {
                 self.writes.are_allowed_in_with = true;
-                let rows = self.query(query)?;
+                let mut rows = self.query(query)?;
+                for (_, output) in rows.outputs.iter_mut().filter(|_| self.calls.variables.list.is_empty()) {
+                    *output = list_of_type_names(std::mem::replace(output, expr::Expr::TRUE))?;
+                }
                 // The fields of a PL/pgSQL record are those of a plan, too.
                 if !self.calls.variables.list.is_empty() {
                     self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
@@ -241,4 +244,15 @@ fn check_depth(plan: &Logical, depth: usize) -> Result<()> {
         return Err(too_complex());
     }
     plan.inputs().into_iter().try_for_each(|input| check_depth(input, depth + 1))
+}
+
+/// Tools list a function's types as `COALESCE(proallargtypes::regtype[], proargtypes::regtype[])::text[]`. The second array
+/// starts at 0 and the first at 1, which no one type here can hold. Drivers drop the bounds, so a client is sent none.
+fn list_of_type_names(output: expr::Expr) -> Result<expr::Expr> {
+    Ok(match output {
+        expr::Expr::Cast { input, to, explicit } if input.ty() == model::Type::TYPE_ARRAY => {
+            expr::Expr::Cast { input: Box::new(expr::ignoring_subscripts(*input)?), to, explicit }
+        }
+        other => other,
+    })
 }

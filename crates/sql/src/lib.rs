@@ -71,6 +71,7 @@ mod write;
 pub use assertion::Assertion;
 pub use binder::Parameters;
 pub use command::Parsed;
+pub use command::Summary;
 pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use in_memory::InMemory;

@@ -13,7 +13,7 @@ pub struct Relation<State> {
 /// Declares a [`Relation`]: its name and oid, the items that its rows stand for, and each column's type and formula.
 ///
 /// The items are an iterator, whose making may `.await` and use `?`. The pattern is given a reference
-/// to each. A formula gives any [`crate::IntoValue`]. A second parameter is given the scan's [`Request`].
+/// to each. After `try`, the items are results, and the first error fails the scan. A formula gives any [`crate::IntoValue`]. A second parameter is given the scan's [`Request`].
 ///
 /// ```
 /// # use ledgerline_system::{Relation, Snapshot, relation};
@@ -26,7 +26,10 @@ pub struct Relation<State> {
 /// ```
 #[macro_export]
 macro_rules! relation {
-    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| for $item:pat in $items:expr => {
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| for $item:pat in $items:expr => $columns:tt) => {
+        $crate::relation!($schema.$name($oid), |$state $(, $request)?| try for $item in IntoIterator::into_iter($items).map(Ok) => $columns)
+    };
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| try for $item:pat in $items:expr => {
         $($column:ident: $ty:ident$(($of:expr))? = $formula:expr,)+
     }) => {{
         #[allow(non_camel_case_types)]
@@ -63,7 +66,7 @@ macro_rules! relation {
 pub fn batches<'a, Item>(
     columns: &'static [(&'static str, model::Type)],
     request: &'a Request,
-    items: impl IntoIterator<Item = Item, IntoIter: Send + 'a>,
+    items: impl IntoIterator<Item = model::Result<Item>, IntoIter: Send + 'a>,
     formula: impl Fn(&Item, usize) -> Value + Send + 'a,
 ) -> Batches<'a> {
     let layouts: Vec<_> = request.columns.iter().map(|&position| columns[position].1.layout()).collect();
@@ -73,6 +76,10 @@ pub fn batches<'a, Item>(
         let mut bytes = 0;
         let mut has_seen_any = false;
         for item in items.by_ref().take(BATCH_ROWS) {
+            let item = match item {
+                Ok(item) => item,
+                Err(error) => return Some(Err(error)),
+            };
             has_seen_any = true;
             if request.allowed.iter().all(|(position, values)| values.contains(&formula(&item, *position))) {
                 let row: Vec<Value> = request.columns.iter().map(|&position| formula(&item, position)).collect();
@@ -83,7 +90,7 @@ pub fn batches<'a, Item>(
                 break;
             }
         }
-        has_seen_any.then(|| Batch::from_rows(&layouts, &rows))
+        has_seen_any.then(|| Ok(Batch::from_rows(&layouts, &rows)))
     }))
 }
 

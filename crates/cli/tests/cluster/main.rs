@@ -16,6 +16,7 @@ mod keys;
 mod layout;
 mod load_logs;
 mod loading;
+mod logbook;
 mod logins;
 mod many_segments;
 mod members;

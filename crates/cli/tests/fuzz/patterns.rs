@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(51) {
+        let body = match dice.below(52) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -261,6 +261,16 @@ impl Scope<'_> {
             42..=44 => self.join_in_disguise(&outer, &few),
             45 | 46 => scope.tool_written(&outer),
             47..=49 => self.described_groups(&outer, &other),
+            // The values of `ctid` are not PostgreSQL's, but their number is.
+            50 => {
+                let ctid = other_id.replace(".id", ".ctid");
+                format!(
+                    "{}, count(DISTINCT {ctid}) FROM {from} {join} {} ON {} = {other_id}{filter} GROUP BY 1",
+                    key(),
+                    other.sql,
+                    key()
+                )
+            }
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)

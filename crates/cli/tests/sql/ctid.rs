@@ -25,7 +25,7 @@ async fn a_short_ctid_is_only_its_sessions(reader: &Session, other: &Session) {
     let short = reader.rows("SELECT ctid FROM loads WHERE id = 7").await.remove(0);
     let whole = reader.rows("SELECT ctid::text FROM loads WHERE id = 7").await.remove(0);
     assert_eq!(other.rows(&format!("SELECT id FROM loads WHERE ctid = '{whole}'")).await, ["7"]);
-    assert_eq!(other.error(&format!("SELECT id FROM loads WHERE ctid = '{short}'")).await, "22023");
+    assert!(other.error(&format!("SELECT id FROM loads WHERE ctid = '{short}'")).await.starts_with("22023"));
     other.run("ROLLBACK").await;
 
     // This is how DuckDB updates. The segments turn the text into a `tid`.

@@ -117,6 +117,27 @@ def stages_show_rows_spill_and_skew(page, admin):
     expect(page.locator(".stage")).to_have_count(3)
 
 
+def records_and_locks_are_shown(page, admin):
+    with admin.transaction():
+        admin.execute("LOCK TABLE t")
+        waiting = in_background(connect("ledgerline"), "DELETE FROM t WHERE n < 0")
+        expect(page.locator("#locks tr", has_text="waiting")).to_contain_text(str(admin.info.backend_pid))
+    waiting.result(60)
+    expect(page.locator("#archive")).to_have_text("This cluster has no archive.")
+    expect(page.locator("#moves")).to_have_text("Nothing is waiting to move.")
+    page.click("nav >> text=History")
+    statement = page.locator("#records tr", has_text="PARTITION BY")
+    statement.locator("summary").click()
+    expect(statement.locator(".plan")).to_contain_text("Redistribute Motion")
+    page.click("nav >> text=Top statements")
+    expect(page.locator("#records")).to_contain_text("generate_series($1, $2)")
+    page.click("nav >> text=Audit")
+    expect(page.locator("#records tr", has_text="CREATE ROLE")).to_have_count(2)
+    expect(page.locator("#records")).not_to_contain_text(PASSWORDS["ann"])
+    page.click("nav >> text=Cluster")
+    assert json.loads(request(f"{CONSOLE}/api/records/statements", "bob", headers=API)[1]) == []
+
+
 def metrics_name_the_query(query_id):
     code, text = request(f"{CONSOLE}/metrics")
     samples = [sample for family in text_string_to_metric_families(text) for sample in family.samples]
@@ -197,6 +218,7 @@ with sync_playwright() as playwright, connect("ledgerline") as admin:
     operators = visit(browser, CONSOLE)
     the_map_has_every_copy(operators)
     stages_show_rows_spill_and_skew(operators, admin)
+    records_and_locks_are_shown(operators, admin)
     garbage_is_shrugged_off()
 
     endless = in_background(connect("ann"), ENDLESS)

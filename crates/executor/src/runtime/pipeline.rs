@@ -244,7 +244,7 @@ impl Run {
         let request = Request { columns, allowed: allowed.clone() };
         Ok(vec![stream::generate(move |output| async move {
             for batch in system.scan(relation, &request).await? {
-                output.emit(batch).await;
+                output.emit(batch?).await;
             }
             Ok(())
         })])

@@ -374,10 +374,12 @@ impl Compiler<'_> {
                 return self.compile(&call_system_function(&name, &system.overloads(&name), vec![input])?);
             }
             Expr::Cast { input, to, .. }
-                if let (Some(element @ Type::Reg(_)), Some(system)) = (to.element(), &self.clock.system) =>
+                if let (Some(element @ Type::Reg(_)), Some(system)) = (to.element(), &self.clock.system)
+                    && input.ty().element() != Some(element) =>
             {
                 let name = format!("({element} array)");
                 let texts = coerce(Expr::clone(input), Type::TEXT_ARRAY, Coercion::Explicit)?;
+                let texts = coerce(texts, Type::TEXT_ARRAY, Coercion::Assignment)?;
                 let call =
                     call_system_function(&name, &system.overloads(&name), vec![crate::ignoring_subscripts(texts)?])?;
                 return Ok(Node { ty: *to, ..self.compile(&call)? });

@@ -110,8 +110,14 @@ impl Conversation {
                 self.wire.outgoing.buffer.extend(replies_after(done));
                 done += 1;
             } else {
+                portals[done]
+                    .prepared
+                    .statement
+                    .iter()
+                    .for_each(|statement| self.session.begin_recording(statement, count));
                 match self.session.feed(&mut portals[done..done + count]).await? {
                     Fed::Done(tags) => {
+                        self.session.end_recording(Ok(tags.iter().map(|tag| super::rows_in(tag)).sum()));
                         for tag in tags {
                             self.wire.outgoing.send(CommandComplete::new(tag.to_owned()));
                             self.wire.outgoing.buffer.extend(replies_after(done));

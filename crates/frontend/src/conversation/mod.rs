@@ -59,6 +59,7 @@ impl Conversation {
         // The locks go first, since the client may never read the error.
         self.session.roll_back();
         if let Err(error) = outcome {
+            self.session.end_recording(Err(&error));
             self.drop_feed();
             self.wire.outgoing.error("FATAL", &error);
             let _ = tokio::time::timeout(FATAL_TIMEOUT, self.wire.outgoing.flush()).await;
@@ -122,6 +123,7 @@ impl Conversation {
             Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_exports(error),
             outcome => return outcome,
         };
+        self.session.end_recording(Err(&error));
         self.session.fail();
         // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
         self.session.await_rollback().await;
@@ -212,6 +214,7 @@ impl Conversation {
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
         for (position, statement) in statements.iter().enumerate() {
+            self.session.begin_recording(statement, 1);
             let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
             self.send_notices().await?;
             let out = &mut self.wire.outgoing;
@@ -228,6 +231,7 @@ impl Conversation {
             if position + 1 == statements.len() {
                 self.session.sync().await?;
             }
+            self.session.end_recording(Ok(rows_in(&tag)));
             self.wire.outgoing.send(CommandComplete::new(tag));
         }
         Ok(())
@@ -328,6 +332,7 @@ impl Conversation {
         if let Progress::InCursor(tag) = portal.progress {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
+        self.session.begin_recording(statement, matches!(portal.progress, Progress::NotStarted).into());
         let outcome = self.session.run_portal(portal, limit.is_some(), &mut self.wire).await?;
         let limit = limit.unwrap_or(u64::MAX);
         self.send_notices().await?;
@@ -339,12 +344,14 @@ impl Conversation {
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {
+                    self.session.end_recording(Ok(sent));
                     out.send(PortalSuspended::new());
                     return Ok(());
                 }
                 tag.spell(sent)
             }
         };
+        self.session.end_recording(Ok(rows_in(&tag)));
         out.send(CommandComplete::new(tag));
         Ok(())
     }
@@ -389,6 +396,11 @@ impl Conversation {
 async fn despite_bugs(work: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = AssertUnwindSafe(work).catch_unwind().await;
     outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline")))
+}
+
+/// The count at the end of a command tag, or zero.
+fn rows_in(tag: &str) -> u64 {
+    tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0)
 }
 
 fn no_such_portal(name: &str) -> SqlError {

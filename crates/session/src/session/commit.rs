@@ -102,7 +102,10 @@ impl Session {
         let settings_before = transaction.settings_before.take();
         // A transaction that has only exported has made its commit already, and has only locks to free.
         let is_committed = self.has_published && !transaction.has_written();
-        let outcome = transaction.commit().await.or_else(|error| if is_committed { Ok(()) } else { Err(error) });
+        let outcome = self
+            .audited(Box::pin(transaction.commit()))
+            .await
+            .or_else(|error| if is_committed { Ok(()) } else { Err(error) });
         if let Some(exists) = temp_schema_exists {
             self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
         }
@@ -132,6 +135,7 @@ impl Session {
             self.settings = settings;
         }
         self.settings.end_transaction();
+        self.audited.clear();
         self.advisory.roll_back_to(0);
         // A statement that was abandoned may still be running.
         self.assignments = Assignments::default();

@@ -73,7 +73,12 @@ impl Session {
             ));
         }
         self.arm_next();
-        self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
+        let statement = script.statements.pop();
+        // It is recorded now only if it fails.
+        statement.iter().for_each(|statement| self.begin_recording(statement, 1));
+        self.guard().run(self.prepare_parsed(name, statement, types)).await?;
+        self.recording = None;
+        Ok(())
     }
 
     pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
@@ -422,6 +427,7 @@ impl Session {
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
         };
+        self.command = verb;
         if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));

@@ -14,9 +14,12 @@
 //! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `roles` | brings changes to roles up to date before they commit |
+//! | `tids` | gives the client `ctid`s that it can hold |
+//! | `recording`, `audit` | write the history and the audit |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
+mod audit;
 mod commit;
 mod definitions;
 mod environment;
@@ -35,6 +38,7 @@ mod keys;
 mod loaded_rows;
 mod on_demand;
 mod portals;
+mod recording;
 mod reorganize;
 mod reshape;
 mod roles;
@@ -114,6 +118,10 @@ pub struct Session {
     rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
     routines: Routines,
+    recording: Option<Box<recording::Recording>>,
+    /// The tag of the latest statement that writes.
+    command: &'static str,
+    audited: Vec<audit::AuditedChange>,
     current_values: Arc<parking_lot::Mutex<CurrentValues>>,
     own_sequences: Arc<OwnSequences>,
     shown_tids: parking_lot::Mutex<Option<tids::ShownTids>>,
@@ -215,6 +223,9 @@ impl Session {
             portal_names: None,
             rolled_back_to: None,
             notices: Vec::new(),
+            recording: None,
+            command: "",
+            audited: Vec::new(),
             current_values: Arc::default(),
             own_sequences: Arc::default(),
             shown_tids: parking_lot::Mutex::default(),

@@ -122,7 +122,7 @@ impl Session {
     }
 
     /// Makes the record of a new query, and notes that it is this session's latest.
-    fn record_query(&self, id: QueryId) -> Arc<QueryRecord> {
+    fn record_query(&mut self, id: QueryId) -> Arc<QueryRecord> {
         let mut activity = self.handle.activity();
         activity.query = Some(id);
         let origin = QueryOrigin {
@@ -132,7 +132,11 @@ impl Session {
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),
         };
-        QueryRecord::new(id, origin)
+        let record = QueryRecord::new(id, origin);
+        if let Some(recording) = &mut self.recording {
+            recording.add_query(Some(record.clone()));
+        }
+        record
     }
 
     pub(super) async fn run_on_tables(
@@ -231,6 +235,7 @@ impl Session {
     }
 
     pub(super) fn change_catalog(&mut self, view: &ReadView, changes: Vec<CatalogChange>) -> Result<()> {
+        self.audit_changes(&view.catalog, &changes)?;
         let memory = self.bound_memory.clone();
         self.open_transaction().change_catalog(view, changes, memory)?;
         self.update_sequences_of_running_queries();
@@ -537,6 +542,7 @@ impl Session {
         let number = savepoint.number;
         self.settings = savepoint.settings.clone();
         self.cursors.retain(|_, cursor| cursor.savepoints_before < number);
+        self.audited.retain(|change| change.savepoints_before < number);
         self.portals.retain(|_, portal| portal.start.savepoints_before < number);
         self.rolled_back_to = Some(self.rolled_back_to.map_or(number, |earlier| earlier.min(number)));
         self.advisory.roll_back_to(number);

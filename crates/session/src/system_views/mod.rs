@@ -9,11 +9,14 @@ pub(crate) mod advisory_functions;
 mod cluster;
 pub(crate) mod history;
 pub(crate) mod layout;
+mod logbook;
+mod moves;
 pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
 mod sizes;
 mod snapshots;
+mod statement_totals;
 mod statistics;
 
 use std::collections::HashMap;
@@ -59,6 +62,9 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,
+    logbook::MODULE,
+    moves::MODULE,
+    statement_totals::MODULE,
 ];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));

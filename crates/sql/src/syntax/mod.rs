@@ -18,6 +18,7 @@ mod partition_clauses;
 mod reader;
 mod redact;
 mod resource_groups;
+mod summary;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
@@ -33,12 +34,13 @@ pub(crate) use crate::command::*;
 /// As in PostgreSQL, an error of grammar fails the whole string, and so does one in Greenplum's clauses. Any other
 /// waits until its statement is bound.
 pub fn parse(sql: &str) -> Result<Vec<Parsed>> {
-    parse_script(sql, |_, _| {})
+    parse_script(sql, false)
 }
 
-/// Like [`parse`], for the text that a client has sent. Its errors, and those of binding it, have positions.
+/// Like [`parse`], for the text that a client has sent. Its errors, and those of binding it, have positions,
+/// and each statement has a [`Summary`].
 pub fn parse_for_client(sql: &str) -> Result<Vec<Parsed>> {
-    parse_script(sql, grammar::locate).map_err(|error| {
+    parse_script(sql, true).map_err(|error| {
         // The scanner gives no position, but it quotes all the rest of the text if a string or a comment never ends.
         let quoted = error.message.split_once(" at or near \"").filter(|(fault, _)| fault.starts_with("unterminated"));
         match quoted.and_then(|(_, rest)| sql.strip_suffix(rest.strip_suffix('"')?)) {
@@ -48,13 +50,18 @@ pub fn parse_for_client(sql: &str) -> Result<Vec<Parsed>> {
     })
 }
 
-fn parse_script(sql: &str, locate: fn(&str, &mut [grammar::Token])) -> Result<Vec<Parsed>> {
+fn parse_script(sql: &str, is_clients: bool) -> Result<Vec<Parsed>> {
     let parse_all = || {
         let (sql, mut tokens) = grammar::scan(sql).map_err(|error| earlier_syntax_error(sql).unwrap_or(error))?;
-        locate(&sql, &mut tokens);
+        if is_clients {
+            grammar::locate(&sql, &mut tokens);
+        }
         let mut statements = Vec::new();
         for text in text::statements(&sql, &tokens) {
-            statements.push(Parsed::new(parse_statement(text)?));
+            let summary = is_clients.then(|| summary::summarize(&text).into());
+            let mut parsed = Parsed::new(parse_statement(text)?);
+            parsed.summary = summary;
+            statements.push(parsed);
         }
         Ok(statements)
     };

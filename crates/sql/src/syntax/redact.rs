@@ -23,6 +23,14 @@ pub fn without_passwords(sql: &str) -> &str {
     end_of(&NOUNS, 0).and_then(|noun| end_of(&[KEYWORD], noun)).map_or(sql, |end| &sql[..end])
 }
 
+/// Whether a statement speaks of a secret anywhere, even within a name or a function's body, or has a URL that may carry one.
+pub(super) fn may_hold_secret(sql: &str) -> bool {
+    const WORDS: [&str; 8] = ["password", "passwd", "secret", "credential", "token", "access_key", "api_key", "crypt"];
+    let sql = sql.to_ascii_lowercase();
+    WORDS.iter().any(|word| sql.contains(word))
+        || sql.split_once("://").is_some_and(|(_, rest)| rest.contains(['@', '?']))
+}
+
 /// Keeps a syntax error from quoting what may be a password.
 pub(super) fn error_without_passwords(sql: &str, error: SqlError) -> SqlError {
     let unknown_option = || Some((UNKNOWN_OPTION, error.message.strip_prefix(UNKNOWN_OPTION)?));

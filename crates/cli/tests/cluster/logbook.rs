@@ -1,0 +1,93 @@
+//! The history of statements, `pg_stat_statements` and the audit: what they say, to whom, and what they survive.
+
+use testbed::{Cluster, Session};
+
+use crate::LEDGERLINE;
+
+const CHANGES: &str =
+    "SELECT event, command, objects[1], acting_role FROM gp_audit_log WHERE command IS NOT NULL ORDER BY time";
+const ANNS: &str = "SELECT query, state, rows FROM gp_query_history WHERE usename = 'ann' ORDER BY query_start";
+
+#[tokio::test]
+async fn the_history_and_the_audit_say_who_did_what_and_outlast_their_coordinator() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let admin = cluster.connect_at("h0").await;
+    changes_are_audited_if_they_commit(&admin).await;
+    a_role_sees_only_its_own(&cluster, &admin).await;
+    statements_are_added_up(&cluster, &admin).await;
+    for view in ["gp_query_history", "gp_audit_log", "pg_stat_statements"] {
+        assert_eq!(admin.value(&format!("SELECT count(*) FROM {view} it WHERE it::text ~ 'h[u]nter'")).await, "0");
+    }
+
+    let anns = cluster.connect_at("h1").await.rows(ANNS).await;
+    let mut changes = admin.rows(CHANGES).await;
+    admin.run("DROP TABLE loads").await;
+    changes.push("definition|DROP TABLE|public.loads|ledgerline".to_owned());
+    cluster.status().await.on_host("h0").kill();
+    let assert_all_is_there = async |host| {
+        let session =
+            testbed::eventually("a session", async || Session::open(&cluster.dsn_at(host, "ledgerline")).await.ok())
+                .await;
+        assert_eq!(session.rows(CHANGES).await, changes);
+        assert_eq!(session.rows(ANNS).await, anns);
+    };
+    assert_all_is_there("h2").await;
+    cluster.down().await;
+    std::fs::remove_dir_all(cluster.dir().join("h0")).unwrap();
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_all_is_there("h0").await;
+    cluster.assert_nothing_panicked();
+}
+
+async fn changes_are_audited_if_they_commit(admin: &Session) {
+    admin
+        .run("CREATE TABLE loads AS SELECT n FROM generate_series(1, 100) n; CREATE USER ann PASSWORD 'hunter2'")
+        .await;
+    admin.run("CREATE TEMP TABLE draft (n int); DROP TABLE draft").await;
+    admin.run("BEGIN; CREATE TABLE never (n int); ROLLBACK").await;
+    admin.run("BEGIN; CREATE SCHEMA kept; SAVEPOINT s; CREATE SCHEMA undone; ROLLBACK TO s; COMMIT").await;
+    admin.run("DO $$ BEGIN EXECUTE 'GRANT SELECT ON loads TO ann'; END $$").await;
+    admin.error("ALTER USER ann WITH 'hunter3'").await;
+    let expected = [
+        "definition|CREATE TABLE AS|public.loads|ledgerline",
+        "role|CREATE ROLE|ann|ledgerline",
+        "definition|CREATE SCHEMA|kept|ledgerline",
+        "grant|GRANT|public.loads {ledgerline=arwdDxt/ledgerline,ann=r/ledgerline}|ledgerline",
+    ];
+    assert_eq!(admin.rows(CHANGES).await, expected);
+    assert_eq!(admin.rows("SELECT DISTINCT outcome FROM gp_audit_log WHERE event <> 'login'").await, ["succeeded"]);
+}
+
+async fn a_role_sees_only_its_own(cluster: &Cluster, admin: &Session) {
+    let log_in = async |user, password| Session::open(&cluster.dsn_at("h0", &format!("{user}:{password}"))).await;
+    assert!(log_in("ann", "hunter1").await.is_err() && log_in("hunter2", "ann").await.is_err());
+    let ann = log_in("ann", "hunter2").await.unwrap();
+    ann.run("SELECT n FROM loads WHERE n < 8; SELECT 1").await;
+    ann.error("DELETE FROM loads").await;
+    let expected = ["SELECT n FROM loads WHERE n < 8|finished|7", "SELECT 1|finished|1", "DELETE FROM loads|failed|0"];
+    assert_eq!(cluster.connect_at("h2").await.rows(ANNS).await, expected);
+    assert!(ann.value("SELECT plan FROM gp_query_history WHERE rows = 7").await.contains("Gather Motion"));
+    let access = "SELECT event, coalesce(usename, '?'), coalesce(sqlstate, outcome) FROM gp_audit_log
+                  WHERE usename = 'ann' OR sqlstate = '28P01' ORDER BY time";
+    assert_eq!(
+        admin.rows(access).await,
+        ["login|ann|28P01", "login|?|28P01", "login|ann|succeeded", "denial|ann|42501"]
+    );
+
+    let users = "SELECT usename::text FROM gp_query_history UNION SELECT coalesce(usename, '?') FROM gp_audit_log
+                 UNION SELECT userid::regrole::text FROM pg_stat_statements ORDER BY 1";
+    assert_eq!(ann.rows(users).await, ["ann"]);
+    assert!(ann.error("SELECT pg_stat_statements_reset()").await.starts_with("42501"));
+    admin.run("GRANT pg_read_all_stats TO ann").await;
+    assert_eq!(ann.rows(users).await, ["?", "ann", "ledgerline"]);
+}
+
+async fn statements_are_added_up(cluster: &Cluster, admin: &Session) {
+    let totals = "SELECT query, calls, rows FROM pg_stat_statements WHERE query ~ '^SELECT n' AND min_exec_time > 0";
+    admin.run("SELECT pg_stat_statements_reset()").await;
+    for (host, bound) in [("h0", 1), ("h1", 2), ("h2", 30)] {
+        cluster.connect_at(host).await.run(&format!("SELECT n FROM loads WHERE n <= {bound}")).await;
+    }
+    assert_eq!(admin.rows(totals).await, ["SELECT n FROM loads WHERE n <= $1|3|33"]);
+}

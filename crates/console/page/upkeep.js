@@ -1,0 +1,38 @@
+// Locks, from pg_locks; the archive, from gp_stat_archive; and moves, from gp_pending_moves and the copies that are being filled.
+
+import { bytes, count, duration, figure, make, moment, percent, table } from "./elements.js";
+
+export function lockList(locks) {
+  return table([
+    ["Session", "", (lock) => lock.pid],
+    ["User", "user", (lock) => lock.usename],
+    ["On", "", (lock) => lock.relation ?? lock.locktype],
+    ["Mode", "", (lock) => lock.mode],
+    ["State", "", (lock) => (lock.granted === "t" ? make("span.badge.held", {}, "held") : make("span.badge.queued", {}, "waiting"))],
+    ["Waits for", "", (lock) => lock.blockers],
+    ["SQL", "sql", (lock) => lock.query],
+  ], locks, { empty: "No lock is held." });
+}
+
+export function archiveFigures([archive]) {
+  if (!archive) return make("p.empty", {}, "This cluster has no archive.");
+  return make("dl", {},
+    archive.is_failing === "t" ? figure("State", "Failing", "bad") : figure("State", "Working"),
+    figure("Lag", duration(1000 * archive.lag_seconds)),
+    figure("Commits behind", count(archive.commits_behind)),
+    figure("Whole until", archive.until ? moment(archive.until) : "–"));
+}
+
+export function moveList(moves, processes) {
+  const filling = processes.filter((process) => process.backfill_bytes_left > 0).map((process) => ({
+    object: `segment ${process.content}`,
+    state: `${percent(process.backfill_progress)}, ${bytes(process.backfill_bytes_left)} left`,
+    target: process.hostname,
+  }));
+  return table([
+    ["Of", "", (move) => move.object],
+    ["From", "", (move) => move.source],
+    ["To", "", (move) => move.target],
+    ["State", "", (move) => move.state],
+  ], [...filling, ...moves], { empty: "Nothing is waiting to move." });
+}

@@ -1,0 +1,181 @@
+//! One book's files on this coordinator's disk.
+//!
+//! A *chunk* is a file of frames, each a checksum over some compressed entries. One process writes it, by appending.
+//! Every other copy is a prefix of that one, so two copies are compared by their lengths alone.
+//!
+//! Invariant: the listed length of a chunk ends at a frame's end, and all the chunks together fit in the book's room.
+
+use std::collections::BTreeMap;
+use std::fs::{self, DirBuilder, File, OpenOptions};
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, FileExt};
+use std::path::PathBuf;
+use std::time::{Duration, SystemTime};
+
+use model::CoordinatorId;
+
+/// A chunk counts as at least so many bytes, which bounds their number too.
+const MIN_CHARGE: u64 = 64 << 10;
+
+/// They sort by age.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct ChunkId {
+    /// Microseconds since 1970.
+    pub begun: u64,
+    pub writer: CoordinatorId,
+    pub nonce: u32,
+}
+
+impl ChunkId {
+    fn file_name(self) -> String {
+        format!("{}-{}-{}", self.begun, self.writer, self.nonce)
+    }
+
+    fn from_file_name(name: &str) -> Option<ChunkId> {
+        let [begun, writer, nonce] = name.split('-').collect::<Vec<_>>()[..] else { return None };
+        Some(ChunkId {
+            begun: begun.parse().ok()?,
+            writer: CoordinatorId(writer.parse().ok()?),
+            nonce: nonce.parse().ok()?,
+        })
+    }
+
+    pub(super) fn age(self) -> Duration {
+        (SystemTime::UNIX_EPOCH + Duration::from_micros(self.begun)).elapsed().unwrap_or_default()
+    }
+}
+
+pub(super) fn frame(entries: &[u8]) -> Vec<u8> {
+    let body = zstd::bulk::compress(entries, 1).expect("any bytes can be compressed");
+    [&(body.len() as u32).to_le_bytes()[..], &crc32fast::hash(&body).to_le_bytes(), &body].concat()
+}
+
+/// The bodies of the whole and undamaged frames at the start of some bytes, and how far those frames reach.
+pub(super) fn split_frames(bytes: &[u8]) -> (Vec<&[u8]>, usize) {
+    fn split_first(bytes: &[u8]) -> Option<(&[u8], &[u8])> {
+        let (length, rest) = bytes.split_first_chunk()?;
+        let (checksum, rest) = rest.split_first_chunk()?;
+        let (body, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+        // A crash may leave zeros, which would pass for empty frames.
+        (!body.is_empty() && crc32fast::hash(body).to_le_bytes() == *checksum).then_some((body, rest))
+    }
+    let mut bodies = Vec::new();
+    let mut rest = bytes;
+    while let Some((body, after)) = split_first(rest) {
+        bodies.push(body);
+        rest = after;
+    }
+    (bodies, bytes.len() - rest.len())
+}
+
+pub(super) struct Chunks {
+    folder: PathBuf,
+    room: u64,
+    pub lengths: BTreeMap<ChunkId, u64>,
+    /// The newest that has been removed for room. Neither it nor an older one is taken again.
+    pub removed: Option<ChunkId>,
+}
+
+impl Chunks {
+    pub fn open(folder: PathBuf, room: u64) -> Chunks {
+        let mut chunks = Chunks { folder, room, lengths: BTreeMap::new(), removed: None };
+        for file in fs::read_dir(&chunks.folder).into_iter().flatten().flatten() {
+            if let Some(id) = file.file_name().to_str().and_then(ChunkId::from_file_name) {
+                chunks.lengths.insert(id, u64::MAX);
+                chunks.read(id);
+            }
+        }
+        chunks
+    }
+
+    /// It is newer than any other, whatever the clocks say, so it is not the next to be removed.
+    pub fn new_id(&self, writer: CoordinatorId) -> ChunkId {
+        let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+        let after_newest = self.lengths.last_key_value().map_or(0, |(id, _)| id.begun + 1);
+        ChunkId { begun: now.max(after_newest), writer, nonce: rand::random() }
+    }
+
+    pub fn length_of(&self, id: ChunkId) -> u64 {
+        self.lengths.get(&id).copied().unwrap_or(0)
+    }
+
+    /// The chunk is cut short at any damage, so that the rest is fetched from another coordinator again.
+    pub fn read(&mut self, id: ChunkId) -> Vec<u8> {
+        let Some(length) = self.lengths.get_mut(&id) else { return Vec::new() };
+        let mut bytes = fs::read(self.folder.join(id.file_name())).unwrap_or_default();
+        bytes.truncate(*length as usize);
+        bytes.truncate(split_frames(&bytes).1);
+        *length = bytes.len() as u64;
+        bytes
+    }
+
+    /// Adds frames that begin at `offset`, unless they would leave a gap or add nothing.
+    pub fn append(&mut self, id: ChunkId, offset: u64, frames: &[u8]) -> io::Result<()> {
+        let end = offset + frames.len() as u64;
+        if !(offset..end).contains(&self.length_of(id)) || Some(id) <= self.removed {
+            return Ok(());
+        }
+        DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
+        let file =
+            OpenOptions::new().write(true).create(true).truncate(false).open(self.folder.join(id.file_name()))?;
+        self.lengths.entry(id).or_default();
+        self.make_room()?;
+        file.write_all_at(frames, offset)?;
+        // Otherwise a power cut could take the record of a definition that was then committed.
+        file.sync_data()?;
+        if offset == 0 {
+            self.folder.ancestors().take(3).try_for_each(|folder| File::open(folder)?.sync_all())?;
+        }
+        self.lengths.entry(id).and_modify(|length| *length = end);
+        self.make_room()
+    }
+
+    fn make_room(&mut self) -> io::Result<()> {
+        while self.lengths.values().map(|length| MIN_CHARGE.max(*length)).sum::<u64>() > self.room
+            && let Some((oldest, _)) = self.lengths.pop_first()
+        {
+            self.removed = Some(oldest);
+            fs::remove_file(self.folder.join(oldest.file_name()))?;
+        }
+        Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_oldest_chunks_make_room_and_are_not_taken_again() {
+        let folder = tempfile::tempdir().unwrap();
+        let mut chunks = Chunks::open(folder.path().into(), 3 * MIN_CHARGE);
+        let mut ids = Vec::new();
+        for _ in 0..5 {
+            let id = chunks.new_id(CoordinatorId(0));
+            chunks.append(id, 0, &frame(b"entries")).unwrap();
+            ids.push(id);
+        }
+        chunks.append(ids[1], 0, &frame(b"entries")).unwrap();
+        assert!(chunks.lengths.keys().eq(&ids[2..]));
+        assert_eq!(fs::read_dir(&folder).unwrap().count(), 3);
+    }
+
+    #[test]
+    fn damage_to_any_byte_cuts_a_chunk_at_that_frame_and_another_copy_mends_it() {
+        let folder = tempfile::tempdir().unwrap();
+        let open = || Chunks::open(folder.path().into(), MIN_CHARGE);
+        let id = open().new_id(CoordinatorId(1));
+        let first = frame(b"first");
+        let whole = [first.clone(), frame(b"second")].concat();
+        for at in 0..whole.len() {
+            let mut damaged = whole.clone();
+            damaged[at] ^= 4;
+            fs::write(folder.path().join(id.file_name()), damaged).unwrap();
+            let mut chunks = open();
+            let kept = if at < first.len() { 0 } else { first.len() };
+            assert_eq!(chunks.length_of(id), kept as u64);
+            chunks.append(id, kept as u64, &whole[kept..]).unwrap();
+            assert_eq!(chunks.read(id), whole);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! Keeps the three coordinators' logbooks alike. Each asks the others for the lengths of their chunks, and fetches what
+//! it lacks. The same step serves the last second's entries, a coordinator that was away, and one with an empty disk.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{join_all, select_ok};
+use model::call::{Call, TrafficClass};
+use model::version::{self, FormatVersion};
+use model::{CoordinatorId, Result, Site, SqlError};
+use tokio::time::timeout;
+
+use super::chunks::{ChunkId, Chunks};
+use super::{Book, WRITE_INTERVAL};
+use crate::Monitor;
+
+/// The longest that a commit waits for its record. A disk that is full or hangs must not stop a DROP TABLE.
+const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
+
+/// The callee first writes what it has queued.
+pub(crate) struct ListChunks {
+    pub book: Book,
+    /// The caller's [`digest`]. If the callee's is the same, it lists nothing.
+    pub digest: u64,
+}
+
+impl Call for ListChunks {
+    type Reply = BTreeMap<ChunkId, u64>;
+    const NAME: &'static str = "list_logbook_chunks";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+pub(crate) struct ReadChunk {
+    pub book: Book,
+    pub id: ChunkId,
+    pub offset: u64,
+}
+
+impl Call for ReadChunk {
+    type Reply = Bytes;
+    const NAME: &'static str = "read_logbook_chunk";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+/// Answered once the callee has flushed all that `from` has.
+pub(crate) struct CopyBook {
+    pub book: Book,
+    pub from: CoordinatorId,
+}
+
+impl Call for CopyBook {
+    type Reply = ();
+    const NAME: &'static str = "copy_logbook";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Queries;
+}
+
+fn digest(chunks: &Chunks) -> u64 {
+    chunks.lengths.iter().fold(0, |sum, (id, length)| sum.wrapping_add(u64::from(id.nonce | 1).wrapping_mul(*length)))
+}
+
+pub(super) fn serve(monitor: &Arc<Monitor>) {
+    let asked = monitor.clone();
+    monitor.network.handle(move |ListChunks { book, digest: callers }| {
+        let monitor = asked.clone();
+        let list = move |chunks: &mut Chunks| {
+            Ok(if digest(chunks) == callers { BTreeMap::new() } else { chunks.lengths.clone() })
+        };
+        async move {
+            monitor.write_queued(book).await?;
+            monitor.book(book).with_chunks(list).await
+        }
+    });
+    let asked = monitor.clone();
+    monitor.network.handle(move |ReadChunk { book, id, offset }| {
+        let book = asked.book(book).clone();
+        let read = move |chunks: &mut Chunks| {
+            Ok(Bytes::copy_from_slice(chunks.read(id).get(offset as usize..).unwrap_or_default()))
+        };
+        async move { book.with_chunks(read).await }
+    });
+    let asked = monitor.clone();
+    monitor.network.handle(move |CopyBook { book, from }| {
+        let monitor = asked.clone();
+        async move { monitor.copy_from(from, book).await }
+    });
+}
+
+pub(super) async fn keep_up(monitor: Arc<Monitor>, book: Book) {
+    let follow = async |peer| {
+        loop {
+            tokio::time::sleep(WRITE_INTERVAL).await;
+            if version::allows(FormatVersion::V4)
+                && let Err(error) = monitor.copy_from(peer, book).await
+            {
+                tracing::debug!(%error, ?book, "cannot copy the logbook of coordinator {peer}");
+            }
+        }
+    };
+    join_all(monitor.peers().into_iter().map(follow)).await;
+}
+
+impl Monitor {
+    async fn copy_from(&self, peer: CoordinatorId, book: Book) -> Result<()> {
+        let silent = || SqlError::unavailable(Site::Coordinator);
+        let own = self.book(book);
+        let digest = own.with_chunks(|chunks| Ok(digest(chunks))).await?;
+        let theirs = self.ask_coordinator(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
+        let lacking = move |chunks: &mut Chunks| {
+            let longer =
+                theirs.into_iter().filter(|(id, length)| *length > chunks.length_of(*id) && Some(*id) > chunks.removed);
+            Ok(longer.map(|(id, _)| (id, chunks.length_of(id))).collect::<Vec<_>>())
+        };
+        for (id, offset) in own.with_chunks(lacking).await?.into_iter().rev() {
+            let frames = self.ask_coordinator(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
+            own.with_chunks(move |chunks| Ok(chunks.append(id, offset, &frames)?)).await?;
+        }
+        Ok(())
+    }
+
+    /// Brings to this disk all that has been recorded, here and on the coordinators that answer.
+    pub(super) async fn gather(&self, book: Book) -> Result<()> {
+        self.write_queued(book).await?;
+        let copy = async |peer| match self.while_linked(peer, self.copy_from(peer, book)).await {
+            Some(Err(error)) if error.state != model::SqlState::CANNOT_CONNECT_NOW => Err(error),
+            _ => Ok(()),
+        };
+        join_all(self.peers().into_iter().map(copy)).await.into_iter().collect()
+    }
+
+    /// Waits until all that this coordinator has recorded in a book is on its own disk and on another's.
+    pub async fn flush(self: &Arc<Self>, book: Book) -> Result<()> {
+        if !version::allows(FormatVersion::V4) {
+            return Ok(());
+        }
+        let monitor = self.clone();
+        let flush = async move {
+            monitor.write_queued(book).await?;
+            let request = &CopyBook { book, from: monitor.locator.coordinator().id() };
+            let ask = async |peer| {
+                monitor.ask_coordinator(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))
+            };
+            select_ok(monitor.peers().into_iter().map(|peer| Box::pin(ask(peer)))).await.map(drop)
+        };
+        timeout(FLUSH_TIMEOUT, self.apart(flush))
+            .await
+            .map_err(|_| std::io::Error::from(std::io::ErrorKind::TimedOut))?
+    }
+
+    /// Runs work that no statement is charged for, and that goes on if its caller is cancelled.
+    pub(super) async fn apart(&self, work: impl Future<Output = Result<()>> + Send + 'static) -> Result<()> {
+        let task = memory::charge_to_process(|| self.runtime.spawn(work));
+        task.await.map_err(|error| SqlError::internal(error.to_string()))?
+    }
+}

@@ -1,0 +1,162 @@
+//! The lasting record of statements, log-ins, definitions and grants.
+//!
+//! It is kept beside the database and not in it, so that it costs no commit, and works while segments are down. Each
+//! coordinator appends its own sessions' entries to [`chunks`] of its own, and the other two fetch those ([`copies`]).
+//! So each has the whole, and [`reading`] merges the three writers' entries by time.
+//!
+//! Invariant: a book takes at most [`BOOK_BYTES`] of a coordinator's disk. Only the commit of a definition waits for it.
+
+pub(crate) mod chunks;
+pub(crate) mod copies;
+mod entry;
+mod reading;
+
+use std::path::{Path, PathBuf};
+use std::sync::{Arc, OnceLock};
+use std::time::{Duration, SystemTime};
+
+use model::version::{self, FormatVersion};
+use model::{Result, SqlError};
+use parking_lot::{Mutex, MutexGuard};
+use tokio::sync::Notify;
+
+use self::chunks::{ChunkId, Chunks};
+pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
+use crate::Monitor;
+
+const BOOK_BYTES: u64 = 256 << 20;
+const CHUNK_BYTES: u64 = 1 << 20;
+/// Chunks are removed in the order in which they were begun, so one that was written for longer would take new entries with it.
+const CHUNK_LIFETIME: Duration = Duration::from_secs(24 * 3600);
+const FRAME_BYTES: usize = 128 << 10;
+/// So many frames may wait for a disk that is slow. Further entries are lost, and the log says how many.
+const MAX_QUEUED_FRAMES: usize = 32;
+const WRITE_INTERVAL: Duration = Duration::from_secs(1);
+
+pub(crate) struct Logbook([Arc<OpenBook>; Book::ALL.len()]);
+
+struct OpenBook {
+    folder: PathBuf,
+    chunks: OnceLock<Mutex<Chunks>>,
+    /// Held by whoever has a thread for `chunks`, so that a disk that hangs takes only one.
+    turn: Arc<tokio::sync::Mutex<()>>,
+    queue: Mutex<Queue>,
+    has_full_frame: Notify,
+    /// The chunk that this process appends to, and its length. Held for the whole of a write, so that frames stay in order.
+    own: tokio::sync::Mutex<Option<(ChunkId, u64)>>,
+}
+
+#[derive(Default)]
+struct Queue {
+    /// The encoded entries of each frame.
+    frames: Vec<Vec<u8>>,
+    lost: u64,
+}
+
+impl Logbook {
+    pub(crate) fn new(folder: &Path) -> Logbook {
+        let open = |book: Book| OpenBook {
+            folder: folder.join(book.folder_name()),
+            chunks: OnceLock::new(),
+            turn: Arc::default(),
+            queue: Mutex::default(),
+            has_full_frame: Notify::new(),
+            own: tokio::sync::Mutex::default(),
+        };
+        Logbook(Book::ALL.map(open).map(Arc::new))
+    }
+}
+
+impl OpenBook {
+    /// It blocks. The first call checks every file.
+    fn chunks(&self) -> MutexGuard<'_, Chunks> {
+        self.chunks.get_or_init(|| Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES))).lock()
+    }
+
+    async fn with_chunks<T: Send + 'static>(
+        self: &Arc<Self>,
+        work: impl FnOnce(&mut Chunks) -> Result<T> + Send + 'static,
+    ) -> Result<T> {
+        let book = self.clone();
+        let turn = self.turn.clone().lock_owned().await;
+        let done = tokio::task::spawn_blocking(move || {
+            let _turn = turn;
+            work(&mut book.chunks())
+        })
+        .await;
+        done.map_err(|error| SqlError::internal(error.to_string()))?
+    }
+}
+
+impl Monitor {
+    fn book(&self, book: Book) -> &Arc<OpenBook> {
+        &self.logbook.0[book as usize]
+    }
+
+    /// Queues an entry, which reaches all three disks in a second or two. Returns whether the queue is filling up.
+    pub fn record(&self, book: Book, actor: Actor, event: Event) -> bool {
+        if !version::allows(FormatVersion::V4) {
+            return false;
+        }
+        let encoded = model::codec::to_bytes(&Entry { time: SystemTime::now(), actor, event });
+        let book = self.book(book);
+        memory::charge_to_process(|| {
+            let queue = &mut *book.queue.lock();
+            let queued = queue.frames.len();
+            match (encoded.as_deref(), queue.frames.last_mut()) {
+                (Ok(encoded), Some(last)) if last.len() < FRAME_BYTES => last.extend_from_slice(encoded),
+                (Ok(encoded), _) if queued < MAX_QUEUED_FRAMES => queue.frames.push(encoded.to_vec()),
+                _ => queue.lost += 1,
+            }
+            if queue.frames.len() > queued.max(1) {
+                book.has_full_frame.notify_one();
+            }
+            queued > 1
+        })
+    }
+
+    /// Writes what is queued to this coordinator's disk.
+    async fn write_queued(&self, book: Book) -> Result<()> {
+        let book = self.book(book);
+        let mut own = book.own.lock().await;
+        let Queue { frames, lost } = std::mem::take(&mut *book.queue.lock());
+        if lost > 0 {
+            tracing::warn!(lost, folder = %book.folder.display(), "entries came faster than the disk took them");
+        }
+        if frames.is_empty() {
+            return Ok(());
+        }
+        let writer = self.locator.coordinator().id();
+        let last = own.take();
+        let write = move |chunks: &mut Chunks| {
+            // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
+            let has_room = |&(id, length): &(ChunkId, u64)| {
+                chunks.length_of(id) == length && length < CHUNK_BYTES && id.age() < CHUNK_LIFETIME
+            };
+            let (id, length) = last.filter(has_room).unwrap_or_else(|| (chunks.new_id(writer), 0));
+            let bytes = frames.iter().map(|entries| chunks::frame(entries)).collect::<Vec<_>>().concat();
+            chunks.append(id, length, &bytes)?;
+            Ok((id, length + bytes.len() as u64))
+        };
+        *own = Some(book.with_chunks(write).await?);
+        Ok(())
+    }
+}
+
+/// Writes the books, and keeps up with the other coordinators', from now on.
+pub(crate) fn start(monitor: &Arc<Monitor>) {
+    copies::serve(monitor);
+    for book in Book::ALL {
+        tokio::spawn(keep_writing(monitor.clone(), book));
+        tokio::spawn(copies::keep_up(monitor.clone(), book));
+    }
+}
+
+async fn keep_writing(monitor: Arc<Monitor>, book: Book) {
+    loop {
+        let _ = tokio::time::timeout(WRITE_INTERVAL, monitor.book(book).has_full_frame.notified()).await;
+        if let Err(error) = monitor.write_queued(book).await {
+            tracing::warn!(%error, ?book, "entries of the logbook are lost");
+        }
+    }
+}
