@@ -14,7 +14,7 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Execution | [sessions, dispatch and stages](splitting-the-session.md) · [phases and threads](execution-order.md) · [the interconnect](interconnect.md) · [moving rows](moving-rows.md) · [partitioning once](partitioning-once.md) · [cold caches and short loops](cold-caches.md) · [many segments](many-segments.md) · [scaling out](scaling-out.md) · [small motions](small-motions.md) · [scaling further](scaling-further.md) · [one shuffle](one-shuffle.md) · [the hash join](hash-join.md) · [aggregation](aggregation.md) · [sorting and windows](sorting-and-windows.md) · [huge partitions](range-partitioning.md) · [clustered keys](clustered-keys.md) · [loading](loading.md) · [external data](external-data.md) · [late materialisation](late-materialization.md) · [reading ahead](reading-ahead.md) · [reading less](reading-less.md) · [long texts](long-texts.md) · [many groups](many-groups.md) · [large joins and their filters](large-joins.md) |
 | Memory | [admission](admission.md) · [the broker and the guard](memory.md) · [refusing an allocation](refusing-allocations.md) · [preemption](preemption.md) |
 | Right answers | [other people's queries](outside-suites.md) · [the fuzzer](right-answers.md) · [the forms of a column](vector-forms.md) |
-| Clients | [JSON, and rows as values](json.md) · [what tools need](tools.md) · [the system catalogs](system-catalogs.md), [comparing them with PostgreSQL's](catalogs-beside-postgresql.md) |
+| Clients | [JSON, and rows as values](json.md) · [what tools need](tools.md) · [a row's name in 48 bits](ctid.md) · [the system catalogs](system-catalogs.md), [comparing them with PostgreSQL's](catalogs-beside-postgresql.md) |
 | Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) · [local users](local-users.md) |
-| Operating | [watching a cluster](watching-a-cluster.md) · [rolling upgrades](rolling-upgrades.md) |
+| Operating | [watching a cluster](watching-a-cluster.md) · [the history and the audit](logbook.md) · [rolling upgrades](rolling-upgrades.md) |
 | Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) · [scalar expressions](scalar-expressions.md) · [dashboards, and hostile skew](dashboards-and-skew.md) · [a numeric as a decimal and a scale](shown-scales.md) · [groupings and windows that carry less](carrying-less.md) |

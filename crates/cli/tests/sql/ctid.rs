@@ -43,7 +43,8 @@ async fn postgres_fdw_updates_row_by_row(session: &Session, cluster: &Cluster, p
             "CREATE EXTENSION postgres_fdw; CREATE SERVER far FOREIGN DATA WRAPPER postgres_fdw OPTIONS ({server})"
         ))
         .await;
-    local.run("CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS (user 'ledgerline')").await;
+    session.run("CREATE USER near PASSWORD 'near'; GRANT ALL ON loads TO near").await;
+    local.run("CREATE USER MAPPING FOR PUBLIC SERVER far OPTIONS (user 'near', password 'near')").await;
     local.run("IMPORT FOREIGN SCHEMA public FROM SERVER far INTO public; ANALYZE loads").await;
     // A volatile condition cannot be sent, so each row is read, and then changed by its `ctid`.
     local.run("UPDATE loads SET miles = id * 2 WHERE id % 10 = 3 AND random() < 2").await;

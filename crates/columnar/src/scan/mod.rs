@@ -26,6 +26,7 @@ mod sample;
 mod selection;
 mod sharing;
 mod stripe;
+mod tids;
 mod top_n;
 mod totals;
 
@@ -251,6 +252,9 @@ impl Scan {
         if self.filters.is_empty() {
             return Ok(Some(queued));
         }
+        if self.has_no_wanted_tid(file) {
+            return Ok(None);
+        }
         let columns = file.summary.columns.get()?;
         let stored = self.positions_among(&columns)?;
         let verdict = self.judge(&stored, file.summary.rows, |column| columns[column].zone);
@@ -433,10 +437,7 @@ impl Scan {
         match self.origin(stored, column) {
             Origin::File(position) => file_zone(position),
             Origin::Constant(value) => Zone::of_constant(value, rows),
-            Origin::Tid(_) => {
-                let [low, high] = Tid::BOUNDS.map(|tid| Zone::of_constant(&Value::Bytes(tid.to_bytes().into()), rows));
-                low.union(high)
-            }
+            Origin::Tid(_) => tids::zone_between(Tid::BOUNDS),
             Origin::RowId | Origin::PartitionId(_) => Zone::UNKNOWN,
         }
     }

@@ -222,7 +222,7 @@ pub fn check_time_zone(name: &str) -> Result<String> {
     let spelling = match name.parse::<f64>() {
         Ok(hours) if hours.abs() <= 24.0 => {
             let east = (hours * 3600.0) as i64 * SECOND;
-            format!("<{}>{}", format_offset(east), format_offset(-east))
+            if east == 0 { "<+00>-00".to_owned() } else { format!("<{}>{}", format_offset(east), format_offset(-east)) }
         }
         _ => name.to_ascii_uppercase(),
     };

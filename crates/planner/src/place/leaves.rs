@@ -211,8 +211,10 @@ impl Planner<'_> {
         };
         let narrow_segments = self.environment.narrow_segments(&scan.table);
         Ok(match &scan.table.distribution {
-            // Each copy has files of its own, so `ctid` is always that of the first.
-            Distribution::Replicated if has(ScanColumn::Tid) => Sites::One(SegmentId(0)).into(),
+            // Each copy has files of its own, so `ctid` is that of the first, unless another is asked for.
+            Distribution::Replicated if has(ScanColumn::Tid) => {
+                if holders == Sites::Spread { Sites::One(SegmentId(0)) } else { holders }.into()
+            }
             // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
             Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
                 if holders == Sites::Spread { self.cluster.worker } else { holders }.into()

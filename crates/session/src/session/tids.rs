@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray};
-use dispatch::Fields;
+use dispatch::{Field, Fields};
 use expr::Expr;
 use memory::Reservation;
 use model::tid::{Tid, TidAliases};
@@ -19,14 +19,16 @@ pub(super) struct ShownTids {
 
 impl Session {
     pub(super) fn shorten_tids(&self, batch: Batch, fields: &Fields) -> Result<Batch> {
-        if fields.iter().all(|field| field.ty != Type::Tid) {
+        // A table's own column is shown whole, so that a dump of it can be restored.
+        let is_shortened = |field: &Field| field.ty == Type::Tid && field.origin.is_none();
+        if !fields.iter().any(is_shortened) {
             return Ok(batch);
         }
         let mut shown = self.shown_tids.lock();
         let ShownTids { aliases, memory } = shown
             .get_or_insert_with(|| ShownTids { aliases: TidAliases::default(), memory: self.memory.reservation() });
         let mut columns = batch.columns().to_vec();
-        for (column, _) in columns.iter_mut().zip(fields).filter(|(_, field)| field.ty == Type::Tid) {
+        for (column, _) in columns.iter_mut().zip(fields).filter(|(_, field)| is_shortened(field)) {
             let mut shorten = |bytes| aliases.shorten(Tid::from_bytes(bytes)).map(Tid::to_bytes);
             let short = column.as_binary::<i32>().iter().map(|bytes| bytes.map(&mut shorten).transpose());
             let short = short.collect::<Result<BinaryArray>>();

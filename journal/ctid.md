@@ -1,0 +1,31 @@
+# A row's name in 48 bits
+
+## The problem
+
+Three uses need `ctid`. Removing duplicates compares it within one statement. postgres_fdw reads it, and sends it back as a parameter. DuckDB's extension cuts a scan into ranges of it,
+reads it in binary as two *signed* numbers, and sends it back as text in a temporary table. So 46 bits leave the server, and a name must never come to mean another row.
+
+The row id that writes use is a position in one snapshot's list of files. It means another row after any compaction.
+What lasts is the segment (16 bits), the file's tenure and number (64), and the row in the file (32).
+
+## The options
+
+Only the last was built. The others fail by arithmetic.
+
+| Option | Why not |
+| --- | --- |
+| Pack those fields, and fail when one overflows | 384 segments take 9 bits, a file's rows 20, and a month of feeds' file numbers 20. It would pass every test and fail in service. |
+| Hash them | 65,536 blocks of one table, hashed to 31 bits, have a collision more often than not. |
+| Give each file a lasting first row number, per table and segment | It fits, and needs no session. But old files have none, TRUNCATE and partitions would share a counter that no segment owns, and both copies must agree on it before commit. |
+| **128 bits inside, and an alias on the wire** | Inside SQL it is exact at any size. The alias holds only in its session, which is where both tools use it. |
+
+An alias is the block's hash, or the next free number if the session has given that to another block. So a session never confuses two blocks.
+An alias that is carried to another session is refused, unless that one has given out the same number: for the same block, as a rule, and for another with a chance of at most one in 16,384 when all of its aliases are in use.
+
+Aliases go to the segments only with a query that casts text to `tid`. Every block number is above 2³⁰, so zones rule out all but the last of DuckDB's ranges: its scan is right, but not parallel.
+
+A replicated table's copies have different files. Its `ctid` is that of segment 0's copy, and a write finds the chosen rows in the other copies by value, as it already did for volatile searches.
+
+## A wrong guess
+
+At first every `tid` in a result was shortened. A dump of a table that stores them would then have held aliases, which no restore accepts. Stored columns are shown whole.
