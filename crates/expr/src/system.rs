@@ -102,3 +102,13 @@ impl SystemFunction {
         Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false }
     }
 }
+
+impl Heading {
+    /// PostgreSQL's catalogs have lower ids, and its views of them higher ones.
+    pub const FIRST_VIEW: ObjectId = ObjectId(12_000);
+
+    /// A catalog has the hidden column `xmin`, at the position after its last.
+    pub fn is_catalog(&self) -> bool {
+        self.id < Self::FIRST_VIEW
+    }
+}

@@ -19,15 +19,21 @@ use crate::runtime::{Notices, Runtime};
 pub(crate) type Row = Vec<(String, Value, Type, DeclaredType)>;
 
 /// The functions that ask about the session, and whose answers do not change within a statement.
-const SESSION_FUNCTIONS: [&str; 7] = [
+const SESSION_FUNCTIONS: [&str; 8] = [
     "version",
     "current_user",
     "session_user",
     "current_database",
     "current_schema",
     "pg_backend_pid",
+    "pg_client_encoding",
     "pg_is_in_recovery",
 ];
+
+/// The others, which only a session can answer.
+const ASKED_OF_SESSION: &str = "pg_current_xact_id txid_current pg_xact_status txid_status pg_current_xact_id_if_assigned \
+    txid_current_if_assigned pg_current_snapshot txid_current_snapshot inet_client_addr inet_client_port \
+    inet_server_addr inet_server_port pg_postmaster_start_time pg_conf_load_time";
 
 /// What binding an expression needs to know of a session.
 pub struct SessionFacts {
@@ -198,7 +204,7 @@ impl Environment for Evaluator {
     }
 
     fn session_function(&self, name: &str, args: &[(Value, Type)]) -> Option<Result<(Value, Type)>> {
-        if ["pg_current_xact_id", "txid_current", "pg_xact_status", "txid_status"].contains(&name) {
+        if ASKED_OF_SESSION.split_whitespace().any(|asked| asked == name) {
             return Some(Err(needs_session()));
         }
         let known = self.facts.answers.iter().find(|(known, _)| *known == name && args.is_empty());

@@ -162,20 +162,14 @@ impl Binder<'_> {
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
-        let columns = fields.iter().map(|field| field.column).zip(0..).collect();
+        let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
+        let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
-        let mut constants = vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))];
-        let mut hidden = vec![own_id];
-        if fields.iter().any(|field| field.name == "oid") {
-            /// What PostgreSQL shows for a row whose writer has been forgotten.
-            const FROZEN: i128 = 2;
-            let writer = self.field("xmin".to_owned(), Type::Xid);
-            constants.push((writer.column, Expr::Literal(Value::Int(FROZEN), Type::Xid)));
-            hidden.push(writer);
-        }
-        let plan = Logical::SystemScan(scan).extend(constants);
+        let plan = Logical::SystemScan(scan)
+            .extend(vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))]);
+        let hidden = [own_id].into_iter().chain(version).collect();
         (plan, Source { name, hidden, ..Source::anonymous(fields) })
     }
 

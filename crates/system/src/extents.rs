@@ -30,5 +30,5 @@ impl Extent {
 
 pub(crate) fn are_shown(heading: &Heading, request: &Request) -> bool {
     let mut read = request.columns.iter().chain(request.allowed.iter().map(|(position, _)| position));
-    read.any(|position| COLUMNS.contains(&heading.columns[*position].0))
+    read.any(|position| heading.columns.get(*position).is_some_and(|(name, _)| COLUMNS.contains(name)))
 }

@@ -9,8 +9,6 @@ use model::{ColumnNumber, ObjectId, Type, Value};
 
 pub(crate) const PG_CATALOG: (&str, ObjectId) = ("pg_catalog", ObjectId(11));
 pub(crate) const SCHEMAS: [(&str, ObjectId); 2] = [PG_CATALOG, ("information_schema", ObjectId(13_000))];
-/// PostgreSQL's catalogs have lower ids, and its views of them higher ones.
-const FIRST_VIEW: ObjectId = ObjectId(12_000);
 const FIRST_ROUTINE: u32 = 1000;
 
 /// Made once for a process.
@@ -97,7 +95,7 @@ fn as_view(heading: &Heading) -> Relation {
 
 /// Whether PostgreSQL would call it a table.
 pub(crate) fn is_table(relation: &Relation) -> bool {
-    relation.is_table_or_partition() || relation.id() < FIRST_VIEW
+    relation.is_table_or_partition() || relation.id() < Heading::FIRST_VIEW
 }
 
 /// Whether PostgreSQL would call it a view.

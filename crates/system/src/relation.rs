@@ -1,5 +1,7 @@
 //! How a relation is declared, and how its rows become batches.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use expr::system::{Batches, Heading, Pending, Request};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Value};
@@ -69,7 +71,19 @@ pub fn batches<'a, Item>(
     items: impl IntoIterator<Item = model::Result<Item>, IntoIter: Send + 'a>,
     formula: impl Fn(&Item, usize) -> Value + Send + 'a,
 ) -> Batches<'a> {
-    let layouts: Vec<_> = request.columns.iter().map(|&position| columns[position].1.layout()).collect();
+    let layouts: Vec<_> = request
+        .columns
+        .iter()
+        .map(|&position| columns.get(position).map_or(model::Type::Xid, |column| column.1).layout())
+        .collect();
+    // Tools watch `xmin` to learn that a definition has changed, so it is a digest of the row.
+    let formula = move |item: &Item, position: usize| {
+        if position < columns.len() {
+            return formula(item, position);
+        }
+        let row: Vec<Value> = (0..columns.len()).map(|position| formula(item, position)).collect();
+        Value::Int((BuildHasherDefault::<DefaultHasher>::default().hash_one(row) >> 33).into())
+    };
     let mut items = items.into_iter().fuse();
     Box::new(std::iter::from_fn(move || {
         let mut rows = Vec::new();

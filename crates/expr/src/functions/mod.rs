@@ -363,7 +363,7 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time get_bit \
         normalize set_bit setseed sind tand timeofday to_ascii unistr bit_count current_query daterange int4range \
         int8range numrange tsrange tstzrange has_language_privilege has_parameter_privilege has_tablespace_privilege \
-        has_type_privilege inet_client_addr inet_client_port inet_server_addr inet_server_port is_normalized lo_create \
+        has_type_privilege is_normalized lo_create \
         lo_from_bytea lo_get lo_put lo_unlink phraseto_tsquery plainto_tsquery query_to_xml row_security_active \
         table_to_xml websearch_to_tsquery";
     match (name, types) {

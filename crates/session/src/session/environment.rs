@@ -212,6 +212,10 @@ impl sql::Environment for Environment<'_> {
                 let txn = session.transaction.as_ref().and_then(|transaction| transaction.id());
                 (txn.map_or(Value::Null, |txn| Value::Int(xact_id::number(txn))), ty)
             }
+            ("pg_current_snapshot" | "txid_current_snapshot", []) => {
+                let next = self.view.snapshot.commit().next();
+                text(Some(format!("{next}:{next}:")))
+            }
             ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
                 let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };

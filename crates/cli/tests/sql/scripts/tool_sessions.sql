@@ -63,3 +63,7 @@ SELECT attname, attnum, atttypid::int FROM pg_attribute WHERE attrelid = 'by_spa
 SELECT setting FROM pg_show_all_settings() WHERE name = 'bytea_output';
 GRANT SELECT, UPDATE ON spans TO PUBLIC;
 SELECT privilege_type, is_grantable, grantor = relowner FROM pg_class, aclexplode(relacl) WHERE oid = 'spans'::regclass AND grantee = 0 ORDER BY 1;
+
+CREATE TABLE seen AS SELECT attnum, xmin::text AS version, pg_current_snapshot()::text AS snapshot FROM pg_attribute WHERE attrelid = 'spans'::regclass AND attnum > 0;
+ALTER TABLE spans RENAME span TO length;
+SELECT attname, a.xmin::text = version, pg_current_snapshot()::text = snapshot FROM pg_attribute a JOIN seen USING (attnum) WHERE attrelid = 'spans'::regclass ORDER BY 1;
