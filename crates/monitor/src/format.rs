@@ -7,7 +7,7 @@ use std::time::{Duration, SystemTime};
 use executor::ListJobs;
 use leader::{CopyStatus, Event};
 use model::call::Address;
-use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId, SqlState};
+use model::{ByteSize, CoordinatorId, HostId, ObjectId, QueryId, RoleId, SqlState, TxnId};
 use segment_api::ProcessHealth;
 
 use crate::activity::{Activity, CopyKind, CopyProgress, TransactionStatus};
@@ -64,6 +64,8 @@ model::formats! {
         9 => query: Option<QueryId>,
         10 => waits_for_lock: bool,
         11 => copy: Option<CopyProgress>,
+        #[advisory(V4)] 16 => writer: Option<TxnId>,
+        #[advisory(V4)] 17 => lock_holder: Option<TxnId>,
     }
 
     #[since(V4)] call ListChunks { 0 => book: Book, 1 => digest: u64 }

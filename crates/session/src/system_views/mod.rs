@@ -9,6 +9,7 @@ pub(crate) mod advisory_functions;
 mod cluster;
 pub(crate) mod history;
 pub(crate) mod layout;
+mod locks;
 mod logbook;
 mod moves;
 pub(crate) mod pg_settings;
@@ -54,6 +55,7 @@ pub(crate) struct Live {
 pub(crate) const MODULES: &[Module<Live>] = &[
     pg_settings::MODULE,
     SESSIONS,
+    locks::MODULE,
     QUERIES,
     CLUSTER,
     SIZES,
@@ -82,6 +84,7 @@ pub(crate) struct Watcher {
     sizes: OnceCell<HashMap<ObjectId, TableSize>>,
     /// The sessions that a function may signal, listed once before the statement runs.
     sessions: OnceCell<Vec<SessionStatus>>,
+    locks: OnceCell<Vec<locks::SessionsLock>>,
 }
 
 impl Watcher {
@@ -94,6 +97,7 @@ impl Watcher {
             has_cancelled_itself: false.into(),
             sizes: OnceCell::new(),
             sessions: OnceCell::new(),
+            locks: OnceCell::new(),
         }
     }
 
