@@ -92,6 +92,7 @@ pub(super) async fn keep_up(monitor: Arc<Monitor>, book: Book) {
         loop {
             tokio::time::sleep(WRITE_INTERVAL).await;
             if version::allows(FormatVersion::V4)
+                && monitor.locator.linked_peers().contains(&peer)
                 && let Err(error) = monitor.copy_from(peer, book).await
             {
                 tracing::debug!(%error, ?book, "cannot copy the logbook of coordinator {peer}");

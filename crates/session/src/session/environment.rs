@@ -216,7 +216,7 @@ impl sql::Environment for Environment<'_> {
                 let next = self.view.snapshot.commit().next();
                 text(Some(format!("{next}:{next}:")))
             }
-            ("pg_is_in_recovery", []) => (Value::Bool(false), Type::Bool),
+            ("pg_is_in_recovery", []) => (Value::Bool(session.leader.is_read_only()), Type::Bool),
             ("pg_current_xact_id" | "txid_current", []) => {
                 let ty = if name == "txid_current" { Type::Int8 } else { Type::Xid8 };
                 (Value::Int(xact_id::number(self.supply.txn())), ty)
