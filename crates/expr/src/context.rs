@@ -11,7 +11,6 @@ use crate::Sleep;
 use crate::system::System;
 use crate::time::parse_datetime::Now;
 use crate::time::zone::Zone;
-use crate::value_formats::interval::IntervalStyle;
 
 /// It is the same on every site of a query.
 #[derive(Clone, Debug, Default)]
@@ -115,5 +114,24 @@ impl Clock {
 
     pub fn now(&self) -> Now<'_> {
         Now { zone: &self.zone, instant: self.transaction_start, is_day_first: self.is_day_first }
+    }
+}
+
+/// The values of `IntervalStyle` other than `postgres`, which is the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IntervalStyle {
+    Iso8601,
+    SqlStandard,
+    PostgresVerbose,
+}
+
+impl IntervalStyle {
+    pub fn named(name: &str) -> Option<Self> {
+        match name {
+            "iso_8601" => Some(Self::Iso8601),
+            "sql_standard" => Some(Self::SqlStandard),
+            "postgres_verbose" => Some(Self::PostgresVerbose),
+            _ => None,
+        }
     }
 }

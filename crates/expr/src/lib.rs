@@ -59,7 +59,7 @@ mod vector;
 
 pub use aggregate::{Aggregate, AggregateFunction, SortKey};
 pub use array::{MAX_ARRAY_BYTES, array_elements, array_value};
-pub use context::{Context, Sequences};
+pub use context::{Context, IntervalStyle, Sequences};
 pub use eval::{Evaluation, Evaluator, EvaluatorList, as_join_key, evaluate_constant};
 pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
@@ -82,5 +82,4 @@ pub use typing::{
     keep_best_overloads, key_of, number_literal, operand_types, spell_casts_to_text, split_scales, unify,
 };
 pub use unnest::Unnester;
-pub use value_formats::interval::IntervalStyle;
 pub use value_formats::{Format, MAX_NAME_BYTES, ValueReader, ValueWriter};

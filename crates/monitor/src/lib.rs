@@ -14,6 +14,7 @@
 //! in SQL are in `session`, since they are bound and run as part of a statement.
 
 mod activity;
+mod coordinators;
 mod format;
 mod interrupt;
 pub mod logbook;

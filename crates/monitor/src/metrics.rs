@@ -22,6 +22,7 @@ use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, 
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
 use crate::ListQueries;
+use crate::coordinators::OtherCoordinators;
 use crate::logbook::Logbook;
 use crate::sessions::SessionRegistry;
 
@@ -70,7 +71,8 @@ impl TableSize {
 pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
-    pub(crate) logbook: Logbook,
+    pub logbook: Arc<Logbook>,
+    pub(crate) others: OtherCoordinators,
     pub(crate) network: Arc<Network>,
     pub(crate) locator: Arc<Locator>,
     /// For signals that are sent from the executor's threads.
@@ -88,17 +90,18 @@ impl Monitor {
         broker: Arc<Broker>,
         logbook: &std::path::Path,
     ) -> Arc<Monitor> {
+        let others = OtherCoordinators { network: network.clone(), locator: locator.clone() };
         let monitor = Arc::new(Monitor {
             sessions: SessionRegistry::default(),
             dispatcher,
-            logbook: Logbook::new(logbook),
+            logbook: Logbook::start(logbook, others.clone()),
+            others,
             network,
             locator,
             runtime: tokio::runtime::Handle::current(),
             node_metrics_turn: tokio::sync::Mutex::default(),
         });
         crate::peers::serve(&monitor);
-        crate::logbook::start(&monitor);
         crate::status::serve(&monitor, broker);
         monitor
     }

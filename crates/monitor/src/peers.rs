@@ -2,23 +2,17 @@
 //!
 //! Each coordinator knows only its own. When somebody looks, it asks the others, and waits for those that have a link to the leader.
 //!
-//! Invariant: a coordinator that is dead or paused delays an answer by at most [`TIMEOUT`], and is left out of it.
+//! Invariant: a coordinator that is dead or paused delays an answer by at most a few seconds, and is left out of it.
 
 use std::sync::Arc;
-use std::time::Duration;
 
 use dispatch::{DURATIONS, QueryState, QueryStatus, Total};
 use executor::ListJobs;
 use futures::future::join_all;
+use model::RoleId;
 use model::call::{Call, TrafficClass};
-use model::{CoordinatorId, RoleId};
 
 use crate::{Activity, Monitor};
-
-/// Longer than a coordinator waits for its segments.
-const TIMEOUT: Duration = Duration::from_secs(3);
-/// Several times as long as it takes to learn from the leader that another coordinator has opened a link.
-const AGE_OF_NEWS: Duration = Duration::from_millis(400);
 
 /// A session on any coordinator, at one moment.
 pub struct SessionStatus {
@@ -106,35 +100,6 @@ pub(crate) fn serve(monitor: &Arc<Monitor>) {
 }
 
 impl Monitor {
-    pub(crate) async fn ask_coordinator<C: Call>(&self, id: CoordinatorId, question: &C) -> Option<C::Reply> {
-        let address = self.locator.coordinator().config().motion_address(id);
-        tokio::time::timeout(TIMEOUT, self.network.call(&address, question)).await.ok()?.ok()
-    }
-
-    pub(crate) fn peers(&self) -> Vec<CoordinatorId> {
-        let coordinator = self.locator.coordinator();
-        coordinator.config().coordinator_ids().filter(|id| *id != coordinator.id()).collect()
-    }
-
-    /// Gives up early on work that needs a coordinator which has no link to the leader.
-    pub(crate) async fn while_linked<T>(&self, id: CoordinatorId, work: impl Future<Output = T>) -> Option<T> {
-        let is_unlinked = async {
-            tokio::time::sleep(AGE_OF_NEWS).await;
-            !self.locator.linked_peers().contains(&id)
-        };
-        tokio::select! {
-            // After a stall here both may be ready.
-            biased;
-            outcome = work => Some(outcome),
-            true = is_unlinked => None,
-        }
-    }
-
-    async fn ask_peers<C: Call>(&self, question: &C) -> Vec<C::Reply> {
-        let ask = async |id| self.while_linked(id, self.ask_coordinator(id, question)).await.flatten();
-        join_all(self.peers().into_iter().map(ask)).await.into_iter().flatten().collect()
-    }
-
     fn own_sessions(&self) -> Vec<SessionStatus> {
         let sessions = self.sessions.all().into_iter();
         sessions.map(|it| SessionStatus { pid: it.pid, role: it.role, activity: it.activity().clone() }).collect()
@@ -142,7 +107,7 @@ impl Monitor {
 
     /// The oldest comes first.
     pub async fn all_sessions(&self) -> Vec<SessionStatus> {
-        let mut sessions: Vec<_> = self.ask_peers(&ListSessions).await.into_iter().flatten().collect();
+        let mut sessions: Vec<_> = self.others.ask_all(&ListSessions).await.into_iter().flatten().collect();
         sessions.extend(self.own_sessions());
         sessions.sort_by_key(|session| session.activity.backend_start);
         sessions
@@ -150,7 +115,7 @@ impl Monitor {
 
     /// The earliest comes first.
     pub async fn all_queries(&self, question: ListQueries) -> Vec<QueryStatus> {
-        let (mut queries, others) = tokio::join!(self.own_queries(&question), self.ask_peers(&question));
+        let (mut queries, others) = tokio::join!(self.own_queries(&question), self.others.ask_all(&question));
         queries.extend(others.into_iter().flatten());
         queries.sort_by_key(|status| (status.arrived, status.id));
         queries
@@ -163,7 +128,7 @@ impl Monitor {
     /// For each final state and each bound in [`DURATIONS`], the queries that have ended on the coordinators that are up.
     pub async fn all_totals(&self) -> Vec<(QueryState, f64, Total)> {
         let mut totals = self.own_totals();
-        for others in self.ask_peers(&GetQueryTotals).await {
+        for others in self.others.ask_all(&GetQueryTotals).await {
             for (total, other) in totals.iter_mut().zip(others) {
                 total.queries += other.queries;
                 total.elapsed += other.elapsed;
@@ -187,7 +152,7 @@ impl Monitor {
         self.signal_own(pid, signal);
         let owner = leader::coordinator_of(pid);
         let monitor = self.clone();
-        let send = async move { monitor.ask_coordinator(owner, &SignalSession { pid, signal }).await };
+        let send = async move { monitor.others.ask(owner, &SignalSession { pid, signal }).await };
         let sent = (owner != self.locator.coordinator().id()).then(|| self.runtime.spawn(send));
         async move { drop(join_all(sent).await) }
     }

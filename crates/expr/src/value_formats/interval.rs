@@ -3,26 +3,8 @@
 use model::{Interval, Result};
 
 use super::text::write_clock;
+use crate::context::IntervalStyle;
 use crate::time::{SECOND, interval, parse_interval};
-
-/// The styles other than `postgres`, which is the default.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum IntervalStyle {
-    Iso8601,
-    SqlStandard,
-    PostgresVerbose,
-}
-
-impl IntervalStyle {
-    pub fn named(name: &str) -> Option<Self> {
-        match name {
-            "iso_8601" => Some(Self::Iso8601),
-            "sql_standard" => Some(Self::SqlStandard),
-            "postgres_verbose" => Some(Self::PostgresVerbose),
-            _ => None,
-        }
-    }
-}
 
 /// What follows a leading minus sign, if that is the only sign. The SQL standard applies it to every field.
 fn after_only_sign(text: &str) -> Option<&str> {

@@ -13,8 +13,7 @@ use model::{CoordinatorId, Result, Site, SqlError};
 use tokio::time::timeout;
 
 use super::chunks::{ChunkId, Chunks};
-use super::{Book, WRITE_INTERVAL};
-use crate::Monitor;
+use super::{Book, Logbook, WRITE_INTERVAL};
 
 /// The longest that a commit waits for its record. A disk that is full or hangs must not stop a DROP TABLE.
 const FLUSH_TIMEOUT: Duration = Duration::from_secs(5);
@@ -60,61 +59,61 @@ fn digest(chunks: &Chunks) -> u64 {
     chunks.lengths.iter().fold(0, |sum, (id, length)| sum.wrapping_add(u64::from(id.nonce | 1).wrapping_mul(*length)))
 }
 
-pub(super) fn serve(monitor: &Arc<Monitor>) {
-    let asked = monitor.clone();
-    monitor.network.handle(move |ListChunks { book, digest: callers }| {
-        let monitor = asked.clone();
+pub(super) fn serve(logbook: &Arc<Logbook>) {
+    let asked = logbook.clone();
+    logbook.others.network.handle(move |ListChunks { book, digest: callers }| {
+        let logbook = asked.clone();
         let list = move |chunks: &mut Chunks| {
             Ok(if digest(chunks) == callers { BTreeMap::new() } else { chunks.lengths.clone() })
         };
         async move {
-            monitor.write_queued(book).await?;
-            monitor.book(book).with_chunks(list).await
+            logbook.write_queued(book).await?;
+            logbook.book(book).with_chunks(list).await
         }
     });
-    let asked = monitor.clone();
-    monitor.network.handle(move |ReadChunk { book, id, offset }| {
+    let asked = logbook.clone();
+    logbook.others.network.handle(move |ReadChunk { book, id, offset }| {
         let book = asked.book(book).clone();
         let read = move |chunks: &mut Chunks| {
             Ok(Bytes::copy_from_slice(chunks.read(id).get(offset as usize..).unwrap_or_default()))
         };
         async move { book.with_chunks(read).await }
     });
-    let asked = monitor.clone();
-    monitor.network.handle(move |CopyBook { book, from }| {
-        let monitor = asked.clone();
-        async move { monitor.copy_from(from, book).await }
+    let asked = logbook.clone();
+    logbook.others.network.handle(move |CopyBook { book, from }| {
+        let logbook = asked.clone();
+        async move { logbook.copy_from(from, book).await }
     });
 }
 
-pub(super) async fn keep_up(monitor: Arc<Monitor>, book: Book) {
+pub(super) async fn keep_up(logbook: Arc<Logbook>, book: Book) {
     let follow = async |peer| {
         loop {
             tokio::time::sleep(WRITE_INTERVAL).await;
             if version::allows(FormatVersion::V4)
-                && monitor.locator.linked_peers().contains(&peer)
-                && let Err(error) = monitor.copy_from(peer, book).await
+                && logbook.others.locator.linked_peers().contains(&peer)
+                && let Err(error) = logbook.copy_from(peer, book).await
             {
                 tracing::debug!(%error, ?book, "cannot copy the logbook of coordinator {peer}");
             }
         }
     };
-    join_all(monitor.peers().into_iter().map(follow)).await;
+    join_all(logbook.others.ids().into_iter().map(follow)).await;
 }
 
-impl Monitor {
+impl Logbook {
     async fn copy_from(&self, peer: CoordinatorId, book: Book) -> Result<()> {
         let silent = || SqlError::unavailable(Site::Coordinator);
         let own = self.book(book);
         let digest = own.with_chunks(|chunks| Ok(digest(chunks))).await?;
-        let theirs = self.ask_coordinator(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
+        let theirs = self.others.ask(peer, &ListChunks { book, digest }).await.ok_or_else(silent)?;
         let lacking = move |chunks: &mut Chunks| {
             let longer =
                 theirs.into_iter().filter(|(id, length)| *length > chunks.length_of(*id) && Some(*id) > chunks.removed);
             Ok(longer.map(|(id, _)| (id, chunks.length_of(id))).collect::<Vec<_>>())
         };
         for (id, offset) in own.with_chunks(lacking).await?.into_iter().rev() {
-            let frames = self.ask_coordinator(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
+            let frames = self.others.ask(peer, &ReadChunk { book, id, offset }).await.ok_or_else(silent)?;
             own.with_chunks(move |chunks| Ok(chunks.append(id, offset, &frames)?)).await?;
         }
         Ok(())
@@ -123,11 +122,11 @@ impl Monitor {
     /// Brings to this disk all that has been recorded, here and on the coordinators that answer.
     pub(super) async fn gather(&self, book: Book) -> Result<()> {
         self.write_queued(book).await?;
-        let copy = async |peer| match self.while_linked(peer, self.copy_from(peer, book)).await {
+        let copy = async |peer| match self.others.while_linked(peer, self.copy_from(peer, book)).await {
             Some(Err(error)) if error.state != model::SqlState::CANNOT_CONNECT_NOW => Err(error),
             _ => Ok(()),
         };
-        join_all(self.peers().into_iter().map(copy)).await.into_iter().collect()
+        join_all(self.others.ids().into_iter().map(copy)).await.into_iter().collect()
     }
 
     /// Waits until all that this coordinator has recorded in a book is on its own disk and on another's.
@@ -135,14 +134,14 @@ impl Monitor {
         if !version::allows(FormatVersion::V4) {
             return Ok(());
         }
-        let monitor = self.clone();
+        let logbook = self.clone();
         let flush = async move {
-            monitor.write_queued(book).await?;
-            let request = &CopyBook { book, from: monitor.locator.coordinator().id() };
+            logbook.write_queued(book).await?;
+            let request = &CopyBook { book, from: logbook.others.locator.coordinator().id() };
             let ask = async |peer| {
-                monitor.ask_coordinator(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))
+                logbook.others.ask(peer, request).await.ok_or_else(|| SqlError::unavailable(Site::Coordinator))
             };
-            select_ok(monitor.peers().into_iter().map(|peer| Box::pin(ask(peer)))).await.map(drop)
+            select_ok(logbook.others.ids().into_iter().map(|peer| Box::pin(ask(peer)))).await.map(drop)
         };
         timeout(FLUSH_TIMEOUT, self.apart(flush))
             .await

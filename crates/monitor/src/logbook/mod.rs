@@ -22,7 +22,7 @@ use tokio::sync::Notify;
 
 use self::chunks::{ChunkId, Chunks};
 pub use self::entry::{Action, ActionKind, Actor, Book, Entry, Event, Execution, Outcome, RecordedQuery};
-use crate::Monitor;
+use crate::coordinators::OtherCoordinators;
 
 const BOOK_BYTES: u64 = 256 << 20;
 const CHUNK_BYTES: u64 = 1 << 20;
@@ -33,7 +33,11 @@ const FRAME_BYTES: usize = 128 << 10;
 const MAX_QUEUED_FRAMES: usize = 32;
 const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
-pub(crate) struct Logbook([Arc<OpenBook>; Book::ALL.len()]);
+pub struct Logbook {
+    books: [Arc<OpenBook>; Book::ALL.len()],
+    others: OtherCoordinators,
+    runtime: tokio::runtime::Handle,
+}
 
 struct OpenBook {
     folder: PathBuf,
@@ -54,7 +58,8 @@ struct Queue {
 }
 
 impl Logbook {
-    pub(crate) fn new(folder: &Path) -> Logbook {
+    /// Writes the books, and keeps up with the other coordinators', from now on.
+    pub(crate) fn start(folder: &Path, others: OtherCoordinators) -> Arc<Logbook> {
         let open = |book: Book| OpenBook {
             folder: folder.join(book.folder_name()),
             chunks: OnceLock::new(),
@@ -63,7 +68,14 @@ impl Logbook {
             has_full_frame: Notify::new(),
             own: tokio::sync::Mutex::default(),
         };
-        Logbook(Book::ALL.map(open).map(Arc::new))
+        let books = Book::ALL.map(open).map(Arc::new);
+        let logbook = Arc::new(Logbook { books, others, runtime: tokio::runtime::Handle::current() });
+        copies::serve(&logbook);
+        for book in Book::ALL {
+            tokio::spawn(keep_writing(logbook.clone(), book));
+            tokio::spawn(copies::keep_up(logbook.clone(), book));
+        }
+        logbook
     }
 }
 
@@ -88,9 +100,9 @@ impl OpenBook {
     }
 }
 
-impl Monitor {
+impl Logbook {
     fn book(&self, book: Book) -> &Arc<OpenBook> {
-        &self.logbook.0[book as usize]
+        &self.books[book as usize]
     }
 
     /// Queues an entry, which reaches all three disks in a second or two. Returns whether the queue is filling up.
@@ -126,7 +138,7 @@ impl Monitor {
         if frames.is_empty() {
             return Ok(());
         }
-        let writer = self.locator.coordinator().id();
+        let writer = self.others.locator.coordinator().id();
         let last = own.take();
         let write = move |chunks: &mut Chunks| {
             // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
@@ -143,19 +155,10 @@ impl Monitor {
     }
 }
 
-/// Writes the books, and keeps up with the other coordinators', from now on.
-pub(crate) fn start(monitor: &Arc<Monitor>) {
-    copies::serve(monitor);
-    for book in Book::ALL {
-        tokio::spawn(keep_writing(monitor.clone(), book));
-        tokio::spawn(copies::keep_up(monitor.clone(), book));
-    }
-}
-
-async fn keep_writing(monitor: Arc<Monitor>, book: Book) {
+async fn keep_writing(logbook: Arc<Logbook>, book: Book) {
     loop {
-        let _ = tokio::time::timeout(WRITE_INTERVAL, monitor.book(book).has_full_frame.notified()).await;
-        if let Err(error) = monitor.write_queued(book).await {
+        let _ = tokio::time::timeout(WRITE_INTERVAL, logbook.book(book).has_full_frame.notified()).await;
+        if let Err(error) = logbook.write_queued(book).await {
             tracing::warn!(%error, ?book, "entries of the logbook are lost");
         }
     }

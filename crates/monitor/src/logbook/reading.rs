@@ -6,17 +6,16 @@ use itertools::Itertools;
 use model::{Result, SqlError};
 
 use super::chunks::{ChunkId, split_frames};
-use super::{Book, Entry, FRAME_BYTES, OpenBook};
-use crate::Monitor;
+use super::{Book, Entry, FRAME_BYTES, Logbook, OpenBook};
 
-impl Monitor {
+impl Logbook {
     /// The entries of some books, newest first. Iterating reads the disk.
     pub async fn entries(
         self: &Arc<Self>,
         books: [Book; 2],
     ) -> Result<impl Iterator<Item = Result<Entry>> + Send + use<>> {
-        let monitor = self.clone();
-        self.apart(async move { tokio::try_join!(monitor.gather(books[0]), monitor.gather(books[1])).map(drop) })
+        let logbook = self.clone();
+        self.apart(async move { tokio::try_join!(logbook.gather(books[0]), logbook.gather(books[1])).map(drop) })
             .await?;
         let mut streams = Vec::new();
         for book in books.map(|book| self.book(book)) {

@@ -24,12 +24,12 @@ pub(super) struct AuditedChange {
 
 impl Session {
     pub fn audit_login(&self) {
-        self.warehouse.monitor.record(Book::Access, self.actor(), Event::login(Outcome::Succeeded));
+        self.warehouse.monitor.logbook.record(Book::Access, self.actor(), Event::login(Outcome::Succeeded));
     }
 
     pub(super) fn audit_denial(&self) {
         let denial = self.action(ActionKind::Denial, Outcome::Failed(SqlState::INSUFFICIENT_PRIVILEGE));
-        self.warehouse.monitor.record(Book::Access, self.actor(), Event::Audit(denial));
+        self.warehouse.monitor.logbook.record(Book::Access, self.actor(), Event::Audit(denial));
     }
 
     fn action(&self, kind: ActionKind, outcome: Outcome) -> Action {
@@ -82,7 +82,7 @@ impl Session {
         }
         let outcome = commit.await;
         let ended = Event::CommitEnded(key, outcome.as_ref().err().map(|error| error.state));
-        self.warehouse.monitor.record(Book::Changes, self.actor(), ended);
+        self.warehouse.monitor.logbook.record(Book::Changes, self.actor(), ended);
         outcome
     }
 
@@ -90,12 +90,12 @@ impl Session {
         let monitor = self.warehouse.monitor.clone();
         for (position, change) in std::mem::take(&mut self.audited).into_iter().enumerate() {
             let action = Action { outcome: Outcome::OfCommit { key, is_first: position == 0 }, ..change.action };
-            let is_filling_up = monitor.record(Book::Changes, self.actor(), Event::Audit(action));
+            let is_filling_up = monitor.logbook.record(Book::Changes, self.actor(), Event::Audit(action));
             if is_filling_up {
-                monitor.flush(Book::Changes).await?;
+                monitor.logbook.flush(Book::Changes).await?;
             }
         }
-        monitor.flush(Book::Changes).await
+        monitor.logbook.flush(Book::Changes).await
     }
 }
 

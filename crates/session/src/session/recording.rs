@@ -61,7 +61,7 @@ impl Session {
             query: longest.as_ref().map(recorded),
         };
         let book = if execution.elapsed >= SLOW_QUERY { Book::SlowStatements } else { Book::QuickStatements };
-        self.warehouse.monitor.record(book, self.actor(), Event::Statement(execution));
+        self.warehouse.monitor.logbook.record(book, self.actor(), Event::Statement(execution));
     }
 
     pub(super) fn actor(&self) -> Actor {

@@ -74,7 +74,7 @@ impl Watcher {
                 || matches!(entry.event, Event::StatisticsReset)
                 || entry.actor.role.as_ref().is_some_and(|(role, _)| self.may_watch(*role))
         };
-        let entries = self.monitor.entries(books).await?;
+        let entries = self.monitor.logbook.entries(books).await?;
         // A long run of entries that are left out makes no batch, and so must notice a cancel by itself.
         Ok(entries.map(|entry| memory::pause().and(entry)).filter(move |entry| entry.as_ref().map_or(true, is_shown)))
     }

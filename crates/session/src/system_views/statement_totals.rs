@@ -71,7 +71,7 @@ pub(crate) const MODULE: Module<Live> = Module {
         }
         // Either book may be the first to lose its mark.
         for book in Book::STATEMENTS {
-            monitor.record(book, Actor::default(), Event::StatisticsReset);
+            monitor.logbook.record(book, Actor::default(), Event::StatisticsReset);
         }
         Ok("".into_value())
     })
