@@ -19,6 +19,7 @@ mod layout;
 mod ldap;
 mod load_logs;
 mod loading;
+mod logbook;
 mod logins;
 mod many_segments;
 mod members;

@@ -52,7 +52,8 @@ impl Session {
         self.arm();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
-        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard(), false).await?;
+        let script =
+            self.warehouse.parse_queue.parse(sql, sql::parse_for_client, &self.memory, self.guard(), false).await?;
         self.script_turn = script.turn.as_ref().map(Arc::downgrade).unwrap_or_default();
         self.script_memory = Arc::downgrade(&script.memory);
         self.script_has_several = script.statements.len() > 1;
@@ -73,7 +74,12 @@ impl Session {
             ));
         }
         self.arm_next();
-        self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
+        let statement = script.statements.pop();
+        // It is recorded now only if it fails.
+        statement.iter().for_each(|statement| self.begin_recording(statement, 1));
+        self.guard().run(self.prepare_parsed(name, statement, types)).await?;
+        self.recording = None;
+        Ok(())
     }
 
     pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
@@ -196,7 +202,8 @@ impl Session {
 
     /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
     pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
-        self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await
+        let batch = self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await?;
+        batch.map(|batch| self.shorten_tids(batch, &rows.fields)).transpose()
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
@@ -475,6 +482,7 @@ impl Session {
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
         };
+        self.command = verb;
         if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
             let error = SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message);
@@ -483,6 +491,10 @@ impl Session {
                 (true, None) => error.detail("Another cluster has been promoted in this one's place."),
                 (false, None) => error,
             });
+        }
+        if self.open_transaction().isolation == sql::Isolation::Serializable {
+            return Err(SqlError::unsupported(format_args!("{verb} in a SERIALIZABLE transaction"))
+                .hint("Only a transaction that reads can be SERIALIZABLE. Use REPEATABLE READ."));
         }
         Ok(true)
     }
