@@ -84,7 +84,7 @@ fn recorded(status: &QueryStatus) -> RecordedQuery {
         queued: status.queued(),
         spilled_bytes: status.counters.spilled_bytes,
         plan: plan_text(status),
-        hides_counts: false, // HIDES
+        hides_counts: status.outline.iter().any(|node| node.hides_counts),
     }
 }
 
