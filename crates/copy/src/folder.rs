@@ -17,12 +17,12 @@ use model::{HostId, Result, SqlError, SqlState};
 use plan::{FileVersion, LoadFile};
 
 use crate::export_parts::SeenExports;
-use crate::listed::{Listed, is_hidden, is_match, join};
+use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name};
 use crate::table_formats::{MAX_LOG_ENTRIES, TableFormat, refuse_table_formats};
 
 /// The list is part of the plan, which every segment holds.
 pub(crate) const MAX_FILES: usize = 20_000;
-const MAX_DIRECTORIES: usize = 20_000;
+pub(crate) const MAX_DIRECTORIES: usize = 20_000;
 
 #[derive(Clone)]
 pub struct LoadFolder {
@@ -33,10 +33,16 @@ pub struct LoadFolder {
 
 impl LoadFolder {
     /// The files that a path names or a glob matches, and all those beneath the directories that it does.
-    pub fn list(&self, pattern: &str) -> Result<Vec<Listed>> {
+    pub fn list(&self, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
         let (root, steps) = self.steps(pattern)?;
-        let mut walk =
-            Walk { root, files: Vec::new(), seen: HashMap::new(), directories: 0, exports: SeenExports::default() };
+        let mut walk = Walk {
+            root,
+            skip,
+            files: Vec::new(),
+            seen: HashMap::new(),
+            directories: 0,
+            exports: SeenExports::default(),
+        };
         let mut matches = vec![String::new()];
         for step in steps {
             matches = walk.step(&matches, &step)?;
@@ -72,7 +78,9 @@ impl LoadFolder {
         for step in steps {
             name = join(&name, &step);
             let new = directory.join(step);
-            match fs::create_dir(&new).and_then(|()| fs::set_permissions(&new, fs::Permissions::from_mode(0o755))) {
+            let made = fs::create_dir(&new).and_then(|()| fs::set_permissions(&new, fs::Permissions::from_mode(0o755)));
+            // Otherwise a power cut could lose the folder, with files that were said to be written.
+            match made.and_then(|()| File::open(&directory)?.sync_all()) {
                 Err(error) if error.kind() != io::ErrorKind::AlreadyExists => {
                     return Err(SqlError::new(SqlState::IO_ERROR, format!("could not make \"{name}\": {error}")));
                 }
@@ -102,7 +110,8 @@ impl LoadFolder {
 }
 
 /// Names are paths inside `root`, with their links not followed.
-struct Walk {
+struct Walk<'a> {
+    skip: Option<Skip<'a>>,
     root: PathBuf,
     files: Vec<Listed>,
     /// The name under which each file and directory was taken, by device and inode.
@@ -111,7 +120,7 @@ struct Walk {
     exports: SeenExports,
 }
 
-impl Walk {
+impl Walk<'_> {
     /// What one step of a pattern matches in any of `parents`.
     fn step(&mut self, parents: &[String], step: &str) -> Result<Vec<String>> {
         let glob = glob_of(step)?;
@@ -167,7 +176,11 @@ impl Walk {
                 return Err(too_many_files());
             }
         }
-        Ok(names)
+        let Some(skip) = self.skip else { return Ok(names) };
+        let gives_value = |path: &String| split_name(path).1.contains('=') && self.root.join(path).is_dir();
+        let (mut folders, others): (Vec<_>, Vec<_>) = names.into_iter().partition(gives_value);
+        skip(&mut folders);
+        Ok([folders, others].concat())
     }
 
     fn has_log(&self, folder: &str, format: &TableFormat) -> Result<bool> {

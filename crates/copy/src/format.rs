@@ -1,9 +1,13 @@
 //! The formats of a listing of the load folder.
 
-use plan::FileVersion;
+use expr::{Column, Context, Expr};
+use plan::{CopyOptions, FileVersion};
 
+use crate::folder_filter::{FilteredReader, FolderFilter};
 use crate::listed::Listed;
 
 model::formats! {
     struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V3)] 2 => real_name: Option<String> }
+    struct FolderFilter { 0 => readers: Vec<FilteredReader>, 1 => options: Option<CopyOptions>, 2 => context: Context }
+    struct FilteredReader { 0 => columns: Vec<(Column, String)>, 1 => conditions: Vec<Expr> }
 }

@@ -1,4 +1,4 @@
-//! COPY's text, CSV, binary and Parquet formats, and the files that it loads and writes.
+//! COPY's text, CSV, JSON, binary and Parquet formats, and the files that it loads and writes.
 //!
 //! One client stream feeds the whole cluster, so the coordinator must do as little as it can for each byte. Its
 //! [`Splitter`] only finds where rows end; the pieces go to the segments, whose [`Parser`]s do the real work.
@@ -9,11 +9,17 @@
 
 mod bucket;
 mod encoding;
+mod exact;
 mod export;
 mod export_parts;
+mod fields;
 mod folder;
+mod folder_filter;
 mod folder_threads;
+mod folder_values;
 mod format;
+mod header;
+mod json_lines;
 mod listed;
 mod marks;
 mod parquet;
@@ -27,9 +33,10 @@ mod table_formats;
 mod writer;
 
 pub use self::parquet::ParquetReader;
-pub use bucket::list_bucket;
+pub use bucket::{is_of_bucket, list_bucket};
 pub use export::{Exporter, begin_export, publish_export, remove_drafts};
 pub use folder::{LoadFolder, no_load_folder, pattern_for};
+pub use folder_filter::{FilteredReader, FolderFilter, list_filtered};
 pub use folder_threads::FolderThread;
 pub use listed::Listed;
 pub use parser::Parser;
@@ -45,6 +52,8 @@ use model::{SqlError, SqlState};
 const SIGNATURE: &[u8; 11] = b"PGCOPY\n\xff\r\n\0";
 /// In the binary format, the length of a NULL; and in place of a row's number of fields, the end of the data.
 const ABSENT: i16 = -1;
+/// Programs on Windows begin a file of UTF-8 with it.
+const BYTE_ORDER_MARK: &str = "\u{feff}";
 /// The control characters that the text format spells as a backslash and a letter.
 const CONTROLS: [(u8, u8); 6] = [(8, b'b'), (9, b't'), (10, b'n'), (11, b'v'), (12, b'f'), (13, b'r')];
 

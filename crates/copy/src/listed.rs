@@ -11,6 +11,9 @@ pub struct Listed {
     pub real_name: Option<String>,
 }
 
+/// Is given the paths of some folders, and removes those that a listing need not enter.
+pub type Skip<'a> = &'a dyn Fn(&mut Vec<String>);
+
 pub(crate) fn join(directory: &str, entry: &str) -> String {
     if directory.is_empty() { entry.to_owned() } else { format!("{directory}/{entry}") }
 }

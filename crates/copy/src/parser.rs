@@ -4,16 +4,18 @@
 //! a backslash is decoded byte by byte. Lines are not counted until an error needs its line's number.
 
 use expr::{Context, Format, ValueReader};
-use model::{Batch, Result, SqlError};
+use model::{Batch, Result, SqlError, Type};
 use plan::logical::CopyIn;
 use plan::{CopyFormat, CopyOptions};
 
 use crate::encoding::to_utf8;
+use crate::folder_values::spelling_in_path;
+use crate::json_lines::{self, Keys};
 use crate::marks::Marks;
 use crate::partitions::PartitionCheck;
 use crate::piece::{Piece, Rejection, fault_of_row, place};
 use crate::splitter::rows_of;
-use crate::{ABSENT, bad_format, count_of, first_null, null_in};
+use crate::{ABSENT, bad_format, count_of, fields, first_null, null_in};
 
 /// After an error in the binary format it holds part of a row, and must not be used again.
 pub struct Parser {
@@ -23,11 +25,15 @@ pub struct Parser {
     not_null: Vec<usize>,
     partitions: Option<PartitionCheck>,
     decoded: Vec<u8>,
+    keys: Keys,
 }
 
 struct Column {
     name: String,
+    ty: Type,
     reader: ValueReader,
+    /// The text of its value, or NULL, if the piece's rows take that from the name of a folder.
+    from_folder: Option<Option<Vec<u8>>>,
     /// Whether the spelling of NULL means NULL when it is bare, and when it is quoted.
     is_null_if: [bool; 2],
 }
@@ -46,7 +52,8 @@ impl Parser {
         let format = if options.format == CopyFormat::Binary { Format::Binary } else { Format::Text };
         let columns = copy.columns.iter().enumerate().map(|(position, (column, name))| {
             let is_null_if = [!options.force_not_null.contains(&position), options.force_null.contains(&position)];
-            Ok(Column { name: name.clone(), reader: ValueReader::new(column.ty, format, context)?, is_null_if })
+            let reader = ValueReader::new(column.ty, format, context)?;
+            Ok(Column { name: name.clone(), ty: column.ty, reader, from_folder: None, is_null_if })
         });
         let columns = columns.collect::<Result<_>>()?;
         Ok(Self {
@@ -56,7 +63,15 @@ impl Parser {
             not_null: copy.not_null.clone(),
             partitions: PartitionCheck::new(copy, context)?,
             decoded: Vec::new(),
+            keys: Keys::new(copy.columns.iter().map(|(_, name)| name)),
         })
+    }
+
+    /// Has the next pieces take from the folders of this path the columns that those name.
+    pub fn take_columns_from(&mut self, path: Option<&str>) {
+        for column in &mut self.columns {
+            column.from_folder = path.and_then(|path| spelling_in_path(path, &column.name));
+        }
     }
 
     pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
@@ -170,7 +185,11 @@ impl Parser {
         let lines = count_of(b'\n', piece) + 1;
         let expected_rows = lines.min(piece.len() / columns.len().max(1) + 1);
         columns.iter_mut().for_each(|column| _ = column.reader.finish_and_reserve(expected_rows));
+        if options.format == CopyFormat::Json {
+            return self.parse_json(text);
+        }
 
+        let first_stored = columns.iter().take_while(|column| column.from_folder.is_some()).count();
         let is_csv = options.format == CopyFormat::Csv;
         let delimiter = options.delimiter;
         let null = options.null.as_bytes();
@@ -185,7 +204,12 @@ impl Parser {
             let row_start = position;
             let row_fault = |position, error| Fault { error, position, field: None };
             for (index, column) in columns.iter_mut().enumerate() {
-                if index > 0 {
+                if let Some(value) = &column.from_folder {
+                    let field = || Some((index, excerpt(value.as_deref().unwrap_or_default())));
+                    column.reader.push(value.as_deref()).map_err(|error| Fault { error, position, field: field() })?;
+                    continue;
+                }
+                if index > first_stored {
                     if piece.get(position) != Some(&delimiter) {
                         // As in Greenplum, an empty line is no row.
                         if options.fills_missing_fields && position > row_start {
@@ -214,14 +238,11 @@ impl Parser {
                     continue;
                 }
                 decoded.clear();
-                let length = match is_csv {
-                    true => unquote(&piece[start..], options, decoded),
-                    false => unescape(&piece[start..], delimiter, decoded),
-                };
+                let length = fields::decode(&piece[start..], options, decoded);
                 position = start + length.map_err(|error| row_fault(start, error))?;
                 let is_null = match is_csv {
                     true => column.is_null_if[1] && decoded == null,
-                    false => without_dangling_backslash(&piece[start..position]) == null,
+                    false => fields::without_dangling_backslash(&piece[start..position]) == null,
                 };
                 column.reader.push((!is_null).then_some(decoded)).map_err(|error| fault(error, position, decoded))?;
             }
@@ -230,6 +251,28 @@ impl Parser {
                 [b'\r', b'\n', ..] => 2,
                 _ => return Err(row_fault(position, bad_format("extra data after last expected column"))),
             };
+            rows += 1;
+        }
+        Ok(rows)
+    }
+
+    /// A column whose key an object lacks takes its folder's value, or else NULL. A blank line is no row.
+    fn parse_json(&mut self, text: &str) -> Result<usize, Fault> {
+        let mut rows = 0;
+        let mut end = 0;
+        for line in text.split_inclusive('\n') {
+            let position = end;
+            end += line.len();
+            let Some(line) = json_lines::content_of(line) else { continue };
+            let values = self.keys.values_in(line).map_err(|error| Fault { error, position, field: None })?;
+            for (index, (column, value)) in self.columns.iter_mut().zip(values).enumerate() {
+                let from_folder = column.from_folder.as_ref().and_then(Option::as_deref);
+                let spelling =
+                    value.map_or(Ok(from_folder.map(Into::into)), |value| json_lines::spell(value, column.ty));
+                let pushed = spelling.and_then(|spelling| column.reader.push(spelling.as_deref()));
+                let source = || excerpt(value.map(|value| value.source()).or(from_folder).unwrap_or_default());
+                pushed.map_err(|error| Fault { error, position, field: Some((index, source())) })?;
+            }
             rows += 1;
         }
         Ok(rows)
@@ -293,80 +336,4 @@ fn excerpt(bytes: &[u8]) -> String {
     const SHOWN: usize = 100;
     let shown = String::from_utf8_lossy(&bytes[..bytes.len().min(SHOWN)]).replace('\0', "");
     if bytes.len() > SHOWN { shown + "..." } else { shown }
-}
-
-/// Decodes the CSV field at the start of the bytes, and returns how many it took.
-fn unquote(bytes: &[u8], options: &CopyOptions, decoded: &mut Vec<u8>) -> Result<usize> {
-    let quote = options.quote;
-    let escape = options.escape;
-    let mut position = 0;
-    loop {
-        match bytes[position..] {
-            [] | [b'\n', ..] | [b'\r', b'\n', ..] => return Ok(position),
-            [b'\r', ..] => {
-                return Err(bad_format("unquoted carriage return found in data")
-                    .hint("Use quoted CSV field to represent carriage return."));
-            }
-            [byte, ..] if byte == options.delimiter => return Ok(position),
-            [byte, ..] if byte != quote => decoded.push(byte),
-            _ => loop {
-                let rest = &bytes[position + 1..];
-                let plain =
-                    memchr::memchr2(quote, escape, rest).ok_or_else(|| bad_format("unterminated CSV quoted field"))?;
-                decoded.extend_from_slice(&rest[..plain]);
-                position += plain + 1;
-                match rest[plain..] {
-                    [first, next, ..] if first == escape && (next == quote || next == escape) => {
-                        decoded.push(next);
-                        position += 1;
-                    }
-                    [first, ..] if first != quote => decoded.push(first),
-                    _ => break,
-                }
-            },
-        }
-        position += 1;
-    }
-}
-
-/// A backslash at the very end of the data escapes nothing, and is no part of its field.
-fn without_dangling_backslash(field: &[u8]) -> &[u8] {
-    let backslashes = field.iter().rev().take_while(|&&byte| byte == b'\\').count();
-    &field[..field.len() - backslashes % 2]
-}
-
-/// Decodes the text-format field at the start of the bytes, and returns how many it took.
-fn unescape(bytes: &[u8], delimiter: u8, decoded: &mut Vec<u8>) -> Result<usize> {
-    let number = |digits: &[u8], radix: u32, most: usize| {
-        let digits = digits.iter().take(most).map_while(|&digit| char::from(digit).to_digit(radix));
-        digits.fold((0_u8, 0), |(value, count), digit| ((u32::from(value) * radix + digit) as u8, count + 1))
-    };
-    let mut position = 0;
-    loop {
-        let (byte, length) = match bytes[position..] {
-            [] | [b'\n', ..] | [b'\r', b'\n', ..] => return Ok(position),
-            [b'\\'] => return Ok(position + 1),
-            [b'\r', ..] => {
-                return Err(bad_format("literal carriage return found in data")
-                    .hint("Use \"\\r\" to represent carriage return."));
-            }
-            [b'\\', b'.', ..] => return Err(bad_format("end-of-copy marker corrupt")),
-            [b'\\', b'0'..=b'7', ..] => {
-                let (value, digits) = number(&bytes[position + 1..], 8, 3);
-                (value, 1 + digits)
-            }
-            [b'\\', b'x', digit, ..] if digit.is_ascii_hexdigit() => {
-                let (value, digits) = number(&bytes[position + 2..], 16, 2);
-                (value, 2 + digits)
-            }
-            [b'\\', letter, ..] => {
-                let control = crate::CONTROLS.iter().find(|&&(_, known)| known == letter);
-                (control.map_or(letter, |&(control, _)| control), 2)
-            }
-            [byte, ..] if byte == delimiter => return Ok(position),
-            [byte, ..] => (byte, 1),
-        };
-        decoded.push(byte);
-        position += length;
-    }
 }

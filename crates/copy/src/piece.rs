@@ -2,11 +2,11 @@
 
 use std::sync::Arc;
 
-use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, Int64Array, StringArray};
+use arrow::array::{Array, ArrayRef, AsArray, BinaryArray, BooleanArray, Int64Array, StringArray};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::Int64Type;
 use model::dictionary::TextDictionary;
-use model::{Batch, Result, Retry, SqlError};
+use model::{Batch, Result, Retry, SqlError, Value};
 
 #[derive(Clone, Copy)]
 pub struct Piece<'a> {
@@ -39,6 +39,17 @@ impl<'a> Piece<'a> {
     /// The number of the first row of a piece whose splitter [numbers rows](crate::Splitter::numbering_rows).
     pub fn first_row(batch: &Batch, row: usize) -> i64 {
         batch.column(3).as_primitive::<Int64Type>().value(row)
+    }
+
+    /// Adds to the piece of a file whether its rows lack the columns that the file's folders name.
+    pub(crate) fn of_file(piece: &Batch, uses_folders: bool) -> Batch {
+        let mut columns = piece.columns().to_vec();
+        columns.push(Arc::new(BooleanArray::from(vec![uses_folders])));
+        Batch::new(columns, 1)
+    }
+
+    pub fn uses_folders(batch: &Batch, row: usize) -> bool {
+        batch.columns().get(3).is_some_and(|column| Value::from_array(column, row) == Value::Bool(true))
     }
 
     pub fn unpack(batch: &'a Batch, row: usize) -> Self {

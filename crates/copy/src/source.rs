@@ -6,12 +6,13 @@ use std::ops::Range;
 use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 
-use memory::{Account, REQUEST_BYTES};
+use bytes::Bytes;
+use memory::REQUEST_BYTES;
 use model::{Result, SqlError};
 use parking_lot::Mutex;
 use plan::{FileVersion, LoadFile, bucket_and_key};
 
-use crate::bucket::{Access, Key, ObjectReader};
+use crate::bucket::Key;
 use crate::folder::{LoadFolder, changed, unreadable, version_of};
 use crate::folder_threads::close_later;
 
@@ -19,7 +20,9 @@ const GZIP: &[u8] = b"\x1f\x8b";
 const ZSTD: &[u8] = b"\x28\xb5\x2f\xfd";
 /// 32 MiB. Only `zstd --long` and `--ultra` ask for more.
 const MAX_ZSTD_WINDOW_LOG: u32 = 25;
-const COMPRESSED_BUFFER_BYTES: usize = 64 << 10;
+const LOCAL_REQUEST_BYTES: usize = 64 << 10;
+/// A request to a bucket costs as much as a megabyte or so.
+const BUCKET_REQUEST_BYTES: usize = 4 << 20;
 /// The scans of all of a host's processes have about as many requests on a congested disk, so one reader gets half of it.
 const MAX_READ_AHEAD_BYTES: u64 = 32 * REQUEST_BYTES;
 /// Less is read ahead of a reader that has not come far, since it may stop or jump.
@@ -35,7 +38,7 @@ pub(crate) struct OpenFile {
 
 enum Content {
     Local(File),
-    Remote(Box<ObjectReader>),
+    Remote(Key),
     Closed,
 }
 
@@ -48,16 +51,25 @@ impl Drop for OpenFile {
 }
 
 impl OpenFile {
-    pub fn open(folder: &LoadFolder, load: &LoadFile, access: Access, memory: &Account) -> Result<Arc<Self>> {
+    pub fn open(folder: &LoadFolder, load: &LoadFile) -> Result<Arc<Self>> {
         let version = load.version.clone();
         let content = match bucket_and_key(&version.name) {
-            Some((bucket, key)) => {
-                Content::Remote(Box::new(ObjectReader::new(Key::new(bucket, key)?, &version, access, memory)))
-            }
+            Some((bucket, key)) => Content::Remote(Key::new(bucket, key)?),
             None => Content::Local(folder.open(load)?),
         };
         let file = Self { content, version, run: Mutex::default() };
         file.check_unchanged().map(|()| Arc::new(file))
+    }
+
+    /// How much is worth reading at a time.
+    pub fn request_bytes(&self) -> usize {
+        let most = if matches!(self.content, Content::Remote(_)) { BUCKET_REQUEST_BYTES } else { LOCAL_REQUEST_BYTES };
+        most.min(self.version.bytes as usize)
+    }
+
+    pub fn read(&self, range: Range<u64>) -> Result<Bytes> {
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        self.read_at(range.start, &mut bytes).map(|()| bytes.into())
     }
 
     pub fn read_at(&self, position: u64, buffer: &mut [u8]) -> Result<()> {
@@ -68,7 +80,7 @@ impl OpenFile {
             Content::Local(file) => file
                 .read_exact_at(buffer, position)
                 .or_else(|error| self.check_unchanged().and(Err(unreadable(&self.version.name, error)))),
-            Content::Remote(object) => object.read_at(position, buffer),
+            Content::Remote(key) => key.read_at(&self.version, position, buffer),
             Content::Closed => unreachable!("a file is closed only as it is dropped"),
         }
     }
@@ -100,13 +112,13 @@ impl OpenFile {
         if version_of(name.clone(), &file.metadata()?)? == self.version { Ok(()) } else { Err(changed(name)) }
     }
 
-    pub fn onwards(self: &Arc<Self>, position: u64) -> Onwards {
+    fn onwards(self: &Arc<Self>, position: u64) -> Onwards {
         Onwards { file: self.clone(), position }
     }
 
     /// Compression is told by the first bytes, which no text has.
     pub fn uncompressed(self: &Arc<Self>) -> io::Result<Box<dyn Read + Send>> {
-        let mut stored = BufReader::with_capacity(COMPRESSED_BUFFER_BYTES, self.onwards(0));
+        let mut stored = BufReader::with_capacity(self.request_bytes(), self.onwards(0));
         let mut text: Box<dyn Read + Send> = match stored.fill_buf()? {
             start if start.starts_with(GZIP) => Box::new(flate2::bufread::MultiGzDecoder::new(stored)),
             start if start.starts_with(ZSTD) || is_skippable_frame(start) => {
@@ -165,7 +177,7 @@ fn is_skippable_frame(start: &[u8]) -> bool {
 }
 
 /// The rest of a file.
-pub struct Onwards {
+struct Onwards {
     file: Arc<OpenFile>,
     position: u64,
 }

@@ -4,18 +4,19 @@
 //! any quotes, and a line feed ends a row exactly when an even number of quotes precede it. Counting is far quicker
 //! than walking the rows, which is needed only for an unusual ESCAPE or near something that looks like the end marker.
 
+use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 
 use memchr::{memchr2, memchr3, memmem, memrchr};
-use memory::Account;
+use memory::{Account, Reservation};
 use model::{Batch, Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, LoadFile};
 
-use crate::bucket::Access;
+use crate::json_lines::{self, Keys};
 use crate::piece::{Piece, numbered_from, place};
 use crate::source::OpenFile;
-use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of};
+use crate::{ABSENT, LoadFolder, SIGNATURE, bad_format, count_of, header};
 
 /// A piece is about this large, provided that no more than this is pushed at a time.
 pub const PIECE_BYTES: usize = 256 << 10;
@@ -40,6 +41,8 @@ pub struct Splitter {
     has_ended: bool,
     /// Whether the first line ended in CRLF rather than LF.
     uses_crlf: Option<bool>,
+    /// Whether the file lacks the columns that its folders name. It is known once the first line is whole.
+    uses_folders: Option<bool>,
 }
 
 /// How far something extends from the start of the bytes.
@@ -63,6 +66,7 @@ impl Splitter {
             awaits_header,
             has_ended: false,
             uses_crlf: None,
+            uses_folders: None,
         }
     }
 
@@ -116,6 +120,11 @@ impl Splitter {
     }
 
     fn cut(&mut self, is_final: bool) -> Result<Option<Batch>> {
+        if let (None, Some(file)) = (self.uses_folders, &self.file)
+            && (is_final || !matches!(text_row(&self.pending, &self.options), Extent::Incomplete))
+        {
+            self.uses_folders = Some(header::lacks_folders_columns(&self.pending, file, &self.options));
+        }
         if self.awaits_header && !self.skip_header(is_final)? {
             return Ok(None);
         }
@@ -159,6 +168,7 @@ impl Splitter {
         let packed = Piece::pack(self.file.as_deref(), first_line, piece);
         Ok(Some(match first_row {
             Some(first) => numbered_from(first, &packed),
+            None if self.file.is_some() => Piece::of_file(&packed, self.uses_folders == Some(true)),
             None => packed,
         }))
     }
@@ -167,6 +177,7 @@ impl Splitter {
     fn count_rows(&self, bytes: &[u8], lines: i64) -> i64 {
         let is_in_doubt = match self.options.format {
             CopyFormat::Binary => false,
+            CopyFormat::Json => true,
             CopyFormat::Csv => memchr::memchr(self.options.quote, bytes).is_some(),
             CopyFormat::Text => memmem::find(bytes, b"\\\n").is_some(),
         };
@@ -238,6 +249,11 @@ impl Splitter {
             if self.options.may_mix_line_ends && has_row_inside(header, &self.options) {
                 return Err(self.header_swallows_rows());
             }
+            if self.options.matches_header {
+                let path = self.file.as_deref().filter(|_| self.uses_folders == Some(true));
+                let place = format!("{}, line 1", place(None, self.file.as_deref()));
+                header::check_names(header, path, &self.options).map_err(|error| error.context(place))?;
+            }
             self.uses_crlf = header.ends_with(b"\n").then(|| ends_in_crlf(header, &self.options));
             self.line += count_of(b'\n', header) as i64;
             length
@@ -256,6 +272,9 @@ impl Splitter {
     fn text_rows(&self) -> Extent {
         let bytes = &self.pending[..];
         let options = &self.options;
+        if options.format == CopyFormat::Json {
+            return memrchr(b'\n', bytes).map_or(Extent::Incomplete, |line_feed| Extent::Rows(line_feed + 1));
+        }
         let is_csv = options.format == CopyFormat::Csv;
         if memmem::find(bytes, b"\\.").is_none() && (!is_csv || options.escape == options.quote) {
             let mut end = bytes.len();
@@ -289,15 +308,30 @@ pub struct FileSplitter {
     /// None once the file has ended.
     splitter: Option<Splitter>,
     buffer: Vec<u8>,
+    _request: Reservation,
 }
 
 impl FileSplitter {
     pub fn open(folder: &LoadFolder, file: &LoadFile, options: &CopyOptions, memory: &Account) -> Result<Self> {
         let splitter = Splitter { file: Some(file.version.name.clone()), ..Splitter::new(options) };
-        let file = OpenFile::open(folder, file, Access::InOrder, memory)?;
+        let file = OpenFile::open(folder, file)?;
+        let _request = memory.require(file.request_bytes())?;
         let text = file.uncompressed().map_err(|error| file.explain(error));
         let text = text.map_err(|error| error.context(place(None, Some(&file.version.name))))?;
-        Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new() })
+        Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new(), _request })
+    }
+
+    /// Whether the start of the file lacks all of these columns, which its folders name.
+    pub(crate) fn lacks(mut self, columns: &BTreeSet<String>) -> Result<bool> {
+        let is_json = self.splitter.as_ref().is_some_and(|it| it.options.format == CopyFormat::Json);
+        let Some(first) = self.next_piece()? else { return Ok(false) };
+        if !is_json {
+            return Ok(Piece::uses_folders(&first, 0));
+        }
+        let keys = Keys::new(columns.iter());
+        let text = String::from_utf8_lossy(Piece::unpack(&first, 0).bytes);
+        let objects = text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
+        Ok(objects.flatten().all(|value| value.is_none()))
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Batch>> {
@@ -324,15 +358,17 @@ impl FileSplitter {
     }
 }
 
-/// Each row of a piece of text or CSV, and whether a line feed ends it rather than the end of the data.
+/// Each row of a piece of text, CSV or JSON, and whether a line feed ends it rather than the end of the data.
 pub(crate) fn rows_of<'a>(mut rest: Piece<'a>, options: &CopyOptions) -> impl Iterator<Item = (Piece<'a>, bool)> {
-    std::iter::from_fn(move || {
+    let lines = std::iter::from_fn(move || {
         let length = if let Extent::Rows(length) = text_row(rest.bytes, options) { Some(length) } else { None };
         let (bytes, after) = rest.bytes.split_at(length.unwrap_or(rest.bytes.len()));
         let row = Piece { bytes, ..rest };
         rest = Piece { bytes: after, first_line: row.first_line + count_of(b'\n', bytes) as i64, ..rest };
         (!bytes.is_empty()).then_some((row, length.is_some()))
-    })
+    });
+    let is_blank = |line: &[u8]| str::from_utf8(line).is_ok_and(|line| json_lines::content_of(line).is_none());
+    lines.filter(move |(line, _)| options.format != CopyFormat::Json || !is_blank(line.bytes))
 }
 
 /// Text with ESCAPE 'OFF' is spelt as CSV whose quote is NUL. A NUL there is a bad byte, and quotes nothing.
@@ -379,6 +415,9 @@ fn ends_in_crlf(row: &[u8], options: &CopyOptions) -> bool {
 }
 
 fn text_row(bytes: &[u8], options: &CopyOptions) -> Extent {
+    if options.format == CopyFormat::Json {
+        return memchr::memchr(b'\n', bytes).map_or(Extent::Incomplete, |line_feed| Extent::Rows(line_feed + 1));
+    }
     let is_end_marker = |bytes: &[u8]| bytes.starts_with(b"\\.\n") || bytes.starts_with(b"\\.\r\n");
     let mut position = 0;
     if options.format == CopyFormat::Text {

@@ -231,12 +231,11 @@ fn a_want_of_memory_fails_a_load_of_parquet_and_rejects_no_row() {
     exporter.write(&Batch::from_rows(&[Type::Text.layout()], &[vec![Value::Text(large_document())]])).unwrap();
     ledgerline_copy::publish_export(&export, &folder, &exporter.finish().unwrap()).unwrap();
 
-    let version = folder.list("documents").unwrap().remove(0).version;
+    let version = folder.list("documents", None).unwrap().remove(0).version;
     let file = plan::LoadFile { version, host: None, readers: vec![model::SegmentId(0)], real_name: None };
     let load = |pool_bytes| {
         let mut reader = ParquetReader::open(&folder, &file, 0, &copy_of(&DOCUMENTS, &text()), &context, &ample)?;
-        reader.decode()?;
-        with_pool(pool_bytes, || reader.next_batch(&mut |_| Ok(())))
+        with_pool(pool_bytes, || reader.decode().and_then(|_| reader.take_batch(&mut |_| Ok(()))))
     };
     assert_eq!(load(1 << 30).unwrap().unwrap().rows(), 1);
     assert_eq!(load(1 << 20).err().map(|error| error.state), Some(SqlState::OUT_OF_MEMORY));

@@ -7,10 +7,11 @@
 use std::borrow::Cow;
 use std::collections::{BTreeMap, HashSet};
 
-use copy::{HostFiles, MatchedFiles, Sharing};
+use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
+use model::version::{self, FormatVersion};
 use model::{HostId, Result, Retry, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile, Location, bucket_and_key};
@@ -18,6 +19,7 @@ use segment_api::ListFiles;
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::folder_filters::filter_for;
 use crate::query::{Dispatch, MAX_PAUSE, RETRY_FOR};
 use crate::read_view::ReadView;
 
@@ -58,7 +60,7 @@ impl Dispatch {
         let give_up_at = Instant::now() + RETRY_FOR;
         loop {
             let segments = usable_segments(&self.query, &self.view.catalog, leader.segments())?;
-            match self.list(pattern, *is_parquet, segments, &mut MatchedFiles::default()).await {
+            match self.list(pattern, None, *is_parquet, segments, &mut MatchedFiles::default()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
                 }
@@ -75,7 +77,7 @@ impl Dispatch {
         let location = Location { host, path: copy::pattern_for(name) };
         let give_up_at = Instant::now() + RETRY_FOR;
         let hosts = loop {
-            match ask_hosts(&location, sharing, &self.dispatcher, leader, leader.segments()).await {
+            match ask_hosts(&location, None, sharing, &self.dispatcher, leader, leader.segments()).await {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
                 }
@@ -97,9 +99,13 @@ impl Dispatch {
     }
 
     /// The query with the files that its external tables have now, and with readers for all its files.
-    pub(crate) async fn with_files(&self, segments: u16) -> Result<Cow<'_, Query>> {
+    pub(crate) async fn with_files(&self, segments: u16, options: planner::Options) -> Result<Cow<'_, Query>> {
         let mut query = with_current_readers(&self.query, &self.view.leader, segments).await?;
         let mut listed = Vec::new();
+        let is_external = |load: &&CopyIn| matches!(load.origin, CopyOrigin::External { .. });
+        let may_skip_folders = self.query.root.loads().iter().any(is_external) && version::allows(FormatVersion::V4);
+        let rewrite = || planner::rewritten(self.query.clone(), &self.context, options);
+        let rewritten = may_skip_folders.then(|| self.run_planner(rewrite)).transpose()?;
         for load in self.query.root.loads() {
             let CopyOrigin::External { locations, is_parquet, .. } = &load.origin else { continue };
             if listed.contains(&&load.origin) {
@@ -108,9 +114,12 @@ impl Dispatch {
             listed.push(&load.origin);
             let mut files = Vec::new();
             let mut matched = MatchedFiles::default();
+            let filter =
+                rewritten.as_ref().and_then(|(query, _)| filter_for(&load.origin, query.root(), &self.context));
             for location in locations {
                 let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
-                files.extend(self.list(location, *is_parquet, segments, &mut matched).await.map_err(context)?);
+                let found = self.list(location, filter.as_ref(), *is_parquet, segments, &mut matched).await;
+                files.extend(found.map_err(context)?);
             }
             // Several of Greenplum's locations often name one folder, so that more servers share the work.
             let mut seen = HashSet::new();
@@ -124,6 +133,7 @@ impl Dispatch {
     async fn list(
         &self,
         location: &str,
+        filter: Option<&FolderFilter>,
         is_parquet: bool,
         segments: u16,
         matched: &mut MatchedFiles,
@@ -134,13 +144,19 @@ impl Dispatch {
             dispatcher.config.check_bucket(bucket)?;
             let bucket = bucket.to_owned();
             let key = key.to_owned();
-            let objects = tokio::task::spawn_blocking(move || copy::list_bucket(&bucket, &key)).await;
+            let filter = filter.cloned();
+            let memory = self.memory.clone();
+            let no_folder = copy::LoadFolder { host: HostId(0), path: None };
+            let list = move || {
+                copy::list_filtered(filter.as_ref(), &no_folder, &memory, |skip| copy::list_bucket(&bucket, &key, skip))
+            };
+            let objects = tokio::task::spawn_blocking(list).await;
             let objects = objects.map_err(interconnect::task_failed)??;
             (copy::share_out_bucket(objects, segments, is_parquet), "bucket")
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
-            let hosts = ask_hosts(&location, sharing, dispatcher, leader, segments).await?;
+            let hosts = ask_hosts(&location, filter, sharing, dispatcher, leader, segments).await?;
             matched.add(&hosts, sharing)?;
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
         };
@@ -192,6 +208,7 @@ fn fill_in(plan: &mut Logical, found: &[LoadFile]) {
 
 async fn ask_hosts(
     location: &Location,
+    filter: Option<&FolderFilter>,
     sharing: Sharing,
     dispatcher: &Dispatcher,
     leader: &LeaderHandle,
@@ -221,7 +238,7 @@ async fn ask_hosts(
     let ask = |(host, primaries): (HostId, Vec<(SegmentId, Route)>)| async move {
         let name = config.host(host).name.clone();
         let (segment, route) = primaries.first().ok_or_else(|| cannot_ask(&name))?;
-        let call = ListFiles { pattern: location.path.clone() };
+        let call = ListFiles { pattern: location.path.clone(), filter: filter.cloned() };
         let files = tokio::select! {
             files = dispatcher.network.call(&route.address, &call) => files.map_err(|error| SqlError::from(error).context(format!("on host {name}")))?,
             () = leader.route_lost(*segment, route) => return Err(SqlError::interrupted(format!("segment {segment} lost its primary"))),

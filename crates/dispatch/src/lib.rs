@@ -26,6 +26,7 @@ mod copy_files;
 mod copy_values;
 mod disk_waits;
 mod dispatcher;
+mod folder_filters;
 mod format;
 mod kept_pieces;
 mod on_demand;

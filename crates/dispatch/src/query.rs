@@ -311,7 +311,7 @@ impl Dispatch {
         if let Some(rewritten) = rewritten {
             return self.run_planner(|| planner::plan_rewritten(rewritten.clone(), &environment));
         }
-        let query = Box::pin(self.with_files(segments)).await?;
+        let query = Box::pin(self.with_files(segments, options)).await?;
         self.run_planner(|| planner::plan(query.into_owned(), &environment))
     }
 

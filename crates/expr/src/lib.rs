@@ -34,7 +34,7 @@ mod explain;
 mod format;
 mod functions;
 mod handler_conditions;
-mod json;
+pub mod json;
 pub mod numeric;
 mod padding;
 mod periods;

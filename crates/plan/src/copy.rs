@@ -9,6 +9,8 @@ pub enum CopyFormat {
     Text,
     Csv,
     Binary,
+    /// An object on each line. It is only read.
+    Json,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -41,6 +43,10 @@ pub struct CopyOptions {
     pub delimiter: u8,
     pub null: String,
     pub header: bool,
+    /// Whether the header must have `column_names`.
+    pub matches_header: bool,
+    /// The names of the columns that are read. There are none below cluster version 4.
+    pub column_names: Vec<String>,
     pub quote: u8,
     pub escape: u8,
     /// Whether some rows may end in LF and others in CRLF, as they may in a load that tolerates bad rows.
@@ -63,6 +69,8 @@ impl CopyOptions {
             delimiter,
             null: null.to_owned(),
             header: false,
+            matches_header: false,
+            column_names: Vec::new(),
             quote: b'"',
             escape: b'"',
             may_mix_line_ends: false,
@@ -115,6 +123,7 @@ impl Export {
             Some(CopyFormat::Text) => ".txt",
             Some(CopyFormat::Csv) => ".csv",
             Some(CopyFormat::Binary) => ".bin",
+            Some(CopyFormat::Json) => ".json",
         };
         format!("{format}{}", self.compression.map_or("", Compression::extension))
     }

@@ -21,7 +21,7 @@ use crate::{
 };
 
 model::formats! {
-    enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary }
+    enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary, #[since(V4)] 3 => Json }
 
     struct CopyOptions {
         0 => format: CopyFormat,
@@ -36,6 +36,8 @@ model::formats! {
         9 => force_null: Vec<usize>,
         #[since(V2)] 10 => fills_missing_fields: bool,
         #[since(V2)] 11 => encoding: Option<Encoding>,
+        #[since(V4)] 12 => matches_header: bool,
+        #[since(V4)] 13 => column_names: Vec<String>,
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }

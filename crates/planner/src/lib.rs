@@ -100,6 +100,12 @@ pub struct Rewritten {
     columns: Columns,
 }
 
+impl Rewritten {
+    pub fn root(&self) -> &Logical {
+        &self.root
+    }
+}
+
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
     plan_rewritten(rewritten(query, environment.context, environment.options)?, environment)
 }

@@ -49,6 +49,7 @@ impl Call for Describe {
 #[derive(Clone, Debug)]
 pub struct ListFiles {
     pub pattern: String,
+    pub filter: Option<copy::FolderFilter>,
 }
 
 impl Call for ListFiles {

@@ -17,7 +17,7 @@ model::formats! {
     }
 
     struct Description { 0 => sketch: Sketch, 1 => slices: u16 }
-    call ListFiles { 0 => pattern: String }
+    call ListFiles { 0 => pattern: String, #[since(V4)] 1 => filter: Option<copy::FolderFilter> }
     call Measure { 0 => storages: Vec<StorageId>, 1 => stamp: SegmentStamp }
     struct SliceSize { 0 => rows: u64, 1 => deleted_rows: u64, 2 => bytes: u64, 3 => files: u64 }
     call GetProcessHealth {}

@@ -117,9 +117,12 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     next_format::serve(&network);
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
-    answer(&network, &server, |server, call: ListFiles| async move {
+    let lender = broker.clone();
+    answer(&network, &server, move |server, ListFiles { pattern, filter }| {
         let folder = server.load_folder.clone();
-        copy::FolderThread::acquire().await.run(move || folder.list(&call.pattern)).await
+        let memory = lender.account(0, false);
+        let list = move || copy::list_filtered(filter.as_ref(), &folder, &memory, |skip| folder.list(&pattern, skip));
+        async move { copy::FolderThread::acquire().await.run(list).await }
     });
     let lender = broker.clone();
     answer(&network, &server, move |server, call: RunJob| {
@@ -169,6 +172,8 @@ where
 /// A failing disk is one more way to lose a copy. The other will take over, so the statement can be run again.
 fn as_lost_copy(segment: SegmentId, error: SqlError) -> SqlError {
     match error.state {
+        // The bucket may soon be back.
+        SqlState::IO_ERROR if copy::is_of_bucket(&error) => error.retry(model::Retry::AfterInterruption),
         SqlState::IO_ERROR => SqlError::interrupted(format!("a disk of segment {segment} failed: {}", error.message)),
         _ => error,
     }

@@ -183,6 +183,7 @@ pub(crate) struct Copy {
     pub rejects: Option<RejectClause>,
     /// The table that the option FILE_LOG names. That option is not in `options`.
     pub file_log: Option<String>,
+    pub condition: Option<crate::ast::Expr>,
 }
 
 /// CREATE, ALTER or DROP EXTERNAL TABLE.

@@ -9,11 +9,12 @@ use plan::logical::{CopyIn, LoadedPartitions, Logical};
 use plan::{CopyFormat, CopyOptions, CopyOrigin, RejectPolicy};
 
 use crate::column_names::column_positions;
-use crate::copy_options::{not_available, options};
+use crate::copy_options::{not_available, options, parquet_options};
 use crate::define::Definer;
 use crate::query::Rows;
 use crate::scalar::round_time;
-use crate::syntax::{Copy, CopyRows, OptionValue, syntax_error};
+use crate::scope::{Clause, Level};
+use crate::syntax::{Copy, CopyRows, OptionValue};
 use crate::{Statement, WriteVerb};
 
 impl Definer<'_> {
@@ -51,7 +52,7 @@ impl Definer<'_> {
             stored.map(|column| (self.columns.add(&column.name, column.ty), column.name.clone())).collect();
         let origin = origin(copy)?;
         let options = match origin {
-            CopyOrigin::Files { is_parquet: true, .. } => CopyOptions::new(CopyFormat::Text),
+            CopyOrigin::Files { is_parquet: true, .. } => parquet_options(&copy.options, true)?,
             _ => options(&copy.options, &columns.iter().map(|(_, name)| name.clone()).collect_vec(), true)?,
         };
         if let Some((name, value)) = copy.options.iter().find(|(name, _)| name == "freeze") {
@@ -68,9 +69,12 @@ impl Definer<'_> {
             }
             None => None,
         };
-        let not_null = positions.iter().positions(|position| table.columns[*position].not_null).collect();
+        // A row that WHERE drops need not satisfy the table.
+        let condition = copy.condition.as_ref();
+        let keeps_all = condition.is_none();
+        let not_null = positions.iter().positions(|position| keeps_all && table.columns[*position].not_null).collect();
         let second_digits = positions.iter().map(|position| table.columns[*position].second_digits).collect();
-        let partitions = loaded_partitions(&table, &positions);
+        let partitions = loaded_partitions(&table, &positions).filter(|_| keeps_all);
         let value = |(position, (column, _)): (usize, &(Column, String))| {
             Ok((position, round_time((*column).into(), table.columns[position].second_digits)?))
         };
@@ -93,6 +97,14 @@ impl Definer<'_> {
         let verb = WriteVerb::CopyIn(Box::new(copy.clone()));
         let names = table.columns.iter().map(|column| column.name.as_str());
         let (plan, row) = self.project(Logical::CopyIn(copy), names.zip(row))?;
+        let plan = match condition {
+            Some(condition) => {
+                let level = Level { sources: vec![crate::write::row_of(&table, &row)], ..Level::default() };
+                let condition = self.in_level(level, |binder| binder.condition(Clause::CopyWhere, condition))?;
+                self.filter(plan, condition)?
+            }
+            None => plan,
+        };
         let (plan, _) = self.store(plan, &table, row)?;
         let count = self.count_rows(plan);
         self.write_after_changes(verb, table, count)
@@ -149,8 +161,5 @@ fn origin(copy: &Copy) -> Result<CopyOrigin> {
         name == "format" && matches!(value, OptionValue::One(format) if format == "parquet")
     };
     let is_parquet = copy.options.iter().any(names_parquet);
-    if is_parquet && copy.options.len() > 1 {
-        return Err(syntax_error("cannot specify other options in PARQUET mode"));
-    }
     Ok(CopyOrigin::Files { pattern, is_parquet, files: Vec::new() })
 }

@@ -1,6 +1,7 @@
 //! The options of COPY, which external tables take too.
 
 use itertools::Itertools;
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 use plan::{CopyFormat, CopyOptions, Encoding};
 
@@ -24,15 +25,24 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
         None | Some("text") => CopyFormat::Text,
         Some("csv") => CopyFormat::Csv,
         Some("binary") => CopyFormat::Binary,
+        Some("json" | "jsonl" | "ndjson") if is_in => {
+            version::require(FormatVersion::V4, "COPY of JSON lines").map(|()| CopyFormat::Json)?
+        }
         Some("parquet") => return Err(not_available("COPY format \"parquet\" is only available for files")),
         Some(other) => return Err(invalid(format!("COPY format \"{other}\" not recognized"))),
     };
     let mut options = CopyOptions::new(format);
+    if is_in && version::allows(FormatVersion::V4) {
+        options.column_names = columns.to_vec();
+    }
     for (name, value) in given {
         let spoken = name.replace('_', " ");
         match name.as_str() {
             "delimiter" | "null" | "header" | "fill_missing_fields" if format == CopyFormat::Binary => {
                 return Err(syntax_error(format!("cannot specify {} in BINARY mode", name.to_uppercase())));
+            }
+            "delimiter" | "null" | "header" if format == CopyFormat::Json => {
+                return Err(syntax_error(format!("cannot specify {} in JSON mode", name.to_uppercase())));
             }
             "quote" | "escape" | "force_quote" | "force_not_null" | "force_null" if format != CopyFormat::Csv => {
                 return Err(not_available(format!("COPY {spoken} available only in CSV mode")));
@@ -44,8 +54,13 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
             "format" => {}
             // It changes nothing in how rows are read or stored.
             "freeze" => drop(value.boolean(name)?),
-            "header" if matches!(value, OptionValue::One(value) if value == "match") => {
-                return Err(SqlError::unsupported("HEADER MATCH"));
+            "header" if matches!(value, OptionValue::One(value) if value.eq_ignore_ascii_case("match")) => {
+                if !is_in {
+                    return Err(not_available("cannot use \"match\" with HEADER in COPY TO"));
+                }
+                version::require(FormatVersion::V4, "HEADER MATCH")?;
+                options.header = true;
+                options.matches_header = true;
             }
             "header" => options.header = value.boolean(name)?,
             "null" => options.null = text(name, value)?.to_owned(),
@@ -64,6 +79,23 @@ pub(crate) fn options(given: &[(String, OptionValue)], columns: &[String], is_in
         options.escape = options.quote;
     }
     check_unambiguous(&options)?;
+    Ok(options)
+}
+
+/// Parquet takes no option but FILL MISSING FIELDS, and that only for reading.
+pub(crate) fn parquet_options(given: &[(String, OptionValue)], is_in: bool) -> Result<CopyOptions> {
+    let mut options = CopyOptions::new(CopyFormat::Text);
+    for (name, value) in given {
+        match name.as_str() {
+            "format" if text(name, value)?.eq_ignore_ascii_case("parquet") => {}
+            "encoding" if text(name, value)?.eq_ignore_ascii_case("utf8") => {}
+            "fill_missing_fields" if is_in => {
+                version::require(FormatVersion::V4, "FILL MISSING FIELDS for Parquet")?;
+                options.fills_missing_fields = value.boolean(name)?;
+            }
+            _ => return Err(syntax_error("cannot specify other options in PARQUET mode")),
+        }
+    }
     Ok(options)
 }
 

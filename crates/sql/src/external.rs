@@ -12,13 +12,13 @@ use plan::{Compression, CopyFormat, CopyOptions, CopyOrigin, Export, Location, R
 
 use crate::binder::Binder;
 use crate::column_names::check_distinct_columns;
-use crate::copy_options::options;
+use crate::copy_options::{options, parquet_options};
 use crate::query::Rows;
 use crate::refusal::refuse;
 use crate::relation::{empty_table, is_external};
 use crate::scalar::round_time;
 use crate::scope::Source;
-use crate::syntax::{OptionValue, syntax_error};
+use crate::syntax::OptionValue;
 use crate::{Statement, WriteVerb};
 
 /// No text has this byte, and so it stands for no delimiter.
@@ -26,8 +26,8 @@ const NO_DELIMITER: u8 = 0xff;
 
 /// How files are written, or read.
 struct FileFormat {
-    /// `None` for Parquet.
-    options: Option<CopyOptions>,
+    is_parquet: bool,
+    options: CopyOptions,
     compression: Option<Compression>,
 }
 
@@ -57,7 +57,8 @@ fn format_of(table: &Table, external: &External) -> Result<FileFormat> {
     }
     let names = table.columns.iter().map(|column| column.name.clone()).collect_vec();
     let mut format = file_format(&given, &names, !external.is_writable)?;
-    if let Some(options) = &mut format.options {
+    if !format.is_parquet {
+        let options = &mut format.options;
         options.may_mix_line_ends = external.rejects.is_some();
         if is_off("delimiter") {
             options.delimiter = NO_DELIMITER;
@@ -81,13 +82,11 @@ fn file_format(given: &[(String, OptionValue)], columns: &[String], is_in: bool)
         _ => return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, "compression must be gzip or zstd")),
     };
     if !rest.iter().any(|(name, value)| name == "format" && is(value, "parquet")) {
-        return Ok(FileFormat { options: Some(options(&rest, columns, is_in)?), compression });
+        return Ok(FileFormat { is_parquet: false, options: options(&rest, columns, is_in)?, compression });
     }
-    if rest.iter().any(|(name, value)| name != "format" && !(name == "encoding" && is(value, "utf8"))) {
-        return Err(syntax_error("cannot specify other options in PARQUET mode"));
-    }
+    let options = parquet_options(&rest, is_in)?;
     check_distinct_columns(columns)?;
-    Ok(FileFormat { options: None, compression })
+    Ok(FileFormat { is_parquet: true, options, compression })
 }
 
 impl Binder<'_> {
@@ -105,7 +104,7 @@ impl Binder<'_> {
             return Err(is_external(table));
         }
         let alias = alias.unwrap_or(&table.name.name);
-        let options = format_of(table, external)?.options;
+        let FileFormat { is_parquet, options, .. } = format_of(table, external)?;
         let column = |stored: &TableColumn| {
             (self.columns.add(format!("{alias}.{}", stored.name), stored.ty), stored.name.clone())
         };
@@ -124,12 +123,8 @@ impl Binder<'_> {
             columns,
             not_null: Vec::new(),
             second_digits: table.columns.iter().map(|column| column.second_digits).collect(),
-            origin: CopyOrigin::External {
-                locations: external.locations.clone(),
-                is_parquet: options.is_none(),
-                files: Vec::new(),
-            },
-            options: options.unwrap_or(CopyOptions::new(CopyFormat::Text)),
+            origin: CopyOrigin::External { locations: external.locations.clone(), is_parquet, files: Vec::new() },
+            options,
             rejects: self.reject_policy(table, external)?,
             partitions: None,
             hides_values,
@@ -219,7 +214,7 @@ impl Binder<'_> {
             needs_empty_folder: false,
             token: format!("{seconds}-{random:08x}"),
             columns,
-            options: format.options,
+            options: (!format.is_parquet).then_some(format.options),
             compression: format.compression,
         })
     }

@@ -11,34 +11,30 @@ use plan::FileVersion;
 
 use super::{Key, REQUESTS_AT_ONCE};
 use crate::export_parts::SeenExports;
-use crate::folder::{MAX_FILES, glob_of, too_many_files};
-use crate::listed::{Listed, is_match, join, split_name, steps_of};
+use crate::folder::{MAX_DIRECTORIES, MAX_FILES, glob_of, too_many_files};
+use crate::listed::{Listed, Skip, is_hidden, is_match, join, split_name, steps_of};
 use crate::table_formats::{MAX_LOG_ENTRIES, TABLE_FORMATS, TableFormat, refuse_table_formats};
 
+/// Counts those that the pattern or a filter will pass over too.
+const MAX_FOLDERS_OF_A_LEVEL: usize = 10 * MAX_DIRECTORIES;
+
 /// The objects that a key names or a glob matches, and all those beneath the folders that it does.
-pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
+pub fn list_bucket(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Vec<Listed>> {
     let steps: Vec<_> = pattern.split('/').filter(|step| !step.is_empty()).collect();
     let plain = steps.iter().take_while(|step| !step.contains(['*', '?', '['])).count();
     let globs = steps[plain..].iter().map(|step| glob_of(step)).collect::<Result<Vec<_>>>()?;
     let start = Key::new(bucket, &steps[..plain].join("/"))?;
-    let seen = RefCell::new(SeenKeys::default());
-    let is_wanted = |key: &str| {
-        seen.borrow_mut().add(bucket, key);
-        let mut parts = steps_of(key).skip(plain);
-        let matches =
-            |glob: &glob::Pattern| parts.next().is_some_and(|(part, is_hidden)| is_match(glob, part, is_hidden));
-        globs.iter().all(matches) && parts.all(|(_, is_hidden)| !is_hidden)
-    };
+    let walk = Walk { bucket, skip, seen: RefCell::default() };
     let may_be_one = globs.is_empty() && plain > 0 && !pattern.ends_with('/');
     let objects = match may_be_one.then(|| start.find()).transpose()?.flatten() {
         Some(only) if only.size > 0 => vec![only],
-        Some(empty) => match start.beneath(MAX_FILES + 1, is_wanted) {
+        Some(empty) => match walk.beneath(&start, &globs) {
             Ok(beneath) if !beneath.is_empty() => beneath,
             // The right to read an object need not come with the right to list.
             Err(error) if error.state != SqlState::INSUFFICIENT_PRIVILEGE => return Err(error),
             _ => vec![empty],
         },
-        None => start.beneath(MAX_FILES + 1, is_wanted)?,
+        None => walk.beneath(&start, &globs)?,
     };
     if objects.len() > MAX_FILES {
         return Err(too_many_files());
@@ -56,14 +52,103 @@ pub fn list_bucket(bucket: &str, pattern: &str) -> Result<Vec<Listed>> {
     };
     let is_listing = objects.iter().any(|object| object.location != start.path);
     let files: Vec<_> = without_bare_markers(objects).map(listed).collect();
-    let seen = seen.into_inner();
     if is_listing {
-        let above = SeenKeys::above(bucket, &steps[..plain])?;
-        refuse_table_formats(&files, |folder, format| {
-            Ok(seen.has_log(folder, format) || above.has_log(folder, format))
-        })?;
+        let above = (0..plain).map(|depth| steps[..depth].join("/"));
+        let logs = above.flat_map(|folder| TABLE_FORMATS.iter().map(move |format| join(&folder, format.log_folder)));
+        walk.look_into_logs(logs)?;
+        refuse_table_formats(&files, |folder, format| Ok(walk.seen.borrow().has_log(folder, format)))?;
     }
-    seen.exports.only_complete(files)
+    walk.seen.into_inner().exports.only_complete(files)
+}
+
+/// Goes down a level at a time for as long as a folder may be passed over, and then lists all that is beneath.
+struct Walk<'a> {
+    bucket: &'a str,
+    skip: Option<Skip<'a>>,
+    seen: RefCell<SeenKeys>,
+}
+
+impl Walk<'_> {
+    fn beneath(&self, start: &Key, globs: &[glob::Pattern]) -> Result<Vec<ObjectMeta>> {
+        let mut objects = Vec::new();
+        let mut folders = vec![start.path.to_string()];
+        let mut globs = globs.iter();
+        while !folders.is_empty() {
+            if folders.len() > MAX_DIRECTORIES {
+                return Err(too_many_files());
+            }
+            let glob = globs.next();
+            let keys = folders.drain(..).map(|folder| Key::new(self.bucket, &folder)).collect::<Result<Vec<_>>>()?;
+            let listings = futures::stream::iter(&keys).map(|key| self.list(key, glob, globs.len() == 0));
+            let mut listings = listings.buffered(REQUESTS_AT_ONCE);
+            while let Some((files, inner)) = start.wait(listings.try_next())? {
+                objects.extend(files);
+                folders.extend(inner);
+                if objects.len() > MAX_FILES || folders.len() > MAX_FOLDERS_OF_A_LEVEL {
+                    return Err(too_many_files());
+                }
+            }
+            let is_log = |path: &&String| TABLE_FORMATS.iter().any(|format| format.log_folder == split_name(path).1);
+            self.look_into_logs(folders.iter().filter(is_log).cloned())?;
+            folders.retain(|path| is_wanted(glob, split_name(path).1, true));
+            self.skip.inspect(|skip| skip(&mut folders));
+        }
+        Ok(objects)
+    }
+
+    /// Returns the files that are wanted, and the folders that have not been looked into.
+    async fn list(
+        &self,
+        folder: &Key,
+        glob: Option<&glob::Pattern>,
+        takes_files: bool,
+    ) -> object_store::Result<(Vec<ObjectMeta>, Vec<String>)> {
+        if glob.is_none() && self.skip.is_none() {
+            let is_shown = |key: &str| {
+                self.seen.borrow_mut().add(self.bucket, key);
+                steps_of(key).skip(folder.depth()).all(|(_, is_hidden)| !is_hidden)
+            };
+            return Ok((
+                folder.files_among(folder.store.list(Some(&folder.path)), MAX_FILES + 1, is_shown).await?,
+                Vec::new(),
+            ));
+        }
+        let listing = folder.store.list_with_delimiter(Some(&folder.path)).await?;
+        let inner: BTreeSet<_> = listing.common_prefixes.iter().map(ToString::to_string).collect();
+        inner.iter().for_each(|path| self.seen.borrow_mut().add(self.bucket, &format!("{path}/")));
+        let is_file = |key: &str| {
+            self.seen.borrow_mut().add(self.bucket, key);
+            takes_files && is_wanted(glob, split_name(key).1, false)
+        };
+        let unmarked = listing.objects.into_iter().filter(|it| it.size > 0 || !inner.contains(it.location.as_ref()));
+        let files = folder.files_among(futures::stream::iter(unmarked).map(Ok), MAX_FILES + 1, is_file).await?;
+        Ok((files, inner.into_iter().collect()))
+    }
+
+    /// Lists the start of each folder that may be a table format's log. Those that may not be listed are passed over.
+    fn look_into_logs(&self, logs: impl Iterator<Item = String>) -> Result<()> {
+        let logs = logs.map(|log| Key::new(self.bucket, &log)).collect::<Result<Vec<_>>>()?;
+        let list = async |log: &Key| {
+            let mut objects = log.store.list(Some(&log.path)).take(MAX_LOG_ENTRIES);
+            while let Some(object) = objects.next().await {
+                match object {
+                    Err(error) if super::is_unlistable(&error) => break,
+                    // The client cannot spell some key there, and no table format writes such a key.
+                    Err(object_store::Error::InvalidPath { .. }) => break,
+                    object => self.seen.borrow_mut().add(self.bucket, object?.location.as_ref()),
+                }
+            }
+            Ok(())
+        };
+        let listed = futures::stream::iter(&logs).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, list);
+        Key::new(self.bucket, "")?.wait(listed)
+    }
+}
+
+/// Beneath what a pattern matches there is no glob, and every name that is not hidden is wanted.
+fn is_wanted(glob: Option<&glob::Pattern>, name: &str, is_folder: bool) -> bool {
+    let is_hidden = is_hidden(name, || is_folder);
+    glob.map_or(!is_hidden, |glob| is_match(glob, name, is_hidden))
 }
 
 /// Some programs mark a folder by an empty object of its very name, with no slash.
@@ -96,28 +181,5 @@ impl SeenKeys {
 
     fn has_log(&self, folder: &str, format: &TableFormat) -> bool {
         self.logs.contains(&join(folder, format.log_folder))
-    }
-
-    /// Looks for logs in the folders above the one that `steps` lead to. Those that may not be listed are passed over.
-    fn above(bucket: &str, steps: &[&str]) -> Result<SeenKeys> {
-        let folders = (0..steps.len()).map(|depth| steps[..depth].join("/"));
-        let logs = folders.flat_map(|folder| TABLE_FORMATS.iter().map(move |format| join(&folder, format.log_folder)));
-        let logs = logs.map(|log| Key::new(bucket, &log)).collect::<Result<Vec<_>>>()?;
-        let seen = RefCell::new(SeenKeys::default());
-        let list = async |log: &Key| {
-            let mut objects = log.store.list(Some(&log.path)).take(MAX_LOG_ENTRIES);
-            while let Some(object) = objects.next().await {
-                match object {
-                    Err(error) if super::is_unlistable(&error) => break,
-                    // The client cannot spell some key there, and no table format writes such a key.
-                    Err(object_store::Error::InvalidPath { .. }) => break,
-                    object => seen.borrow_mut().add(bucket, object?.location.as_ref()),
-                }
-            }
-            Ok(())
-        };
-        Key::new(bucket, "")?
-            .wait(futures::stream::iter(&logs).map(Ok).try_for_each_concurrent(REQUESTS_AT_ONCE, list))?;
-        Ok(seen.into_inner())
     }
 }

@@ -8,15 +8,11 @@ mod archives;
 mod listing;
 
 use std::cell::Cell;
-use std::collections::VecDeque;
 use std::error::Error;
 use std::io::{self, Write};
-use std::ops::Range;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use futures::{StreamExt, TryStreamExt};
-use memory::{Account, Reservation};
 use model::{Result, SqlError, SqlState};
 use object_store::path::Path;
 use object_store::{GetOptions, MultipartUpload, ObjectMeta, ObjectStore, ObjectStoreExt, PutMode, RetryError};
@@ -32,6 +28,7 @@ pub(crate) const PART_BYTES: usize = 8 << 20;
 /// The longest mark that a claim may hold.
 pub(crate) const MARK_BYTES: u64 = 64;
 const REQUESTS_AT_ONCE: usize = 16;
+const NO_ACCESS: &str = "could not access";
 
 /// A key in a bucket: an object's, or the start of several.
 #[derive(Clone)]
@@ -114,10 +111,40 @@ impl Key {
 
     /// Up to `most` of the objects beneath this key, of those that are wanted.
     pub fn beneath(&self, most: usize, is_wanted: impl Fn(&str) -> bool) -> Result<Vec<ObjectMeta>> {
-        let wanted = |object: &ObjectMeta| std::future::ready(is_wanted(object.location.as_ref()));
-        let objects = self.store.list(Some(&self.path)).try_filter(wanted);
+        self.wait(self.files_among(self.store.list(Some(&self.path)), most, is_wanted))
+    }
+
+    async fn files_among(
+        &self,
+        listed: impl futures::Stream<Item = object_store::Result<ObjectMeta>>,
+        most: usize,
+        is_wanted: impl Fn(&str) -> bool,
+    ) -> object_store::Result<Vec<ObjectMeta>> {
+        let objects = listed.try_filter(|object| std::future::ready(is_wanted(object.location.as_ref())));
         let files = objects.map_ok(|object| self.unless_marker(object)).try_buffered(REQUESTS_AT_ONCE);
-        self.wait(files.try_filter_map(|file| std::future::ready(Ok(file))).take(most).try_collect())
+        files.try_filter_map(|file| std::future::ready(Ok(file))).take(most).try_collect().await
+    }
+
+    /// Fills the buffer by one request.
+    pub fn read_at(&self, version: &FileVersion, position: u64, mut buffer: &mut [u8]) -> Result<()> {
+        if buffer.is_empty() {
+            return Ok(());
+        }
+        let range = position..position + buffer.len() as u64;
+        let options = GetOptions { if_match: version.tag.clone(), range: Some(range.into()), ..Default::default() };
+        let is_whole = self.wait(async {
+            let reply = self.store.get_opts(&self.path, options).await?;
+            // Not every store heeds the condition.
+            let bare = |tag: &Option<String>| tag.as_ref().map(|tag| tag.trim_matches('"').to_owned());
+            let is_other = bare(&reply.meta.e_tag).zip(bare(&version.tag)).is_some_and(|(now, then)| now != then);
+            if is_other || reply.meta.size != version.bytes {
+                return Ok(false);
+            }
+            let fits =
+                reply.into_stream().try_all(|bytes| std::future::ready(buffer.write_all(&bytes).is_ok())).await?;
+            Ok(fits && buffer.is_empty())
+        })?;
+        if is_whole { Ok(()) } else { Err(changed(&version.name)) }
     }
 
     pub fn put(&self, bytes: Vec<u8>) -> Result<()> {
@@ -166,7 +193,7 @@ impl Key {
         let is_in_doubt = Cell::new(false);
         let copy = async |(from, to): &(Key, Key)| {
             let has_failed = failure.lock().is_some();
-            if !has_failed && let Err(error) = from.store.copy(&from.path, &to.path).await {
+            if !has_failed && let Err(error) = from.copy_to(to).await {
                 is_in_doubt.set(is_in_doubt.get() || !is_refusal(&error));
                 failure.lock().get_or_insert(error);
             }
@@ -176,6 +203,33 @@ impl Key {
             failure.lock().take().map_or(Ok(()), Err)
         });
         copied.map_err(|error| MoveFailure { error, is_in_doubt: is_in_doubt.get() })
+    }
+
+    /// S3 refuses to copy an object of over 5 GB, and other stores have other limits. Such a one passes through here.
+    async fn copy_to(&self, to: &Key) -> object_store::Result<()> {
+        let Err(error) = self.store.copy(&self.path, &to.path).await else { return Ok(()) };
+        let status = failed_request(&error).and_then(RetryError::status);
+        if !is_refusal(&error) || status.is_none_or(|status| status.as_u16() != 400) {
+            return Err(error);
+        }
+        let size = self.head(&self.path).await.ok().flatten().map_or(0, |draft| draft.size);
+        if size <= PART_BYTES as u64 {
+            return Err(error);
+        }
+        let mut upload = to.store.put_multipart(&to.path).await?;
+        let sent = async {
+            let ranges = (0..size).step_by(PART_BYTES).map(|start| start..size.min(start + PART_BYTES as u64));
+            for range in ranges {
+                upload.put_part(self.store.get_range(&self.path, range).await?.into()).await?;
+            }
+            upload.complete().await.map(drop)
+        };
+        let sent = sent.await;
+        if sent.is_err() {
+            // The first failure is the one to report.
+            let _ = upload.abort().await;
+        }
+        sent
     }
 
     /// Whether this object may be a copy of `draft`. ETags do not tell, since a copy need not have its source's.
@@ -210,11 +264,21 @@ fn failure(name: &str, error: object_store::Error) -> SqlError {
     use object_store::Error::{NotFound, PermissionDenied, Precondition, Unauthenticated};
     let state = match error {
         Precondition { .. } => return changed(name),
+        object_store::Error::InvalidPath { source } => {
+            return SqlError::new(SqlState::INVALID_NAME, format!("\"{name}\" holds a key that cannot be read"))
+                .detail(source.to_string())
+                .hint("Rename that object, or use a pattern that leaves its folder out.");
+        }
         NotFound { .. } => SqlState::UNDEFINED_FILE,
         PermissionDenied { .. } | Unauthenticated { .. } => SqlState::INSUFFICIENT_PRIVILEGE,
         _ => SqlState::IO_ERROR,
     };
-    SqlError::new(state, format!("could not access \"{name}\"")).detail(error.to_string())
+    SqlError::new(state, format!("{NO_ACCESS} \"{name}\"")).detail(error.to_string())
+}
+
+/// Whether a bucket is the cause of an error, and not one of the cluster's own disks.
+pub fn is_of_bucket(error: &SqlError) -> bool {
+    error.message.strip_prefix(NO_ACCESS).is_some_and(|name| name.starts_with(" \"s3://"))
 }
 
 fn failed_request(error: &object_store::Error) -> Option<&RetryError> {
@@ -233,77 +297,6 @@ fn is_refusal(error: &object_store::Error) -> bool {
     // Only the message tells whether the client repeated the request.
     let was_repeated = request.to_string().contains(" retries");
     !was_repeated && request.status().is_some_and(|status| status.is_client_error())
-}
-
-/// Reads an object in windows, since each request costs as much as a megabyte or so.
-pub(crate) struct ObjectReader {
-    key: Key,
-    version: FileVersion,
-    window_bytes: usize,
-    most_windows: usize,
-    /// Each with its position, the least recently used first.
-    windows: Mutex<(VecDeque<(u64, Bytes)>, Reservation)>,
-}
-
-impl ObjectReader {
-    pub fn new(key: Key, version: &FileVersion, access: Access, memory: &Account) -> Self {
-        let (window_bytes, most_windows) = match access {
-            Access::InOrder => (4 << 20, 1),
-            Access::ByColumn => (1 << 20, 12),
-        };
-        let windows = Mutex::new((VecDeque::new(), memory.reservation()));
-        Self { key, version: version.clone(), window_bytes, most_windows, windows }
-    }
-
-    pub fn read_at(&self, mut position: u64, mut buffer: &mut [u8]) -> Result<()> {
-        let (windows, held) = &mut *self.windows.lock();
-        while !buffer.is_empty() {
-            let has_it = |(start, bytes): &(u64, Bytes)| (*start..start + bytes.len() as u64).contains(&position);
-            let (start, bytes) = match windows.iter().position(has_it).and_then(|found| windows.remove(found)) {
-                Some(window) => window,
-                None => {
-                    if windows.len() == self.most_windows {
-                        windows.pop_front();
-                    }
-                    let length = self.version.bytes.saturating_sub(position).min(self.window_bytes as u64);
-                    held.require(windows.iter().map(|(_, bytes)| bytes.len()).sum::<usize>() + length as usize)?;
-                    (position, self.fetch(position..position + length)?)
-                }
-            };
-            let ahead = &bytes[(position - start) as usize..];
-            let (filled, rest) = buffer.split_at_mut(ahead.len().min(buffer.len()));
-            filled.copy_from_slice(&ahead[..filled.len()]);
-            position += filled.len() as u64;
-            buffer = rest;
-            windows.push_back((start, bytes));
-        }
-        Ok(())
-    }
-
-    fn fetch(&self, range: Range<u64>) -> Result<Bytes> {
-        let Key { store, path, .. } = &self.key;
-        let wanted = range.end - range.start;
-        let options =
-            GetOptions { if_match: self.version.tag.clone(), range: Some(range.into()), ..Default::default() };
-        let (found, bytes) = self.key.wait(async {
-            let reply = store.get_opts(path, options).await?;
-            Ok((reply.meta.clone(), reply.bytes().await?))
-        })?;
-        // Not every store heeds the condition.
-        let bare = |tag: &Option<String>| tag.as_ref().map(|tag| tag.trim_matches('"').to_owned());
-        let is_other = bare(&found.e_tag).zip(bare(&self.version.tag)).is_some_and(|(now, then)| now != then);
-        if is_other || found.size != self.version.bytes || bytes.is_empty() || bytes.len() as u64 != wanted {
-            return Err(changed(&self.version.name));
-        }
-        Ok(bytes)
-    }
-}
-
-/// How a file will be read.
-#[derive(Clone, Copy)]
-pub(crate) enum Access {
-    InOrder,
-    ByColumn,
 }
 
 /// Writes an object, which does not exist until it is finished.

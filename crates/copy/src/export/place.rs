@@ -80,7 +80,7 @@ impl Place {
 
     pub fn create_empty(&self, name: &str) -> Result<(), MoveFailure> {
         match self {
-            Place::Local(_) => Ok(self.create(name)?.finish()?),
+            Place::Local(folder) => Ok(self.create(name)?.finish().and_then(|()| flush_folder(folder))?),
             Place::Remote(key) => key.join(name)?.put_empty(),
         }
     }
@@ -121,7 +121,7 @@ impl Place {
                 for (old, new) in names {
                     fs::rename(from.join(old), to.join(new)).map_err(|error| unwritable(&to.join(new), error))?;
                 }
-                File::open(to).and_then(|folder| folder.sync_all()).map_err(|error| unwritable(to, error).into())
+                Ok(flush_folder(to)?)
             }
             (Place::Remote(from), Place::Remote(to)) => {
                 let pair = |(old, new): &(String, String)| Ok((from.join(old)?, to.join(new)?));
@@ -194,6 +194,10 @@ impl Write for Sink {
 pub fn write_failure(error: io::Error) -> SqlError {
     let other = |error| SqlError::new(SqlState::IO_ERROR, format!("could not write an exported file: {error}"));
     error.downcast::<SqlError>().unwrap_or_else(other)
+}
+
+fn flush_folder(path: &Path) -> Result<()> {
+    File::open(path).and_then(|folder| folder.sync_all()).map_err(|error| unwritable(path, error))
 }
 
 fn unwritable(path: &Path, error: io::Error) -> SqlError {

@@ -1,6 +1,6 @@
 //! Writes rows as Parquet. A type that Parquet lacks, or that its readers disagree on, is written as its text.
 //!
-//! Invariant: a value is written exactly or not at all.
+//! Invariant: a value is written exactly or not at all, but that a `numeric` without a scale is rounded to 18 places.
 
 use std::sync::Arc;
 
@@ -114,11 +114,10 @@ fn convert(array: &ArrayRef, ty: Type, context: &Context) -> Result<ArrayRef> {
 }
 
 fn at_one_scale(value: Numeric) -> Result<i128> {
-    let units = value.trimmed().short();
-    let units =
-        units.and_then(|(mantissa, scale)| mantissa.checked_mul(numeric::pow10(SCALE_OF_NUMERIC.checked_sub(scale)?)));
-    units.filter(|units| units.unsigned_abs() < 10_u128.pow(Type::MAX_PRECISION.into())).ok_or_else(|| {
-        let message = format!("a numeric does not fit Parquet's DECIMAL(38,{SCALE_OF_NUMERIC}) exactly");
+    let units = expr::numeric::to_units(&value, Type::MAX_PRECISION, SCALE_OF_NUMERIC).ok();
+    let is_zero = value.trimmed().short().is_some_and(|(mantissa, _)| mantissa == 0);
+    units.filter(|units| *units != 0 || is_zero).ok_or_else(|| {
+        let message = format!("a numeric does not fit Parquet's DECIMAL(38,{SCALE_OF_NUMERIC})");
         SqlError::new(SqlState::NUMERIC_VALUE_OUT_OF_RANGE, message).hint("Cast it to a numeric(p,s), or to text.")
     })
 }

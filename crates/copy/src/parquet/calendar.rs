@@ -32,7 +32,7 @@ impl Calendar {
         };
         let (flag, gregorian_since) = if is_int96 { ("legacyINT96", [3, 1]) } else { ("legacyDateTime", [3, 0]) };
         let is_old = match property("version") {
-            Some(version) => super::spark::is_before(version, gregorian_since),
+            Some(version) => crate::folder_values::is_before(version, gregorian_since),
             // Spark began to record its version in 2.4.1.
             None => {
                 let is_javas = footer.created_by().is_some_and(|writer| writer.starts_with("parquet-mr"));

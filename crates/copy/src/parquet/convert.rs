@@ -2,7 +2,7 @@
 //!
 //! Integers, decimals, dates and times are all whole numbers of some power of ten, so one rule serves them all.
 //!
-//! Invariant: a value arrives exactly or not at all. Nothing is rounded, and no time zone is guessed.
+//! Invariant: a value arrives exactly or not at all. Only nanoseconds are rounded, and no time zone is guessed.
 
 use std::ops::RangeInclusive;
 use std::sync::Arc;
@@ -14,7 +14,8 @@ use expr::{Context, Format, ValueReader};
 use model::{Interval, Layout, Numeric, Result, SqlError, SqlState, Type, Value, numeric};
 
 use super::calendar::Calendar;
-use super::{spark, spelt};
+use super::spark;
+use crate::exact::{check_nothing_is_cut, inexact, out_of_range};
 use crate::piece::fault_of_row;
 
 const MICROSECONDS: u8 = 6;
@@ -97,10 +98,12 @@ pub fn convert(
         DataType::Date32 => counts!(Date32Type, 0, date),
         DataType::Time32(TimeUnit::Millisecond) => counts!(Time32MillisecondType, 3),
         DataType::Time64(TimeUnit::Microsecond) => counts!(Time64MicrosecondType, 6),
-        DataType::Time64(TimeUnit::Nanosecond) => counts!(Time64NanosecondType, 9),
+        DataType::Time64(TimeUnit::Nanosecond) => counts!(Time64NanosecondType, 9, |time| Ok(to_microseconds(time))),
         DataType::Timestamp(TimeUnit::Millisecond, _) => counts!(TimestampMillisecondType, 3, timestamp),
         DataType::Timestamp(TimeUnit::Microsecond, _) => counts!(TimestampMicrosecondType, 6, timestamp),
-        DataType::Timestamp(TimeUnit::Nanosecond, _) => counts!(TimestampNanosecondType, 9),
+        DataType::Timestamp(TimeUnit::Nanosecond, _) => {
+            counts!(TimestampNanosecondType, 9, |time| Ok(to_microseconds(time)))
+        }
         DataType::Float32 => floats(array.as_primitive::<Float32Type>().iter(), to, fault),
         DataType::Float64 => floats(array.as_primitive::<Float64Type>().iter(), to, fault),
         DataType::Utf8View => {
@@ -110,9 +113,9 @@ pub fn convert(
         DataType::BinaryView => strings(array.as_binary_view().iter(), to, Format::Binary, context, fault)?,
         DataType::FixedSizeBinary(spark::INT96_BYTES) if matches!(to, Type::Timestamp | Type::TimestampTz) => {
             let instants = spark::int96_seconds(array.as_fixed_size_binary());
-            exact(&mut instants.map(|instant| Some(calendar.rebase_instant(instant?))), to, fault)
+            exact(&mut instants.map(|instant| Some(calendar.rebase_instant(to_microseconds(instant?)))), to, fault)
         }
-        DataType::List(_) => arrays(array.as_list(), to, calendar, context, fault)?,
+        DataType::List(_) => arrays(array, to, calendar, context, fault)?,
         DataType::FixedSizeBinary(_) => {
             strings(array.as_fixed_size_binary().iter(), to, Format::Binary, context, fault)?
         }
@@ -120,18 +123,38 @@ pub fn convert(
     })
 }
 
-/// The elements of these lists, which may be a slice of more.
-pub fn elements_of(lists: &ListArray) -> ArrayRef {
-    let offsets = lists.value_offsets();
-    lists.values().slice(offsets[0] as usize, (offsets[lists.len()] - offsets[0]) as usize)
+/// Rounds to the nearest microsecond, or to the even one of two, as a time that is read from text is rounded.
+fn to_microseconds(nanoseconds: Scaled) -> Scaled {
+    // DuckDB's infinities are the same numbers in every unit.
+    if nanoseconds.mantissa.abs() == i64::MAX.into() {
+        return Scaled::new(nanoseconds.mantissa, MICROSECONDS);
+    }
+    let below = nanoseconds.mantissa.div_euclid(1000);
+    let rounds_up = nanoseconds.mantissa.rem_euclid(1000) + (below & 1) > 500;
+    Scaled::new(below + i128::from(rounds_up), MICROSECONDS)
 }
 
-fn arrays(lists: &ListArray, to: Type, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
-    let element = to.element().ok_or_else(|| SqlError::internal("only an array can hold a list"))?;
-    let first = lists.value_offsets()[0];
-    let starts: Vec<_> = lists.value_offsets().iter().map(|offset| (offset - first) as usize).collect();
-    let mut in_row = |position, error| fault(starts.partition_point(|start| *start <= position) - 1, error);
-    let elements = convert(&elements_of(lists), element, calendar, context, &mut in_row)?;
+/// For lists or maps, which may be a slice of more: where each begins and the last ends, and their elements.
+pub fn elements_of(array: &ArrayRef) -> Option<(Vec<usize>, ArrayRef)> {
+    let (offsets, all): (_, &dyn Array) = match array.as_map_opt() {
+        Some(maps) => (maps.value_offsets(), maps.entries()),
+        None => array.as_list_opt::<i32>().map(|lists| (lists.value_offsets(), lists.values().as_ref()))?,
+    };
+    let starts: Vec<_> = offsets.iter().map(|offset| (offset - offsets[0]) as usize).collect();
+    let elements = all.slice(offsets[0] as usize, starts[array.len()]);
+    Some((starts, elements))
+}
+
+pub fn row_of_element(starts: &[usize], element: usize) -> usize {
+    starts.partition_point(|start| *start <= element) - 1
+}
+
+fn arrays(lists: &ArrayRef, to: Type, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<ArrayRef> {
+    let Some((element, (starts, elements))) = to.element().zip(elements_of(lists)) else {
+        return Err(SqlError::internal("only an array can hold a list"));
+    };
+    let mut in_row = |position, error| fault(row_of_element(&starts, position), error);
+    let elements = convert(&elements, element, calendar, context, &mut in_row)?;
     let array = |row: usize| {
         let values = (starts[row]..starts[row + 1]).map(|position| Value::from_array(&elements, position));
         match lists.is_valid(row).then(|| expr::array_value(to, &values.collect::<Vec<_>>())) {
@@ -278,7 +301,7 @@ fn floats<F: Into<f64> + ToString + Copy>(
     }
 }
 
-fn strings<'a>(
+pub fn strings<'a>(
     values: impl Iterator<Item = Option<&'a [u8]>>,
     to: Type,
     format: Format,
@@ -288,7 +311,7 @@ fn strings<'a>(
     let mut reader = ValueReader::new(to, format, context)?;
     reader.finish_and_reserve(values.size_hint().0);
     for (row, value) in values.enumerate() {
-        let fits = value.map_or(Ok(()), |text| spelt::check_nothing_is_cut(text, to));
+        let fits = value.map_or(Ok(()), |text| check_nothing_is_cut(text, to));
         if let Err(error) = fits.and_then(|()| reader.push(value)) {
             fault(row, fault_of_row(error)?);
             reader.push(None)?;
@@ -304,22 +327,4 @@ fn spell(value: Scaled) -> String {
     let sign = if value.mantissa < 0 { "-" } else { "" };
     let point = if fraction.is_empty() { "" } else { "." };
     format!("{sign}{whole}{point}{fraction}")
-}
-
-#[cold]
-pub fn inexact(value: impl ToString, ty: Type) -> SqlError {
-    let message = format!("value {} cannot be stored as type {ty} without rounding", value.to_string());
-    SqlError::new(state_for(ty), message)
-}
-
-#[cold]
-fn out_of_range(value: impl ToString, ty: Type) -> SqlError {
-    SqlError::new(state_for(ty), format!("value {} is out of range for type {ty}", value.to_string()))
-}
-
-fn state_for(ty: Type) -> SqlState {
-    match ty {
-        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => SqlState::DATETIME_FIELD_OVERFLOW,
-        _ => SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
-    }
 }

@@ -12,7 +12,6 @@ use parquet::file::metadata::ParquetMetaDataReader;
 use parquet::file::reader::Length;
 use parquet::schema::types::SchemaDescriptor;
 
-use super::decode;
 use super::pages::Pages;
 
 const MAX_DEPTH: usize = 1000;
@@ -52,7 +51,7 @@ pub fn read(file: &Pages) -> Result<Option<Arc<SchemaDescriptor>>> {
         let message = format!("the Parquet file's schema is nested more than {MAX_DEPTH} levels deep");
         return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
     }
-    decode(file, || ParquetMetaDataReader::decode_schema(&footer)).map(Some)
+    file.decode(|| ParquetMetaDataReader::decode_schema(&footer)).map(Some)
 }
 
 /// Whether the field at this path within a schema's element may have this type. Field 10 is the logical type.

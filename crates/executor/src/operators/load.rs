@@ -24,6 +24,7 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
     let shared = Arc::new((folder, options.clone(), memory.clone()));
     let wanted = local.tasks.wanted.clone();
     let bytes_read = local.file_bytes.clone();
+    let outputs = Vec::from_iter(0..node.columns.len());
     Ok(stream::generate(|output| async move {
         for (file, _) in files {
             let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
@@ -35,7 +36,7 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
                 let bytes = uncounted.min(Piece::unpack(&piece, 0).bytes.len() as u64);
                 uncounted -= bytes;
                 bytes_read.fetch_add(bytes, Relaxed);
-                output.emit(piece).await;
+                output.emit(piece.project(&outputs)).await;
                 splitter = rest;
             }
             output.still_working().await;
@@ -53,6 +54,7 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
         while let Some(batch) = input.try_next().await? {
             for row in 0..batch.rows() {
                 let piece = Piece::unpack(&batch, row);
+                parser.take_columns_from(piece.file.filter(|_| Piece::uses_folders(&batch, row)));
                 let parsed = match &mut rejects {
                     Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
                     None => parser.parse(piece)?,
@@ -87,12 +89,14 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
             let mut reader = waiter.read(open).await?;
             while let (rest, true) = waiter.run_on(reader, ParquetReader::decode).await? {
                 reader = rest;
-                let batch = reader.next_batch(&mut |row| match &mut rejects {
+                let batch = reader.take_batch(&mut |row| match &mut rejects {
                     Some(rejects) => rejects.add(row),
                     None => Err(row.error),
                 })?;
-                let Some(batch) = batch else { break };
-                output.emit(batch.project(&outputs)).await;
+                match batch {
+                    Some(batch) => output.emit(batch.project(&outputs)).await,
+                    None => output.still_working().await,
+                }
             }
             bytes_read.fetch_add(bytes, Relaxed);
             output.still_working().await;

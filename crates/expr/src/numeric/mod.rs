@@ -331,7 +331,7 @@ fn round_long(value: &Long, places: i64, rounding: Rounding) -> Result<Numeric> 
 
 /// How a `Decimal` of this precision and scale holds the value, once rounded.
 #[inline(always)]
-pub(crate) fn to_units(value: &Numeric, precision: u8, scale: u8) -> Result<i128> {
+pub fn to_units(value: &Numeric, precision: u8, scale: u8) -> Result<i128> {
     let units = match value.short() {
         Some((mantissa, own_scale)) => match own_scale.cmp(&scale) {
             Ordering::Equal => Some(mantissa),

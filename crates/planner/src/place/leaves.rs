@@ -9,9 +9,9 @@ use itertools::Itertools;
 use model::catalog::{Distribution, Partitioning, Table};
 use model::distribution::{hash_values, segment_of};
 use model::{ColumnNumber, Result, Rule, SegmentId, Type, Value};
-use plan::CopyOrigin;
 use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
+use plan::{CopyOrigin, LoadFile};
 
 use super::Planner;
 use super::fetch::{ADDRESS_BYTES, Stored};
@@ -302,6 +302,10 @@ impl Planner<'_> {
         }
         let columns = [("first line", Type::Int8), ("data", Type::Bytea), ("file", Type::Text)];
         let columns = columns.into_iter().chain(copy.line.map(|_| ("first row", Type::Int8)));
+        let has_values_in_path = |file: &LoadFile| file.version.name.contains('=');
+        let may_use_folders = matches!(&source, Operator::SplitFiles { files, options }
+            if !options.column_names.is_empty() && files.iter().any(has_values_in_path));
+        let columns = columns.chain(may_use_folders.then_some(("uses folders", Type::Bool)));
         let columns: Vec<_> = columns.map(|(name, ty)| self.columns.add(name, ty)).collect();
         let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);
         let pieces = self.round_robin(Path { columns: columns.clone(), ..data }, profile.width());

@@ -23,7 +23,9 @@ impl Binder<'_> {
     }
 
     pub fn check_subquery_is_allowed(&mut self) -> Result<()> {
-        if let clause @ (Clause::Check | Clause::Default | Clause::Argument | Clause::Transform) = self.level().clause {
+        if let clause @ (Clause::Check | Clause::Default | Clause::Argument | Clause::Transform | Clause::CopyWhere) =
+            self.level().clause
+        {
             return Err(SqlError::unsupported(format!("a subquery in {}", clause.name())));
         }
         self.count_join()

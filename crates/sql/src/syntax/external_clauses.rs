@@ -114,6 +114,9 @@ fn read_definition(reader: &mut Reader, is_writable: bool) -> Result<ExternalDef
 }
 
 fn read_option(reader: &mut Reader) -> Result<(String, Vec<String>)> {
+    if reader.eat("header match") {
+        return Ok(("header".to_owned(), vec!["match".to_owned()]));
+    }
     if let Some(flag) = ["header", "fill missing fields"].into_iter().find(|flag| reader.eat(flag)) {
         return Ok((flag.replace(' ', "_"), vec!["on".to_owned()]));
     }

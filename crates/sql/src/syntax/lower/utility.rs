@@ -54,7 +54,7 @@ impl Lowering<'_> {
         if copy.is_program {
             return Ok(Command::CopyWithProgram);
         }
-        refuse(copy.where_clause.is_some(), "COPY ... WHERE")?;
+        let condition = self.optional_expr(&copy.where_clause)?;
         let rejects = self.extensions.rejects.take();
         if rejects.is_some() && !copy.is_from {
             return Err(syntax_error("COPY single row error handling only available using COPY FROM"));
@@ -73,7 +73,7 @@ impl Lowering<'_> {
             [(_, OptionValue::One(log))] if path.is_some() && copy.is_from => Some(log.clone()),
             _ => return Err(syntax_error("FILE_LOG takes the name of one table, and is only for loading files")),
         };
-        Ok(Command::Copy(Copy { rows, path, options, rejects, file_log }))
+        Ok(Command::Copy(Copy { rows, path, options, rejects, file_log, condition }))
     }
 
     pub(super) fn comment(&self, comment: &raw::CommentStmt) -> Result<Command> {

@@ -7,8 +7,6 @@ use arrow::array::ArrayRef;
 use expr::{Context, Format, ValueReader};
 use model::{Interval, Result, SqlError, SqlState, Type, Value};
 
-use super::convert::inexact;
-
 /// Fails if the type's reader would cut off characters, or the digits of a second that come after the sixth.
 pub fn check_nothing_is_cut(text: &[u8], ty: Type) -> Result<()> {
     match ty {
@@ -91,4 +89,22 @@ fn significant_digits(number: &str) -> (String, i64) {
     let exponent = i64::from(exponent.parse::<i32>().unwrap_or(0));
     let power = exponent - fraction.len() as i64 + (digits.len() - kept.len()) as i64;
     (kept.trim_start_matches('0').to_owned(), if kept.is_empty() { 0 } else { power })
+}
+
+#[cold]
+pub fn inexact(value: impl ToString, ty: Type) -> SqlError {
+    let message = format!("value {} cannot be stored as type {ty} without rounding", value.to_string());
+    SqlError::new(state_for(ty), message)
+}
+
+#[cold]
+pub fn out_of_range(value: impl ToString, ty: Type) -> SqlError {
+    SqlError::new(state_for(ty), format!("value {} is out of range for type {ty}", value.to_string()))
+}
+
+fn state_for(ty: Type) -> SqlState {
+    match ty {
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => SqlState::DATETIME_FIELD_OVERFLOW,
+        _ => SqlState::NUMERIC_VALUE_OUT_OF_RANGE,
+    }
 }

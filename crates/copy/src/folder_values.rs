@@ -1,0 +1,81 @@
+//! Columns whose values are in the names of folders, such as `day=2024-01-31`, as Hive and Spark write them.
+
+use arrow::array::ArrayRef;
+use expr::{Context, ValueReader};
+use model::{Result, SqlError, SqlState, Type, Value};
+
+use crate::exact::read_exactly;
+
+const NULL_IN_A_FOLDERS_NAME: &str = "__HIVE_DEFAULT_PARTITION__";
+
+/// What follows `=` in each folder above a file that names this column, innermost first.
+pub fn folders_of<'a>(path: &'a str, column: &str) -> impl Iterator<Item = &'a str> {
+    let folders = path.rsplit('/').skip(1).filter_map(|folder| folder.split_once('='));
+    let is_named = |name: &str| unescape(name.as_bytes(), b"%").eq_ignore_ascii_case(column.as_bytes());
+    folders.filter_map(move |(name, value)| is_named(name).then_some(value))
+}
+
+/// The text of a column's value, if a folder gives one. The inner `None` is NULL.
+pub fn spelling_in_path(path: &str, column: &str) -> Option<Option<Vec<u8>>> {
+    let value = folders_of(path, column).next()?;
+    Some((value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value.as_bytes(), b"%")))
+}
+
+/// An array of the one value that a folder gives a column of a Parquet file, whose footer names its `writer`.
+pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
+    let Some(spelling) = spelling_in_path(path, column) else { return Ok(None) };
+    let is_word_for_null = folders_of(path, column).next() == Some("NULL") && writes_null_as_a_word(writer);
+    let Some(spelling) = spelling.filter(|_| !is_word_for_null) else {
+        return Ok(Some(Value::to_array(ty.layout(), &[Value::Null])));
+    };
+    let as_sql = ValueReader::check_encoding(&spelling).and_then(|text| read_exactly(text, ty, context));
+    let Some(bytes) = (ty == Type::Bytea).then(|| bytes_meant_by(writer, &spelling)).flatten() else {
+        return as_sql.map(Some);
+    };
+    let meant = Value::Bytes(bytes);
+    // A folder that was named by hand may hold PostgreSQL's hexadecimal, whoever wrote its files.
+    if spelling.starts_with(b"\\x") && as_sql.is_ok_and(|array| Value::from_array(&array, 0) != meant) {
+        let value = folders_of(path, column).next().unwrap_or_default();
+        let message = format!("the bytea value \"{value}\" in a folder's name has two readings");
+        return Err(SqlError::new(SqlState::INVALID_TEXT_REPRESENTATION, message)
+            .hint("Load it into a text column, and then use decode or convert_to."));
+    }
+    Ok(Some(Value::to_array(ty.layout(), &[meant])))
+}
+
+/// DuckDB did so before version 1.5. Since then `NULL` in a folder's name is that text.
+fn writes_null_as_a_word(writer: &str) -> bool {
+    // Its first versions gave no number.
+    writer == "DuckDB" || writer.strip_prefix("DuckDB version v").is_some_and(|version| is_before(version, [1, 5]))
+}
+
+/// Whether a version such as `2.4.8` is older than this major and minor one.
+pub fn is_before(version: &str, other: [u32; 2]) -> bool {
+    version.split('.').map(|number| number.parse().unwrap_or(u32::MAX)).lt(other)
+}
+
+/// Programs spell bytes in a folder's name in different ways. `None` if this one's way is not known.
+fn bytes_meant_by(writer: &str, spelling: &[u8]) -> Option<Vec<u8>> {
+    if writer.starts_with("DuckDB") {
+        // It escapes every backslash, so a name with a bare one is somebody else's.
+        let is_escape =
+            |rest: &[u8]| matches!(rest, [b'x', high, low, ..] if high.is_ascii_hexdigit() && low.is_ascii_hexdigit());
+        return spelling.split(|byte| *byte == b'\\').skip(1).all(is_escape).then(|| unescape(spelling, b"\\x"));
+    }
+    (writer.starts_with("parquet-cpp") || writer.starts_with("parquet-mr")).then(|| spelling.to_vec())
+}
+
+/// The escape and two hexadecimal digits stand for one byte.
+fn unescape(mut rest: &[u8], escape: &[u8]) -> Vec<u8> {
+    let mut bytes = Vec::new();
+    while let [first, ..] = rest {
+        let digit = |position: usize| char::from(*rest.strip_prefix(escape)?.get(position)?).to_digit(16);
+        let (byte, length) = match (digit(0), digit(1)) {
+            (Some(high), Some(low)) => ((high << 4 | low) as u8, escape.len() + 2),
+            _ => (*first, 1),
+        };
+        bytes.push(byte);
+        rest = &rest[length..];
+    }
+    bytes
+}

@@ -1,0 +1,135 @@
+//! Turns structs, maps and lists into JSON. Each value inside is first read as the type that fits it, and is then
+//! spelt as `to_json` would spell it.
+
+use arrow::array::{Array, ArrayRef, AsArray, StringArray};
+use arrow::datatypes::DataType;
+use expr::json::{List, strings};
+use expr::{Column, ColumnId, Context, Evaluator, Format};
+use model::{Batch, Result, SqlError, SqlState, Type};
+
+use super::calendar::Calendar;
+use super::convert::{self, Fault};
+use super::spark::INT96_BYTES;
+
+const MAX_DEPTH: usize = 32;
+
+/// The values of one level of a column.
+enum Values {
+    Scalars(StringArray),
+    Structs(ArrayRef, Vec<(String, Values)>),
+    /// With the position at which each begins, and then that at which the last ends.
+    Lists(ArrayRef, Vec<usize>, Box<Values>),
+    Maps(ArrayRef, Vec<usize>, Box<[Values; 2]>),
+}
+
+pub fn is_wanted(from: &DataType, to: Type) -> bool {
+    from.is_nested() && matches!(to, Type::Json | Type::Jsonb)
+}
+
+/// Fails if some part of the type has no JSON. `depth` is the number of levels above it.
+pub fn check(from: &DataType, is_int96: bool, depth: usize) -> Result<()> {
+    if depth > MAX_DEPTH {
+        let message = format!("the file's column is nested more than {MAX_DEPTH} levels deep");
+        return Err(SqlError::new(SqlState::STATEMENT_TOO_COMPLEX, message));
+    }
+    match from {
+        DataType::Struct(fields) => fields.iter().try_for_each(|field| check(field.data_type(), is_int96, depth + 1)),
+        DataType::List(inner) | DataType::Map(inner, _) => check(inner.data_type(), is_int96, depth + 1),
+        scalar => convert::check(scalar, natural_type(scalar), is_int96),
+    }
+}
+
+fn natural_type(scalar: &DataType) -> Type {
+    match scalar {
+        DataType::Boolean => Type::Bool,
+        DataType::Float32 => Type::Float4,
+        DataType::Float64 => Type::Float8,
+        DataType::UInt64 | DataType::Decimal128(..) => Type::Numeric,
+        DataType::Date32 => Type::Date,
+        DataType::Time32(_) | DataType::Time64(_) => Type::Time,
+        DataType::Timestamp(_, None) => Type::Timestamp,
+        DataType::Timestamp(..) | DataType::FixedSizeBinary(INT96_BYTES) => Type::TimestampTz,
+        DataType::BinaryView | DataType::FixedSizeBinary(_) => Type::Bytea,
+        _ if scalar.is_integer() => Type::Int8,
+        _ => Type::Text,
+    }
+}
+
+/// The types have passed [`check`].
+pub fn convert(
+    array: &ArrayRef,
+    to: Type,
+    calendar: Calendar,
+    context: &Context,
+    fault: &mut Fault,
+) -> Result<ArrayRef> {
+    // What is stored must not depend on who loads it.
+    let in_utc = Context { time_zone: "UTC".to_owned(), ..context.clone() };
+    let values = Values::new(array, calendar, &in_utc, fault)?;
+    let spell = |row| {
+        let mut text = Vec::new();
+        array.is_valid(row).then(|| values.write(row, &mut text).map(|()| text)).transpose()
+    };
+    let texts = (0..array.len()).map(spell).collect::<Result<Vec<_>>>()?;
+    convert::strings(texts.iter().map(Option::as_deref), to, Format::Text, context, fault)
+}
+
+impl Values {
+    fn new(array: &ArrayRef, calendar: Calendar, context: &Context, fault: &mut Fault) -> Result<Self> {
+        if let Some(structs) = array.as_struct_opt() {
+            let fields = structs.column_names().into_iter().zip(structs.columns());
+            let fields = fields.map(|(name, field)| Ok((name.to_owned(), Self::new(field, calendar, context, fault)?)));
+            return Ok(Self::Structs(array.clone(), fields.collect::<Result<_>>()?));
+        }
+        if let Some((starts, elements)) = convert::elements_of(array) {
+            let mut in_row = |position, error| fault(convert::row_of_element(&starts, position), error);
+            let mut inner = |array: &ArrayRef| Self::new(array, calendar, context, &mut in_row);
+            if array.as_map_opt().is_some() {
+                let entries = elements.as_struct();
+                let pairs = Box::new([inner(entries.column(0))?, inner(entries.column(1))?]);
+                return Ok(Self::Maps(array.clone(), starts, pairs));
+            }
+            let elements = Box::new(inner(&elements)?);
+            return Ok(Self::Lists(array.clone(), starts, elements));
+        }
+        let column = Column { id: ColumnId(0), ty: natural_type(array.data_type()) };
+        let scalars = Batch::new(vec![convert::convert(array, column.ty, calendar, context, fault)?], array.len());
+        let to_json = Evaluator::new(&expr::call("to_json", vec![column.into()])?, &[column.id], context)?;
+        Ok(Self::Scalars(model::batch::flatten(&to_json.evaluate(&scalars)?)?.as_string().clone()))
+    }
+
+    fn write(&self, row: usize, out: &mut Vec<u8>) -> Result<()> {
+        match self {
+            Self::Scalars(texts) if texts.is_valid(row) => out.extend_from_slice(texts.value(row).as_bytes()),
+            Self::Structs(array, fields) if array.is_valid(row) => {
+                let mut members = List::open("{", ",", out);
+                fields.iter().try_for_each(|(name, field)| field.write_member(name.as_bytes(), row, members.item()))?;
+                members.close("}")?;
+            }
+            Self::Lists(array, starts, elements) if array.is_valid(row) => {
+                let mut list = List::open("[", ",", out);
+                (starts[row]..starts[row + 1]).try_for_each(|element| elements.write(element, list.item()))?;
+                list.close("]")?;
+            }
+            Self::Maps(array, starts, pairs) if array.is_valid(row) => {
+                let [keys, values] = &**pairs;
+                let mut members = List::open("{", ",", out);
+                for entry in starts[row]..starts[row + 1] {
+                    let mut key = Vec::new();
+                    keys.write(entry, &mut key)?;
+                    let key = expr::json::Node::new(&key).text()?.unwrap_or_default();
+                    values.write_member(&key, entry, members.item())?;
+                }
+                members.close("}")?;
+            }
+            _ => out.extend_from_slice(b"null"),
+        }
+        Ok(())
+    }
+
+    fn write_member(&self, key: &[u8], row: usize, out: &mut Vec<u8>) -> Result<()> {
+        strings::quote(key, out)?;
+        out.push(b':');
+        self.write(row, out)
+    }
+}
