@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use itertools::Itertools;
 use testbed::{Cluster, Postgres, Role};
-use tokio::io::{AsyncBufReadExt, BufReader};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
 use tokio::process::Command;
 
 use crate::{LEDGERLINE, REPOSITORY, python, python_in};
@@ -77,13 +77,32 @@ async fn jdbc_finds_the_next_coordinator_by_its_url_and_loses_no_commit() {
     /// The minute in which service resumes, and as long again for a busy machine to finish the batches.
     const TIMEOUT: Duration = Duration::from_secs(120);
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
-    let mut command = java_with_url("JdbcFailover.java", &(cluster.config().jdbc_url() + "&targetServerType=primary"));
-    let mut writer = command.stdout(Stdio::piped()).spawn().expect("java");
-    let mut said = BufReader::new(writer.stdout.take().unwrap()).lines();
-    assert_eq!(said.next_line().await.unwrap().as_deref(), Some("writing"));
     let status = cluster.status().await;
-    status.on_host(&status.one(Role::Coordinator).host).kill();
-    let verdict = tokio::time::timeout(TIMEOUT, said.next_line()).await.expect("the writer gets through again");
-    assert_eq!(verdict.unwrap().as_deref(), Some("lost: []"));
+    let leader = &status.one(Role::Coordinator).host;
+    let config = cluster.config();
+    let url = config.jdbc_url() + "&targetServerType=primary";
+    let (_, options) = url.rsplit_once('/').unwrap();
+    // One writer begins on each coordinator, so one loses its connection and the others only their leader.
+    let mut writers = Vec::new();
+    for (number, coordinator) in config.coordinator_ids().enumerate() {
+        let first_url = format!("jdbc:postgresql://{}/{options}", config.sql_address(coordinator));
+        let mut command = java_with_url("JdbcFailover.java", &url);
+        command.arg(first_url).arg(format!("entry_{number}"));
+        let mut writer = command.stdin(Stdio::piped()).stdout(Stdio::piped()).spawn().expect("java");
+        let said = BufReader::new(writer.stdout.take().unwrap()).lines();
+        writers.push((writer, said));
+    }
+    for (_, said) in &mut writers {
+        assert_eq!(said.next_line().await.unwrap().as_deref(), Some("writing"));
+    }
+    status.on_host(leader).kill();
+    let deadline = tokio::time::Instant::now() + TIMEOUT;
+    for (writer, _) in &mut writers {
+        writer.stdin.as_mut().unwrap().write_all(b"killed\n").await.unwrap();
+    }
+    for (_, said) in &mut writers {
+        let verdict = tokio::time::timeout_at(deadline, said.next_line()).await.expect("the writer gets through again");
+        assert_eq!(verdict.unwrap().as_deref(), Some("lost: []"));
+    }
     cluster.assert_nothing_panicked();
 }
