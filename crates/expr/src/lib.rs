@@ -65,7 +65,7 @@ pub use functions::moments::Moments;
 pub use functions::power_sums::PowerSums;
 pub use functions::{
     DIGEST, MEAN, Meaning, SEGMENT_OF, bitmaps, has_function, parse_identifier, quote_identifier, signatures,
-    split_identifiers,
+    split_identifiers, unit_length,
 };
 pub use record::{record_heading, record_values};
 pub use reg::{no_such_object, parts as reg_parts, reg_number, reg_value};

@@ -14,7 +14,7 @@ use crate::physical::{
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
     Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableFallback, TableRef,
 };
-use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
+use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, OfValues, WindowCall, WindowFunction};
 use crate::{
     BlockAddress, Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Stretch,
     Window,
@@ -359,7 +359,10 @@ model::formats! {
         9 => LastValue(0 => expr: Expr),
         10 => NthValue(0 => value: Expr, 1 => position: Expr),
         11 => Aggregate(0 => aggregate: Aggregate),
+        #[since(V4)] 12 => OfValues(0 => function: OfValues, 1 => value: Expr),
     }
+
+    enum OfValues { 0 => Nth { 0 => n: u32, 1 => from_end: bool }, 1 => CountDistinct, 2 => Median }
 
     struct Frame {
         0 => units: FrameUnits,

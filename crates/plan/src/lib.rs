@@ -30,4 +30,4 @@ pub use grid::{Grid, MotionPeers};
 pub use location::{Location, bucket_and_key};
 pub use order::{RowOrder, RowOrders};
 pub use properties::{BreakerKind, Flow, LogicalProperties, Properties};
-pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, Window, WindowCall, WindowFunction};
+pub use window::{Frame, FrameBound, FrameExclusion, FrameUnits, OfValues, Window, WindowCall, WindowFunction};

@@ -42,6 +42,20 @@ pub enum WindowFunction {
     NthValue(Expr, Expr),
     /// Neither DISTINCT nor ordered.
     Aggregate(Aggregate),
+    OfValues(OfValues, Expr),
+}
+
+/// A function of those values in a frame that are not NULL.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum OfValues {
+    /// `n` is at least 1.
+    Nth {
+        n: u32,
+        from_end: bool,
+    },
+    CountDistinct,
+    /// Of `float8`s.
+    Median,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -104,7 +118,7 @@ macro_rules! exprs {
                 use WindowFunction::*;
                 match function {
                     RowNumber | Rank | DenseRank | PercentRank | CumeDist => {}
-                    Ntile(arg) | FirstValue(arg) | LastValue(arg) => exprs.push(arg),
+                    Ntile(arg) | FirstValue(arg) | LastValue(arg) | OfValues(_, arg) => exprs.push(arg),
                     NthValue(value, n) => exprs.extend([value, n]),
                     Lag { value, offset, default } | Lead { value, offset, default } => {
                         exprs.extend([value, offset, default]);
@@ -177,7 +191,7 @@ impl WindowCall {
         match function {
             RowNumber | Ntile(_) | Lag { .. } | Lead { .. } => false,
             Rank | DenseRank | PercentRank | CumeDist => true,
-            FirstValue(_) | LastValue(_) | NthValue(..) | Aggregate(_) => {
+            FirstValue(_) | LastValue(_) | NthValue(..) | Aggregate(_) | OfValues(..) => {
                 let is_whole = frame.start == FrameBound::Unbounded && frame.end == FrameBound::Unbounded;
                 frame.units != FrameUnits::Rows && !is_whole
                     || matches!(frame.exclusion, FrameExclusion::Group | FrameExclusion::Ties)
@@ -209,6 +223,7 @@ impl WindowCall {
                 of_frame().filter(|_| aggregate.combines_exactly())
             }
             Aggregate(_) => of_frame(),
+            OfValues(..) => None,
         }
     }
 }

@@ -49,7 +49,7 @@ pub(crate) enum ExprKind {
     /// The word DEFAULT.
     Default,
     Cast(Box<Expr>, Box<TypeName>),
-    /// The collation is one that compares bytes, as all text is compared. It may know the cases of more letters.
+    TryCast(Box<Expr>, Box<TypeName>),
     Collate(Box<Expr>, String),
     Prefix(String, Box<Expr>),
     Infix(Box<Expr>, String, Box<Expr>),
@@ -172,6 +172,7 @@ pub(crate) struct Call {
     pub order_by: Vec<OrderKey>,
     pub within_group: Vec<OrderKey>,
     pub filter: Option<Expr>,
+    pub ignores_nulls: bool,
     pub over: Option<Over>,
 }
 
@@ -280,13 +281,16 @@ impl Ordering {
 pub(crate) struct Select {
     pub identity: Identity,
     pub distinct: Option<Distinct>,
-    pub outputs: Vec<Output>,
+    pub outputs: Arc<Vec<Output>>,
     pub from: Vec<FromItem>,
     pub condition: Option<Expr>,
     pub group_by: Vec<GroupingItem>,
     /// GROUP BY DISTINCT.
     pub distinct_sets: bool,
+    /// GROUP BY ALL, which leaves `group_by` empty.
+    pub groups_by_all: bool,
     pub having: Option<Expr>,
+    pub qualify: Option<Expr>,
     pub windows: Vec<(String, Window)>,
     /// FOR UPDATE, FOR SHARE or the like.
     pub locks_rows: bool,
@@ -302,6 +306,8 @@ pub(crate) enum Distinct {
 pub(crate) struct Output {
     pub expr: Expr,
     pub alias: Option<String>,
+    /// The columns that a `*` leaves out.
+    pub excluded: Vec<Name>,
 }
 
 #[derive(PartialEq)]
@@ -380,6 +386,7 @@ pub(crate) struct Join {
     pub right: FromItem,
     pub preserved: Preserved,
     pub constraint: JoinConstraint,
+    pub is_as_of: bool,
 }
 
 /// The sides of a join whose rows are kept even if they match nothing.
@@ -466,9 +473,19 @@ pub(crate) struct Merge {
 
 #[derive(PartialEq)]
 pub(crate) struct When {
-    pub is_matched: bool,
+    pub rows: MergeRows,
     pub condition: Option<Expr>,
     pub action: MergeAction,
+}
+
+/// The rows that a WHEN clause is about.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MergeRows {
+    Matched,
+    /// NOT MATCHED.
+    OnlyInSource,
+    /// NOT MATCHED BY SOURCE.
+    OnlyInTarget,
 }
 
 #[derive(PartialEq)]

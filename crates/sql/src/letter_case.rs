@@ -1,29 +1,33 @@
-//! Which letters have an upper and a lower case: those of ASCII, or under the collation "C.utf8" all of Unicode's.
+//! What a collation changes. Under "C.utf8" all of Unicode's letters have cases, and not only those of ASCII. Under
+//! "und-x-icu" so do they, and texts are ordered by keys instead of by their bytes.
 //!
-//! Every collation that is accepted sorts by bytes, so this is all that one can change. As in PostgreSQL, a collation passes
+//! As in PostgreSQL, a collation passes
 //! from a text to whatever text is made of it. COLLATE leaves a mark in the expression, and the calls that care look for it.
 //!
 //! Invariant: a call is refused if its collation is in doubt, as it is for a column that an aggregate or a UNION has made.
 
 use std::collections::HashMap;
 
-use expr::{Coercion, Column, ColumnId, Expr};
+use expr::{Coercion, Column, ColumnId, CompareOp, Expr};
 use model::{Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
 use crate::mentions::Mention;
 use crate::refusal::refuse;
 use crate::scope::Field;
-use crate::type_name::{check_collatable, knows_unicode};
+use crate::type_name::{ICU_COLLATION, check_collatable, knows_unicode};
 use crate::variables::Letters;
 
 const MARK: &str = "(collate)";
+const ICU_MARK: &str = "(collate_icu)";
+const ICU_KEY: &str = "(icu_key)";
 
 #[derive(Default)]
 pub(crate) struct LetterCases {
     /// The first column that was made after the statement named a collation that knows Unicode, if it has.
     first_suspect: Option<ColumnId>,
     known: HashMap<ColumnId, Letters>,
+    has_named_icu: bool,
 }
 
 impl LetterCases {
@@ -39,6 +43,11 @@ impl LetterCases {
         }
         let value =
             if value.ty() == Type::Unknown { expr::coerce(value, Type::Text, Coercion::Implicit)? } else { value };
+        if collation == ICU_COLLATION {
+            model::version::require(model::version::FormatVersion::V4, format_args!("collation \"{collation}\""))?;
+            self.has_named_icu = true;
+            return expr::call(ICU_MARK, vec![value]);
+        }
         expr::call(MARK, vec![value, if knows_unicode(collation) { Expr::TRUE } else { Expr::FALSE }])
     }
 
@@ -62,6 +71,7 @@ impl LetterCases {
             _ if check_collatable(value.ty()).is_err() && !value.ty().has_records() => Letters::Default,
             Expr::Call { name, args, .. } if name == MARK && args[1] == Expr::TRUE => Letters::Unicode,
             Expr::Call { name, .. } if name == MARK => Letters::Ascii,
+            Expr::Call { name, .. } if name == ICU_MARK => Letters::Icu,
             // A record passes on no collation, but its fields keep theirs.
             Expr::Call { name, args, .. } if name == "(field)" && !self.is_plain(&args[0]) => Letters::InDoubt,
             Expr::Column(column) if column.id < first_suspect => Letters::Default,
@@ -81,11 +91,37 @@ impl LetterCases {
         })
     }
 
+    /// Whether values that are compared with one another are ordered otherwise than by their bytes.
+    pub fn orders_by_keys<'e>(&self, values: impl IntoIterator<Item = &'e Expr>) -> Result<bool> {
+        match self.has_named_icu.then(|| self.of_all(values.into_iter())) {
+            Some(Letters::InDoubt) => Err(SqlError::unsupported("ordering values whose collation is not certain")
+                .hint("Add a COLLATE clause to them.")),
+            letters => Ok(letters == Some(Letters::Icu)),
+        }
+    }
+
+    /// What to sort by in order to sort the value.
+    pub fn order_key(&self, value: Expr) -> Result<Expr> {
+        if self.orders_by_keys([&value])? { key_of_text(value) } else { Ok(value) }
+    }
+
+    /// As [`expr::compare`], under the operands' collation.
+    pub fn compare(&self, op: CompareOp, left: Expr, right: Expr) -> Result<Expr> {
+        let needs_order = matches!(op, CompareOp::Lt | CompareOp::LtEq | CompareOp::Gt | CompareOp::GtEq);
+        match needs_order && self.orders_by_keys([&left, &right])? {
+            true => expr::compare(op, key_of_text(left)?, key_of_text(right)?),
+            false => expr::compare(op, left, right),
+        }
+    }
+
     /// As [`expr::call`], under the arguments' collation.
     pub fn call(&self, name: &str, args: Vec<Expr>) -> Result<Expr> {
         self.check_pattern(name, &args)?;
         let call = expr::call(name, args)?;
         let Expr::Call { name, args, .. } = &call else { return Ok(call) };
+        if matches!(name.as_str(), "greatest" | "least") && self.orders_by_keys(args)? {
+            return text_of_key(expr::call(name, args.iter().cloned().map(key_of_text).collect::<Result<_>>()?)?);
+        }
         if !matches!(name.as_str(), "lower" | "upper" | "initcap" | "~~*" | "!~~*") {
             return Ok(call);
         }
@@ -93,10 +129,14 @@ impl LetterCases {
             Letters::Default | Letters::Ascii => Ok(call),
             Letters::InDoubt => Err(SqlError::unsupported(format!("{name} of a value whose collation is not certain"))
                 .hint("Add a COLLATE clause to the argument.")),
-            Letters::Unicode => match name.strip_suffix('*') {
-                Some(like) => expr::call(like, args.iter().map(lowered).collect::<Result<_>>()?),
-                None => expr::call(&format!("(unicode_{name})"), args.clone()),
-            },
+            Letters::Icu if name == "initcap" => Err(SqlError::unsupported("initcap under this collation")),
+            letters @ (Letters::Unicode | Letters::Icu) => {
+                let cases = if letters == Letters::Icu { "icu" } else { "unicode" };
+                match name.strip_suffix('*') {
+                    Some(like) => expr::call(like, args.iter().map(|arg| lowered(arg, cases)).collect::<Result<_>>()?),
+                    None => expr::call(&format!("({cases}_{name})"), args.clone()),
+                }
+            }
         }
     }
 
@@ -112,6 +152,20 @@ impl LetterCases {
     }
 }
 
+pub(crate) fn key_of_text(text: Expr) -> Result<Expr> {
+    refuse(!text.ty().is_string() && text.ty() != Type::Unknown, "ordering arrays or rows under this collation")?;
+    expr::call(ICU_KEY, vec![text])
+}
+
+pub(crate) fn is_order_key(value: &Expr) -> bool {
+    matches!(value, Expr::Call { name, .. } if name == ICU_KEY)
+}
+
+/// Undoes [`LetterCases::order_key`].
+pub(crate) fn text_of_key(key: Expr) -> Result<Expr> {
+    expr::call(ICU_MARK, vec![expr::call("(icu_text)", vec![key])?])
+}
+
 fn is_ascii_constant(value: &Expr) -> bool {
     match value {
         Expr::Literal(Value::Text(text), _) => text.is_ascii(),
@@ -122,9 +176,9 @@ fn is_ascii_constant(value: &Expr) -> bool {
 }
 
 /// LIKE would see the blanks that pad a `char(n)`, which this drops.
-fn lowered(text: &Expr) -> Result<Expr> {
+fn lowered(text: &Expr, cases: &str) -> Result<Expr> {
     refuse(matches!(text.ty(), Type::Char(_)), "ILIKE of type character under a collation that knows Unicode")?;
-    expr::call("(unicode_lower)", vec![text.clone()])
+    expr::call(&format!("({cases}_lower)"), vec![text.clone()])
 }
 
 impl Binder<'_> {
@@ -135,8 +189,8 @@ impl Binder<'_> {
         }
         let has_named_another = self.collation.is_some() || !self.stored_collations.is_empty();
         let mut collate = |value, name| self.letter_cases.collate(value, name, self.columns.count(), has_named_another);
-        if letters == Letters::Unicode {
-            return collate(value, "C.utf8");
+        if letters != Letters::InDoubt {
+            return collate(value, if letters == Letters::Icu { ICU_COLLATION } else { "C.utf8" });
         }
         // Two marks that disagree leave it in doubt.
         Ok(Expr::Coalesce(vec![collate(Expr::null(value.ty()), "C.utf8")?, collate(value, "C")?]))

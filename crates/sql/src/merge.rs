@@ -14,7 +14,7 @@ use crate::binder::Binder;
 use crate::branches::{Branch, Split, action_number, first_of};
 use crate::scalar::is_null;
 use crate::scope::{Clause, Source, columns_of};
-use crate::syntax::ast::{self, MergeAction, Preserved};
+use crate::syntax::ast::{self, MergeAction, MergeRows, Preserved};
 use crate::write::{Found, RowAddress};
 
 /// The join of a MERGE, as its branches need it.
@@ -24,6 +24,8 @@ struct Joined<'a> {
     address: RowAddress,
     /// The target, and then the source's FROM items.
     sources: Vec<Source>,
+    /// NULL for a row of the target alone. It is there if some clause is about those.
+    source_marker: Option<Column>,
 }
 
 fn affected_twice() -> SqlError {
@@ -67,12 +69,22 @@ impl Binder<'_> {
         self.level().sources.insert(0, target);
         let on = self.condition(Clause::On, on)?;
         let inserts = clauses.iter().any(|when| matches!(when.action, MergeAction::Insert(..)));
+        let keeps_target = clauses.iter().any(|when| when.rows == MergeRows::OnlyInTarget);
         self.writes.is_one_row = source.has_at_most_one_row()
+            && !keeps_target
             && !self.has_deferred(&on)
             && fixes_a_key(table, &self.level().sources[0], &on);
-        let rows = self.plan_join(source, scan, if inserts { Preserved::Left } else { Preserved::Neither }, on)?;
+        let preserved = match (inserts, keeps_target) {
+            (false, false) => Preserved::Neither,
+            (true, false) => Preserved::Left,
+            (false, true) => Preserved::Right,
+            (true, true) => Preserved::Both,
+        };
+        let source_marker = keeps_target.then(|| self.columns.add("in source", model::Type::Bool));
+        let source = source.extend(source_marker.map(|marker| (marker, Expr::TRUE)).into_iter().collect());
+        let rows = self.plan_join(source, scan, preserved, on)?;
 
-        let joined = Joined { table, clauses, address, sources: self.level().sources.clone() };
+        let joined = Joined { table, clauses, address, sources: self.level().sources.clone(), source_marker };
         let action = self.choose_clause(&joined)?;
         self.require_select_if_target_is_read(table);
         let mut split = self.split(rows, action)?;
@@ -90,13 +102,21 @@ impl Binder<'_> {
     fn choose_clause(&mut self, joined: &Joined) -> Result<Expr> {
         let mut matched = Vec::new();
         let mut unmatched = Vec::new();
-        for (number, ast::When { is_matched, condition, .. }) in joined.clauses.iter().enumerate() {
-            let visible = joined.sources[usize::from(!is_matched)..].to_vec();
+        let mut left_over = Vec::new();
+        for (number, ast::When { rows, condition, .. }) in joined.clauses.iter().enumerate() {
+            let (visible, choices) = match rows {
+                MergeRows::Matched => (joined.sources.clone(), &mut matched),
+                MergeRows::OnlyInSource => (joined.sources[1..].to_vec(), &mut unmatched),
+                MergeRows::OnlyInTarget => (joined.sources[..1].to_vec(), &mut left_over),
+            };
             let bind = |condition| self.seeing(visible, |binder| binder.condition(Clause::When, condition));
             let condition = condition.as_ref().map_or(Ok(Expr::TRUE), bind)?;
-            if *is_matched { &mut matched } else { &mut unmatched }.push((condition, action_number(number)));
+            choices.push((condition, action_number(number)));
         }
-        let branches = vec![(is_null(joined.address.row_id.into()), self.guard_branches(first_of(unmatched)))];
+        let mut branches = vec![(is_null(joined.address.row_id.into()), self.guard_branches(first_of(unmatched)))];
+        if let Some(marker) = joined.source_marker {
+            branches.push((is_null(marker.into()), self.guard_branches(first_of(left_over))));
+        }
         Ok(Expr::Case { branches, otherwise: Box::new(self.guard_branches(first_of(matched))) })
     }
 

@@ -25,6 +25,10 @@ pub(crate) struct Recorder {
     pub determined: HashMap<ColumnId, ObjectId>,
     /// The tables of those that are shown.
     pub keyed_tables: BTreeSet<ObjectId>,
+    /// The names that stand for an output, with all the outputs of its query and its position.
+    pub aliases: HashMap<NodeId, (std::sync::Arc<Vec<crate::ast::Output>>, usize)>,
+    /// The positions of the outputs that each GROUP BY ALL stands for.
+    pub all_keys: HashMap<NodeId, Vec<usize>>,
     pub labels: HashMap<NodeId, String>,
     /// The items of ORDER BY, DISTINCT ON and GROUP BY that mean an output, with its position.
     pub outputs: HashMap<NodeId, usize>,

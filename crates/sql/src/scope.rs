@@ -169,6 +169,10 @@ pub(crate) struct Level {
     /// By their positions in the WINDOW clause, for those that are used.
     pub keys_of_named_windows: std::collections::BTreeMap<usize, Vec<Expr>>,
     pub windows: Vec<Window>,
+    /// Windows whose results those others use, in the order in which to compute them.
+    pub earlier_windows: Vec<Window>,
+    /// The outputs of a SELECT, and how many of the first may be named by their aliases at the moment.
+    pub aliases: Option<(std::sync::Arc<Vec<ast::Output>>, usize)>,
     /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
     pub window_error: Option<SqlError>,
     /// The failure of a frame's offset, which is raised only if the query is run.

@@ -130,14 +130,17 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
         Some(name) if knows_unicode(name) => Ok(()),
-        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))
-            .hint("For upper and lower case beyond ASCII, use COLLATE \"C.utf8\".")),
+        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join("."))).hint(
+            "For the order of a dictionary, and for upper and lower case beyond ASCII, use COLLATE \"und-x-icu\".",
+        )),
     }
 }
 
+pub(crate) const ICU_COLLATION: &str = "und-x-icu";
+
 /// Whether letters beyond ASCII have a case under this collation. The last name is PostgreSQL 17's.
 pub(crate) fn knows_unicode(collation: &str) -> bool {
-    matches!(collation, "C.utf8" | "C.UTF-8" | "pg_c_utf8")
+    matches!(collation, ICU_COLLATION | "C.utf8" | "C.UTF-8" | "pg_c_utf8")
 }
 
 /// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.

@@ -61,11 +61,13 @@ pub enum Letters {
     Ascii,
     Unicode,
     InDoubt,
+    /// "und-x-icu", which changes the order of texts too.
+    Icu,
 }
 
 impl Letters {
     /// Each is at the position of its number.
-    pub const ALL: [Self; 4] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt];
+    pub const ALL: [Self; 5] = [Self::Default, Self::Ascii, Self::Unicode, Self::InDoubt, Self::Icu];
 }
 
 impl Variables {

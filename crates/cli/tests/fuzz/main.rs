@@ -22,6 +22,7 @@
 
 mod aggregate;
 mod constraints;
+mod dialect;
 mod dice;
 mod dump;
 mod errors;

@@ -196,6 +196,7 @@ impl Round {
         let undone = beginning.check(&mut round.ours, &round.tables, &mut tally).await;
         tally.findings.extend(undone.err().map(|how| round.report(seed, "", "-- Reading the past", &how)));
         if round.is_ordered {
+            round.try_dialect(&switches, &mut tally).await;
             round.try_dump(cluster, &mut tally).await;
         }
         must(&mut round.reference, "SET statement_timeout = 0").await;
@@ -394,6 +395,22 @@ impl Round {
             () = watch => None,
         };
         (replies.unwrap_or_else(|| panic!("not even a timeout ended {sql}\n{progress}")), progress)
+    }
+
+    async fn try_dialect(&mut self, switches: &str, tally: &mut Tally) {
+        const STATEMENTS: usize = 20;
+        let dice = Dice::new(self.seed.rotate_left(24), &[]);
+        for _ in 0..STATEMENTS {
+            let (sql, plain) = crate::dialect::statement(&dice);
+            let expected = self.reference.query(&plain).await;
+            if error(&expected).is_some_and(|(code, _)| says_nothing_of_the_statement(code)) {
+                continue;
+            }
+            match difference("", &expected, &self.ours.query(&sql).await) {
+                Some(how) => tally.findings.push(self.report(self.seed, switches, &sql, &how)),
+                None => tally.count("statements in borrowed SQL that agreed with a plain spelling"),
+            }
+        }
     }
 
     async fn try_as_view(&mut self, sql: &str, tally: &mut Tally) {

@@ -30,6 +30,7 @@ mod sqllogictest;
 mod tls;
 mod transactions;
 mod unread_rows;
+mod warehouse_sql;
 
 const LEDGERLINE: &str = env!("CARGO_BIN_EXE_ledgerline");
 const REPOSITORY: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../..");

@@ -7,9 +7,11 @@
 mod arithmetic;
 mod array;
 pub mod bitmaps;
+mod borrowed;
 mod bytes;
 pub(crate) mod call;
 pub(crate) mod cast;
+mod collation;
 mod conditional;
 mod datetime;
 mod decimal;
@@ -45,6 +47,7 @@ use memory::Global;
 use model::version::{self, FormatVersion, NEWEST, OLDEST_SERVED};
 use model::{Element, Result, Type, Value};
 
+pub use self::borrowed::unit_length;
 pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
 pub use self::distribution::SEGMENT_OF;
@@ -60,7 +63,9 @@ const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
     array::FUNCTIONS,
     bitmaps::FUNCTIONS,
+    borrowed::FUNCTIONS,
     bytes::FUNCTIONS,
+    collation::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
     decimal::FUNCTIONS,

@@ -170,6 +170,7 @@ fn call_beneath_window(input: &mut Logical, window: &mut Window, columns: &mut C
             | WindowFunction::Lead { value, .. }
             | WindowFunction::FirstValue(value)
             | WindowFunction::LastValue(value)
+            | WindowFunction::OfValues(_, value)
             | WindowFunction::NthValue(value, _) => arguments.extend(set_aside(value, &Expr::TRUE)),
             _ => {}
         }

@@ -91,7 +91,7 @@ impl Planner<'_> {
             let (values, filter) = match &mut call.function {
                 RowNumber | Rank | DenseRank | PercentRank | CumeDist | Ntile(_) => continue,
                 Lag { value, default, .. } | Lead { value, default, .. } => (vec![value, default], None),
-                FirstValue(value) | LastValue(value) | NthValue(value, _) => (vec![value], None),
+                FirstValue(value) | LastValue(value) | NthValue(value, _) | OfValues(_, value) => (vec![value], None),
                 Aggregate(aggregate) => (aggregate.args.iter_mut().collect(), aggregate.filter.as_ref()),
             };
             for value in values {

@@ -143,7 +143,14 @@ fn tells_peers_apart(WindowCall { function, frame }: &WindowCall) -> bool {
     use WindowFunction::*;
     match function {
         Rank | DenseRank | PercentRank | CumeDist => false,
-        RowNumber | Ntile(_) | Lag { .. } | Lead { .. } | FirstValue(_) | LastValue(_) | NthValue(..) => true,
+        RowNumber
+        | Ntile(_)
+        | Lag { .. }
+        | Lead { .. }
+        | FirstValue(_)
+        | LastValue(_)
+        | NthValue(..)
+        | OfValues(..) => true,
         Aggregate(aggregate) => {
             let is_whole = frame.start == FrameBound::Unbounded && frame.end == FrameBound::Unbounded;
             aggregate.is_swayed_by_order() || frame.units == FrameUnits::Rows && !is_whole

@@ -105,7 +105,8 @@ impl Definer<'_> {
         let [ast::Output { expr: ast::Expr { kind: ast::ExprKind::Call(call), .. }, .. }] = &select.outputs[..] else {
             return Ok(None);
         };
-        let is_alone = select.from.is_empty() && select.condition.is_none() && select.having.is_none();
+        let is_alone =
+            select.from.is_empty() && select.condition.is_none() && select.having.is_none() && select.qualify.is_none();
         let [name] = &call.args[..] else { return Ok(None) };
         if call.name != FUNCTION || !is_alone || !query.ordering.is_empty() || query.with.is_some() {
             return Ok(None);

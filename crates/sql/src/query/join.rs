@@ -29,6 +29,7 @@ impl Binder<'_> {
     pub(super) fn join(&mut self, left: FromItem, right: FromItem, join: &ast::Join) -> Result<FromItem> {
         let preserved = join.preserved;
         let constraint = &join.constraint;
+        let plan_join = if join.is_as_of { Self::plan_as_of_join } else { Self::plan_join };
         self.count_join()?;
         check_distinct_names(&left.sources, &right.sources)?;
         let mut sources = [left.sources.as_slice(), &right.sources].concat();
@@ -37,7 +38,7 @@ impl Binder<'_> {
             JoinConstraint::On(on) => {
                 let condition = self.seeing(sources.clone(), |binder| binder.condition(Clause::On, on))?;
                 self.count_outer_join(&mut sources, [&left, &right], preserved);
-                return Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?, sources });
+                return Ok(FromItem { plan: plan_join(self, left.plan, right.plan, preserved, condition)?, sources });
             }
             JoinConstraint::Using { columns, .. } => columns.clone(),
             JoinConstraint::Natural => unqualified_fields(&left.sources)
@@ -47,7 +48,7 @@ impl Binder<'_> {
                 .collect(),
         };
         let Using { condition, equal, merged, computed, rest } =
-            self.using(&names, &left.sources, &right.sources, preserved)?;
+            self.using(&names, &left.sources, &right.sources, join)?;
         self.record_using(join, &equal, &computed);
         self.count_outer_join(&mut sources, [&left, &right], preserved);
         if !names.is_empty() {
@@ -65,7 +66,7 @@ impl Binder<'_> {
             }
             sources.push(Source::anonymous([merged, rest].concat()));
         }
-        Ok(FromItem { plan: self.plan_join(left.plan, right.plan, preserved, condition)?.extend(computed), sources })
+        Ok(FromItem { plan: plan_join(self, left.plan, right.plan, preserved, condition)?.extend(computed), sources })
     }
 
     /// Tells the items that this join may replace by NULLs, and the markers that have already been asked of them.
@@ -84,7 +85,7 @@ impl Binder<'_> {
         }
     }
 
-    fn using(&mut self, names: &[String], left: &[Source], right: &[Source], preserved: Preserved) -> Result<Using> {
+    fn using(&mut self, names: &[String], left: &[Source], right: &[Source], join: &ast::Join) -> Result<Using> {
         if let Some(name) = names.iter().duplicates().next() {
             let message = format!("column name \"{name}\" appears more than once in USING clause");
             return Err(SqlError::new(SqlState::DUPLICATE_COLUMN, message));
@@ -99,9 +100,10 @@ impl Binder<'_> {
             self.usage.columns.extend([left.id, right.id]);
             equal.push((left, right));
             let ty = expr::common_type("JOIN/USING", &[left.ty, right.ty])?;
-            equalities.push(expr::compare(CompareOp::Eq, left.into(), right.into())?);
+            let op = if join.is_as_of && equal.len() == names.len() { CompareOp::GtEq } else { CompareOp::Eq };
+            equalities.push(expr::compare(op, left.into(), right.into())?);
             let coerced = |column: Column| expr::coerce(column.into(), ty, Coercion::Implicit);
-            let value = match preserved {
+            let value = match join.preserved {
                 Preserved::Neither if left.ty != ty && right.ty == ty => right.into(),
                 Preserved::Neither | Preserved::Left => coerced(left)?,
                 Preserved::Right => coerced(right)?,

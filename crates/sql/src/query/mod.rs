@@ -3,6 +3,8 @@
 //! A query is bound to [`Rows`]: a plan, and an expression for each output. The last projection is left to whoever
 //! uses the rows, because a quoted literal or NULL in a select list takes its type from the UNION or INSERT around it.
 
+mod aliases;
+mod as_of;
 mod conditions;
 mod cte;
 mod from;

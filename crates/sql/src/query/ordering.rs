@@ -29,11 +29,17 @@ struct TargetKey {
     target: usize,
     descending: bool,
     nulls_first: bool,
+    /// Whether its collation orders it otherwise than by its bytes.
+    has_order_key: bool,
 }
 
 impl TargetKey {
     fn sort_key(&self, targets: &[Expr]) -> SortKey {
-        let expr = expr::key_of(targets[self.target].clone());
+        let value = targets[self.target].clone();
+        let expr = match self.has_order_key {
+            true => crate::letter_case::key_of_text(value).expect("a key was made of it when it was bound"),
+            false => expr::key_of(value),
+        };
         SortKey { expr, descending: self.descending, nulls_first: self.nulls_first }
     }
 }
@@ -142,7 +148,9 @@ impl Binder<'_> {
                 subqueries.push((expr, target));
             }
             if targets.order_by.iter().all(|earlier| earlier.target != target) {
-                targets.order_by.push(TargetKey { target, descending, nulls_first });
+                let key = self.letter_cases.order_key(targets.exprs[target].clone())?;
+                let has_order_key = crate::letter_case::is_order_key(&key);
+                targets.order_by.push(TargetKey { target, descending, nulls_first, has_order_key });
             }
         }
         let invalid = |message: &str| Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));

@@ -2,9 +2,10 @@
 //!
 //! The select list, HAVING and ORDER BY are first bound as if over the rows of FROM. An aggregate, window function or
 //! subquery in them becomes a column that nothing makes yet, and is noted in the [`Level`]. Only then is it known
-//! whether the query groups, and the plan is built upwards: WHERE, grouping, HAVING, windows, sets, and the rest.
+//! whether the query groups, and the plan is built upwards: WHERE, grouping, HAVING, windows, QUALIFY, sets, and the rest.
 
 use expr::Expr;
+use itertools::Itertools;
 use model::{Result, SqlError, SqlState};
 use plan::Modifier;
 use plan::logical::Logical;
@@ -13,11 +14,11 @@ use super::Rows;
 use crate::binder::Binder;
 use crate::deferred::Deferred;
 use crate::mentions::Mention;
-use crate::refusal::failing_rows;
+use crate::refusal::{failing_rows, refuse};
 use crate::scalar::is_expansion;
-use crate::scope::{Clause, Level, unqualified_fields};
+use crate::scope::{Clause, Level, columns_of, unqualified_fields};
 use crate::set_functions::Set;
-use crate::syntax::{ast, syntax_error};
+use crate::syntax::{Name, ast, syntax_error};
 
 const MAX_OUTPUTS: usize = 1664;
 
@@ -51,6 +52,7 @@ impl Binder<'_> {
                 let named = binder.usage.relations[earlier..].to_vec();
                 binder.lock_rows_of(&plan, &named);
             }
+            binder.level().aliases = Some((select.outputs.clone(), select.outputs.len()));
             let mut conjuncts = binder.where_conjuncts(select.condition.as_ref())?;
             let lateral_tests = binder.take_lateral_tests(&mut conjuncts);
             let mut plan = binder.filter_items(plan, conjuncts)?;
@@ -69,8 +71,11 @@ impl Binder<'_> {
             let constants = binder.constants_among(outputs.iter().map(|(_, output)| output), doubtful_values);
             let having = select.having.as_ref().map(|having| binder.condition(Clause::Having, having));
             let mut having = having.transpose()?;
+            let all_keys = select.groups_by_all.then(|| binder.all_keys(select, &outputs));
+            let mut qualify = select.qualify.as_ref().map(|test| binder.boolean("QUALIFY", test)).transpose()?;
             let mut targets = binder.targets(outputs, ordering, select.distinct.as_ref())?;
-            let group_by = binder.group_by(&select.group_by, select.distinct_sets, &mut targets)?;
+            let keys = all_keys.as_ref().unwrap_or(&select.group_by);
+            let group_by = binder.group_by(keys, select.distinct_sets, &mut targets)?;
             if let Some(error) = binder.level().window_error.take() {
                 return Err(error);
             }
@@ -86,6 +91,7 @@ impl Binder<'_> {
                 merged_columns,
                 mentions,
                 mut windows,
+                earlier_windows,
                 mut sets,
                 presences,
                 has_users_set,
@@ -94,7 +100,9 @@ impl Binder<'_> {
                 ..
             } = std::mem::take(binder.level());
             *binder.level() = Level { sources, merged_columns, mentions, ..Level::default() };
-            let counts_rows = having.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
+            windows.splice(..0, earlier_windows);
+            let counts_rows =
+                having.is_some() || qualify.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
             let is_simple = group_by.is_none()
                 && !counts_rows
                 && windows.is_empty()
@@ -135,7 +143,7 @@ impl Binder<'_> {
             presences.iter().try_for_each(|presence| presence.add_to(&mut plan, &mut binder.columns))?;
             if group_by.is_some() || having.is_some() || !aggregates.is_empty() || !groupings.is_empty() {
                 let group_by = group_by.unwrap_or_default();
-                let later = (targets.exprs.iter_mut().chain(&mut having))
+                let later = (targets.exprs.iter_mut().chain(&mut having).chain(&mut qualify))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut))
                     .chain(groupings.iter_mut().flat_map(|(_, args)| args));
@@ -146,7 +154,7 @@ impl Binder<'_> {
                 let grouped;
                 (plan, grouped) = binder.group(plan, group_by, aggregates, groupings)?;
                 windows.iter_mut().for_each(|window| grouped.choose_keys_of(window));
-                let later = (targets.exprs.iter_mut().chain(&mut having))
+                let later = (targets.exprs.iter_mut().chain(&mut having).chain(&mut qualify))
                     .chain(windows.iter_mut().flat_map(|window| window.exprs_mut()))
                     .chain(sets.iter_mut().flat_map(Set::exprs_mut));
                 binder.rewrite_over_groups(&grouped, later)?;
@@ -161,6 +169,11 @@ impl Binder<'_> {
             }
             for window in windows {
                 plan = Logical::Window { input: Box::new(binder.attach(plan, window.exprs())?), window };
+            }
+            if let Some(qualify) = qualify {
+                let has_set = !binder.take_sets_of([&qualify].into_iter(), &mut sets).is_empty();
+                refuse(has_set, "a set-returning function in QUALIFY")?;
+                plan = binder.filter(plan, qualify)?;
             }
             if !sets.is_empty() {
                 plan = binder.distinct_on_before_sets(plan, &mut targets, &sets)?;
@@ -180,6 +193,24 @@ impl Binder<'_> {
             binder.modifiers.constant_outputs = if is_simple && !select.locks_rows { constants } else { Vec::new() };
             Ok(rows)
         })
+    }
+
+    /// GROUP BY ALL: each output that has no aggregate or window function. A constant beside aggregates is no key.
+    fn all_keys(&mut self, select: &ast::Select, outputs: &Outputs) -> Vec<ast::GroupingItem> {
+        let level = &self.levels[self.levels.len() - 1];
+        let is_key = |(_, output): &(String, Expr)| {
+            let needed = self.columns_needed_by(output);
+            let mut of_windows = level.windows.iter().flat_map(|window| &window.calls);
+            let is_of_rows = !needed.is_empty() || level.aggregates.is_empty();
+            is_of_rows && !level.aggregates_any(&needed) && !of_windows.any(|(result, _)| needed.contains(&result.id))
+        };
+        let positions: Vec<_> = outputs.iter().positions(is_key).collect();
+        let number = |position: &usize| ast::ExprKind::Literal(ast::Literal::Number((position + 1).to_string()));
+        let keys = positions.iter().map(|position| ast::GroupingItem::Keys(number(position).into())).collect();
+        if let Some(recorder) = &mut self.recorder {
+            recorder.all_keys.insert(select.id(), positions);
+        }
+        keys
     }
 
     pub fn where_clause(&mut self, plan: Logical, condition: Option<&ast::Expr>) -> Result<Logical> {
@@ -209,9 +240,10 @@ impl Binder<'_> {
     fn select_list(&mut self, items: &[ast::Output]) -> Result<(Outputs, Vec<BothModifiers>)> {
         let mut outputs = Vec::new();
         let mut modifiers = Vec::new();
-        for ast::Output { expr: item, alias } in items {
+        for (earlier, ast::Output { expr: item, alias, excluded }) in items.iter().enumerate() {
+            self.show_aliases(earlier);
             if let ast::ExprKind::Star(qualifier) = &item.kind {
-                let fields = self.wildcard(item, qualifier)?;
+                let fields = self.wildcard(item, qualifier, excluded)?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
                     Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
@@ -239,6 +271,7 @@ impl Binder<'_> {
                 return Err(SqlError::new(SqlState::TOO_MANY_COLUMNS, message));
             }
         }
+        self.show_aliases(items.len());
         Ok((outputs, modifiers))
     }
 
@@ -258,17 +291,26 @@ impl Binder<'_> {
         self.level().outputs_with_subqueries.iter().find(|(output, _)| output == item).map(|(_, position)| *position)
     }
 
-    fn wildcard(&mut self, star: &ast::Expr, qualifier: &[String]) -> Result<Vec<(String, Expr)>> {
+    fn wildcard(&mut self, star: &ast::Expr, qualifier: &[String], excluded: &[Name]) -> Result<Vec<(String, Expr)>> {
         if let Some(fields) = self.record_fields(qualifier)? {
+            refuse(!excluded.is_empty(), "EXCLUDE for the fields of a variable")?;
             return Ok(fields);
         }
-        let fields: Vec<_> = match qualifier {
+        let mut fields: Vec<_> = match qualifier {
             [] if self.level().sources.is_empty() => {
                 return Err(syntax_error("SELECT * with no tables specified is not valid"));
             }
             [] => unqualified_fields(&self.level().sources).cloned().collect(),
             _ => self.source(qualifier)?.1.fields.clone(),
         };
+        for (name, table) in excluded.iter().filter_map(|name| name.split_last()) {
+            let of_table =
+                if table.is_empty() { columns_of(&fields) } else { columns_of(&self.source(table)?.1.fields) };
+            if fields.extract_if(.., |field| field.name == *name && of_table.contains(&field.column)).count() == 0 {
+                let message = format!("column \"{name}\" in EXCLUDE list does not exist");
+                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, message));
+            }
+        }
         self.record_star(star, &fields);
         self.usage.columns.extend(fields.iter().map(|field| field.column.id));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())

@@ -6,18 +6,38 @@
 use std::mem::{replace, take};
 
 use expr::Expr;
-use model::{Result, Type};
+use model::version::{self, FormatVersion};
+use model::{Result, SqlState, Type};
 
 use crate::binder::Binder;
 use crate::syntax::ast;
 
 /// Each name, with the fewest arguments for which it is not PostgreSQL's own.
 const BORROWED: [(&str, usize); 3] = [("decode", 3), ("median", 0), ("pg_get_table_distributedby", 0)];
+/// These came with cluster version 4, and PostgreSQL 15 has none of them.
+const WAREHOUSE_NAMES: [&str; 9] = [
+    "nvl",
+    "dateadd",
+    "datediff",
+    "listagg",
+    "any_value",
+    "max_by",
+    "min_by",
+    "approx_count_distinct",
+    "approx_percentile",
+];
 /// Every function whose name begins so is Greenplum's or Ledgerline's.
 const GREENPLUM_PREFIX: &str = "gp_";
 
 pub fn is_borrowed(name: &str, arguments: usize) -> bool {
-    name.starts_with(GREENPLUM_PREFIX) || BORROWED.iter().any(|&(it, fewest)| it == name && arguments >= fewest)
+    name.starts_with(GREENPLUM_PREFIX)
+        || WAREHOUSE_NAMES.contains(&name)
+        || BORROWED.iter().any(|&(it, fewest)| it == name && arguments >= fewest)
+}
+
+/// A view that had such a call could not be read by a coordinator of the last release.
+pub(crate) fn check_version_for(name: &str) -> Result<()> {
+    if WAREHOUSE_NAMES.contains(&name) { version::require(FormatVersion::V4, name) } else { Ok(()) }
 }
 
 impl Binder<'_> {
@@ -31,8 +51,11 @@ impl Binder<'_> {
         if call.args.iter().any(|arg| matches!(&arg.kind, ast::ExprKind::NamedArgument(..))) {
             return Ok(true);
         }
-        let types = self.types_of(&call.args)?;
-        self.has_routine_for(&call.name, &types)
+        match self.types_of(&call.args) {
+            // It may be a bare unit of time. If not, binding the call finds the mistake again.
+            Err(error) if error.state == SqlState::UNDEFINED_COLUMN => Ok(false),
+            types => self.has_routine_for(&call.name, &types?),
+        }
     }
 
     /// The types of expressions that will be bound again. It asks for none of their calls to be made.

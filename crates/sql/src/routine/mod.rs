@@ -14,6 +14,8 @@ mod lookup;
 mod once;
 mod volatility;
 
+pub(crate) use borrowed::check_version_for;
+
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;

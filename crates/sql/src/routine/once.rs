@@ -70,20 +70,24 @@ impl<'a> Search<'a> {
         match &query.body {
             Body::Values(rows) => rows.iter().flatten().for_each(|value| self.expr(value)),
             // A condition may be known to be false, and a join's other side to be empty, before anything is called.
-            Body::Select(select) if select.condition.is_none() && select.having.is_none() => match &select.from[..] {
-                [] if select.group_by.is_empty() => {
-                    let outputs = || select.outputs.iter().map(|output| &output.expr);
-                    let sets: Vec<_> = outputs().flat_map(|output| self.sets_in(output)).collect();
-                    // What stands beside a set is computed for each of its rows.
-                    let once = if sets.is_empty() { outputs().collect() } else { sets };
-                    once.into_iter().for_each(|expr| self.expr(expr));
+            Body::Select(select)
+                if select.condition.is_none() && select.having.is_none() && select.qualify.is_none() =>
+            {
+                match &select.from[..] {
+                    [] if select.group_by.is_empty() => {
+                        let outputs = || select.outputs.iter().map(|output| &output.expr);
+                        let sets: Vec<_> = outputs().flat_map(|output| self.sets_in(output)).collect();
+                        // What stands beside a set is computed for each of its rows.
+                        let once = if sets.is_empty() { outputs().collect() } else { sets };
+                        once.into_iter().for_each(|expr| self.expr(expr));
+                    }
+                    [FromItem { source: FromSource::Function(function), .. }] => {
+                        self.found.insert(function.id());
+                        function.args.iter().for_each(|arg| self.expr(arg));
+                    }
+                    _ => {}
                 }
-                [FromItem { source: FromSource::Function(function), .. }] => {
-                    self.found.insert(function.id());
-                    function.args.iter().for_each(|arg| self.expr(arg));
-                }
-                _ => {}
-            },
+            }
             Body::Select(_) | Body::SetOperations(..) | Body::Write(_) => {}
         }
     }

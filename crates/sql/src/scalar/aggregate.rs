@@ -12,13 +12,14 @@ use plan::WindowFunction;
 use super::array::array_agg;
 use super::function::{no_such_function, wrong_use};
 use super::window::Over;
-use super::{check_comparable, coerce_or, json, resolve_unknown, statistics};
+use super::{check_comparable, coerce_or, comparable, is_null, json, not, resolve_unknown, statistics};
 use crate::binder::Binder;
+use crate::letter_case::{is_order_key, text_of_key};
 use crate::refusal::refuse;
 use crate::scope::{Clause, unqualified_fields};
 use crate::syntax::ast::{self, Call};
 
-const PLAIN: [&str; 13] = [
+const PLAIN: [&str; 19] = [
     "count",
     "sum",
     "avg",
@@ -32,6 +33,12 @@ const PLAIN: [&str; 13] = [
     "string_agg",
     "array_agg",
     "median",
+    "listagg",
+    "any_value",
+    "max_by",
+    "min_by",
+    "approx_count_distinct",
+    "approx_percentile",
 ];
 const ORDERED_SET: [&str; 3] = ["percentile_cont", "percentile_disc", "mode"];
 const MISSING: [&str; 3] = ["xmlagg", "bit_xor", "range_agg"];
@@ -134,6 +141,27 @@ impl Request<'_, '_> {
                 let Aggregate { function, args, order_by, ty, .. } = array_agg(arg.clone(), self.distinct, order_by)?;
                 return Ok(self.add(function, args, order_by, ty));
             }
+            ("any_value", [arg]) => {
+                let arg = resolve_unknown(arg.clone())?;
+                self.distinct = false;
+                return Ok(self.add(AggregateFunction::AnyValue, vec![arg.clone()], Vec::new(), arg.ty()));
+            }
+            ("max_by" | "min_by", [value, key]) => {
+                return self.extreme_by(value.clone(), key.clone(), name == "max_by");
+            }
+            ("approx_percentile", [value, fraction]) => {
+                refuse(
+                    self.distinct || !fraction.columns().is_empty(),
+                    "approx_percentile with DISTINCT or a varying fraction",
+                )?;
+                let key = SortKey { expr: value.clone(), descending: false, nulls_first: false };
+                return self.ordered_set("percentile_cont", vec![fraction.clone()], key);
+            }
+            ("min" | "max", [arg]) if self.binder.letter_cases.orders_by_keys([arg])? => {
+                let key = self.binder.letter_cases.order_key(arg.clone())?;
+                let extreme = self.add(if name == "min" { Min } else { Max }, vec![key], Vec::new(), Type::Bytea);
+                return text_of_key(extreme);
+            }
             ("median", [arg]) => return self.median(arg.clone(), missing),
             _ if json::AGGREGATES.contains(&name) => return self.json_aggregate(name, args, order_by),
             ("min" | "max", [arg])
@@ -182,9 +210,44 @@ impl Request<'_, '_> {
         expr::call(if sum.ty().is_exact_number() { expr::MEAN } else { "/" }, vec![sum, count])
     }
 
+    /// The value of the row with the greatest key, or the least. As in DuckDB, a row in which either is NULL does not count.
+    fn extreme_by(&mut self, value: Expr, key: Expr, descending: bool) -> Result<Expr> {
+        let value = self.binder.evaluated_once(resolve_unknown(value)?);
+        let key = self.binder.letter_cases.order_key(comparable(key)?)?;
+        let key = self.binder.evaluated_once(key);
+        let are_known = Expr::all([&value, &key].map(|it| not(is_null(it.clone()))).to_vec());
+        self.filter = Some(match self.filter.take() {
+            Some(filter) => Expr::Case { branches: vec![(filter, are_known)], otherwise: Box::new(Expr::FALSE) },
+            None => are_known,
+        });
+        self.distinct = false;
+        let all = self.plain("array_agg", vec![value], vec![SortKey { expr: key, descending, nulls_first: false }])?;
+        expr::call("subscript", vec![all, Expr::Literal(Value::Int(1), Type::Int4)])
+    }
+
+    /// DISTINCT over a window. Returns the result if it has computed that, and otherwise leaves a plain call to be made.
+    fn distinct_over_window(&mut self, name: &str, args: &mut [Expr]) -> Result<Option<Expr>> {
+        let Place::Window(over) = &mut self.place else { return Ok(None) };
+        if !std::mem::take(&mut self.distinct) || matches!(name, "min" | "max") {
+            return Ok(None);
+        }
+        let ("count" | "sum" | "avg", [value]) = (name, args) else {
+            return Err(SqlError::unsupported(format!("{name} with DISTINCT over a window")));
+        };
+        *value = self.binder.evaluated_once(resolve_unknown(value.clone())?);
+        match self.binder.first_of_each(over, value, self.filter.as_ref())? {
+            Some(filter) => self.filter = Some(filter),
+            None if name == "count" => {
+                return Ok(Some(self.binder.moving_count_distinct(over, value.clone(), self.filter.as_ref())));
+            }
+            None => return Err(SqlError::unsupported(format!("{name} with DISTINCT over a frame whose start moves"))),
+        }
+        Ok(None)
+    }
+
     /// Greenplum's `percentile_cont(0.5)`, which takes timestamps too. Those go by their distance from one instant.
     fn median(&mut self, value: Expr, missing: SqlError) -> Result<Expr> {
-        refuse(self.distinct || matches!(self.place, Place::Window(_)), "median with DISTINCT or OVER")?;
+        refuse(self.distinct, "median with DISTINCT")?;
         let in_utc = |moment| expr::call("timezone", vec![super::literal::quoted("UTC"), moment]);
         let epoch = Expr::Literal(Value::Int(0), Type::Timestamp);
         match value.ty() {
@@ -195,6 +258,14 @@ impl Request<'_, '_> {
                 expr::call("+", vec![epoch, distance])
             }
             ty if ty == Type::Interval || is_number(&value) => {
+                if let Place::Window(over) = &self.place {
+                    let value = if ty == Type::Interval {
+                        value
+                    } else {
+                        expr::coerce(value, Type::Float8, Coercion::Implicit)?
+                    };
+                    return self.binder.median_over(over, value, self.filter.as_ref());
+                }
                 let key = SortKey { expr: value, descending: false, nulls_first: false };
                 self.ordered_set("percentile_cont", vec![Expr::Literal(Value::Float(0.5), Type::Float8)], key)
             }
@@ -220,10 +291,12 @@ impl Request<'_, '_> {
         args = args.into_iter().map(|fraction| to(fraction, Type::Float8)).collect::<Result<_>>()?;
         let is_padded = key.expr.ty() == Type::Char(None);
         refuse(is_padded && function == AggregateFunction::Mode, "mode of character values of several lengths")?;
-        ignoring_padding(key.expr.clone(), |expr| {
+        let is_of_keys = is_order_key(&key.expr);
+        let chosen = ignoring_padding(key.expr.clone(), |expr| {
             let ty = expr.ty();
             self.add(function, args, vec![SortKey { expr, ..key }], ty)
-        })
+        })?;
+        if is_of_keys { text_of_key(chosen) } else { Ok(chosen) }
     }
 
     /// An array of percentiles, one for each fraction. They share one sort.
@@ -299,6 +372,15 @@ impl Binder<'_> {
         }
         let filter = filter.map(|filter| self.evaluated_once(filter));
         self.compute_keys_apart(&mut args, &mut order_by, call.distinct);
+        // Without an ORDER BY, these give their values in the order of the values' own collation.
+        let shows_order = call.distinct && call.name.ends_with("agg");
+        refuse(
+            shows_order && self.letter_cases.orders_by_keys(&args)?,
+            "collecting DISTINCT values under this collation",
+        )?;
+        for key in &mut order_by {
+            key.expr = self.letter_cases.order_key(key.expr.clone())?;
+        }
         let place = match &call.over {
             Some(over) => Place::Window(self.over(over)?),
             None if call.within_group.is_empty() => {
@@ -318,9 +400,17 @@ impl Binder<'_> {
             self.check_not_nested(level, args.iter().chain(&filter).chain(order_by.iter().map(|key| &key.expr)))?;
         }
         let float_order = order_by.iter().cloned().map(SortKey::by_key).collect();
-        let mut request = Request { binder: self, distinct: call.distinct, filter, float_order, place };
+        let (name, distinct) = match call.name.as_str() {
+            "approx_count_distinct" if args.len() == 1 => check_comparable(args[0].ty()).map(|()| ("count", true))?,
+            name => (name, call.distinct),
+        };
+        let mut request = Request { binder: self, distinct, filter, float_order, place };
+        if let Some(result) = request.distinct_over_window(name, &mut args)? {
+            return Ok(result);
+        }
         match call.within_group.as_slice() {
-            [] => request.plain(&call.name, args, order_by),
+            [] if name == "listagg" => request.plain("string_agg", listagg_arguments(args)?, order_by),
+            [] => request.plain(name, args, order_by),
             [_] => request.ordered_set(&call.name, args, order_by.remove(0)),
             _ => Err(no_such_function(&call.name, &args)),
         }
@@ -400,6 +490,13 @@ impl Binder<'_> {
     }
 }
 
+/// It takes values of any type. As in DuckDB, the delimiter is a comma unless one is given.
+fn listagg_arguments(args: Vec<Expr>) -> Result<Vec<Expr>> {
+    let ([value] | [value, _]) = &args[..] else { return Err(no_such_function("listagg", &args)) };
+    let delimiter = args.get(1).cloned().unwrap_or_else(|| super::literal::quoted(","));
+    Ok(vec![expr::coerce(value.clone(), Type::Text, Coercion::Explicit)?, delimiter])
+}
+
 /// Whether an ordered-set aggregate has no WITHIN GROUP, and its arguments do not make up for that.
 fn lacks_sorted_argument(call: &Call) -> bool {
     let arguments = if call.name == "mode" { 1 } else { 2 };
@@ -419,6 +516,8 @@ fn check_syntax(call: &Call) -> Result<()> {
     if name == "count" && call.args.is_empty() && !call.star {
         return Err(wrong_use("count(*) must be used to call a parameterless aggregate function".to_owned()));
     }
-    let is_ordered = call.distinct || is_ordered_set || !call.order_by.is_empty();
-    refuse(call.over.is_some() && is_ordered, "a window function with DISTINCT, ORDER BY or WITHIN GROUP")
+    let is_ordered = !call.within_group.is_empty() || !call.order_by.is_empty();
+    refuse(call.over.is_some() && is_ordered, "a window function with ORDER BY or WITHIN GROUP")?;
+    let needs_groups = matches!(name, "max_by" | "min_by" | "approx_percentile");
+    refuse(call.over.is_some() && needs_groups, &format!("{name} over a window"))
 }

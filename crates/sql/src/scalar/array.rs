@@ -139,6 +139,11 @@ impl Binder<'_> {
             _ => return Err(wrong_use("op ANY/ALL (array) requires array on right side".to_owned())),
         };
         refuse(op.is_none() && !self.letter_cases.is_plain(&array), "ANY or ALL over an array with a collation")?;
+        let needs_order = op.is_some_and(|op| !matches!(op, CompareOp::Eq | CompareOp::NotEq));
+        refuse(
+            needs_order && self.letter_cases.orders_by_keys([&value, &array])?,
+            "ANY or ALL by order under this collation",
+        )?;
         let is_membership = op == Some(if all { CompareOp::NotEq } else { CompareOp::Eq });
         let constant = if array.is_volatile() { None } else { self.constant(&array).ok().flatten() };
         let items: Vec<_> = match (&array, constant) {

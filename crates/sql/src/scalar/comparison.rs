@@ -54,7 +54,7 @@ impl Binder<'_> {
             let left = self.scalar(left)?;
             let right = self.scalar(right)?;
             let right = self.in_shape_of(&left, right);
-            return expr::compare(op, left, right);
+            return self.letter_cases.compare(op, left, right);
         }
         let left = self.row(left)?;
         let right = self.row(right)?;
@@ -85,10 +85,11 @@ impl Binder<'_> {
         // PostgreSQL never folds it.
         self.modifiers.stable_values += usize::from(pairs.len() > 1);
         let (a, b) = pairs.next_back().expect("rows are not empty");
-        pairs.try_rfold(expr::compare(op, a, b)?, |rest, (a, b)| {
+        pairs.try_rfold(self.letter_cases.compare(op, a, b)?, |rest, (a, b)| {
             let a = self.evaluated_once(a);
             let b = self.evaluated_once(b);
-            let decided = expr::compare(strict, self.copy_of(&a)?, self.copy_of(&b)?)?;
+            let [first, second] = [self.copy_of(&a)?, self.copy_of(&b)?];
+            let decided = self.letter_cases.compare(strict, first, second)?;
             Ok(Expr::Or(vec![decided, Expr::And(vec![expr::compare(CompareOp::Eq, a, b)?, rest])]))
         })
     }

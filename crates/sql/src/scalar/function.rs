@@ -10,6 +10,7 @@ use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::{Binder, is_reserved};
 use crate::refusal::refuse;
+use crate::routine::check_version_for;
 use crate::sequence_uses::uses_sequence;
 use crate::set_functions::{has_defined_columns, returns_set};
 use crate::syntax::ast::{self, Call};
@@ -75,6 +76,7 @@ impl Binder<'_> {
                 .user_function(call.id(), name, &call.args)?
                 .ok_or_else(|| SqlError::internal("a function has vanished"));
         }
+        check_version_for(name)?;
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }
@@ -93,6 +95,8 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
+            ("nvl", [_, _]) => self.scalars(&call.args).and_then(|args| self.scalar_function("coalesce", args)),
+            ("dateadd" | "datediff", [unit, first, second]) => self.date_arithmetic(name, [unit, first, second]),
             ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases, self.is_made_once(call)),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr { kind: ast::ExprKind::Variadic(path), .. }])

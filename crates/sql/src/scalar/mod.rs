@@ -2,8 +2,10 @@
 
 mod aggregate;
 mod array;
+mod borrowed;
 mod comparison;
 mod function;
+mod holistic_windows;
 mod json;
 mod literal;
 mod long_constant;
@@ -142,7 +144,7 @@ impl Binder<'_> {
         bound
     }
 
-    fn boolean(&mut self, construct: &str, expr: &ast::Expr) -> Result<Expr> {
+    pub fn boolean(&mut self, construct: &str, expr: &ast::Expr) -> Result<Expr> {
         argument_of(construct, self.scalar(expr)?, Type::Bool, Coercion::Implicit)
     }
 
@@ -164,6 +166,9 @@ impl Binder<'_> {
                 {
                     self.whole_row_value(node, name)
                 }
+                Err(error) if error.state == SqlState::UNDEFINED_COLUMN && name.len() == 1 => {
+                    self.aliased_output(node, &name[0])?.ok_or(error)
+                }
                 value => value,
             },
             Node::Star(name) if name.is_empty() => Err(syntax_error("* is not allowed here")),
@@ -171,6 +176,7 @@ impl Binder<'_> {
             Node::Literal(value) => literal::literal(value),
             Node::Parameter(number) => self.parameter(*number),
             Node::Cast(operand, target) => self.cast(operand, target),
+            Node::TryCast(operand, target) => self.try_cast(operand, target),
             Node::Collate(operand, collation) => self.collate(operand, collation),
             Node::Prefix(operator, operand) => self.call(operator, [&**operand]),
             Node::Infix(left, operator, right) => self.binary(left, operator, right),
@@ -209,8 +215,8 @@ impl Binder<'_> {
         }
     }
 
-    /// Every collation that is accepted compares bytes, so values do not carry theirs. PostgreSQL fails where two of
-    /// them meet, so a statement may name only one.
+    /// Values do not carry a collation that knows only bytes. PostgreSQL fails where two of those meet, so a statement
+    /// may name only one.
     fn collate(&mut self, operand: &ast::Expr, collation: &str) -> Result<Expr> {
         let value = self.scalar(operand)?;
         check_collatable(value.ty())?;

@@ -21,7 +21,9 @@ impl Binder<'_> {
                 Some(ast::Access::Field(field, _)) => field,
                 _ => return self.own_name(root),
             },
-            Node::Cast(operand, _) | Node::Collate(operand, _) => return self.own_name(operand),
+            Node::Cast(operand, _) | Node::TryCast(operand, _) | Node::Collate(operand, _) => {
+                return self.own_name(operand);
+            }
             Node::Case { otherwise, .. } => return self.own_name(otherwise.as_deref()?),
             Node::Subquery(query) => self.subquery_names.get(&query.id())?,
             Node::Exists(_) => "exists",
@@ -33,7 +35,7 @@ impl Binder<'_> {
 
 fn fallback_name(item: &ast::Expr) -> Option<String> {
     match &item.kind {
-        ast::ExprKind::Cast(_, target) => Some(target.name.clone()),
+        ast::ExprKind::Cast(_, target) | ast::ExprKind::TryCast(_, target) => Some(target.name.clone()),
         ast::ExprKind::Collate(operand, _) | ast::ExprKind::Access(operand, _) => fallback_name(operand),
         ast::ExprKind::Case { .. } => Some("case".to_owned()),
         _ => None,

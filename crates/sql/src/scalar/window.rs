@@ -2,7 +2,7 @@
 
 use expr::{Coercion, CompareOp, Expr, SortKey};
 use model::{Interval, Result, SqlError, SqlState, Type, Value};
-use plan::{Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
+use plan::{Frame, FrameBound, FrameUnits, OfValues, Window, WindowCall, WindowFunction};
 
 use super::function::{no_such_function, wrong_use};
 use super::{coerce_or, comparable, unify};
@@ -30,11 +30,11 @@ pub(super) fn is_window_function(name: &str) -> bool {
 }
 
 /// What follows OVER.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub(super) struct Over {
-    partition_by: Vec<Expr>,
-    order_by: Vec<SortKey>,
-    frame: Frame,
+    pub partition_by: Vec<Expr>,
+    pub order_by: Vec<SortKey>,
+    pub frame: Frame,
 }
 
 fn windowing_error(message: impl Into<String>) -> SqlError {
@@ -151,7 +151,48 @@ impl Binder<'_> {
             _ => return Err(missing),
         };
         let over = self.over(over)?;
+        if call.ignores_nulls {
+            return self.ignoring_nulls(over, name, function);
+        }
         Ok(self.add_window_call(&over, name, function, ty))
+    }
+
+    fn ignoring_nulls(&mut self, mut over: Over, name: &str, function: WindowFunction) -> Result<Expr> {
+        let mut constant = |count: &Expr| match self.value_now(count)? {
+            Some(Value::Int(count)) => Ok(count as i32),
+            _ if !self.will_run() && count.columns().is_empty() => Ok(1),
+            _ => Err(SqlError::unsupported("IGNORE NULLS with an offset that is NULL or not a constant")),
+        };
+        let (value, n, from_end, default) = match function {
+            WindowFunction::FirstValue(value) => (value, 1, false, None),
+            WindowFunction::LastValue(value) => (value, 1, true, None),
+            WindowFunction::NthValue(value, n) => (value, constant(&n)?.max(0) as u32, false, None),
+            WindowFunction::Lag { value, offset, default } | WindowFunction::Lead { value, offset, default } => {
+                let offset = constant(&offset)?;
+                if offset == 0 {
+                    return Ok(value);
+                }
+                let looks_back = (name == "lag") == (offset > 0);
+                let (start, end) = match looks_back {
+                    true => (FrameBound::Unbounded, FrameBound::Offset(-1)),
+                    false => (FrameBound::Offset(1), FrameBound::Unbounded),
+                };
+                over.frame = Frame { units: FrameUnits::Rows, start, end, ..Frame::default() };
+                (value, offset.unsigned_abs(), looks_back, Some(default))
+            }
+            _ => return Err(SqlError::internal("only a function of values can ignore NULLs")),
+        };
+        if n == 0 {
+            let message = "argument of nth_value must be greater than zero";
+            return Err(SqlError::new(SqlState::INVALID_ARGUMENT_FOR_NTH_VALUE, message));
+        }
+        let ty = value.ty();
+        let found =
+            self.add_window_call(&over, name, WindowFunction::OfValues(OfValues::Nth { n, from_end }, value), ty);
+        Ok(match default {
+            Some(default) => Expr::Coalesce(vec![found, default]),
+            None => found,
+        })
     }
 
     pub(super) fn add_window_call(&mut self, over: &Over, name: &str, function: WindowFunction, ty: Type) -> Expr {
@@ -218,7 +259,8 @@ impl Binder<'_> {
             let window = window?;
             let partition_by = window.partition_by.iter().map(|key| binder.window_key(key)).collect::<Result<_>>()?;
             let sort_key = |&ast::OrderKey { ref expr, descending, nulls_first }| {
-                Ok(SortKey { expr: binder.window_key(expr)?, descending, nulls_first })
+                let key = binder.window_key(expr)?;
+                Ok(SortKey { expr: binder.letter_cases.order_key(key)?, descending, nulls_first })
             };
             let mut order_by = window.order_by.iter().map(sort_key).collect::<Result<Vec<_>>>()?;
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;

@@ -157,6 +157,14 @@ impl Writer {
     fn node(&mut self, node: &Expr) -> Result<()> {
         match &node.kind {
             _ if let Some(source) = self.recorded.clone().whole_rows.get(&node.id()) => self.whole_row(source)?,
+            _ if let Some((outputs, position)) = self.recorded.clone().aliases.get(&node.id()) => {
+                self.operand(&outputs[*position].expr, Precedence::Atom)?;
+            }
+            // It is a word that stands for a unit of time.
+            ExprKind::Column(name) if self.is_constant(node) => self.sql(&quote_text(&name[0])),
+            ExprKind::TryCast(operand, target) => {
+                self.between("TRY_CAST(", &format!(" AS {})", spell_type_name(target)), |w| w.expr(operand))?;
+            }
             ExprKind::Column(name) => return self.column(node, name),
             ExprKind::Star(_) => {
                 let notes = self.recorded.clone();
@@ -436,6 +444,7 @@ impl Writer {
             order_by,
             within_group,
             filter,
+            ignores_nulls,
             over,
         } = call;
         if let Some(parts) = call.sql_syntax() {
@@ -458,6 +467,7 @@ impl Writer {
             w.sql_if(!order_by.is_empty(), " ORDER BY ");
             w.order_keys(order_by)
         })?;
+        self.sql_if(*ignores_nulls, " IGNORE NULLS");
         if !within_group.is_empty() {
             self.between(" WITHIN GROUP (ORDER BY ", ")", |w| w.order_keys(within_group))?;
         }

@@ -132,7 +132,9 @@ impl Writer {
             condition,
             group_by,
             distinct_sets,
+            groups_by_all: _,
             having,
+            qualify,
             windows: _,
             locks_rows,
         } = select;
@@ -150,8 +152,12 @@ impl Writer {
         self.clause("\n  WHERE ", condition.as_ref())?;
         self.sql_if(!group_by.is_empty(), if *distinct_sets { "\n  GROUP BY DISTINCT " } else { "\n  GROUP BY " });
         self.list(group_by, ", ", Self::grouping_item)?;
+        if let Some(keys) = self.recorded.clone().all_keys.get(&select.id()).filter(|keys| !keys.is_empty()) {
+            self.sql(&format!("\n  GROUP BY {}", keys.iter().map(|position| position + 1).format(", ")));
+        }
         self.clause("\n HAVING ", having.as_ref())?;
-        self.window_clause(select)
+        self.window_clause(select)?;
+        self.clause("\n QUALIFY ", qualify.as_ref())
     }
 
     /// A window that no call uses, even through another, was never bound and is left out.
@@ -181,7 +187,7 @@ impl Writer {
             position += 1;
             Ok(())
         };
-        outputs.iter().try_for_each(|ast::Output { expr, alias: _ }| match &expr.kind {
+        outputs.iter().try_for_each(|ast::Output { expr, .. }| match &expr.kind {
             ast::ExprKind::Star(_) => (recorded(&notes.stars, expr.id())?.iter())
                 .try_for_each(|field| output(self, &field.name, &|w| w.reference(field.column.id))),
             ast::ExprKind::Access(root, path) if let Some(fields) = notes.expansions.get(&expr.id()) => {
@@ -329,10 +335,13 @@ impl Writer {
         Ok(())
     }
 
-    fn join(&mut self, ast::Join { identity, left, right, preserved, constraint }: &ast::Join) -> Result<()> {
+    fn join(&mut self, ast::Join { identity, left, right, preserved, constraint, is_as_of }: &ast::Join) -> Result<()> {
         self.table_reference(left)?;
         self.sql(match preserved {
             _ if *constraint == JoinConstraint::Cross => "\n     CROSS JOIN ",
+            // Straight after a table's name, ASOF would be its alias.
+            Preserved::Neither if *is_as_of => "\n     INNER ASOF JOIN ",
+            Preserved::Left if *is_as_of => "\n     LEFT ASOF JOIN ",
             Preserved::Neither => "\n     JOIN ",
             Preserved::Left => "\n     LEFT JOIN ",
             Preserved::Right => "\n     RIGHT JOIN ",
@@ -345,17 +354,18 @@ impl Writer {
         match constraint {
             JoinConstraint::Cross => Ok(()),
             JoinConstraint::On(condition) => self.clause(" ON ", Some(condition)),
-            JoinConstraint::Using { .. } | JoinConstraint::Natural => self.using(identity.id()),
+            JoinConstraint::Using { .. } | JoinConstraint::Natural => self.using(identity.id(), *is_as_of),
         }
     }
 
-    fn using(&mut self, join: NodeId) -> Result<()> {
+    fn using(&mut self, join: NodeId, is_as_of: bool) -> Result<()> {
         let notes = self.recorded.clone();
         let using = recorded(&notes.usings, join)?;
         self.sql(if using.equal.is_empty() { " ON true" } else { " ON " });
         // With the parentheses that it will have when it has been dumped and restored.
         let equal = |w: &mut Self, (left, right): &(Column, Column)| {
-            w.parenthesized_if(true, |w| w.list([left.id, right.id], " = ", Self::reference))
+            let operator = if is_as_of && using.equal.last() == Some(&(*left, *right)) { " >= " } else { " = " };
+            w.parenthesized_if(true, |w| w.list([left.id, right.id], operator, Self::reference))
         };
         self.parenthesized_if(using.equal.len() > 1, |w| w.list(&using.equal, " AND ", equal))?;
         for (column, value) in &using.computed {

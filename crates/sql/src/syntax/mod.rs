@@ -6,6 +6,7 @@
 //!
 //! Invariant: names in a tree are folded to lower case unless they were quoted.
 
+mod dialect;
 mod extension_clauses;
 mod extensions;
 mod external_clauses;
@@ -21,6 +22,7 @@ mod resource_groups;
 mod text;
 
 pub(crate) use grammar::{syntax_error, too_complex};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 pub use redact::without_passwords;
 use text::Text;
@@ -51,7 +53,20 @@ fn earlier_syntax_error(sql: &str) -> Option<SqlError> {
     (error.state == SqlState::SYNTAX_ERROR && !error.message.ends_with(" at end of input")).then_some(error)
 }
 
-fn parse_statement(mut text: Text) -> Result<Command> {
+fn parse_statement(text: Text) -> Result<Command> {
+    let Some(translation) = dialect::translate(&text) else { return parse_as_written(text) };
+    match (!translation.is_certain).then(|| parse_as_written(text)) {
+        Some(Err(error)) if error.state == SqlState::SYNTAX_ERROR => {}
+        Some(outcome) => return outcome,
+        None => {}
+    }
+    // A view that had it could not be read by a coordinator of the last release.
+    version::require(FormatVersion::V4, "the syntax of other dialects")?;
+    let (sql, tokens) = grammar::scan(&translation.sql)?;
+    parse_as_written(Text { sql, tokens })
+}
+
+fn parse_as_written(mut text: Text) -> Result<Command> {
     if let Some(command) = history_clauses::statement(&text).or_else(|| resource_groups::statement(&text)) {
         return command;
     }
@@ -91,8 +106,9 @@ pub(crate) fn parse_query(sql: &str) -> Result<Box<ast::Query>> {
 pub(crate) fn parse_expr(sql: &str) -> Result<ast::Expr> {
     // The grammar reads only statements.
     let query = parse_query(&format!("SELECT ({sql}\n)"))?;
-    let ast::Body::Select(mut select) = query.body else { return Err(syntax_error("an expression was expected")) };
-    select.outputs.pop().map(|output| output.expr).ok_or_else(|| syntax_error("an expression was expected"))
+    let ast::Body::Select(select) = query.body else { return Err(syntax_error("an expression was expected")) };
+    let output = std::sync::Arc::into_inner(select.outputs).and_then(|mut outputs| outputs.pop());
+    output.map(|output| output.expr).ok_or_else(|| syntax_error("an expression was expected"))
 }
 
 /// Parses the name of a relation that was given as a string.

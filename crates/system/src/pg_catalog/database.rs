@@ -12,6 +12,7 @@ type System = crate::Relation<Snapshot>;
 pub const DEFAULT_COLLATION: u32 = 100;
 pub const C_COLLATION: u32 = 950;
 const UNICODE_COLLATION: u32 = 12_340;
+const ICU_COLLATION: u32 = 12_341;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
 /// PostgreSQL's id for its B-trees, which are its own default.
 pub const INDEX_ACCESS_METHOD: u32 = 403;
@@ -66,17 +67,17 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
 );
 
 const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
-    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8")] => {
+    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8"), (ICU_COLLATION, "und-x-icu")] => {
         oid: Oid = id,
         collname: Name = name,
         collnamespace: Oid = PG_CATALOG.1,
         collowner: Oid = RoleId::BOOTSTRAP,
-        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else { 'c' },
+        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else if id == ICU_COLLATION { 'i' } else { 'c' },
         collisdeterministic: Bool = true,
         collencoding: Int4 = if id == UNICODE_COLLATION { ENCODING.0 } else { -1 },
-        collcollate: Text = (id != DEFAULT_COLLATION).then_some(name),
-        collctype: Text = (id != DEFAULT_COLLATION).then_some(name),
-        colliculocale: Text = NULL,
+        collcollate: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
+        collctype: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
+        colliculocale: Text = (id == ICU_COLLATION).then_some("und"),
         collversion: Text = NULL,
     }
 );

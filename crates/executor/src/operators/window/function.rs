@@ -10,7 +10,7 @@ use arrow::datatypes::Int32Type;
 use expr::{AggregateFunction, Expr, SortKey};
 use memory::Account;
 use model::{Layout, Result, SqlError, SqlState, Value};
-use plan::{WindowCall, WindowFunction};
+use plan::{OfValues, WindowCall, WindowFunction};
 
 use super::frame::{FrameFinder, FrameRule, Spans, Stretch};
 use super::slider::{FrameAggregate, Inputs};
@@ -64,6 +64,7 @@ enum Function {
         value: usize,
     },
     Fold(Signature, Inputs),
+    OfValues(OfValues, usize),
     Concatenation {
         inputs: Inputs,
         value: usize,
@@ -113,6 +114,7 @@ impl Call {
             Sql::FirstValue(value) => Function::Nth { value: tape.add(value)?, n: Count::Constant(1) },
             Sql::NthValue(value, n) => Function::Nth { value: tape.add(value)?, n: Count::new(n, tape)? },
             Sql::LastValue(value) => Function::Last { value: tape.add(value)? },
+            Sql::OfValues(function, value) => Function::OfValues(*function, tape.add(value)?),
             Sql::Aggregate(aggregate) => {
                 let filter = aggregate.filter.as_ref();
                 let arguments = aggregate.args.iter().map(|argument| tape.add(&guarded(argument, filter)));
@@ -134,8 +136,10 @@ impl Call {
             let key = Order::of_keys(order_by, tape)?.first().copied();
             key.ok_or_else(|| SqlError::internal("a RANGE frame with an offset has no sort key"))
         };
-        let has_frame =
-            matches!(call.function, Sql::FirstValue(_) | Sql::NthValue(..) | Sql::LastValue(_) | Sql::Aggregate(_));
+        let has_frame = matches!(
+            call.function,
+            Sql::FirstValue(_) | Sql::NthValue(..) | Sql::LastValue(_) | Sql::Aggregate(_) | Sql::OfValues(..)
+        );
         let frame = has_frame.then(|| FrameRule::new(&call.frame, tape, sort_key)).transpose()?;
         Ok(Self { function, frame, result })
     }
@@ -203,6 +207,7 @@ impl Call {
                 let results = Concatenation::new(self.result, memory);
                 Some(Box::new(FrameConcatenation { inputs, value, delimiter, results, cursor: Cursor::default() }))
             }
+            Function::OfValues(function, column) => Some(super::values::start(function, column, memory)),
             _ => None,
         };
         Ok(Evaluation {
@@ -254,7 +259,7 @@ impl Evaluation {
                 let last = |row| frames.iter().rev().find_map(|piece| piece.at(row).next_back()).unwrap_or(NOWHERE);
                 tape.gather(value, &(0..positions.len()).map(last).collect::<Vec<_>>())
             }
-            Function::Fold(..) | Function::Concatenation { .. } => {
+            Function::Fold(..) | Function::OfValues(..) | Function::Concatenation { .. } => {
                 let results = self.aggregate.as_mut().expect("an aggregate was started").compute(tape, &frames)?;
                 match (&self.total, &self.call.function) {
                     (Some(total), Function::Fold(signature, _)) => add_total(*signature, &results, total),

@@ -12,6 +12,7 @@ mod pieces;
 mod slider;
 #[cfg(test)]
 mod tests;
+mod values;
 
 use std::collections::BTreeSet;
 use std::ops::Range;

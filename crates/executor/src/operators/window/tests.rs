@@ -98,6 +98,7 @@ impl Partition<'_> {
                 self.rows.get(target as usize).map_or_else(|| evaluate(default, this), |row| evaluate(value, row))
             }
             FirstValue(value) => of(value, self.frame(frame, row).first()),
+            OfValues(..) => unreachable!("the fuzzer compares it with PostgreSQL"),
             LastValue(value) => of(value, self.frame(frame, row).last()),
             NthValue(value, n) => {
                 of(value, self.frame(frame, row).get(evaluate(n, this).as_int().unwrap() as usize - 1))

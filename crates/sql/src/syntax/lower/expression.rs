@@ -207,6 +207,7 @@ impl Lowering<'_> {
             order_by: self.order_keys(&call.agg_order)?,
             within_group: Vec::new(),
             filter: self.optional_expr(&call.agg_filter)?,
+            ignores_nulls: false,
             over: None,
         };
         if call.func_variadic {
@@ -222,7 +223,7 @@ impl Lowering<'_> {
                 None => Over::Defined(self.window(over)?),
             });
         }
-        Ok(ExprKind::Call(Box::new(lowered)))
+        super::dialect::call(lowered)
     }
 
     pub(super) fn order_keys(&mut self, keys: &[Node]) -> Result<Vec<OrderKey>> {

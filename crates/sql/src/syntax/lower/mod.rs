@@ -6,6 +6,7 @@
 
 mod constraints;
 mod definition;
+mod dialect;
 mod expression;
 mod grants;
 mod partitions;

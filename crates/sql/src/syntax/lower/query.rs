@@ -194,15 +194,17 @@ impl Lowering<'_> {
             [Node { node: None }] => Some(Distinct::Rows),
             keys => Some(Distinct::On(self.exprs(keys)?)),
         };
-        Ok(Box::new(Select {
+        super::dialect::select(Box::new(Select {
             identity: Identity::new(),
             distinct,
-            outputs: self.outputs(&select.target_list)?,
+            outputs: self.outputs(&select.target_list)?.into(),
             from: self.each(&select.from_clause, Self::table_reference)?,
             condition: self.optional_expr(&select.where_clause)?,
             group_by: self.each(&select.group_clause, Self::grouping_item)?,
             distinct_sets: select.group_distinct,
+            groups_by_all: false,
             having: self.optional_expr(&select.having_clause)?,
+            qualify: None,
             windows: self.each(&select.window_clause, |lowering, window| {
                 let window = contents!(window, WindowDef)?;
                 Ok((window.name.clone(), lowering.window(window)?))
@@ -212,10 +214,15 @@ impl Lowering<'_> {
     }
 
     pub(super) fn outputs(&mut self, targets: &[Node]) -> Result<Vec<Output>> {
-        self.each(targets, |lowering, target| {
+        let outputs = self.each(targets, |lowering, target| {
             let target = contents!(target, ResTarget)?;
-            Ok(Output { expr: lowering.expr(required(&target.val)?)?, alias: non_empty(&target.name) })
-        })
+            Ok(Output {
+                expr: lowering.expr(required(&target.val)?)?,
+                alias: non_empty(&target.name),
+                excluded: Vec::new(),
+            })
+        });
+        super::dialect::outputs(outputs?)
     }
 
     fn grouping_item(&mut self, node: &Node) -> Result<GroupingItem> {
@@ -339,7 +346,14 @@ impl Lowering<'_> {
                 alias: join.join_using_alias.as_ref().map(|alias| alias.aliasname.clone()),
             },
         };
-        Ok(Box::new(Join { identity: Identity::new(), left, right, preserved, constraint }))
+        super::dialect::join(Box::new(Join {
+            identity: Identity::new(),
+            left,
+            right,
+            preserved,
+            constraint,
+            is_as_of: false,
+        }))
     }
 }
 

@@ -6,7 +6,8 @@ use model::{Result, SqlError, SqlState};
 use super::query::alias;
 use super::{Kind, Lowering, contents, kind, malformed, non_empty, relation_name, required, string};
 use crate::ast::{
-    Arbiter, Assignment, InsertColumns, Merge, MergeAction, OnConflict, Overriding, Search, When, Write, WriteAction,
+    Arbiter, Assignment, InsertColumns, Merge, MergeAction, MergeRows, OnConflict, Overriding, Search, When, Write,
+    WriteAction,
 };
 use crate::command::Command;
 use crate::refusal::refuse;
@@ -62,7 +63,7 @@ impl Lowering<'_> {
             let clause = contents!(clause, MergeWhenClause)?;
             targets.extend(&clause.target_list);
             let clause = self.when(clause)?;
-            if clauses.iter().any(|earlier| earlier.is_matched == clause.is_matched && earlier.condition.is_none()) {
+            if clauses.iter().any(|earlier| earlier.rows == clause.rows && earlier.condition.is_none()) {
                 return Err(syntax_error("unreachable WHEN clause specified after unconditional WHEN clause"));
             }
             clauses.push(clause);
@@ -77,7 +78,6 @@ impl Lowering<'_> {
     }
 
     fn when(&mut self, clause: &raw::MergeWhenClause) -> Result<When> {
-        refuse(clause.match_kind() == MergeMatchKind::MergeWhenNotMatchedBySource, "WHEN NOT MATCHED BY SOURCE")?;
         let action = match clause.command_type() {
             CmdType::CmdNothing => MergeAction::Nothing,
             CmdType::CmdDelete => MergeAction::Delete,
@@ -88,8 +88,12 @@ impl Lowering<'_> {
             ),
             _ => return Err(malformed()),
         };
-        let is_matched = clause.match_kind() == MergeMatchKind::MergeWhenMatched;
-        Ok(When { is_matched, condition: self.optional_expr(&clause.condition)?, action })
+        let rows = match clause.match_kind() {
+            MergeMatchKind::MergeWhenMatched => MergeRows::Matched,
+            MergeMatchKind::MergeWhenNotMatchedBySource => MergeRows::OnlyInTarget,
+            _ => MergeRows::OnlyInSource,
+        };
+        Ok(When { rows, condition: self.optional_expr(&clause.condition)?, action })
     }
 
     pub(super) fn update(&mut self, update: &raw::UpdateStmt) -> Result<Command> {
