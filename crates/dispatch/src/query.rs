@@ -140,14 +140,22 @@ impl Dispatch {
 
     async fn run_as_written(&self, delivery: &Delivery<'_>, client_data: Option<ClientStream>) -> Result<Finished> {
         let _service = self.dispatcher.sequences.serve(self.record.id(), &self.view, &self.sequence_user);
+        let has_client_data = client_data.is_some();
         let mut outcome = self.run_with_retries(self.options, delivery, client_data).await;
         if let Err(error) = &outcome
-            && self.may_be_needless(error)
+            && let may_be_of_total = planner::may_be_of_running_total(error, &self.query.root, &self.context.rules)
+            && (may_be_of_total || self.may_be_needless(error))
+            && !has_client_data
             && !delivery.has_begun()
         {
             self.record.retry(error);
             let options = planner::Options { exact_subqueries: true, ..self.options };
-            match self.run_with_retries(options, delivery, None).await {
+            let mut exact = self.clone();
+            if may_be_of_total {
+                let running = [model::Rule::RunningAggregate].into_iter().collect();
+                exact.context.rules = model::Rules::without(self.context.rules.disabled().union(running));
+            }
+            match exact.run_with_retries(options, delivery, None).await {
                 Err(second) if second.state == SqlState::STATEMENT_TOO_COMPLEX => {}
                 second => outcome = second,
             }
@@ -158,7 +166,6 @@ impl Dispatch {
     /// Whether an error may come from a row that no subquery was asked about, so that an exact plan would not raise it.
     ///
     /// Running a write again is safe: each attempt has its own statement number, and a failed one's is never recorded.
-    /// A COPY has no subqueries, so no client's data is needed twice.
     fn may_be_needless(&self, error: &SqlError) -> bool {
         // A user's function may raise any SQLSTATE.
         let may_be_of_row = error.state.is_caused_by_data() || !is_of_cluster(error) && calls_routine(&self.query.root);

@@ -69,6 +69,7 @@ use plan::logical::{Logical, Query};
 use census::Census;
 
 pub use actuals::NodeActuals;
+pub use as_of::may_be_of_running_total;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};

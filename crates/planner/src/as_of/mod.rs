@@ -16,4 +16,4 @@ mod steps;
 
 pub use correlation::Correlation;
 pub use joins::rewrite_joins;
-pub use steps::{Nearest, can_be_running};
+pub use steps::{Nearest, can_be_running, may_be_of_running_total};

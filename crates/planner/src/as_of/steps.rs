@@ -4,11 +4,12 @@
 //! holds for it and not for the next row, and it is among the last `n` when the bound does not hold `n` rows later.
 
 use expr::{Aggregate, AggregateFunction, Column, CompareOp, Expr, SortKey};
-use model::{Type, Value};
+use model::{Rule, Rules, SqlError, SqlState, Type, Value};
 use plan::logical::Logical;
 use plan::{Columns, Frame, FrameBound, FrameUnits, Window, WindowCall, WindowFunction};
 
 use super::correlation::{Correlation, uncast};
+use crate::rewrite::contains;
 use crate::scalar::{is_never_null, substitute};
 
 /// The rows that a query wants of those that the bound admits.
@@ -28,6 +29,20 @@ pub fn can_be_running(aggregate: &Aggregate) -> bool {
     aggregate.is_decomposable()
         && aggregate.function != AggregateFunction::AnyValue
         && !aggregate.exprs().any(|it| it.is_volatile() || it.needs_coordinator())
+}
+
+/// Whether an error may be the overflow of a running total beyond the last row that any outer row asks for.
+pub fn may_be_of_running_total(error: &SqlError, root: &Logical, rules: &Rules) -> bool {
+    let overflows = |(_, it): &(Column, Aggregate)| {
+        it.function == AggregateFunction::Moments || it.function == AggregateFunction::Sum && !it.ty.is_exact_number()
+    };
+    matches!(error.state, SqlState::NUMERIC_VALUE_OUT_OF_RANGE | SqlState::DATETIME_FIELD_OVERFLOW)
+        && rules.fired().contains(Rule::RunningAggregate)
+        && !root.is_volatile()
+        && contains(
+            root,
+            &|node| matches!(node, Logical::Aggregate { aggregates, .. } if aggregates.iter().any(overflows)),
+        )
 }
 
 impl Correlation {
