@@ -4,6 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{Run, SequenceOperation};
+use model::tid::{Tid, TidAliases};
 use model::{ObjectId, Result, Rules};
 
 use crate::Sleep;
@@ -20,6 +21,10 @@ pub struct Context {
     pub is_day_first: bool,
     /// Whether `quote_ident` and `%I` quote even a plain name.
     pub quotes_all_identifiers: bool,
+    /// `None` is the style `postgres`.
+    pub interval_style: Option<IntervalStyle>,
+    /// What the short `tid`s that the client has been shown stand for.
+    pub tid_aliases: Option<TidAliases>,
     /// Microseconds since 1970 UTC.
     pub transaction_start: i64,
     pub statement_start: i64,
@@ -43,12 +48,25 @@ impl fmt::Debug for dyn Sequences {
     }
 }
 
+/// The settings by which values are spelled.
+#[derive(Clone, Copy)]
+pub(crate) struct Style<'a> {
+    pub zone: &'a Zone,
+    pub intervals: Option<IntervalStyle>,
+}
+
+impl Style<'_> {
+    pub const DEFAULT: Style<'static> = Style { zone: &Zone::Utc, intervals: None };
+}
+
 /// A [`Context`] whose time zone has been looked up.
 #[derive(Clone, Default)]
 pub(crate) struct Clock {
     pub zone: Zone,
     pub is_day_first: bool,
     pub quotes_all_identifiers: bool,
+    pub interval_style: Option<IntervalStyle>,
+    pub tid_aliases: Option<TidAliases>,
     pub rules: Rules,
     pub sleep: Option<Arc<Sleep>>,
     pub transaction_start: i64,
@@ -67,6 +85,8 @@ impl Clock {
         let rules = context.rules.clone();
         Ok(Self {
             zone,
+            interval_style: context.interval_style,
+            tid_aliases: context.tid_aliases.clone(),
             is_day_first,
             quotes_all_identifiers,
             rules,
@@ -78,6 +98,15 @@ impl Clock {
         })
     }
 
+    pub fn style(&self) -> Style<'_> {
+        Style { zone: &self.zone, intervals: self.interval_style }
+    }
+
+    /// The bytes that hold a `tid` which a client has given.
+    pub fn expand_tid(&self, tid: Tid) -> Result<Vec<u8>> {
+        Ok(self.tid_aliases.clone().unwrap_or_default().expand(tid)?.to_bytes().to_vec())
+    }
+
     /// What a clock on the session's wall showed when the transaction began.
     pub fn local_now(&self) -> i64 {
         self.now().local()
@@ -85,5 +114,24 @@ impl Clock {
 
     pub fn now(&self) -> Now<'_> {
         Now { zone: &self.zone, instant: self.transaction_start, is_day_first: self.is_day_first }
+    }
+}
+
+/// The values of `IntervalStyle` other than `postgres`, which is the default.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum IntervalStyle {
+    Iso8601,
+    SqlStandard,
+    PostgresVerbose,
+}
+
+impl IntervalStyle {
+    pub fn named(name: &str) -> Option<Self> {
+        match name {
+            "iso_8601" => Some(Self::Iso8601),
+            "sql_standard" => Some(Self::SqlStandard),
+            "postgres_verbose" => Some(Self::PostgresVerbose),
+            _ => None,
+        }
     }
 }

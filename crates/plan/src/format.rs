@@ -37,7 +37,7 @@ model::formats! {
         #[since(V2)] 10 => fills_missing_fields: bool,
         #[since(V2)] 11 => encoding: Option<Encoding>,
         #[since(V4)] 12 => matches_header: bool,
-        #[since(V4)] 13 => column_names: Vec<String>,
+        #[since(V4)] 13 => column_names: Vec<String>; names_encoding
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }
@@ -97,6 +97,7 @@ model::formats! {
         1 => SegmentId,
         2 => RowId,
         #[since(V2)] 140 => PartitionId,
+        #[since(V4)] 147 => Tid,
     }
 
 

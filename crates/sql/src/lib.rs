@@ -72,6 +72,7 @@ mod write;
 pub use assertion::Assertion;
 pub use binder::Parameters;
 pub use command::Parsed;
+pub use command::Summary;
 pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
@@ -83,10 +84,10 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, TableClone,
-    Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement,
+    TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
-pub use syntax::{parse, parse_name, parse_type, without_passwords};
+pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

@@ -17,12 +17,12 @@ use pgwire::messages::PgWireFrontendMessage as Request;
 use pgwire::messages::data::{NoData, ParameterDescription};
 use pgwire::messages::extendedquery::{Bind, BindComplete, CloseComplete, ParseComplete, PortalSuspended};
 use pgwire::messages::response::{CommandComplete, EmptyQueryResponse, ReadyForQuery, TransactionStatus};
-use pgwire::messages::startup::ParameterStatus;
 use session::{ENTRY_BYTES, Outcome, Portal, Progress, Session, Status, Tag};
 
 use self::feed::{Feed, GATHERING_TIMEOUT};
 use crate::oids;
-use crate::results::{copy_out, description, formats, send_rows};
+use crate::results::{copy_out, formats, send_description, send_rows};
+use crate::transcoding::Transcoding;
 use crate::wire::{Received, Wire, protocol_violation};
 
 /// How long a client is given to make room for the error that ends its session.
@@ -59,6 +59,7 @@ impl Conversation {
         // The locks go first, since the client may never read the error.
         self.session.roll_back();
         if let Err(error) = outcome {
+            self.session.end_recording(Err(&error));
             self.drop_feed();
             self.wire.outgoing.error("FATAL", &error);
             let _ = tokio::time::timeout(FATAL_TIMEOUT, self.wire.outgoing.flush()).await;
@@ -122,6 +123,7 @@ impl Conversation {
             Err(error) if !self.session.is_ended_by(&error) => self.session.account_for_exports(error),
             outcome => return outcome,
         };
+        self.session.end_recording(Err(&error));
         self.session.fail();
         // A client may act on the error at once, and must then meet no lock or wait of the failed statement.
         self.session.await_rollback().await;
@@ -148,7 +150,7 @@ impl Conversation {
         let idled = async move { tokio::time::sleep(idle_timeout?).map(Some).await };
         tokio::select! {
             biased;
-            received = self.wire.incoming.next() => Ok(received),
+            received = self.wire.incoming.next(self.wire.outgoing.encoding) => Ok(received),
             error = self.session.handle().terminated() => Err(error),
             error = self.lease.dismissed() => Err(error),
             Some(()) = idled => Err(SqlError::new(
@@ -212,6 +214,7 @@ impl Conversation {
             self.wire.outgoing.send(EmptyQueryResponse::new());
         }
         for (position, statement) in statements.iter().enumerate() {
+            self.session.begin_recording(statement, 1);
             let outcome = self.session.execute(statement, &[], &mut self.wire).await?;
             self.send_notices().await?;
             let out = &mut self.wire.outgoing;
@@ -220,7 +223,7 @@ impl Conversation {
                 Outcome::CopyOut(rows, options) => copy_out(&self.session, rows, &options, out).await?,
                 Outcome::Rows(mut rows, tag) => {
                     let formats = formats(&[], rows.fields.len())?;
-                    out.send(description(&rows.fields, &formats));
+                    send_description(&rows.fields, &formats, out)?;
                     tag.spell(send_rows(&self.session, &mut rows, &formats, u64::MAX, out).await?)
                 }
             };
@@ -228,6 +231,7 @@ impl Conversation {
             if position + 1 == statements.len() {
                 self.session.sync().await?;
             }
+            self.session.end_recording(Ok(rows_in(&tag)));
             self.wire.outgoing.send(CommandComplete::new(tag));
         }
         Ok(())
@@ -257,12 +261,14 @@ impl Conversation {
         let mut _memory = if name.is_empty() { account.require(bytes) } else { account.keep(bytes) }?;
         let mut parameters = Vec::new();
         let context = &self.session.next_context();
+        let transcoding = Transcoding::From(self.session.client_encoding());
         for ((bytes, &ty), format) in
             bind.parameters.iter().zip(&prepared.parameter_types).zip(formats(&bind.parameter_format_codes, given)?)
         {
             let value = self.session.memory().guarded(|| {
                 let mut reader = ValueReader::new(ty, format, context)?;
-                reader.push(bytes.as_deref())?;
+                reader
+                    .push(bytes.as_ref().map(|bytes| transcoding.value(bytes, ty, format)).transpose()?.as_deref())?;
                 Ok(Value::from_array(&reader.finish(), 0))
             })?;
             // A value may be far longer than its spelling.
@@ -293,11 +299,10 @@ impl Conversation {
         } else {
             // A cursor is a portal too, and drivers describe one before they fetch from it.
             let fields = self.session.cursor_fields(name).ok_or_else(|| no_such_portal(name))?;
-            self.wire.outgoing.send(description(&fields, &formats(&[], fields.len())?));
-            return Ok(());
+            return send_description(&fields, &formats(&[], fields.len())?, &mut self.wire.outgoing);
         };
         match &fields {
-            Some(fields) => self.wire.outgoing.send(description(fields, &formats)),
+            Some(fields) => send_description(fields, &formats, &mut self.wire.outgoing)?,
             None => self.wire.outgoing.send(NoData::new()),
         }
         Ok(())
@@ -327,6 +332,7 @@ impl Conversation {
         if let Progress::InCursor(tag) = portal.progress {
             return self.execute_cursor(name, &portal.formats, tag, limit).await;
         }
+        self.session.begin_recording(statement, matches!(portal.progress, Progress::NotStarted).into());
         let outcome = self.session.run_portal(portal, limit.is_some(), &mut self.wire).await?;
         let limit = limit.unwrap_or(u64::MAX);
         self.send_notices().await?;
@@ -338,17 +344,21 @@ impl Conversation {
                 let sent = send_rows(&self.session, &mut rows, &portal.formats, limit, out).await?;
                 portal.progress = Progress::Reading(Box::new(rows), tag);
                 if sent == limit {
+                    self.session.end_recording(Ok(sent));
                     out.send(PortalSuspended::new());
                     return Ok(());
                 }
                 tag.spell(sent)
             }
         };
+        self.session.end_recording(Ok(rows_in(&tag)));
         out.send(CommandComplete::new(tag));
         Ok(())
     }
 
+    /// Follows each statement, which may have changed the encoding too.
     async fn send_notices(&mut self) -> Result<()> {
+        self.wire.outgoing.encoding = self.session.client_encoding();
         let (notices, _memory) = self.session.take_notices();
         for notice in notices {
             self.wire.outgoing.notice(&notice);
@@ -365,7 +375,7 @@ impl Conversation {
         for (name, value) in self.session.reported_settings() {
             if self.reported.get(name).is_none_or(|reported| reported != value) {
                 self.reported.insert(name, value.to_owned());
-                self.wire.outgoing.send(ParameterStatus::new(name.to_owned(), value.to_owned()));
+                self.wire.outgoing.parameter_status(name, value);
             }
         }
         self.wire.outgoing.set_answering(false);
@@ -386,6 +396,11 @@ impl Conversation {
 async fn despite_bugs(work: impl Future<Output = Result<()>>) -> Result<()> {
     let outcome = AssertUnwindSafe(work).catch_unwind().await;
     outcome.unwrap_or_else(|_| Err(SqlError::internal("the statement met a bug in Ledgerline")))
+}
+
+/// The count at the end of a command tag, or zero.
+fn rows_in(tag: &str) -> u64 {
+    tag.rsplit(' ').next().and_then(|count| count.parse().ok()).unwrap_or(0)
 }
 
 fn no_such_portal(name: &str) -> SqlError {

@@ -14,9 +14,12 @@
 //! | `sequences` | keeps running queries on the transaction's own counters |
 //! | `reshape` | checks or rewrites the rows of a table that is altered |
 //! | `roles` | brings changes to roles up to date before they commit |
+//! | `tids` | gives the client `ctid`s that it can hold |
+//! | `recording`, `audit` | write the history and the audit |
 //! | `commit` | ends the transaction |
 
 mod advisory_calls;
+mod audit;
 mod commit;
 mod definitions;
 mod environment;
@@ -35,6 +38,7 @@ mod keys;
 mod loaded_rows;
 mod on_demand;
 mod portals;
+mod recording;
 mod reorganize;
 mod reshape;
 mod roles;
@@ -43,6 +47,7 @@ mod row_locks;
 mod sequences;
 mod setting_calls;
 mod statements;
+mod tids;
 
 use std::collections::HashMap;
 use std::net::SocketAddr;
@@ -61,6 +66,7 @@ pub use self::portals::{Portal, PortalStart, Progress};
 use self::routines::Routines;
 pub use self::statements::{Outcome, Tag};
 use crate::advisory::AdvisoryLocks;
+use crate::client_encoding::ClientEncoding;
 use crate::login::Login;
 use crate::settings::Settings;
 use crate::system_views::history::PendingHistoryRequests;
@@ -113,8 +119,15 @@ pub struct Session {
     rolled_back_to: Option<u64>,
     notices: Vec<SqlError>,
     routines: Routines,
+    recording: Option<Box<recording::Recording>>,
+    /// The tag of the latest statement that writes.
+    command: &'static str,
+    audited: Vec<audit::AuditedChange>,
     current_values: Arc<parking_lot::Mutex<CurrentValues>>,
     own_sequences: Arc<OwnSequences>,
+    shown_tids: parking_lot::Mutex<Option<tids::ShownTids>>,
+    /// The address to which the client connected.
+    server_address: Option<SocketAddr>,
     /// Whether an export has published files in the transaction that is open, or whose end the client has yet to hear of.
     has_published: bool,
     /// Rises as each transaction ends.
@@ -211,8 +224,13 @@ impl Session {
             portal_names: None,
             rolled_back_to: None,
             notices: Vec::new(),
+            recording: None,
+            command: "",
+            audited: Vec::new(),
             current_values: Arc::default(),
             own_sequences: Arc::default(),
+            shown_tids: parking_lot::Mutex::default(),
+            server_address: None,
             has_published: false,
             transactions_ended: 0,
             savepoints_made: 0,
@@ -240,7 +258,12 @@ impl Session {
         self.settings.identity().session_role()
     }
 
-    pub fn show_client(&self, address: SocketAddr) {
+    pub fn client_encoding(&self) -> ClientEncoding {
+        ClientEncoding::named(self.settings.text("client_encoding")).expect("it was checked when set")
+    }
+
+    pub fn show_client(&mut self, address: SocketAddr, server_address: Option<SocketAddr>) {
+        self.server_address = server_address;
         self.handle.activity().client = Some((address.ip().to_string(), address.port()));
     }
 
@@ -272,6 +295,8 @@ impl Session {
             time_zone: self.settings.text("timezone").to_owned(),
             is_day_first: self.settings.text("datestyle") == crate::settings::DAY_FIRST,
             quotes_all_identifiers: self.settings.is_on("quote_all_identifiers"),
+            interval_style: expr::IntervalStyle::named(self.settings.text("intervalstyle")),
+            tid_aliases: self.shown_tids.lock().as_ref().map(|shown| shown.aliases.clone()),
             transaction_start,
             statement_start: if self.routines.is_running() { self.context.statement_start } else { now },
             ..expr::Context::default()
@@ -311,7 +336,9 @@ impl Session {
 
     /// The settings whose changes are reported to the client.
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        self.settings.reported()
+        let is_standby = self.leader.is_read_only();
+        let shown = move |(name, value)| (name, if is_standby && name == "in_hot_standby" { "on" } else { value });
+        self.settings.reported().map(shown)
     }
 
     pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {
