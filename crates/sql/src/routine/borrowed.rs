@@ -35,14 +35,18 @@ pub fn is_borrowed(name: &str, arguments: usize) -> bool {
         || BORROWED.iter().any(|&(it, fewest)| it == name && arguments >= fewest)
 }
 
-/// A view that had such a call could not be read by a coordinator of the last release.
-pub(crate) fn check_version_for(name: &str) -> Result<()> {
-    if WAREHOUSE_NAMES.contains(&name) { version::require(FormatVersion::V4, name) } else { Ok(()) }
-}
-
 impl Binder<'_> {
     /// Whether a call has a borrowed name, and means a user's function.
     pub fn overrides_borrowed_name(&mut self, call: &ast::Call) -> Result<bool> {
+        let is_users = self.has_users_function_for(call)?;
+        if !is_users && WAREHOUSE_NAMES.contains(&call.name.as_str()) {
+            // A view that had such a call could not be read by a coordinator of the last release.
+            version::require(FormatVersion::V4, &call.name)?;
+        }
+        Ok(is_users)
+    }
+
+    fn has_users_function_for(&mut self, call: &ast::Call) -> Result<bool> {
         let is_plain = !call.is_built_in && call.aggregate_syntax().is_none() && call.over.is_none();
         if !is_plain || !is_borrowed(&call.name, call.args.len()) || !self.may_be_users(&call.name)? {
             return Ok(false);

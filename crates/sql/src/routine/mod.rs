@@ -14,8 +14,6 @@ mod lookup;
 mod once;
 mod volatility;
 
-pub(crate) use borrowed::check_version_for;
-
 pub use borrowed::is_borrowed;
 use expr::{Column, Expr};
 pub(crate) use lookup::as_column;

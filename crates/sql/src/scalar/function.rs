@@ -10,7 +10,6 @@ use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::{Binder, is_reserved};
 use crate::refusal::refuse;
-use crate::routine::check_version_for;
 use crate::sequence_uses::uses_sequence;
 use crate::set_functions::{has_defined_columns, returns_set};
 use crate::syntax::ast::{self, Call};
@@ -76,7 +75,6 @@ impl Binder<'_> {
                 .user_function(call.id(), name, &call.args)?
                 .ok_or_else(|| SqlError::internal("a function has vanished"));
         }
-        check_version_for(name)?;
         if aggregate::is_aggregate(name) {
             return self.aggregate(call);
         }

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use grammar::TokenKind;
 
-use super::Text;
+use super::text::Text;
 
 pub(super) const QUALIFY: &str = "(qualify)";
 pub(super) const TRY: &str = "(try)";
