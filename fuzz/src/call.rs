@@ -28,7 +28,7 @@ pub fn run(input: &[u8]) -> bool {
 }
 
 pub fn seeds() -> Vec<Vec<u8>> {
-    let list_files = segment_api::ListFiles { pattern: "*.csv".to_owned() };
+    let list_files = segment_api::ListFiles { pattern: "*.csv".to_owned(), filter: None };
     let payloads = [payload_of(&coordinator::GetClusterStatus), payload_of(&list_files)];
     payloads.into_iter().enumerate().map(|(selector, payload)| with_selector(selector, &payload.unwrap())).collect()
 }
