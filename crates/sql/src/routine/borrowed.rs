@@ -6,23 +6,47 @@
 use std::mem::{replace, take};
 
 use expr::Expr;
-use model::{Result, Type};
+use model::version::{self, FormatVersion};
+use model::{Result, SqlState, Type};
 
 use crate::binder::Binder;
 use crate::syntax::ast;
 
 /// Each name, with the fewest arguments for which it is not PostgreSQL's own.
 const BORROWED: [(&str, usize); 3] = [("decode", 3), ("median", 0), ("pg_get_table_distributedby", 0)];
+/// These came with cluster version 4, and PostgreSQL 15 has none of them.
+const WAREHOUSE_NAMES: [&str; 9] = [
+    "nvl",
+    "dateadd",
+    "datediff",
+    "listagg",
+    "any_value",
+    "max_by",
+    "min_by",
+    "approx_count_distinct",
+    "approx_percentile",
+];
 /// Every function whose name begins so is Greenplum's or Ledgerline's.
 const GREENPLUM_PREFIX: &str = "gp_";
 
 pub fn is_borrowed(name: &str, arguments: usize) -> bool {
-    name.starts_with(GREENPLUM_PREFIX) || BORROWED.iter().any(|&(it, fewest)| it == name && arguments >= fewest)
+    name.starts_with(GREENPLUM_PREFIX)
+        || WAREHOUSE_NAMES.contains(&name)
+        || BORROWED.iter().any(|&(it, fewest)| it == name && arguments >= fewest)
 }
 
 impl Binder<'_> {
     /// Whether a call has a borrowed name, and means a user's function.
     pub fn overrides_borrowed_name(&mut self, call: &ast::Call) -> Result<bool> {
+        let is_users = self.has_users_function_for(call)?;
+        if !is_users && WAREHOUSE_NAMES.contains(&call.name.as_str()) {
+            // A view that had such a call could not be read by a coordinator of the last release.
+            version::require(FormatVersion::V4, &call.name)?;
+        }
+        Ok(is_users)
+    }
+
+    fn has_users_function_for(&mut self, call: &ast::Call) -> Result<bool> {
         let is_plain = !call.is_built_in && call.aggregate_syntax().is_none() && call.over.is_none();
         if !is_plain || !is_borrowed(&call.name, call.args.len()) || !self.may_be_users(&call.name)? {
             return Ok(false);
@@ -31,8 +55,11 @@ impl Binder<'_> {
         if call.args.iter().any(|arg| matches!(&arg.kind, ast::ExprKind::NamedArgument(..))) {
             return Ok(true);
         }
-        let types = self.types_of(&call.args)?;
-        self.has_routine_for(&call.name, &types)
+        match self.types_of(&call.args) {
+            // It may be a bare unit of time. If not, binding the call finds the mistake again.
+            Err(error) if error.state == SqlState::UNDEFINED_COLUMN => Ok(false),
+            types => self.has_routine_for(&call.name, &types?),
+        }
     }
 
     /// The types of expressions that will be bound again. It asks for none of their calls to be made.

@@ -7,6 +7,7 @@
 mod constraints;
 mod databases;
 mod definition;
+mod dialect;
 mod expression;
 mod grants;
 mod partitions;
