@@ -14,7 +14,6 @@ use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::row_security::Guarded;
 use crate::scope::{Field, RowReading, Source, WholeRow};
 
 pub(crate) const SEGMENT_ID: &str = "gp_segment_id";
@@ -57,6 +56,24 @@ pub(crate) fn without_partitions(table: &Arc<Table>) -> Arc<Table> {
 
 pub(crate) fn have_types_of(fields: &[Field], view: &View) -> bool {
     fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
+}
+
+/// A table whose policies bind the role by whose right it is used.
+#[derive(Clone, Copy)]
+pub(crate) struct Guarded {
+    pub table: ObjectId,
+    pub role: RoleId,
+}
+
+/// The scan that a FROM item is, beneath any policies. A view with a barrier may give one of another relation.
+pub(crate) fn scan_of(item: &mut Logical) -> Option<&mut Scan> {
+    fn first_scan(node: &mut Logical) -> Option<&mut Scan> {
+        match node {
+            Logical::Scan(scan) => Some(scan),
+            other => first_scan(other.inputs_mut().into_iter().next()?),
+        }
+    }
+    if matches!(item, Logical::Scan(_) | Logical::Barrier { .. }) { first_scan(item) } else { None }
 }
 
 impl Binder<'_> {

@@ -12,17 +12,10 @@ use model::{ObjectId, Result, RoleId, SqlError, SqlState};
 use plan::logical::{Check, Logical, Scan, ScanColumn};
 
 use crate::binder::Binder;
-use crate::relation::SEGMENT_ID;
+use crate::relation::{Guarded, SEGMENT_ID};
 use crate::scalar::not;
 use crate::scope::{Field, Source, WholeRow};
 use crate::write::row_of;
-
-/// A table whose policies bind the role by whose right it is used.
-#[derive(Clone, Copy)]
-pub(crate) struct Guarded {
-    pub table: ObjectId,
-    pub role: RoleId,
-}
 
 /// The row that a check is of, which decides how its failure is worded.
 #[derive(Clone, Copy, PartialEq)]
@@ -32,17 +25,6 @@ pub(crate) enum CheckedRow {
     Conflicting,
     /// The stored row that MERGE would update or delete.
     Matched,
-}
-
-/// The scan that a FROM item is, beneath any policies. A view with a barrier may give one of another relation.
-pub(crate) fn scan_of(item: &mut Logical) -> Option<&mut Scan> {
-    fn first_scan(node: &mut Logical) -> Option<&mut Scan> {
-        match node {
-            Logical::Scan(scan) => Some(scan),
-            other => first_scan(other.inputs_mut().into_iter().next()?),
-        }
-    }
-    if matches!(item, Logical::Scan(_) | Logical::Barrier { .. }) { first_scan(item) } else { None }
 }
 
 /// The scan that makes a column.

@@ -8,8 +8,7 @@ use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::relation::without_partitions;
-use crate::row_security::scan_of;
+use crate::relation::{scan_of, without_partitions};
 use crate::scope::{Clause, Field, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::set_functions::{column_names, has_defined_columns, returns_set};
 use crate::syntax::ast;

@@ -10,7 +10,7 @@ use plan::logical::{Scan, ScanColumn};
 
 use super::from::FromItem;
 use crate::binder::Binder;
-use crate::row_security::scan_of;
+use crate::relation::scan_of;
 use crate::scalar::argument_of;
 use crate::scope::Clause;
 use crate::syntax::ast;
