@@ -7,7 +7,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use expr::system::Pending;
-use model::catalog::{Distribution, Privileges, Table};
+use model::catalog::{Catalog, Distribution, Privileges, Table};
 use model::{ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 use monitor::TableSize;
 use system::{Args, Extent, Extents, Function, IntoValue, Measure, Module, function, relation};
@@ -102,15 +102,19 @@ fn database_size(live: &Live, args: Args) -> Result<Value> {
     {
         return Err(SqlError::denied(format!("permission denied for database {}", database.name)));
     }
-    total_size(live)
+    total_size(live, &catalog)
 }
 
 fn tablespace_size(live: &Live, args: Args) -> Result<Value> {
     const PG_DEFAULT: ObjectId = ObjectId(1663);
-    if args.object(0) == PG_DEFAULT { total_size(live) } else { Ok(Value::Null) }
+    if args.object(0) == PG_DEFAULT {
+        total_size(live, &live.watcher.view.catalog.of_all_databases())
+    } else {
+        Ok(Value::Null)
+    }
 }
 
-fn total_size(live: &Live) -> Result<Value> {
+fn total_size(live: &Live, catalog: &Catalog) -> Result<Value> {
     let total = |sizes: &HashMap<_, TableSize>| {
         catalog.tables().filter_map(|table| Some(sizes.get(&table.id)?.total.bytes)).sum::<u64>()
     };
