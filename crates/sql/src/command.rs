@@ -6,8 +6,10 @@ use std::sync::Arc;
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges, Timing};
 use model::{LockMode, ObjectId, RoleId, SqlError, Type};
 
+use crate::database_command::DatabaseAction;
 use crate::invocation::CallResult;
 use crate::partition_command::PartitionCommand;
+use crate::policy_command::PolicyStatement;
 use crate::routine_command::{CreateRoutine, RoutineAlteration, RoutineName};
 use crate::variables::Variables;
 use crate::{KeyChanges, Statement, Validation, ast};
@@ -138,6 +140,8 @@ pub(crate) enum Command {
     },
     Role(RoleCommand),
     Grant(GrantCommand),
+    Policy(Box<PolicyStatement>),
+    Database(String, DatabaseAction),
     /// An empty text removes the comment.
     Comment(Commented, String),
 }
@@ -171,6 +175,10 @@ pub(crate) enum Commented {
         name: String,
         table: Name,
     },
+    Policy {
+        name: String,
+        table: Name,
+    },
     Role(String),
     Routine(RoutineName),
     Database(String),
@@ -184,6 +192,7 @@ pub(crate) struct Copy {
     pub rejects: Option<RejectClause>,
     /// The table that the option FILE_LOG names. That option is not in `options`.
     pub file_log: Option<String>,
+    pub condition: Option<crate::ast::Expr>,
 }
 
 /// CREATE, ALTER or DROP EXTERNAL TABLE.
@@ -331,8 +340,16 @@ pub(crate) struct CreateView {
     pub name: Name,
     pub temporary: bool,
     pub replace: bool,
+    pub options: ViewOptions,
     pub column_names: Vec<String>,
     pub query: Box<ast::Query>,
+}
+
+/// Those that were given.
+#[derive(Clone, Copy, Default)]
+pub(crate) struct ViewOptions {
+    pub is_barrier: Option<bool>,
+    pub is_invoker: Option<bool>,
 }
 
 pub(crate) enum Alteration {
@@ -393,6 +410,9 @@ pub(crate) enum Alteration {
     },
     /// Names an index, or none for SET WITHOUT CLUSTER.
     ClusterOn(Option<String>),
+    EnableRowSecurity(bool),
+    ForceRowSecurity(bool),
+    ViewOptions(ViewOptions),
 }
 
 /// A role as a statement names it.
@@ -441,6 +461,7 @@ pub(crate) enum RoleOption {
     CreateRole(bool),
     CreateDatabase(bool),
     Login(bool),
+    BypassRowSecurity(bool),
     ConnectionLimit(i32),
     ResourceGroup(Option<String>),
     /// In the clear, or as a verifier.
@@ -486,6 +507,7 @@ pub(crate) enum GrantVerb {
 pub(crate) struct Grant {
     pub verb: GrantVerb,
     pub privileges: Privileges,
+    pub of_columns: Vec<(String, Privileges)>,
     pub grantees: Vec<RoleName>,
 }
 
@@ -498,7 +520,7 @@ pub(crate) enum Granted {
     /// With whether they are procedures, unless both kinds are meant.
     AllRoutinesIn(Vec<String>, Option<bool>),
     Schemas(Vec<String>),
-    Database(String),
+    Databases(Vec<String>),
 }
 
 /// One statement whose syntax is good. Cheap to clone.
@@ -517,6 +539,21 @@ pub struct Parsed {
     pub(crate) feed_rows: Option<usize>,
     /// Whether its reader may stop before its last row.
     pub is_read_on_demand: bool,
+    /// Set if a client sent it.
+    pub summary: Option<Arc<Summary>>,
+}
+
+/// A statement's text as it may be recorded: short, and without secrets.
+pub struct Summary {
+    pub text: Arc<str>,
+    /// With parameters for its constants, and without comments.
+    pub normalized: Arc<str>,
+    /// The same for statements that differ only in constants, case and spacing.
+    pub fingerprint: u64,
+}
+
+impl Summary {
+    pub const MAX_BYTES: usize = 16 << 10;
 }
 
 impl Parsed {
@@ -529,6 +566,7 @@ impl Parsed {
             most_rows: None,
             feed_rows: None,
             is_read_on_demand: false,
+            summary: None,
         }
     }
 

@@ -19,9 +19,11 @@ mod binder;
 mod branches;
 mod calls;
 mod column_names;
+mod column_rights;
 mod command;
 mod copy;
 mod copy_options;
+mod database_command;
 mod deferred;
 mod define;
 mod dispatch;
@@ -46,6 +48,7 @@ mod orphans;
 mod partition_command;
 mod partitions;
 mod past;
+mod policy_command;
 mod prepared_literals;
 mod program_builder;
 mod query;
@@ -56,6 +59,7 @@ mod replicated_rows;
 mod rights;
 mod routine;
 mod routine_command;
+mod row_security;
 mod scalar;
 mod scope;
 mod sequence_functions;
@@ -72,6 +76,8 @@ mod write;
 pub use assertion::Assertion;
 pub use binder::Parameters;
 pub use command::Parsed;
+pub use command::Summary;
+pub use database_command::Vacancy;
 pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;
@@ -83,10 +89,10 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, TableClone,
-    Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement,
+    TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
-pub use syntax::{parse, parse_name, parse_type, without_passwords};
+pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};
 pub use type_name::ROW_ARRAY_OFFSET;
 pub use variables::{Content, DeclaredType, Letters, NameConflict, Variable, Variables};

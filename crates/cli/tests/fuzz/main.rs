@@ -22,6 +22,7 @@
 
 mod aggregate;
 mod constraints;
+mod dialect;
 mod dice;
 mod dump;
 mod errors;
@@ -32,6 +33,7 @@ mod ordered;
 mod overflow;
 mod partitions;
 mod patterns;
+mod policies;
 mod programs;
 mod query;
 mod related;

@@ -7,9 +7,11 @@
 mod arithmetic;
 mod array;
 pub mod bitmaps;
+mod borrowed;
 mod bytes;
 pub(crate) mod call;
 pub(crate) mod cast;
+mod collation;
 mod conditional;
 mod datetime;
 mod decimal;
@@ -45,6 +47,7 @@ use memory::Global;
 use model::version::{self, FormatVersion, NEWEST, OLDEST_SERVED};
 use model::{Element, Result, Type, Value};
 
+pub use self::borrowed::unit_length;
 pub use self::bytes::DIGEST;
 use self::call::{Call, Row};
 pub use self::distribution::SEGMENT_OF;
@@ -60,7 +63,9 @@ const FAMILIES: &[&[Overload]] = &[
     arithmetic::FUNCTIONS,
     array::FUNCTIONS,
     bitmaps::FUNCTIONS,
+    borrowed::FUNCTIONS,
     bytes::FUNCTIONS,
+    collation::FUNCTIONS,
     conditional::FUNCTIONS,
     datetime::FUNCTIONS,
     decimal::FUNCTIONS,
@@ -363,8 +368,8 @@ pub(crate) fn is_known_but_absent(name: &str, types: &[Type]) -> bool {
     const NAMES: &str = "acosd asind atan2d atand cosd cotd current_time get_bit \
         normalize set_bit setseed sind tand timeofday to_ascii unistr bit_count current_query daterange int4range \
         int8range numrange tsrange tstzrange has_language_privilege has_parameter_privilege has_tablespace_privilege \
-        has_type_privilege inet_client_addr inet_client_port inet_server_addr inet_server_port is_normalized lo_create \
-        lo_from_bytea lo_get lo_put lo_unlink phraseto_tsquery plainto_tsquery query_to_xml row_security_active \
+        has_type_privilege is_normalized lo_create \
+        lo_from_bytea lo_get lo_put lo_unlink phraseto_tsquery plainto_tsquery query_to_xml \
         table_to_xml websearch_to_tsquery";
     match (name, types) {
         ("@?" | "@@", [Type::Jsonb, _]) => true,

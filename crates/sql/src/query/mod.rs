@@ -3,6 +3,8 @@
 //! A query is bound to [`Rows`]: a plan, and an expression for each output. The last projection is left to whoever
 //! uses the rows, because a quoted literal or NULL in a select list takes its type from the UNION or INSERT around it.
 
+mod aliases;
+mod as_of;
 mod conditions;
 mod cte;
 mod from;
@@ -169,6 +171,7 @@ impl Binder<'_> {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));
         }
         let outputs = fields.into_iter().map(|field| (field.name, field.column)).collect();
+        self.columns.has_hidden_rows &= !self.catalog.roles().is_superuser(self.environment.session_role());
         Ok(Query { root, outputs, columns: std::mem::take(&mut self.columns) })
     }
 }

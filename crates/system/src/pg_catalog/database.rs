@@ -1,6 +1,5 @@
-//! The things of which Ledgerline has exactly one: a database, an encoding, a way to sort text and to store a table.
+//! Databases, and the things of which Ledgerline has exactly one: an encoding, a way to sort text and to store a table.
 
-use model::catalog::DATABASE;
 use model::{Registry, RoleId, SqlError, Type};
 
 use super::types::no_routine;
@@ -12,6 +11,7 @@ type System = crate::Relation<Snapshot>;
 pub const DEFAULT_COLLATION: u32 = 100;
 pub const C_COLLATION: u32 = 950;
 const UNICODE_COLLATION: u32 = 12_340;
+const ICU_COLLATION: u32 = 12_341;
 pub const TABLE_ACCESS_METHOD: u32 = 3435;
 /// PostgreSQL's id for its B-trees, which are its own default.
 pub const INDEX_ACCESS_METHOD: u32 = 403;
@@ -28,7 +28,6 @@ pub const MODULE: Module<Snapshot> = Module {
     relations: &[PG_DATABASE, PG_COLLATION, PG_AM, PG_TABLESPACE],
     functions: &[
         function("getdatabaseencoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
-        function("pg_client_encoding", &[], Type::Name, |_, _| Ok(ENCODING.1.into_value())),
         function("pg_encoding_to_char", &[Type::Int4], Type::Name, |_, args| {
             let name = usize::try_from(args.int(0)).ok().and_then(|number| ENCODING_NAMES.split(' ').nth(number));
             Ok(name.unwrap_or_default().into_value())
@@ -45,10 +44,10 @@ pub const MODULE: Module<Snapshot> = Module {
 };
 
 pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapshot|
-    for () in [()] => {
-        oid: Oid = DATABASE,
-        datname: Name = &snapshot.asker.database,
-        datdba: Oid = snapshot.owner(DATABASE),
+    for database in snapshot.catalog.databases() => {
+        oid: Oid = database.id,
+        datname: Name = &database.name,
+        datdba: Oid = snapshot.owner(database.id),
         encoding: Int4 = ENCODING.0,
         datlocprovider: InternalChar = 'c',
         datistemplate: Bool = false,
@@ -61,22 +60,22 @@ pub const PG_DATABASE: System = relation!(pg_catalog.pg_database(1262), |snapsho
         datctype: Text = "C",
         daticulocale: Text = NULL,
         datcollversion: Text = NULL,
-        datacl: ACL = snapshot.acl(DATABASE),
+        datacl: ACL = snapshot.acl(database.id),
     }
 );
 
 const PG_COLLATION: System = relation!(pg_catalog.pg_collation(3456), |_|
-    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8")] => {
+    for &(id, name) in [(DEFAULT_COLLATION, "default"), (C_COLLATION, "C"), (951, "POSIX"), (UNICODE_COLLATION, "C.utf8"), (ICU_COLLATION, "und-x-icu")] => {
         oid: Oid = id,
         collname: Name = name,
         collnamespace: Oid = PG_CATALOG.1,
         collowner: Oid = RoleId::BOOTSTRAP,
-        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else { 'c' },
+        collprovider: InternalChar = if id == DEFAULT_COLLATION { 'd' } else if id == ICU_COLLATION { 'i' } else { 'c' },
         collisdeterministic: Bool = true,
         collencoding: Int4 = if id == UNICODE_COLLATION { ENCODING.0 } else { -1 },
-        collcollate: Text = (id != DEFAULT_COLLATION).then_some(name),
-        collctype: Text = (id != DEFAULT_COLLATION).then_some(name),
-        colliculocale: Text = NULL,
+        collcollate: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
+        collctype: Text = (id != DEFAULT_COLLATION && id != ICU_COLLATION).then_some(name),
+        colliculocale: Text = (id == ICU_COLLATION).then_some("und"),
         collversion: Text = NULL,
     }
 );
