@@ -61,7 +61,11 @@ impl BlockMaker {
         }
     }
 
-    /// [`Self::pop`] must have given nothing since the last batch was pushed.
+    /// Whether a batch may be pushed. One always may once [`Self::pop`] has given nothing.
+    pub fn has_room(&self) -> bool {
+        self.sorter.has_room()
+    }
+
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         self.is_flushing = false;
         self.sorter.push(batch)

@@ -17,7 +17,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, ColumnNumber, Layout, Result, Type};
 
 use super::time_column;
-use crate::borrowing::borrow_spare;
+use crate::borrowing::{borrow_spare, is_plentiful};
 use crate::encoding::{LARGE_BLOCK_BYTES, encode_integers, fill_nulls};
 use crate::waiting::Waiting;
 use crate::write_options::WriteOptions;
@@ -33,9 +33,13 @@ const ROW_BITS: u32 = 20;
 const SORT_ROW_BYTES: usize = 40;
 /// The order within so few blocks helps no scan.
 const MIN_BLOCKS: usize = 3;
-const WINDOWS_PER_TRIAL: usize = 8;
+const WINDOWS_PER_TRIAL: usize = 16;
 /// Sorting must narrow the zones of time so many times more than it widens those of any other column.
 const MIN_GAIN: f64 = 2.0;
+/// Rows that come in the order of a key are cheaper to store, join and group as they are. They are sorted only if that narrows
+/// the zones of time so many times, or about as much as a small window allows.
+const MIN_GAIN_OVER_A_KEY: f64 = 8.0;
+const BLOCKS_PER_POSSIBLE_GAIN: usize = 6;
 /// No column's zones may widen by more than this.
 const MAX_HARM: f64 = 4.0;
 /// Nor may the bits that the rows take grow by more than this, as their runs are broken up.
@@ -74,6 +78,7 @@ pub(crate) struct SortedWindow {
     /// For each row in the order of arrival, its batch and its place there.
     arrived: Vec<(u32, u32)>,
     order: Vec<u32>,
+    _reservation: Reservation,
 }
 
 impl SortedRows {
@@ -108,7 +113,20 @@ impl TimeSorter {
         }
     }
 
-    /// [`TimeSorter::pop`] must be called until it gives nothing, before the next batch is pushed.
+    /// Whether a batch may be pushed. A window may begin while the last one is still being popped.
+    pub fn has_room(&self) -> bool {
+        let may_overlap = || self.held_bytes() < SMALL_WINDOW_BYTES && is_plentiful(&self.memory, WINDOW_BYTES);
+        match self.ready.front().zip(self.ready.back()) {
+            Some((SortedRows::Of(first, _), SortedRows::Of(last, _))) => Arc::ptr_eq(first, last) && may_overlap(),
+            Some(_) => false,
+            None => true,
+        }
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES
+    }
+
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         // Flattening a batch of codes into long strings could take any amount of memory.
         let is_held = self.time.is_some() && self.rows_to_pass == 0 && batch.flat_bytes() <= 8 * BATCH_BYTES;
@@ -119,7 +137,7 @@ impl TimeSorter {
             return Ok(());
         }
         self.waiting.push(batch.flatten()?, 0)?;
-        let held = self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES;
+        let held = self.held_bytes();
         let is_lent = match held <= SMALL_WINDOW_BYTES {
             true => !self.reservation.should_yield() && self.reservation.try_resize(held),
             false => borrow_spare(&self.memory, &mut self.reservation, held),
@@ -146,17 +164,19 @@ impl TimeSorter {
         let rows_of = |(number, batch): (u32, &Batch)| (0..batch.rows() as u32).zip(std::iter::repeat(number));
         let arrived: Vec<_> = (0..).zip(&batches).flat_map(rows_of).map(|(row, batch)| (batch, row)).collect();
         let rows_per_batch = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
-        let window = Arc::new(SortedWindow { batches, arrived, order });
+        let _reservation = std::mem::replace(&mut self.reservation, self.memory.reservation());
+        let window = Arc::new(SortedWindow { batches, arrived, order, _reservation });
         let part = |start: usize| SortedRows::Of(window.clone(), start..rows.min(start + rows_per_batch));
         self.ready.extend((0..rows).step_by(rows_per_batch).map(part));
     }
 
     /// The next of the rows that are ready.
     pub fn pop(&mut self) -> Result<Option<SortedRows>> {
+        let next = self.ready.pop_front();
         if self.ready.is_empty() && self.waiting.rows == 0 {
             self.reservation.require(0)?;
         }
-        Ok(self.ready.pop_front())
+        Ok(next)
     }
 
     /// The numbers of a window's rows in the order in which to write them, unless they are best left as they are.
@@ -233,6 +253,8 @@ impl Window<'_> {
         if most_harm < 1.0 {
             return false;
         }
+        let possible_gain = (order.len() / self.block_rows / BLOCKS_PER_POSSIBLE_GAIN) as f64;
+        let outweighs_a_key = gain >= MIN_GAIN_OVER_A_KEY.min(possible_gain);
         let mut bits_before = 0.0;
         let mut bits_after = 0.0;
         for column in 0..self.columns().len() {
@@ -243,7 +265,7 @@ impl Window<'_> {
             if 2 * nulls > before.len() {
                 continue;
             }
-            if depth(&after) > most_harm * depth(&before) {
+            if depth(&after) > most_harm * depth(&before) || !outweighs_a_key && mostly_ascends(&before) {
                 return false;
             }
             bits_before += bits_as_runs(&before);
@@ -251,6 +273,13 @@ impl Window<'_> {
         }
         bits_after <= MAX_GROWTH * bits_before
     }
+}
+
+/// Whether they rise often, and seldom fall.
+fn mostly_ascends(keys: &[i64]) -> bool {
+    let pairs = || keys.iter().zip(&keys[1..]);
+    let rises = pairs().filter(|(a, b)| a < b).count();
+    32 * rises >= keys.len() && rises >= 8 * pairs().filter(|(a, b)| a > b).count()
 }
 
 /// About what some keys take if each run of them is stored once.

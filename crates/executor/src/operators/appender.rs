@@ -1,6 +1,6 @@
 //! Adds rows to one storage, in as many files as they fill.
 //!
-//! A site's workers take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, and finishing a full
+//! A worker and its assistants take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, and finishing a full
 //! file, which waits for the disk. A caller need not take any, since the appender runs those that are left.
 //!
 //! Invariant: blocks are written, and files are finished, in the order in which they were begun.
@@ -62,8 +62,14 @@ impl Appender {
 
     /// Like [`Self::write`], but leaves the work to [`Self::next_task`].
     pub(super) fn push(&mut self, batch: &Batch) -> Result<()> {
-        self.run_tasks()?;
+        if !self.has_room() {
+            self.run_tasks()?;
+        }
         self.maker.push(batch)
+    }
+
+    pub(super) fn has_room(&self) -> bool {
+        self.maker.has_room()
     }
 
     pub fn finish(&mut self) -> Result<()> {

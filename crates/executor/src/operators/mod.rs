@@ -3,6 +3,7 @@
 pub mod aggregate;
 mod appender;
 mod by_parts;
+mod change;
 pub mod export;
 pub(crate) mod fetch;
 pub(crate) mod join;

@@ -21,8 +21,9 @@ use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
 use crate::operators::appender::{Appender, Task};
+use crate::operators::change::Change;
 use crate::operators::sort::{Sorted, Sorter};
-use crate::operators::write::{Change, Target};
+use crate::operators::write::Target;
 
 pub const MAX_OPEN_FILES: usize = 4;
 /// A file is idle once so many rows have gone elsewhere since its last.
@@ -190,6 +191,10 @@ impl TableWriter {
 impl Change for TableWriter {
     fn apply(&mut self, batch: Batch) -> Result<Batch> {
         self.write(&batch).map(|()| batch)
+    }
+
+    fn has_room(&self) -> bool {
+        self.open.iter().all(|file| file.appender.has_room())
     }
 
     fn next_task(&mut self) -> Result<Option<Task>> {

@@ -20,9 +20,10 @@ use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
+use crate::operators::change::Change;
 use crate::operators::sort::{Sorted, Sorter};
 use crate::operators::table_writer::TableWriter;
-use crate::operators::write::{Change, Target};
+use crate::operators::write::Target;
 use crate::rowset::block::Widths;
 use crate::{MAX_NAMED_ROWS, NewFile};
 

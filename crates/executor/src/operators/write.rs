@@ -14,22 +14,22 @@ use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
 use columnar::WriteOptions;
 use expr::Evaluator;
-use futures::TryStreamExt;
 use memory::Reservation;
 use model::{Batch, Result, SegmentId, SqlError, StorageId};
 use plan::logical::Check;
 use plan::physical::{Node, Operator};
 use roaring::RoaringBitmap;
-use tokio::sync::MutexGuard;
 
 use crate::Tables;
 use crate::operator::Setup;
 use crate::operators::appender::Task;
+use crate::operators::change::{Change, run_change};
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
-use crate::rowset::columns::{position, positions};
-use crate::stream::{self, Output, Rows};
+use crate::rowset::columns::position;
+use crate::stream::Rows;
+use crate::worker::scheduler::Spawner;
 use crate::worker::site::SiteContext;
 
 #[derive(Clone)]
@@ -49,59 +49,13 @@ impl Target {
     }
 }
 
-/// The memory guard may unwind any method, so they reach the store only through [`Tables`].
-pub(super) trait Change: Send + 'static {
-    /// Returns the rows that were changed.
-    fn apply(&mut self, batch: Batch) -> Result<Batch>;
-    /// Work that earlier rows have left, and that may run beside any other call.
-    fn next_task(&mut self) -> Result<Option<Task>> {
-        Ok(None)
-    }
-    /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
-    fn finish(&mut self) -> Result<bool>;
-}
-
-/// The change, and the number of workers whose input has not ended.
-type Turn<'a, C> = MutexGuard<'a, (C, usize)>;
-
-fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<Rows>> {
-    let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-    // An async lock, so that a worker that waits its turn leaves its thread to other queries.
-    let shared = Arc::new(tokio::sync::Mutex::new((change, input.len())));
-    let worker = |mut rows: Rows| {
-        let shared = shared.clone();
-        let outputs = outputs.clone();
-        stream::generate(|output| async move {
-            while let Some(batch) = rows.try_next().await? {
-                let mut turn = run_tasks(shared.lock().await, &output).await?;
-                let changed = memory::refusable(|| turn.0.apply(batch))?;
-                drop(run_tasks(turn, &output).await?);
-                output.emit(changed.project(&outputs)).await;
-            }
-            let (change, workers_left) = &mut *shared.lock().await;
-            *workers_left -= 1;
-            while *workers_left == 0 && !memory::refusable(|| change.finish())? {
-                output.still_working().await;
-            }
-            Ok(())
-        })
-    };
-    Ok(input.into_iter().map(worker).collect())
-}
-
-/// Runs a change's tasks until it has none, and lets other workers have the turn during each.
-async fn run_tasks<'a, C: Change>(mut turn: Turn<'a, C>, output: &Output) -> Result<Turn<'a, C>> {
-    let shared = MutexGuard::mutex(&turn);
-    while let Some(task) = memory::refusable(|| turn.0.next_task())? {
-        drop(turn);
-        memory::refusable(task);
-        output.still_working().await;
-        turn = shared.lock().await;
-    }
-    Ok(turn)
-}
-
-pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn insert(
+    node: &Node,
+    mut target: Target,
+    setup: &Setup,
+    spawner: Option<&Spawner>,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
     let Operator::Insert { table, values, checks, replaces } = &node.operator else {
         return Err(SqlError::internal("not an insert"));
     };
@@ -123,7 +77,12 @@ pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) 
             Box::new(TableWriter::new(target, table, columns, setup)?)
         }
     };
-    run_change(node, Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink }, input)
+    run_change(
+        node,
+        Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink },
+        spawner.filter(|_| replaces.is_none()),
+        input,
+    )
 }
 
 struct Insertion {
@@ -141,6 +100,10 @@ impl Change for Insertion {
             }
         }
         self.sink.apply(batch.project(&self.stored)).map(|_| batch)
+    }
+
+    fn has_room(&self) -> bool {
+        self.sink.has_room()
     }
 
     fn next_task(&mut self) -> Result<Option<Task>> {
@@ -165,7 +128,7 @@ pub fn delete(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> R
         held: setup.memory.reservation(),
     };
     deletion.recall_earlier_deletes()?;
-    run_change(node, deletion, input)
+    run_change(node, deletion, None, input)
 }
 
 /// Holds at most two bytes for each deleted row, and at most one bit for each row of the table.

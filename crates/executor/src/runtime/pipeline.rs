@@ -194,7 +194,10 @@ impl Run {
                 let values: Vec<_> = values.iter().map(|(_, column)| *column).collect();
                 export::export(&self.local, node, files, &values, input(0)?)
             }
-            Operator::Insert { .. } => write::insert(node, write::Target::new(&self.local)?, &setup, input(0)?),
+            Operator::Insert { .. } => {
+                let spawner = (self.most_workers > 1).then_some(&self.local.tasks);
+                write::insert(node, write::Target::new(&self.local)?, &setup, spawner, input(0)?)
+            }
         }
     }
 

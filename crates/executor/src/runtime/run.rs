@@ -76,7 +76,7 @@ pub struct Run {
     bypassed: Mutex<HashSet<MotionId>>,
     /// What runs in the place of each join that has [given up its packed table](crate::runtime::build_once).
     pub substitutes: Mutex<HashMap<NodeId, Arc<Node>>>,
-    most_workers: usize,
+    pub(super) most_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
 

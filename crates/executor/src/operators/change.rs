@@ -1,0 +1,120 @@
+//! Feeds a [`Change`] its rows, and has *assistants* do the work that those leave.
+//!
+//! A pipeline that writes has one worker, so that rows are stored in the order in which they came. That worker would have to
+//! make the rows, sort them, encode them and wait for the disk. So once many rows have come it starts assistants, and it then runs
+//! a task itself only while the change has no room for more rows.
+//!
+//! Invariant: after any call of a change has failed, no other is made. Every assistant has ended before the change is finished.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+
+use futures::TryStreamExt;
+use model::batch::BATCH_ROWS;
+use model::{Batch, Result};
+use plan::physical::Node;
+use tokio::sync::{Mutex, Notify};
+
+use crate::operators::appender::Task;
+use crate::rowset::columns::positions;
+use crate::stream::{self, Rows};
+use crate::worker::scheduler::Spawner;
+
+const ROWS_BEFORE_ASSISTANTS: usize = 4 * BATCH_ROWS;
+/// About a third of the work is done in turns, so more would only wait.
+const MAX_ASSISTANTS: usize = 3;
+
+/// The memory guard may unwind any method, so they reach the store only through [`crate::Tables`].
+pub(super) trait Change: Send + 'static {
+    /// Returns the rows that were changed.
+    fn apply(&mut self, batch: Batch) -> Result<Batch>;
+    /// Work that earlier rows have left, and that may run beside any other call.
+    fn next_task(&mut self) -> Result<Option<Task>> {
+        Ok(None)
+    }
+    /// Whether it can take a batch without running its tasks first.
+    fn has_room(&self) -> bool {
+        true
+    }
+    /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
+    fn finish(&mut self) -> Result<bool>;
+}
+
+/// An async lock, so that whoever waits for a turn leaves the thread to other queries.
+struct Turns<C>(Mutex<Result<C>>);
+
+impl<C> Turns<C> {
+    async fn take<T>(&self, call: impl FnOnce(&mut C) -> Result<T>) -> Result<T> {
+        let mut turn = self.0.lock().await;
+        let change = turn.as_mut().map_err(|error| error.clone())?;
+        memory::refusable(|| call(change)).inspect_err(|error| *turn = Err(error.clone()))
+    }
+}
+
+/// What a worker tells its assistants.
+#[derive(Default)]
+struct Signals {
+    may_have_tasks: Notify,
+    has_input_ended: AtomicBool,
+}
+
+/// Without a `spawner` there are no assistants.
+pub(super) fn run_change(
+    node: &Node,
+    change: impl Change,
+    spawner: Option<&Spawner>,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
+    let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
+    let turns = Arc::new(Turns(Mutex::new(Ok(change))));
+    let running = Arc::new(());
+    let worker = |mut rows: Rows| {
+        let turns = turns.clone();
+        let running = running.clone();
+        let outputs = outputs.clone();
+        let spawner = spawner.cloned();
+        stream::generate(|output| async move {
+            let signals = Arc::new(Signals::default());
+            let mut assistants = Vec::new();
+            let mut rows_seen = 0;
+            while let Some(batch) = rows.try_next().await? {
+                rows_seen += batch.rows();
+                if let Some(spawner) = spawner.as_ref().filter(|_| rows_seen > ROWS_BEFORE_ASSISTANTS) {
+                    assistants.resize_with(MAX_ASSISTANTS, || spawner.spawn(assist(turns.clone(), signals.clone())));
+                }
+                while let Some(task) =
+                    turns.take(|change| if change.has_room() { Ok(None) } else { change.next_task() }).await?
+                {
+                    memory::refusable(task);
+                    output.still_working().await;
+                }
+                let changed = turns.take(|change| change.apply(batch)).await?;
+                signals.may_have_tasks.notify_one();
+                output.emit(changed.project(&outputs)).await;
+            }
+            signals.has_input_ended.store(true, SeqCst);
+            signals.may_have_tasks.notify_one();
+            futures::future::try_join_all(assistants).await?;
+            let is_last = Arc::into_inner(running).is_some();
+            while is_last && !turns.take(Change::finish).await? {
+                output.still_working().await;
+            }
+            Ok(())
+        })
+    };
+    Ok(input.into_iter().map(worker).collect())
+}
+
+async fn assist(turns: Arc<Turns<impl Change>>, signals: Arc<Signals>) -> Result<()> {
+    while !signals.has_input_ended.load(SeqCst) {
+        signals.may_have_tasks.notified().await;
+        while let Some(task) = turns.take(Change::next_task).await? {
+            signals.may_have_tasks.notify_one();
+            memory::refusable(task);
+            tokio::task::yield_now().await;
+        }
+    }
+    // Each passes the end on to the next.
+    signals.may_have_tasks.notify_one();
+    Ok(())
+}
