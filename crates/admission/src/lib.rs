@@ -122,7 +122,6 @@ struct Queue<T> {
     forced_for: Option<u64>,
     /// The long query that last started in its turn, until its companions have started too.
     just_started: Option<Demand>,
-    passes: sharing::Passes,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -157,7 +156,6 @@ impl<T> Queue<T> {
             is_rarests_turn: None,
             forced_for: None,
             just_started: None,
-            passes: sharing::Passes::default(),
         }
     }
 
@@ -205,7 +203,6 @@ impl<T> Queue<T> {
 
     fn start(&mut self, place: u64, now: Instant) -> Option<T> {
         let (demand, waiter) = self.waiting.remove(&place)?;
-        self.note_pass(&demand);
         self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
@@ -240,8 +237,7 @@ impl<T> Queue<T> {
         let mut due = self
             .waiting
             .iter()
-            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally))
-            .filter(|(place, (demand, _))| lane != Lane::Long || !self.awaits_next_pass(**place, demand, tally));
+            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally));
         let first = due.next()?;
         let (&oldest, (oldest_demand, _)) = first;
         let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));

@@ -10,9 +10,7 @@
 //! Invariant: companions leave memory for the oldest query that waits, and they fill places like any other. So each query that
 //! starts in its turn lets only a few pass, and the oldest still has its turn.
 
-use std::collections::VecDeque;
 use std::hash::{DefaultHasher, Hash, Hasher};
-use std::time::Duration;
 
 use expr::{CompareOp, Expr};
 use model::{ColumnNumber, Type};
@@ -22,22 +20,13 @@ use plan::physical::{Operator, Plan, Scan};
 use crate::{Demand, Lane, PLACES, Queue, Tally};
 
 /// It takes the place of [`PLACES`] for a query that reads from the disk.
-const PLACES_FROM_DISK: usize = 3;
+const PLACES_FROM_DISK: usize = 5;
 /// No companion starts while so many long queries are running.
 const MAX_PLACES: usize = 16;
 /// A companion has at least this share of its footprint in common with the first.
 const MIN_SHARE: f64 = 0.5;
 /// A footprint leaves out filters that come from joins, so the work must be alike too.
 const MAX_WORK_RATIO: u32 = 4;
-/// A query of less work reads too little to be worth holding back.
-const MIN_HELD_WORK: Duration = Duration::from_millis(100);
-/// None is held back unless so many long queries are running, which keep the disk busy.
-const MIN_PLACES_WHILE_HOLDING: usize = 2;
-const MAX_PASSES_REMEMBERED: usize = 64;
-
-/// What each of the last long queries to start read, if that was much, and how many had arrived by then. The latest is first.
-#[derive(Default)]
-pub(crate) struct Passes(VecDeque<Option<(Footprint, u64)>>);
 
 /// Roughly what a query's largest scan reads.
 #[derive(Clone, Copy, Debug)]
@@ -134,27 +123,6 @@ impl<T> Queue<T> {
     pub(crate) fn has_common_place(&self, demand: &Demand, tally: &Tally) -> bool {
         let places = if demand.footprint.is_some() { PLACES_FROM_DISK } else { PLACES };
         tally.places < places && (tally.memory_bound == 0 || !self.is_memory_bound(demand))
-    }
-
-    pub(crate) fn note_pass(&mut self, demand: &Demand) {
-        if self.lane(demand) == Lane::Long {
-            self.passes.0.push_front(self.shareable(demand).map(|footprint| (footprint, self.arrivals)));
-            self.passes.0.truncate(MAX_PASSES_REMEMBERED);
-        }
-    }
-
-    /// The footprint of a query that reads much, and could run beside many like it.
-    fn shareable(&self, demand: &Demand) -> Option<Footprint> {
-        demand.footprint.filter(|_| demand.work >= MIN_HELD_WORK && !self.is_memory_bound(demand))
-    }
-
-    /// Whether a query has just missed a pass over its footprint. It then waits until as many have started since as are waiting.
-    pub(crate) fn awaits_next_pass(&self, place: u64, demand: &Demand, tally: &Tally) -> bool {
-        let Some(own) = self.shareable(demand).filter(|_| tally.places >= MIN_PLACES_WHILE_HOLDING) else {
-            return false;
-        };
-        let mut lately = self.passes.0.iter().take(self.waiting.len()).flatten();
-        !demand.blocks_others && lately.any(|(pass, arrivals)| *arrivals < place && own.share_in(pass) >= MIN_SHARE)
     }
 
     /// The oldest waiting query that may start as a companion of the one that has just started.
