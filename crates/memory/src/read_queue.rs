@@ -31,6 +31,8 @@ use crate::{Account, FileRange, Global, charge_to_process, disk_traffic, preempt
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
 const OLDEST_EVERY: u64 = 4;
+/// A batch that has begun ranks so many times lower. If it stalled, its first pages would be evicted before its last had come.
+const BEGUN_DIVISOR: u64 = 8;
 const MIN_DEPTH: f64 = 2.0;
 const MAX_DEPTH: f64 = 32.0;
 /// An idle disk of any kind answers sooner, so a slower request has waited behind others.
@@ -196,6 +198,7 @@ impl Drop for PendingReads {
 struct Batch {
     /// By the bytes that its query had missed, with these.
     rank: u64,
+    has_begun: bool,
     requests: VecDeque<FileRange>,
     progress: Arc<Progress>,
 }
@@ -229,7 +232,7 @@ impl Queue {
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        self.insert(number, Batch { rank, requests, progress: progress.clone() });
+        self.insert(number, Batch { rank, has_begun: false, requests, progress: progress.clone() });
         PendingReads { number, progress }
     }
 
@@ -283,6 +286,9 @@ impl Queue {
             }
             if batch.requests.is_empty() {
                 self.withdraw(number);
+            } else if !batch.has_begun {
+                let batch = self.withdraw(number)?;
+                self.insert(number, Batch { rank: rank / BEGUN_DIVISOR, has_begun: true, ..batch });
             }
             if !is_shared {
                 self.requests_begun += 1;
@@ -440,7 +446,7 @@ mod tests {
         rig.submit(50, 10);
         rig.submit(1, 5);
         let order = [(); 8].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
-        assert_eq!(order, [1, 1, 1, 100, 1, 1, 50, 100]);
+        assert_eq!(order, [1, 1, 1, 100, 1, 1, 100, 100], "one that has begun is finished first");
     }
 
     #[test]
