@@ -5,9 +5,10 @@ use std::time::Duration;
 use executor::MemoryNeed;
 
 use model::ColumnNumber;
+use model::catalog::Tenant;
 
 use crate::sharing::Period;
-use crate::{Demand, Footprint, Recall};
+use crate::{Demand, Footprint, Grant, Recall};
 
 model::formats! {
     struct Demand {
@@ -18,7 +19,15 @@ model::formats! {
         4 => is_probe: bool,
         #[advisory(V3)] 5 => is_memory_retry: bool,
         #[advisory(V4)] 6 => footprint: Option<Footprint>,
+        #[advisory(V4)] 10 => tenant: Option<Tenant>,
+        #[advisory(V4)] 11 => session: i32,
+        #[advisory(V4)] 12 => shape: Option<u64>,
+        #[advisory(V4)] 13 => is_write: bool,
+        #[advisory(V4)] 14 => is_patient: bool;
+        concurrency, is_new
     }
+
+    struct Grant { 0 => short_work: Duration, 1 => expected_work: Duration }
 
     struct Footprint { 0 => table: u64, 1 => columns: u64, 2 => period: Option<Period> }
     struct Period { 0 => column: ColumnNumber, 1 => first: i64, 2 => last: i64 }

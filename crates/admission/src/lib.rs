@@ -6,9 +6,10 @@
 //! Invariant: the minimums of the running queries fit in a segment's pool. That alone lets each of them finish.
 //! A query runs on at most one copy of a segment, and each copy has a whole pool, so this holds whichever copies they use.
 //!
-//! The rest of the policy decides who waits for whom. There are three lanes:
+//! The rest of the policy decides who waits for whom. It goes by the work that queries are expected to do, which it learns
+//! from the [`workload`], and it treats roles alike, as [`tenants`]. There are three lanes:
 //!
-//! - **Short** queries have a quarter of the pool to themselves. One that proves to be long is moved to the long lane as
+//! - The **short** lane's queries are far smaller than most, and have a quarter of the pool to themselves. One that proves to be long is moved to the long lane as
 //!   soon as that has memory for it.
 //! - **Loads** run at the pace of their sources, so together they may hold only half of the remainder. A load may also
 //!   be five rows in a transaction that holds locks, so loads start before long queries, and room for another load of
@@ -18,12 +19,14 @@
 //!   sorted into classes by that work, each class four times the last, and every class is sure of a place. So a query
 //!   never waits for much larger ones to end.
 //!
+//! Other short queries, writers and queries that have never been measured start [`early`], without a place.
+//!
 //! While reads go to the disk, long queries that would read the same bytes start together, for the sake of [`sharing`].
 //!
 //! Misjudged queries could still come to hold all the memory, so those that wait can [`recall`] it.
 //!
 //! A query that is run again for want of memory asks for half of the pool, or more. While one such runs, the others stand aside, so
-//! that they do not hold up their lanes.
+//! that they do not hold up their lanes. One that will wait for ever also stands aside until the queries that came before it have ended.
 //!
 //! A query whose transaction holds a lock for which others are waiting goes first in its lane, since they would all
 //! wait with it.
@@ -31,33 +34,38 @@
 //! A *probe* is a query that runs beside a slow one, in the hope of shortening it. It only takes memory that is free when
 //! nobody else can start. It has no place in the order of arrival or in a class, so no query waits for its turn behind one.
 
+mod early;
 mod format;
 mod recall;
 mod sharing;
+mod tenants;
+mod workload;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use executor::MemoryNeed;
-use model::{Result, SqlError, SqlState};
+use executor::{MIN_SHORT_WORK, MemoryNeed};
+use model::catalog::Tenant;
+use model::{Result, RoleId, SqlError, SqlState};
 use parking_lot::Mutex;
 use tokio::sync::{oneshot, watch};
 
+use early::Reason;
 use recall::Stays;
 pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
 pub use sharing::Footprint;
+use tenants::{RoleTally, Sessions};
+use workload::Workload;
+pub use workload::shape;
 
-/// A query is short if it costs each segment less than this, and wants little memory.
-const SHORT_WORK: Duration = Duration::from_millis(25);
+/// The short lane is for queries that are so many times smaller than the longest short one, and that want little memory.
+const SHORT_LANE_RATIO: u32 = 8;
 const CLASS_RATIO: u64 = 4;
-const CLASSES: usize = u64::MAX.ilog(CLASS_RATIO) as usize + 1;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 6;
-/// While fewer of its own class than this are running, a long query may start however many others are.
-const PLACES_OF_A_CLASS: usize = 1;
-/// A long query's wait is in proportion to its work up to this much. Larger ones start in order of arrival.
-const FULL_WAIT_WORK: Duration = Duration::from_millis(200);
+/// So many roles are each sure of a place in every class, however many others are taken.
+const ROLES_WITH_PLACES: usize = 2 * PLACES;
 /// A query that has run this many times longer than its work was misjudged, and moves up out of its class.
 const OVERSTAY: u32 = 16;
 /// A query that blocks others does not pass one that came this many arrivals before it, which could otherwise starve.
@@ -69,10 +77,10 @@ const MIN_RECHECK: Duration = Duration::from_millis(100);
 /// through at once, and those that have waited for a while ask less often.
 const LONG_QUEUE: usize = 500;
 
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, Default)]
 pub struct Demand {
     pub memory: MemoryNeed,
-    /// The processor time that it is expected to take on each segment.
+    /// The work that it is expected to do on each segment. The caller gives the planner's estimate.
     pub work: Duration,
     /// Whether it is a COPY FROM, which goes at the pace of its client or of the disks that hold its files.
     pub is_load: bool,
@@ -84,6 +92,34 @@ pub struct Demand {
     pub is_memory_retry: bool,
     /// What it reads. It is `None` while the page cache holds all that queries read.
     pub footprint: Option<Footprint>,
+    /// `None` below cluster version 4.
+    pub tenant: Option<Tenant>,
+    /// The process id of its session.
+    pub session: i32,
+    /// Its [`shape`], if its work will be measured.
+    pub shape: Option<u64>,
+    /// Whether it loads, updates or deletes rows.
+    pub is_write: bool,
+    /// Whether it is a retry for memory that will wait however long that takes.
+    pub is_patient: bool,
+    /// The limit of its resource group. The leader fills it in.
+    pub concurrency: Option<u32>,
+    /// Whether it has only just come, and is the first of its shape. The queue fills it in.
+    pub is_new: bool,
+}
+
+impl Demand {
+    fn tenant(&self) -> Tenant {
+        self.tenant.unwrap_or_default()
+    }
+}
+
+/// What admission tells a query as it starts.
+#[derive(Clone, Copy, Debug)]
+pub struct Grant {
+    /// It is served as short until it has done so much work on a segment.
+    pub short_work: Duration,
+    pub expected_work: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,6 +134,7 @@ struct Running {
     lane: Lane,
     since: Instant,
     recall: Option<Recall>,
+    early: Option<Reason>,
 }
 
 impl Running {
@@ -122,6 +159,10 @@ struct Queue<T> {
     forced_for: Option<u64>,
     /// The long query that last started in its turn, until its companions have started too.
     just_started: Option<Demand>,
+    /// How many queries each lane has started in their turns.
+    starts: [u64; 3],
+    sessions: Sessions,
+    workload: Workload,
 }
 
 /// The sums over the running queries. They are made once for each decision, since hundreds may run while thousands wait.
@@ -132,7 +173,14 @@ struct Tally {
     loads: usize,
     long: usize,
     places: usize,
-    places_by_class: [usize; CLASSES],
+    /// The part of `long` that is held by queries in places, and the part by those that started early.
+    in_places: usize,
+    early: usize,
+    roles: BTreeMap<RoleId, RoleTally>,
+    roles_with_places: usize,
+    /// [`RoleTally::running`], by [`Tenant::share`].
+    shares: BTreeMap<RoleId, [usize; 3]>,
+    load_shapes: BTreeSet<Option<u64>>,
     has_memory_retry: bool,
     /// How many of those in places want much of the pool, and read from the disk.
     memory_bound: usize,
@@ -142,7 +190,15 @@ struct Tally {
 }
 
 fn class(work: Duration) -> usize {
-    (work.div_duration_f64(SHORT_WORK) as u64).max(1).ilog(CLASS_RATIO) as usize
+    (work.div_duration_f64(MIN_SHORT_WORK) as u64).max(1).ilog(CLASS_RATIO) as usize
+}
+
+/// Whether a long query's role has none running in its class.
+fn has_own_place(demand: &Demand, tally: &Tally) -> bool {
+    match tally.role(demand).classes {
+        0 => tally.roles_with_places < ROLES_WITH_PLACES,
+        classes => classes & 1 << class(demand.work) == 0,
+    }
 }
 
 impl<T> Queue<T> {
@@ -156,12 +212,18 @@ impl<T> Queue<T> {
             is_rarests_turn: None,
             forced_for: None,
             just_started: None,
+            starts: [0; 3],
+            sessions: Sessions::default(),
+            workload: Workload::default(),
         }
     }
 
-    fn join(&mut self, demand: Demand, waiter: T) -> u64 {
+    fn join(&mut self, mut demand: Demand, waiter: T) -> u64 {
         if demand.is_load {
             self.load_room = demand.memory.minimum.min(self.main_pool() / 4);
+        } else if let Some(shape) = demand.shape {
+            demand.is_new = !self.workload.has_seen(shape);
+            demand.work = self.workload.expect(shape, demand.work);
         }
         self.arrivals += 1;
         self.waiting.insert(self.arrivals, (demand, waiter));
@@ -171,7 +233,43 @@ impl<T> Queue<T> {
     /// Returns whether it was running.
     fn leave(&mut self, place: u64) -> bool {
         self.waiting.remove(&place);
-        self.running.remove(&place).is_some()
+        self.running.remove(&place).inspect(|running| self.sessions.add(&running.demand, -1)).is_some()
+    }
+
+    /// Returns whether any query of that shape is waiting.
+    fn learn(&mut self, shape: u64, estimate: Duration, work: Duration) -> bool {
+        let expected = self.workload.learn(shape, estimate, work);
+        let waiting = self.waiting.values_mut().take(LONG_QUEUE).map(|(demand, _)| demand);
+        let mut is_news = false;
+        for demand in waiting.filter(|demand| demand.shape == Some(shape)) {
+            demand.work = expected;
+            demand.is_new = false;
+            is_news = true;
+        }
+        is_news
+    }
+
+    /// One that is expected to be short is given some slack. One whose shape has proved long gets only the least.
+    fn grant(&self, demand: &Demand) -> Grant {
+        let short_work = self.workload.short_work();
+        let is_measured = demand.shape.is_some_and(|shape| self.workload.has_measured(shape));
+        let short_work = match demand {
+            Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
+            _ if demand.work < short_work || demand.is_write => short_work.saturating_mul(2),
+            _ if is_measured => MIN_SHORT_WORK,
+            _ => short_work,
+        };
+        Grant { short_work, expected_work: demand.work }
+    }
+
+    /// Lets a patient query take its turn once those that came before it have ended. Returns false if they may be waiting for it.
+    fn review_patient(&mut self, place: u64) -> bool {
+        let Some((demand, _)) = self.waiting.get_mut(&place).filter(|(demand, _)| demand.is_patient) else {
+            return true;
+        };
+        let mut earlier = self.running.range(..place).map(|(_, running)| running).filter(|it| it.lane != Lane::Short);
+        demand.is_patient = earlier.clone().next().is_some();
+        !earlier.any(|running| demand.blocks_others || running.demand.session == demand.session)
     }
 
     /// Starts the first query whose turn it is. If it lacks only memory, no other may pass it, or large queries would starve.
@@ -181,29 +279,35 @@ impl<T> Queue<T> {
         let tally = &self.tally(now);
         let load = self.first_in(Lane::Load, tally);
         if let Some(companion) = self.next_companion(tally).filter(|_| load.is_none()) {
-            return self.start(companion, now);
+            return self.start(companion, None, now);
         }
         self.just_started = None;
         let long_or_load = load.or_else(|| self.first_in(Lane::Long, tally));
         let short = self.first_in(Lane::Short, tally);
         self.is_rarests_turn = short.and(self.is_rarests_turn);
+        let can_start = |place: &u64| self.can_start(&self.waiting[place].0, tally);
+        if !short.iter().chain(&long_or_load).any(can_start)
+            && let Some((place, reason)) = self.next_early(long_or_load, tally)
+        {
+            return self.start(place, Some(reason), now);
+        }
         let firsts = [short, long_or_load, long_or_load.and_then(|first| self.first_to_pass(first, tally))];
         let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe).map(|(place, _)| *place);
-        let place = firsts.into_iter().flatten().chain(probes).find(|place| {
-            let (demand, _) = &self.waiting[place];
-            self.has_memory(self.lane(demand), demand.memory.minimum, tally)
-        })?;
+        let place = firsts.into_iter().flatten().chain(probes).find(can_start)?;
         if Some(place) == short {
             self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
         } else if Some(place) == long_or_load && load.is_none() {
             self.just_started = Some(self.waiting[&place].0);
         }
-        self.start(place, now)
+        self.start(place, None, now)
     }
 
-    fn start(&mut self, place: u64, now: Instant) -> Option<T> {
+    fn start(&mut self, place: u64, early: Option<Reason>, now: Instant) -> Option<T> {
         let (demand, waiter) = self.waiting.remove(&place)?;
-        self.running.insert(place, Running { demand, lane: self.lane(&demand), since: now, recall: None });
+        let lane = self.lane(&demand);
+        self.starts[lane as usize] += u64::from(early.is_none());
+        self.sessions.add(&demand, 1);
+        self.running.insert(place, Running { demand, lane, since: now, recall: None, early });
         assert!(
             self.running.values().map(|running| running.demand.memory.minimum).sum::<usize>() <= self.pool,
             "the running queries were promised more memory than a segment has"
@@ -221,11 +325,28 @@ impl<T> Queue<T> {
                 Lane::Long => tally.long += minimum,
             }
             tally.has_memory_retry |= running.demand.is_memory_retry;
-            if running.lane == Lane::Long && !running.demand.is_probe {
+            let tenant = running.demand.tenant();
+            let role = tally.roles.entry(tenant.role).or_default();
+            let takes_a_place = !running.demand.is_probe && self.takes_a_place(running, now);
+            if let Some(reason) = running.early {
+                tally.early += minimum;
+                role.early.add(reason, takes_a_place);
+            }
+            if !takes_a_place {
+                continue;
+            }
+            role.running[running.lane as usize] += 1;
+            tally.shares.entry(tenant.share()).or_default()[running.lane as usize] += 1;
+            if running.lane == Lane::Load {
+                tally.load_shapes.insert(running.demand.shape);
+            } else if running.lane == Lane::Long {
+                tally.roles_with_places += usize::from(role.classes == 0);
+                role.long += minimum;
+                role.classes |= 1 << class(running.work(now));
                 tally.places += 1;
+                tally.in_places += minimum;
                 tally.wanted += running.demand.memory.wanted.min(self.pool);
                 tally.memory_bound += usize::from(self.is_memory_bound(&running.demand));
-                tally.places_by_class[class(running.work(now))] += 1;
             }
         }
         tally.stays = Stays::of(self.running_in(Lane::Long), now);
@@ -234,26 +355,28 @@ impl<T> Queue<T> {
 
     /// The waiting query that is next in a lane, if it is the turn of any.
     fn first_in(&self, lane: Lane, tally: &Tally) -> Option<u64> {
-        let mut due = self
-            .waiting
-            .iter()
-            .filter(|(_, (demand, _))| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally));
-        let first = due.next()?;
-        let (&oldest, (oldest_demand, _)) = first;
-        let due = std::iter::once(first).chain(due).map(|(place, (demand, _))| (*place, demand));
-        let mut near = due.clone().take_while(|(place, _)| place - oldest <= MAX_PASSED);
+        let waiting = self.waiting.iter().map(|(place, (demand, _))| (*place, demand));
+        let is_due = |demand: &Demand| !demand.is_probe && self.lane(demand) == lane && self.has_turn(demand, tally);
+        let mut due: Vec<_> = waiting.filter(|(_, demand)| is_due(demand)).collect();
+        let &(oldest, _) = due.first()?;
+        let mut near = due.iter().copied().take_while(|(place, _)| place - oldest <= MAX_PASSED);
         if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
             return Some(place);
         }
+        let best_rank = due.iter().map(|(_, demand)| self.rank(demand, tally)).min()?;
+        due.retain(|(_, demand)| self.rank(demand, tally) == best_rank);
+        let &(oldest, oldest_demand) = due.first()?;
+        let due = due.iter().copied();
         if lane == Lane::Short && self.is_rarests_turn == Some(true) {
             return recall::rarest(due);
         }
         if lane != Lane::Long {
             return Some(oldest);
         }
-        // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
+        // Waits are counted in arrivals, so that they need no clock and suit any size of cluster. Queries that are not short keep their order.
+        let least_work = self.short_lane_work();
         let urgency = |&(place, demand): &(u64, &Demand)| {
-            let work = demand.work.clamp(SHORT_WORK, FULL_WAIT_WORK);
+            let work = demand.work.clamp(least_work, least_work * SHORT_LANE_RATIO);
             (self.arrivals - place) as f64 / work.as_secs_f64()
         };
         // Only a query that leaves memory for the oldest may pass it.
@@ -285,9 +408,14 @@ impl<T> Queue<T> {
         if self.forced_for.is_some_and(|place| self.waiting.contains_key(&place)) {
             return;
         }
-        let has_overstayed = |running: &Running| running.lane == Lane::Short && running.work(now) >= SHORT_WORK;
-        while let Some((&place, running)) = self.running.iter().find(|(_, running)| has_overstayed(running))
+        let short_lane_work = self.short_lane_work();
+        let has_overstayed = |running: &Running| running.lane == Lane::Short && running.work(now) >= short_lane_work;
+        while self.running.values().any(has_overstayed)
             && let tally = &self.tally(now)
+            && let Some((&place, running)) = self
+                .running
+                .iter()
+                .find(|(_, running)| has_overstayed(running) && self.would_leave_some_memory(&running.demand, tally))
             && self.has_memory(Lane::Long, running.demand.memory.minimum, tally)
             && self.first_in(Lane::Load, tally).is_none()
             && self.first_in(Lane::Long, tally).is_none_or(|first| place < first)
@@ -299,30 +427,46 @@ impl<T> Queue<T> {
     fn lane(&self, demand: &Demand) -> Lane {
         match demand {
             Demand { is_load: true, .. } => Lane::Load,
-            Demand { memory, work, .. } if *work < SHORT_WORK && memory.wanted <= self.pool / 8 => Lane::Short,
+            Demand { memory, work, .. } if *work < self.short_lane_work() && memory.wanted <= self.largest_short() => {
+                Lane::Short
+            }
             _ => Lane::Long,
         }
     }
 
     fn has_turn(&self, demand: &Demand, tally: &Tally) -> bool {
-        if demand.is_memory_retry && tally.has_memory_retry {
+        self.has_turn_but_for_its_role(demand, tally) && self.may_role_have_more(demand, tally)
+    }
+
+    fn has_turn_but_for_its_role(&self, demand: &Demand, tally: &Tally) -> bool {
+        if demand.is_memory_retry && tally.has_memory_retry || demand.is_patient || !self.is_within_concurrency(demand)
+        {
             return false;
         }
         match self.lane(demand) {
             Lane::Short => true,
-            Lane::Load => tally.loads == 0 || tally.loads + demand.memory.minimum <= self.main_pool() / 2,
+            Lane::Load => self.has_turn_to_load(demand, tally),
             Lane::Long => {
-                let has_place = self.has_common_place(demand, tally)
-                    || tally.places_by_class[class(demand.work)] < PLACES_OF_A_CLASS;
+                let has_place = self.has_common_place(demand, tally) || has_own_place(demand, tally);
                 // A load may be stalled for hours, so a query that waits for its memory must not hold up the rest.
-                (demand.blocks_others || has_place) && tally.loads + demand.memory.minimum <= self.main_pool()
+                let could_start =
+                    tally.loads + demand.memory.minimum <= self.main_pool() || self.can_start(demand, tally);
+                (demand.blocks_others || has_place) && could_start
             }
         }
+    }
+
+    fn may_role_have_more(&self, demand: &Demand, tally: &Tally) -> bool {
+        self.lane(demand) != Lane::Long
+            || demand.blocks_others
+            || self.leaves_much_memory(demand, tally)
+            || has_own_place(demand, tally) && self.would_leave_some_memory(demand, tally)
     }
 
     fn has_memory(&self, lane: Lane, minimum: usize, tally: &Tally) -> bool {
         let Tally { short, loads, long, .. } = *tally;
         match lane {
+            _ if short + loads + long + minimum > self.pool => false,
             Lane::Short => short + minimum <= self.pool - self.main_pool(),
             // Only a long query that runs alone may take the room kept for loads. Otherwise it might never run.
             Lane::Long if long > 0 => loads.max(self.load_room) + long + minimum <= self.main_pool(),
@@ -341,6 +485,15 @@ impl<T> Queue<T> {
 
     fn running_in(&self, lane: Lane) -> impl Iterator<Item = &Running> {
         self.running.values().filter(move |running| running.lane == lane)
+    }
+
+    fn short_lane_work(&self) -> Duration {
+        (self.workload.short_work() / SHORT_LANE_RATIO).max(MIN_SHORT_WORK)
+    }
+
+    /// The most memory that a query of the short lane may want.
+    fn largest_short(&self) -> usize {
+        self.pool / 8
     }
 
     /// The part of the pool that loads and long queries share.
@@ -380,7 +533,9 @@ impl Admission {
         })
     }
 
-    pub async fn admit(self: &Arc<Self>, demand: Demand) -> Result<Ticket> {
+    /// `refresh` fills in what may change while the query waits.
+    pub async fn admit(self: &Arc<Self>, mut demand: Demand, refresh: impl Fn(&mut Demand)) -> Result<(Ticket, Grant)> {
+        refresh(&mut demand);
         let (admit, mut admitted) = oneshot::channel();
         let place = {
             let mut queue = self.queue.lock();
@@ -401,6 +556,8 @@ impl Admission {
         let mut pause = RECHECK;
         // Time alone can bring a turn, when a running query overstays.
         while tokio::time::timeout(pause, &mut admitted).await.is_err() {
+            refresh(&mut demand);
+            self.update(place, &demand)?;
             self.recheck();
             let mut queue = self.queue.lock();
             pause = (arrived.elapsed() / 2).clamp(RECHECK, RECHECK * (1 + queue.waiting.len() / LONG_QUEUE) as u32);
@@ -408,7 +565,30 @@ impl Admission {
                 self.recalls.send_replace(());
             }
         }
-        Ok(ticket)
+        let queue = self.queue.lock();
+        let grant = queue.grant(&queue.running[&place].demand);
+        Ok((ticket, grant))
+    }
+
+    fn update(&self, place: u64, &Demand { blocks_others, concurrency, .. }: &Demand) -> Result<()> {
+        let mut queue = self.queue.lock();
+        if let Some((demand, _)) = queue.waiting.get_mut(&place) {
+            *demand = Demand { blocks_others, concurrency, is_new: false, ..*demand };
+        }
+        if queue.review_patient(place) {
+            return Ok(());
+        }
+        Err(SqlError::new(SqlState::OUT_OF_MEMORY, "out of memory")
+            .detail("The query needs most of a segment's memory, and those that hold the rest may be waiting for it.")
+            .hint("Run it outside any cursor, function or transaction that holds locks."))
+    }
+
+    /// Notes the work that a query did on each segment. `estimate` is the planner's.
+    pub fn learn(&self, shape: u64, estimate: Duration, work: Duration) {
+        let is_news = self.queue.lock().learn(shape, estimate, work);
+        if is_news {
+            self.start_due_soon();
+        }
     }
 
     /// Retries for memory ask for a large minimum, so those that do not go through the queue take turns here.
@@ -485,11 +665,7 @@ mod tests {
         Demand {
             memory: MemoryNeed { minimum, wanted: minimum },
             work: Duration::from_millis(work_ms),
-            is_load: false,
-            blocks_others: false,
-            is_probe: false,
-            is_memory_retry: false,
-            footprint: None,
+            ..Demand::default()
         }
     }
 
@@ -510,6 +686,22 @@ mod tests {
         assert_eq!(started(&mut queue, Instant::now()), ["retry", "other"]);
         queue.leave(1);
         assert_eq!(started(&mut queue, Instant::now()), ["second"]);
+    }
+
+    #[test]
+    fn a_patient_retry_holds_nobody_up_while_earlier_queries_run_and_then_has_its_turn() {
+        let patient = Demand { is_memory_retry: true, is_patient: true, session: 1, ..demand(75, 1000) };
+        let mut queue = queue_of(&[(demand(20, 1000), "earlier"), (patient, "patient"), (demand(20, 1000), "later")]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now), ["earlier", "later"]);
+        queue.leave(1);
+        assert!(queue.review_patient(2));
+        queue.join(demand(20, 1000), "last");
+        assert!(started(&mut queue, now).is_empty());
+        queue.leave(3);
+        assert_eq!(started(&mut queue, now), ["patient"]);
+        let nested = queue.join(patient, "of the same session");
+        assert!(!queue.review_patient(nested));
     }
 
     #[test]
@@ -588,8 +780,8 @@ mod tests {
 
     #[test]
     fn a_cheap_query_passes_a_heavy_one_but_only_for_a_while() {
-        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); PLACES - PLACES_OF_A_CLASS]);
-        (0..PLACES_OF_A_CLASS).for_each(|_| _ = queue.join(demand(1, 50), "cheap"));
+        let mut queue = queue_of(&[(demand(1, 60_000), "heavy"); PLACES - 1]);
+        queue.join(demand(1, 50), "cheap");
         let now = Instant::now();
         assert_eq!(started(&mut queue, now).len(), PLACES);
         queue.join(demand(1, 60_000), "waiting");
@@ -661,7 +853,7 @@ mod tests {
         let now = Instant::now();
         for _ in 0..200_000 {
             let place = queue.join(demand(1, 1000), "waiting");
-            let running = Running { demand: demand(1, 1000), lane: Lane::Long, since: now, recall: None };
+            let running = Running { demand: demand(1, 1000), lane: Lane::Long, since: now, recall: None, early: None };
             queue.running.insert(u64::MAX - place, running);
         }
         assert!(started(&mut queue, now).is_empty());
@@ -671,8 +863,8 @@ mod tests {
     #[tokio::test]
     async fn the_cursors_of_one_session_join_and_leave_a_long_queue_cheaply() {
         let admission = Admission::new(100);
-        let _running = admission.admit(demand(75, 1)).await.unwrap();
-        let mut cursors = Vec::from_iter((0..200_000).map(|_| Box::pin(admission.admit(demand(75, 1)))));
+        let _running = admission.admit(demand(75, 1), |_| ()).await.unwrap();
+        let mut cursors = Vec::from_iter((0..200_000).map(|_| Box::pin(admission.admit(demand(75, 1), |_| ()))));
         let mut context = std::task::Context::from_waker(std::task::Waker::noop());
         assert!(cursors.iter_mut().all(|cursor| cursor.as_mut().poll(&mut context).is_pending()));
         drop(cursors);

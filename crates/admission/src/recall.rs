@@ -90,8 +90,8 @@ impl<T> Queue<T> {
         let Some(&(demand, _)) = self.waiting.get(&place) else { return false };
         let own_lane = self.lane(&demand);
         let tally = &self.tally(now);
-        if demand.is_probe || !self.has_turn(&demand, tally) || self.has_memory(own_lane, demand.memory.minimum, tally)
-        {
+        let has_memory = self.may_role_have_more(&demand, tally) && self.can_start(&demand, tally);
+        if demand.is_probe || !self.has_turn_but_for_its_role(&demand, tally) || has_memory {
             return false;
         }
         let (lane, recalled) = match own_lane {

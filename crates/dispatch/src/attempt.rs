@@ -9,12 +9,16 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use admission::{Demand, EARLIEST_RECALL, Footprint, Recall};
-use executor::{Checkpoints, GetTimeSpent, Job, JobReport, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning};
+use executor::{
+    Checkpoints, GetTimeSpent, Job, JobReport, MIN_SHORT_WORK, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning,
+};
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
-use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
+use model::catalog::ServiceTerms;
+use model::{Batch, QueryId, Result, Retry, Rule, SegmentId, Site, SqlError, StatementNumber};
+use plan::logical::Logical;
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
@@ -26,6 +30,7 @@ use crate::read_view::ReadView;
 use crate::replanning::Started;
 use crate::rows::{Delivery, Fields, Rows, Spool};
 use crate::status::QueryRecord;
+use crate::work_meter::WorkMeter;
 
 /// A query that wants more memory than this on a segment does not keep it for the sake of a slow client.
 const SMALL_HOLDING_BYTES: usize = 16 << 20;
@@ -36,7 +41,9 @@ const MAX_GRACE: Duration = Duration::from_millis(100);
 const LITTLE_TO_LOSE: Duration = Duration::from_secs(2);
 /// How long a query that was refused memory waits for half of the pool, and after a second refusal for all that it may have.
 const SECOND_CHANCE_TIMEOUT: Duration = Duration::from_secs(15);
-const LAST_CHANCE_TIMEOUT: Duration = Duration::from_secs(30);
+const THIRD_CHANCE_TIMEOUT: Duration = Duration::from_secs(30);
+/// A query that has been refused memory so often has one last chance.
+pub(crate) const MAX_REFUSALS: u32 = 3;
 /// A shorter plan fits in a socket's buffer.
 const LONG_PLAN_BYTES: usize = 256 << 10;
 
@@ -51,6 +58,9 @@ pub(crate) struct Attempt<'a> {
     pub view: &'a ReadView,
     pub context: &'a expr::Context,
     pub tuning: Tuning,
+    pub terms: ServiceTerms,
+    /// The query, if this attempt runs all of it and admission is to learn its work.
+    pub measured: Option<&'a Logical>,
     pub read_preference: ReadPreference,
     pub memory: &'a Account,
     pub record: &'a Arc<QueryRecord>,
@@ -128,6 +138,7 @@ struct Promise {
     need: MemoryNeed,
     /// A query that runs only on the coordinator need not be admitted.
     admitted: Option<Admitted>,
+    meter: Option<WorkMeter>,
     _permit: Option<Lease>,
 }
 
@@ -145,7 +156,7 @@ impl Attempt<'_> {
         let need = self.memory_need(&sent_plan, sent_memory.size());
 
         self.record.queue(&planned, segments.len());
-        let Promise { need, admitted, _permit } = self.admit(&planned, need, &segments).await?;
+        let Promise { need, admitted, meter, _permit } = self.admit(&planned, need, &segments).await?;
         let routes = admitted.as_ref().map(|admitted| admitted.routes.clone()).unwrap_or_default();
         let participants = Participants { routes, segments };
 
@@ -157,18 +168,23 @@ impl Attempt<'_> {
             let _ = watcher.send(Started { query, segments });
         }
         let began = Instant::now();
-        let job = self.job(query, sent_plan, sent_memory.size(), need, &participants);
+        let job = self.job(query, sent_plan, sent_memory.size(), need, &participants, admitted.as_ref());
         let _messages = self.reserve_messages(&job, participants.segments.len())?;
         let statement = self.view.next_statement();
-        let mut calls = self.send(&job, statement, &participants)?;
+        let mut calls = self.send(&job, statement, &participants, meter)?;
 
         let own_job = Job { plan: own_plan, plan_bytes: own_memory.size(), ..job };
         // From here on, the executor accounts for this copy of the plan.
         drop(own_memory);
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
-        let (reports, have_all_reported) =
-            self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await?;
+        let outcome = self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await;
+        let could_have_more =
+            self.hindsight.refusals < 2 || admitted.is_some() && need.minimum < self.view.leader.largest_minimum();
+        let (reports, have_all_reported) = outcome.map_err(|error| match error.retry {
+            Retry::WithMoreMemory if !could_have_more => error.retry(Retry::Never),
+            _ => error,
+        })?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
@@ -192,15 +208,17 @@ impl Attempt<'_> {
     }
 
     /// A query that has been refused memory asks for more than its estimate. Whoever holds that may never end, so after a
-    /// while it makes do with less. Only its last chance waits for half of the pool however long that takes.
+    /// while it makes do with less. If that proves too little, it waits however long it takes.
     async fn admit(&self, planned: &Planned, need: MemoryNeed, segments: &[SegmentId]) -> Result<Promise> {
         let leader = &self.view.leader;
         let generous = need.at_least(leader.generous_minimum());
+        let largest = need.at_least(leader.largest_minimum());
         let (wished, timeout, lesser) = match self.hindsight.refusals {
             0 => return self.wait_for_turn(planned, need, segments, false).await,
             1 => (generous, SECOND_CHANCE_TIMEOUT, need),
             _ if segments.is_empty() => return self.wait_for_turn(planned, generous, segments, true).await,
-            _ => (need.at_least(leader.largest_minimum()), LAST_CHANCE_TIMEOUT, generous),
+            2 => (largest, THIRD_CHANCE_TIMEOUT, generous),
+            _ => return self.wait_for_turn(planned, largest, segments, true).await,
         };
         match tokio::time::timeout(timeout, self.wait_for_turn(planned, wished, segments, true)).await {
             Ok(promise) => promise,
@@ -219,17 +237,42 @@ impl Attempt<'_> {
         if segments.is_empty() {
             // Admission has the retries that use segments take turns. One that waits there holds nothing that another needs.
             let permit = if is_memory_retry { Some(leader.permit_memory_retry().await?) } else { None };
-            return Ok(Promise { need: memory, admitted: None, _permit: permit });
+            return Ok(Promise { need: memory, admitted: None, meter: None, _permit: permit });
         }
         let work = self.expected_work(&planned.plan, segments.len());
         let Attempt { is_load, is_probe, .. } = *self;
         let may_share =
             self.dispatcher.cache_watch.is_cache_short() && self.context.rules.is_enabled(Rule::SharedScans);
         let footprint = may_share.then(|| Footprint::of(&planned.plan)).flatten();
-        let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry, footprint };
+        let shape = self.shape(work, segments.len());
+        let demand = Demand {
+            memory,
+            work,
+            is_load,
+            is_probe,
+            is_memory_retry,
+            footprint,
+            shape,
+            tenant: Some(self.terms.tenant),
+            session: self.record.pid(),
+            is_write: executor::is_write(&planned.plan),
+            is_patient: self.hindsight.refusals == MAX_REFUSALS,
+            ..Demand::default()
+        };
         let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
         leader.check_is_kept(snapshot)?;
-        Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
+        // A load's work follows from its input, which no estimate knows.
+        let reporter = shape.filter(|_| !is_load).map(|shape| admitted.work_reporter(shape, work));
+        let meter = reporter.map(|reporter| WorkMeter::new(segments.len(), reporter));
+        Ok(Promise { need: memory, admitted: Some(admitted), meter, _permit: None })
+    }
+
+    /// A look-up on one segment is not worth a report. An attempt that follows another is not typical of its query.
+    fn shape(&self, estimate: Duration, segments: usize) -> Option<u64> {
+        let is_look_up = segments == 1 && estimate < MIN_SHORT_WORK;
+        let is_typical = !self.is_probe && self.hindsight.least_work.is_zero() && self.checkpoints.rounds() == 0;
+        let query = self.measured.filter(|_| is_typical && !is_look_up)?;
+        Some(admission::shape(query, self.terms.tenant.role, estimate))
     }
 
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
@@ -244,12 +287,15 @@ impl Attempt<'_> {
         plan_bytes: usize,
         need: MemoryNeed,
         participants: &Participants,
+        admitted: Option<&Admitted>,
     ) -> Job {
+        let short_work = admitted.and_then(|admitted| admitted.grant).map_or(MIN_SHORT_WORK, |grant| grant.short_work);
         let coordinator = (Site::Coordinator, self.dispatcher.address.clone());
         let segments = participants.iter().map(|(segment, route)| (Site::Segment(segment), route.address.clone()));
         Job {
             query,
             tuning: self.tuning.for_plan(&plan),
+            terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
             plan,
             plan_bytes,
             minimum: need.minimum,
@@ -270,6 +316,7 @@ impl Attempt<'_> {
         job: &Job,
         statement: StatementNumber,
         participants: &Participants,
+        mut meter: Option<WorkMeter>,
     ) -> Result<impl Stream<Item = Result<Reports>> + use<>> {
         let stamp = |(segment, route)| (segment, self.view.stamp(segment, route, statement));
         let recipients: Vec<_> = participants.iter().map(stamp).collect();
@@ -284,6 +331,7 @@ impl Attempt<'_> {
             for (site, report) in reports {
                 record.add_report(query, *site, report);
                 cache_watch.note(report);
+                meter.iter_mut().for_each(|meter| meter.add(report));
             }
         }))
     }
@@ -392,7 +440,7 @@ impl Attempt<'_> {
         let began = Instant::now();
         admitted.recalled(Recall::Asked).await;
         let must_stop = async {
-            self.proven_misjudged(query, plan, &admitted.routes, began).await;
+            self.proven_misjudged(query, plan, admitted, began).await;
             let can_start_again = self.is_repeatable && !self.delivery.has_begun();
             if !can_start_again {
                 admitted.recalled(Recall::Forced).await;
@@ -410,12 +458,13 @@ impl Attempt<'_> {
 
     /// Resolves once the query is seen to be long by its own work. One that full links, busy disks or processors have slowed
     /// would only add to their load by starting again.
-    async fn proven_misjudged(&self, query: QueryId, plan: &Plan, routes: &[Route], began: Instant) {
+    async fn proven_misjudged(&self, query: QueryId, plan: &Plan, admitted: &Admitted, began: Instant) {
         // A batch's time is counted when it ends, and in a user's function that may be never.
         if !interpreting_time(plan).is_zero() {
             return;
         }
-        let estimate = self.expected_work(plan, routes.len());
+        let Admitted { routes, grant, .. } = admitted;
+        let estimate = self.expected_work(plan, routes.len()).max(grant.map_or(Duration::ZERO, |it| it.expected_work));
         let call = GetTimeSpent { query };
         let ask = async |route: &Route| {
             let answer = tokio::time::timeout(EARLIEST_RECALL, self.dispatcher.network.call(&route.address, &call));

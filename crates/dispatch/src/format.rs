@@ -48,7 +48,7 @@ model::formats! {
         5 => site_count: u32,
     }
 
-    struct QueryOrigin { 0 => pid: i32, 1 => role: RoleId, 2 => user: String, 3 => application_name: String, 4 => text: Arc<str> }
+    struct QueryOrigin { 0 => pid: i32, 1 => role: RoleId, 2 => user: String, 3 => application_name: String, 4 => text: Arc<str>, #[advisory(V4)] 20 => group: Option<RoleId> }
     enum QueryState { 0 => Planning, 1 => Queued, 2 => Running, 3 => Finished, 4 => Cancelled, 5 => Failed }
     struct Total { 0 => queries: u64, 1 => elapsed: Duration, 2 => queued: Duration }
     newtype StageId(u16)

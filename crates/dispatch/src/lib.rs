@@ -45,6 +45,7 @@ mod stage;
 mod statistics;
 mod status;
 mod widths;
+mod work_meter;
 
 pub use attempt::Finished;
 pub use copy_values::CopyValues;

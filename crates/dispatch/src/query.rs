@@ -23,7 +23,7 @@ use expr::Expr;
 use expr::system::FunctionId;
 use leader::ReadPreference;
 use memory::{Account, Reservation};
-use model::catalog::Table;
+use model::catalog::{ServiceTerms, Table};
 use model::statistics::TableStatistics;
 use model::{Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{Logical, Query};
@@ -31,7 +31,7 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::attempt::{Attempt, ClientData, Finished, Hindsight, is_recall};
+use crate::attempt::{Attempt, ClientData, Finished, Hindsight, MAX_REFUSALS, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::outlet::Resumption;
@@ -53,8 +53,6 @@ pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 /// A statement may itself be what makes its long attempts fail, so only this many earn it another minute.
 const MAX_LONG_ATTEMPTS: u32 = 5;
-/// A query that has been refused memory so often has had its last chance.
-const MAX_REFUSALS: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
 
@@ -67,6 +65,10 @@ pub struct Dispatch {
     pub context: expr::Context,
     pub options: planner::Options,
     pub tuning: Tuning,
+    /// Its tenant and its limits. Each attempt fills in the rest.
+    pub terms: ServiceTerms,
+    /// Whether admission goes by the work that such queries have taken, or else by estimates alone.
+    pub is_measured: bool,
     /// For tests: whether to read every mirror that may answer.
     pub force_mirrors: bool,
     pub resumption: Resumption,
@@ -445,6 +447,8 @@ impl Dispatch {
             view: &self.view,
             context: &self.context,
             tuning: self.tuning,
+            terms: self.terms,
+            measured: self.is_measured.then_some(&self.query.root),
             read_preference: self.read_preference(),
             memory: &self.memory,
             record,
@@ -452,7 +456,7 @@ impl Dispatch {
             has_effect: self.query.root.has_effect(),
             is_repeatable: self.is_repeatable(),
             checkpoints: Arc::default(),
-            is_load: copy_files::load_of(&self.query).is_some(),
+            is_load: copy_files::load_of(&self.query).is_some() && inserts(&self.query.root),
             is_probe: false,
             hindsight,
             watcher: None,
@@ -465,6 +469,12 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
         tables.insert(scan.table.id, &scan.table);
     }
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
+}
+
+fn inserts(root: &Logical) -> bool {
+    let mut found = false;
+    root.visit(&mut |node| found |= matches!(node, Logical::Insert { .. }));
+    found
 }
 
 pub(crate) fn is_of_cluster(error: &SqlError) -> bool {

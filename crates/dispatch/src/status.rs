@@ -54,6 +54,8 @@ impl QueryState {
 pub struct QueryOrigin {
     pub pid: i32,
     pub role: RoleId,
+    /// Its resource group.
+    pub group: Option<RoleId>,
     pub user: String,
     pub application_name: String,
     pub text: Arc<str>,
@@ -208,6 +210,10 @@ impl QueryRecord {
 
     pub fn status(&self) -> QueryStatus {
         self.status.lock().clone()
+    }
+
+    pub(crate) fn pid(&self) -> i32 {
+        self.status.lock().origin.pid
     }
 
     pub fn id(&self) -> QueryId {

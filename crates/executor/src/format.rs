@@ -2,9 +2,10 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::call::Address;
-use model::catalog::SequenceOperation;
+use model::catalog::{SequenceOperation, ServiceTerms};
 use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
@@ -26,6 +27,7 @@ model::formats! {
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
+        #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
     }
 
     struct Tuning {
@@ -47,6 +49,7 @@ model::formats! {
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
         #[since(V2)] 46 => exported: Vec<String>,
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
+        #[advisory(V4)] 60 => work: Option<Duration>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

@@ -3,14 +3,19 @@
 use std::collections::HashSet;
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::call::Address;
+use model::catalog::ServiceTerms;
 use model::{Batch, QueryId, Result, RuleSet, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
 use crate::tables::Tables;
+
+/// A query that does less work than this on each site is short in any workload.
+pub const MIN_SHORT_WORK: Duration = Duration::from_millis(25);
 
 /// What every site of a query is told.
 #[derive(Clone, Debug)]
@@ -27,6 +32,8 @@ pub struct Job {
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
+    /// `None` below cluster version 4.
+    pub terms: Option<ServiceTerms>,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -73,6 +80,8 @@ pub struct JobReport {
     pub fired: RuleSet,
     /// Empty unless [`Tuning::reports_observations`] is set.
     pub observations: Vec<NodeObservation>,
+    /// Its [work](memory::Service) on this site, and its sleep. `None` below cluster version 4.
+    pub work: Option<Duration>,
 }
 
 /// What a COPY has got through on one site.
@@ -99,6 +108,19 @@ pub enum Role {
         /// What has been [applied](Checkpoints::apply_to) to the plan. The job adds to it.
         checkpoints: Arc<Checkpoints>,
     },
+}
+
+/// Whether the plan loads, updates or deletes rows.
+pub fn is_write(plan: &Plan) -> bool {
+    let mut parses = false;
+    let mut inserts = false;
+    let mut deletes = false;
+    plan.root.visit(&mut |node| {
+        parses |= matches!(node.operator, Operator::ParseCopy(_) | Operator::ReadParquet { .. });
+        inserts |= matches!(node.operator, Operator::Insert { .. });
+        deletes |= matches!(node.operator, Operator::Delete { .. });
+    });
+    parses && inserts || deletes
 }
 
 /// The nodes whose rows flow into an `Insert` without stopping on the way.

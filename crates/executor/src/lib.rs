@@ -22,7 +22,7 @@ mod worker;
 
 pub use checkpoints::Checkpoints;
 pub use columnar::Encodings;
-pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
+pub use job::{Job, JobReport, LoadCounters, MIN_SHORT_WORK, Role, Tuning, is_write};
 pub use operators::{aggregate, sort, window};
 pub use runtime::dispatch::RunJob;
 pub use runtime::executor::Executor;

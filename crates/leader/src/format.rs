@@ -58,6 +58,16 @@ model::formats! {
         5 => txn: Option<TxnId>,
     }
 
+    #[since(V4)] call AdmitWithGrant {
+        0 => link: LinkId,
+        1 => lease: LeaseId,
+        2 => demand: Demand,
+        3 => segments: Vec<SegmentId>,
+        4 => preference: ReadPreference,
+        5 => txn: Option<TxnId>,
+    }
+
+    #[since(V4)] call ReportWork { 0 => link: LinkId, 1 => shape: u64, 2 => estimate: Duration, 3 => work: Duration }
     #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }
     #[since(V2)] call LatestCommit { 0 => link: LinkId, 1 => attestation: Attestation, 2 => row_counts: u64 }
     #[since(V2)] call AwaitCommit { 0 => link: LinkId, 1 => commit: CommitNumber }

@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, EARLIEST_RECALL, Recall};
+use admission::{Demand, EARLIEST_RECALL, Grant, Recall};
 use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
@@ -112,6 +112,8 @@ pub struct Seat {
 pub struct Admitted {
     /// A member of each segment that was asked for, in the same order.
     pub routes: Vec<Route>,
+    /// `None` below cluster version 4.
+    pub grant: Option<Grant>,
     link: Arc<Link>,
     lease: Lease,
 }
@@ -126,6 +128,14 @@ impl Admitted {
     /// For a query whose segments have finished.
     pub async fn give_back_memory(&self) {
         self.insist(|| GiveBackMemory { link: self.link.id, lease: self.lease.id }).await;
+    }
+
+    /// Returns a function that tells admission the query's work. It may be called after this is dropped, and may not be heard.
+    pub fn work_reporter(&self, shape: u64, estimate: Duration) -> impl FnOnce(Duration) + Send + use<> {
+        let link = self.link.clone();
+        move |work| {
+            drop(tokio::spawn(async move { link.call(ReportWork { link: link.id, shape, estimate, work }).await.ok() }))
+        }
     }
 
     /// Never resolves once the link has ended, which has ended the admission too.
@@ -239,6 +249,11 @@ impl LeaderHandle {
         self.log.read(|state| state.catalog().clone())
     }
 
+    /// They may be stale too.
+    pub fn with_latest_roles<T>(&self, read: impl FnOnce(&model::catalog::Roles) -> T) -> T {
+        self.log.read(|state| read(state.catalog().roles()))
+    }
+
     /// Fails if what the snapshot sees has been reclaimed, because this coordinator was out of touch for too long.
     pub fn check_is_kept(&self, snapshot: &Snapshot) -> Result<()> {
         if snapshot.commit() < self.log.read(|state| state.horizon()) {
@@ -310,10 +325,22 @@ impl LeaderHandle {
         preference: ReadPreference,
         txn: Option<TxnId>,
     ) -> Result<Admitted> {
+        if model::version::allows(model::version::FormatVersion::V4) {
+            let ask = |link: &Link, lease| AdmitWithGrant {
+                link: link.id,
+                lease,
+                demand,
+                segments: segments.to_vec(),
+                preference,
+                txn,
+            };
+            let ((routes, grant), link, lease) = self.ask_for_lease(ask).await?;
+            return Ok(Admitted { routes, grant: Some(grant), link, lease });
+        }
         let ask =
             |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
         let (routes, link, lease) = self.ask_for_lease(ask).await?;
-        Ok(Admitted { routes, link, lease })
+        Ok(Admitted { routes, grant: None, link, lease })
     }
 
     pub async fn permit_memory_retry(&self) -> Result<Lease> {

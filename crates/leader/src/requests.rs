@@ -5,7 +5,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, Recall, Ticket};
+use admission::{Demand, Grant, Recall, Ticket};
 use coordinator::{Attestation, Caller, Changes, HeldLocks, ReadPreference, Roster, Route, Transaction};
 use futures::future::{BoxFuture, try_join_all};
 use interconnect::Network;
@@ -176,22 +176,19 @@ requests! {
     /// Waits for a query's turn, and says which copies are to run it.
     "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
         -> Vec<Route> = |server, table| {
-        let leader = &server.leader;
-        let primaries = vec![false; segments.len()];
-        // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
-        find_routes(server, table, &segments, preference, txn, &primaries).await?;
-        let blocks_others = txn.is_some_and(|txn| leader.blocks_others(txn));
-        let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
-        let prefers_mirror = match preference {
-            ReadPreference::Primary => primaries,
-            // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
-            ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
-            ReadPreference::LessBusy => leader.choose_mirrors(&segments, demand.work),
-            ReadPreference::Mirror => vec![true; segments.len()],
-        };
-        let routes = find_routes(server, table, &segments, preference, txn, &prefers_mirror).await?;
-        table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
-        Ok(routes)
+        Ok(admit(server, table, lease, demand, &segments, preference, txn).await?.0)
+    }
+
+    /// The same from cluster version 4.
+    "leader.admit_with_grant": AdmitWithGrant { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
+        -> (Vec<Route>, Grant) = |server, table| {
+        admit(server, table, lease, demand, &segments, preference, txn).await
+    }
+
+    /// Tells admission how much work a query did.
+    "leader.report_work": ReportWork { shape: u64, estimate: Duration, work: Duration } -> () = |server, _| {
+        server.admission.learn(shape, estimate, work);
+        Ok(())
     }
 
     /// Waits until admission wants a running query's memory back at least so urgently.
@@ -357,6 +354,36 @@ async fn lock_sequence(transaction: &Transaction, sequence: ObjectId, timeout: O
     let granted = tokio::task::unconstrained(transaction.lock(sequence, LockMode::Append));
     let timed_out = |_| SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout");
     tokio::time::timeout(timeout.unwrap_or(Duration::MAX), granted).await.map_err(timed_out)?
+}
+
+async fn admit(
+    server: &Server,
+    table: &LeaseTable,
+    lease: LeaseId,
+    demand: Demand,
+    segments: &[SegmentId],
+    preference: ReadPreference,
+    txn: Option<TxnId>,
+) -> Result<(Vec<Route>, Grant)> {
+    let leader = &server.leader;
+    let primaries = vec![false; segments.len()];
+    // Wait out any failover before queueing, so as not to keep other queries from the segments that are up.
+    find_routes(server, table, segments, preference, txn, &primaries).await?;
+    let refresh = |demand: &mut Demand| {
+        demand.blocks_others = txn.is_some_and(|txn| leader.blocks_others(txn));
+        demand.concurrency = server.log.read(|state| state.catalog().roles().concurrency_of(demand.tenant?));
+    };
+    let (ticket, grant) = server.admission.admit(demand, refresh).await?;
+    let prefers_mirror = match preference {
+        ReadPreference::Primary => primaries,
+        // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
+        ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
+        ReadPreference::LessBusy => leader.choose_mirrors(segments, demand.work),
+        ReadPreference::Mirror => vec![true; segments.len()],
+    };
+    let routes = find_routes(server, table, segments, preference, txn, &prefers_mirror).await?;
+    table.keep(lease, Leased::Query { ticket, _routes: routes.clone() })?;
+    Ok((routes, grant))
 }
 
 async fn find_routes(

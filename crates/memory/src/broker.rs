@@ -12,13 +12,16 @@ use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::task::{Poll, Waker};
 use std::time::{Duration, Instant};
 
+use model::catalog::ServiceTerms;
 use model::{Result, Retry, SqlError, SqlState};
 use parking_lot::Mutex;
 
 use crate::disk_waits::DiskUse;
 use crate::guard;
-use crate::ledger::{Holding, Ledger, Purpose};
+use crate::ledger::{Holding, Ledger, Purpose, Standing};
 use crate::owners::{QueryAllocations, charge_to_process};
+use crate::service::Service;
+use crate::shares::Shares;
 use crate::spill_area::SpillArea;
 use crate::spill_quota::SpillOwner;
 
@@ -44,6 +47,7 @@ pub struct Broker {
 
 struct AccountRegistry {
     ledger: Ledger,
+    shares: Shares,
     lines: HashMap<u64, Line>,
     next_id: u64,
     audited_at: Option<Instant>,
@@ -67,6 +71,15 @@ impl AccountRegistry {
         line.allocations.allow(after.allowance());
         let before = std::mem::replace(&mut line.holding, after);
         self.ledger = self.ledger.with(before, after);
+        self.shares.change(before, after);
+    }
+
+    /// The ledger as it applies to one account.
+    fn ledger_for(&self, holding: Holding) -> Ledger {
+        let standing = holding.tenant.map(|tenant| self.shares.standing(tenant, self.ledger.pool()));
+        let mut ledger = self.ledger;
+        ledger.standing = standing.unwrap_or(Standing::Uncontended);
+        ledger
     }
 
     fn audit(&mut self) {
@@ -83,7 +96,9 @@ impl AccountRegistry {
         // The query at fault may be in a long step, and not have reported what it took.
         for line in self.lines.values_mut() {
             let after = Holding { seen: line.allocations.bytes(), ..line.holding };
-            self.ledger = self.ledger.with(std::mem::replace(&mut line.holding, after), after);
+            let before = std::mem::replace(&mut line.holding, after);
+            self.ledger = self.ledger.with(before, after);
+            self.shares.change(before, after);
         }
         let spares_all = self.ledger.is_mostly_clients();
         let is_spared = |line: &Line| {
@@ -123,6 +138,7 @@ impl Broker {
     fn with_pool(pool: usize, tolerance: usize, spill_dir: PathBuf) -> Arc<Broker> {
         let registry = Mutex::new(AccountRegistry {
             ledger: Ledger::new(pool),
+            shares: Shares::default(),
             lines: HashMap::new(),
             next_id: 0,
             audited_at: None,
@@ -172,6 +188,7 @@ impl Broker {
             reported: AtomicUsize::new(0),
             caches: Arc::default(),
             disk_use: Arc::default(),
+            service: Arc::default(),
         };
         Account { holder: Arc::new(holder), meter: Arc::default() }
     }
@@ -211,6 +228,7 @@ struct Holder {
     caches: Arc<Meter>,
     /// What it has asked of [`crate::read_queue`].
     disk_use: Arc<DiskUse>,
+    service: Arc<Service>,
 }
 
 impl Holder {
@@ -220,7 +238,8 @@ impl Holder {
 
     fn position(&self) -> (Holding, Ledger) {
         let mut registry = self.broker.registry.lock();
-        (registry.line(self.id).holding, registry.ledger)
+        let holding = registry.line(self.id).holding;
+        (holding, registry.ledger_for(holding))
     }
 
     /// Applies `change` to the account's holding, and returns whether it was granted. A change without a `purpose`
@@ -238,7 +257,7 @@ impl Holder {
         }
         let is_promised = after.borrowed + after.required <= after.minimum && purpose != Some(Purpose::Scratch);
         let granted = purpose.is_none_or(|purpose| {
-            is_promised || !is_pressed && registry.ledger.with(before, after).allows(after, purpose)
+            is_promised || !is_pressed && registry.ledger_for(after).with(before, after).allows(after, purpose)
         });
         if granted {
             registry.set(self.id, after);
@@ -324,6 +343,16 @@ impl Account {
         &self.holder.disk_use
     }
 
+    pub fn service(&self) -> &Arc<Service> {
+        &self.holder.service
+    }
+
+    /// Called once, before the query starts on a process that has so many workers.
+    pub fn set_terms(&self, terms: ServiceTerms, workers: usize) {
+        self.service().set_terms(terms, workers);
+        self.holder.change(None, |holding| holding.tenant = Some(terms.tenant));
+    }
+
     pub fn spilled_bytes(&self) -> u64 {
         self.meter.spilled.load(Relaxed)
     }
@@ -395,7 +424,11 @@ impl Account {
     }
 
     pub(crate) fn spill_owner(&self) -> SpillOwner {
-        SpillOwner { area: self.holder.broker.spill_area.clone(), account: self.holder.id }
+        SpillOwner {
+            area: self.holder.broker.spill_area.clone(),
+            account: self.holder.id,
+            service: self.service().clone(),
+        }
     }
 
     pub(crate) fn allocations(&self) -> Option<&Arc<QueryAllocations>> {
@@ -530,6 +563,25 @@ mod tests {
         let first = take_all_it_can(&broker.account(MIB, false));
         let second = take_all_it_can(&broker.account(MIB, false));
         assert_eq!((first.size(), second.size()), (120 * MIB, 30 * MIB));
+    }
+
+    #[test]
+    fn the_queries_of_a_role_that_has_most_of_the_pool_yield_to_a_borrower_but_not_to_a_lookup() {
+        let broker = broker();
+        let query_of = |role| {
+            let account = broker.account(MIB, false);
+            let tenant = model::catalog::Tenant::of_role(model::RoleId(role));
+            account.set_terms(ServiceTerms { tenant, ..ServiceTerms::default() }, 1);
+            account
+        };
+        let mut crowd: Vec<_> = (0..8).map(|_| query_of(1).reservation()).collect();
+        assert!(crowd.iter_mut().all(|reservation| reservation.try_resize(18 * MIB)));
+        let mut lone = query_of(2).reservation();
+        assert!(lone.try_resize(MIB) && !crowd.iter().any(Reservation::should_yield));
+        while lone.try_resize(lone.size() + MIB) {
+            crowd.pop_if(|reservation| reservation.should_yield());
+        }
+        assert_eq!((crowd.len() * 18, lone.size() / MIB), (72, 66));
     }
 
     #[test]

@@ -5,15 +5,13 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Account, preemption};
 
-/// An urgent query ranks with those that have read so many times less. A huge one still lets short queries pass.
-const URGENT_DIVISOR: u64 = 32;
 const LONG_HELD: Duration = Duration::from_millis(10);
 
 thread_local! {
@@ -51,14 +49,13 @@ pub(crate) fn timed<T>(least: Duration, call: impl FnOnce() -> T) -> T {
 #[derive(Default)]
 pub(crate) struct DiskUse {
     bytes: AtomicU64,
-    is_urgent: AtomicBool,
     waits: Mutex<Waits>,
 }
 
 impl DiskUse {
     /// Counts so many more bytes, and returns the query's rank. The lowest goes first.
     pub fn rank_with(&self, bytes: u64) -> u64 {
-        (self.bytes.fetch_add(bytes, Relaxed) + bytes) / if self.is_urgent.load(Relaxed) { URGENT_DIVISOR } else { 1 }
+        self.bytes.fetch_add(bytes, Relaxed) + bytes
     }
 }
 
@@ -90,11 +87,6 @@ impl Drop for Waiting {
 }
 
 impl Account {
-    /// For a statement that holds up a commit, and others behind its locks.
-    pub fn make_reads_urgent(&self) {
-        self.disk_use().is_urgent.store(true, Relaxed);
-    }
-
     /// For how long some of its reads have been queued or under way.
     pub fn time_with_pending_reads(&self) -> Duration {
         let waits = self.disk_use().waits.lock();

@@ -6,11 +6,18 @@
 //! quarters of the pool and three get 30% each, yet some is always free, so a small join that arrives later
 //! never has to spill because a large one came first. Clients share a part of the pool by the same rule.
 //!
+//! While roles contend, the queries of one that holds more than its due count as a single borrower, and those of one that
+//! holds less may take nearly all that is free.
+//!
 //! Invariant: a query that needs little more than its minimum is never refused, whatever the others hold.
 
 use std::cmp::Reverse;
 
+use model::catalog::Tenant;
+
 const APPETITE: usize = 3;
+/// A query that holds so many times what is free is asked to spill.
+const CROWDING_APPETITE: usize = 4 * APPETITE;
 /// A query may always require this much more than its minimum, because minimums are only estimates.
 const BENEFIT_OF_THE_DOUBT: usize = 4 << 20;
 /// A client that runs ordinary statements, one at a time, holds no more.
@@ -33,6 +40,8 @@ pub(crate) struct Holding {
     pub is_superuser: bool,
     /// A query that borrows nothing beyond its minimum, and so is not cancelled while it holds little more.
     pub is_frugal: bool,
+    /// Whose share it counts against, if it is a query that was admitted.
+    pub tenant: Option<Tenant>,
     pub minimum: usize,
     /// Reserved bytes that could be spilled.
     pub borrowed: usize,
@@ -55,7 +64,7 @@ impl Holding {
         self.reserved().max(self.seen) + self.scratch
     }
 
-    fn claim(self) -> usize {
+    pub fn claim(self) -> usize {
         self.held().max(self.minimum)
     }
 
@@ -93,6 +102,16 @@ pub(crate) enum Purpose {
     Scratch,
 }
 
+/// How a role or a resource group stands beside the others.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(crate) enum Standing {
+    Uncontended,
+    /// It holds less than its due, and another more.
+    Under,
+    /// It holds so many bytes, which is more than its due, and another that is borrowing holds less.
+    Over(usize),
+}
+
 /// The sums over all holdings.
 #[derive(Clone, Copy)]
 pub(crate) struct Ledger {
@@ -102,11 +121,13 @@ pub(crate) struct Ledger {
     /// What the process was last found to hold beyond its accounts and its usual overhead: connections, threads, and the
     /// errors of thousands of estimates.
     pub unaccounted: usize,
+    /// That of the account which is being asked about.
+    pub standing: Standing,
 }
 
 impl Ledger {
     pub fn new(pool: usize) -> Self {
-        Self { pool, claimed: 0, claimed_by_clients: 0, unaccounted: 0 }
+        Self { pool, claimed: 0, claimed_by_clients: 0, unaccounted: 0, standing: Standing::Uncontended }
     }
 
     #[must_use]
@@ -140,6 +161,10 @@ impl Ledger {
         }
     }
 
+    fn appetite(self) -> usize {
+        if self.standing == Standing::Under { CROWDING_APPETITE } else { APPETITE }
+    }
+
     fn free(self) -> usize {
         self.pool.saturating_sub(self.claimed)
     }
@@ -154,7 +179,8 @@ impl Ledger {
         match purpose {
             Purpose::Borrow if holding.is_frugal => false,
             Purpose::Borrow => {
-                holding.held() <= self.free().saturating_sub(holding.most_scratch).saturating_mul(APPETITE)
+                let held = if let Standing::Over(by_share) = self.standing { by_share } else { 0 }.max(holding.held());
+                held <= self.free().saturating_sub(holding.most_scratch).saturating_mul(self.appetite())
             }
             Purpose::Require | Purpose::Keep => fits || holding.required <= holding.minimum + BENEFIT_OF_THE_DOUBT,
             Purpose::Hoard => fits,
@@ -185,13 +211,21 @@ impl Ledger {
 
     /// About how much a holding could come to.
     pub fn share(self, holding: Holding) -> usize {
-        (holding.claim() + self.free()) / (APPETITE + 1) * APPETITE
+        (holding.claim() + self.free()) / (self.appetite() + 1) * self.appetite()
     }
 
     /// Whether `holding` is so large that its query should be asked to spill. The threshold is well above the limit on
     /// borrowing, or each new query would make the largest borrower spill at once.
     pub fn is_crowded_by(self, holding: Holding) -> bool {
-        holding.held() > self.free().saturating_mul(4 * APPETITE) && holding.held() > self.pool / 8
+        match self.standing {
+            Standing::Under => false,
+            Standing::Over(by_share) => {
+                by_share > self.free().saturating_mul(APPETITE) && holding.held() > self.pool / 16
+            }
+            Standing::Uncontended => {
+                holding.held() > self.free().saturating_mul(CROWDING_APPETITE) && holding.held() > self.pool / 8
+            }
+        }
     }
 }
 

@@ -21,6 +21,8 @@
 //!
 //! Spill files are the lowest layer that uses the disk, so what all its users share is here too: `page_cache`, `read_queue`,
 //! `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
+//!
+//! Roles share a process by the terms in `service`: its workers and its disk through a `fair_queue` each, and its memory through `shares`.
 
 #![feature(alloc_error_hook, panic_can_unwind)]
 
@@ -37,6 +39,7 @@ mod caching;
 mod disk_traffic;
 mod disk_waits;
 mod disk_watch;
+mod fair_queue;
 mod folder_watch;
 mod global;
 mod guard;
@@ -49,6 +52,8 @@ mod paging;
 mod preemption;
 mod read_queue;
 mod refusal;
+mod service;
+mod shares;
 mod spill;
 mod spill_area;
 mod spill_extents;
@@ -62,6 +67,7 @@ pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
 pub use disk_waits::{lock_behind_reader, time_waited_for_disk, wait_for_disk};
 pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_busy, is_disk_in_doubt, keep_watching, watched};
+pub use fair_queue::{FairQueue, Flow, ServiceClass};
 pub use folder_watch::{FolderWatch, watched_on_folder};
 pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
@@ -74,6 +80,7 @@ pub use preemption::{
 };
 pub use read_queue::{PendingReads, REQUEST_BYTES, disk_backlog, is_ready_to_read};
 pub use refusal::{refusable, sharing_state};
+pub use service::Service;
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use spill_quota::KEPT_FOR_LOGS_BYTES;
 pub use stack::trim_stack;

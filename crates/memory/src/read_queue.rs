@@ -5,7 +5,7 @@
 //!
 //! | Question | Answer |
 //! |---|---|
-//! | Who goes next? | The batch whose query has read least, so short queries pass long ones at any scale. |
+//! | Who goes next? | The flow whose turn it is in a [`FairQueue`], and in that the query that has read least. |
 //! | Can one starve? | Every [`OLDEST_EVERY`]th request is of the oldest batch. |
 //! | How many at once? | The [`Depth`] grows while the disk answers quickly, and shrinks when requests queue in it. |
 //!
@@ -14,7 +14,7 @@
 //!
 //! Invariant: loading is only a hint. Bytes that did not come, or were evicted again, are read by whoever needs them.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::task::{Context, Poll, Wake, Waker};
@@ -26,16 +26,19 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::disk_waits::{Waiting, wait_for_disk};
 use crate::page_cache::PAGE_BYTES;
-use crate::{Account, FileRange, Global, charge_to_process, disk_traffic, preemption};
+use crate::{Account, FairQueue, FileRange, Flow, Global, Service, charge_to_process, disk_traffic, preemption};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
 const OLDEST_EVERY: u64 = 4;
+/// What a flow is charged for a request, and again for each [`BYTES_AS_DEAR_AS_A_REQUEST`] in it.
+const REQUEST_COST: Duration = Duration::from_millis(2);
+const BYTES_AS_DEAR_AS_A_REQUEST: f64 = (128 << 10) as f64;
 const MIN_DEPTH: f64 = 2.0;
 const MAX_DEPTH: f64 = 32.0;
 /// An idle disk of any kind answers sooner, so a slower request has waited behind others.
 const CONGESTED: Duration = Duration::from_millis(30);
-/// A query that has read this many times less than one whose request is under way need not wait for that to end ...
+/// A query that has read this many times less than one whose request is under way, or is of a more urgent class, need not wait for that to end ...
 const OVERTAKING_FACTOR: u64 = 4;
 /// ... and may pass the depth by so many requests.
 const OVERTAKING_REQUESTS: usize = 4;
@@ -97,7 +100,7 @@ impl Account {
                 return PendingReads { number: 0, progress: Arc::default() };
             }
             let mut queue = QUEUE.lock();
-            let pending = queue.submit(requests, rank);
+            let pending = queue.submit(requests, rank, self.service().clone());
             pending.progress.0.lock().waiting = Some(Waiting::begin(self.disk_use()));
             rouse_a_thread(queue);
             pending
@@ -107,7 +110,7 @@ impl Account {
     /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
     /// only crowd the page cache.
     pub fn should_read_further(&self) -> bool {
-        QUEUE.lock().has_room_at(self.disk_use().rank_with(0))
+        QUEUE.lock().has_room_at(self.service().flow(), self.disk_use().rank_with(0))
     }
 }
 
@@ -165,10 +168,10 @@ impl PendingReads {
         if BLOCKED_THREADS.fetch_add(1, Relaxed) >= MAX_PATIENT_THREADS {
             charge_to_process(|| {
                 let mut queue = QUEUE.lock();
-                queue
-                    .withdraw(self.number)
-                    .into_iter()
-                    .for_each(|it| queue.insert(self.number, Batch { rank: 0, ..it }));
+                if let Some(batch) = queue.withdraw(self.number) {
+                    let flow = Flow { class: crate::ServiceClass::Short, ..batch.flow };
+                    queue.insert(self.number, Batch { rank: 0, flow, ..batch });
+                }
             });
         }
         let outcome = wait_for_disk(|| {
@@ -196,6 +199,8 @@ impl Drop for PendingReads {
 struct Batch {
     /// By the bytes that its query had missed, with these.
     rank: u64,
+    flow: Flow,
+    service: Arc<Service>,
     requests: VecDeque<FileRange>,
     progress: Arc<Progress>,
 }
@@ -204,6 +209,8 @@ struct Request {
     serial: u64,
     range: FileRange,
     rank: u64,
+    flow: Flow,
+    service: Arc<Service>,
     /// Of each batch that needs some of its bytes.
     waiting: Vec<Arc<Progress>>,
 }
@@ -213,7 +220,7 @@ struct Queue {
     /// By number, which is by age. None is empty.
     batches: BTreeMap<u64, Batch>,
     /// Each batch's rank and number.
-    by_rank: BTreeSet<(u64, u64)>,
+    by_rank: FairQueue<(u64, u64), ()>,
     batches_submitted: u64,
     under_way: Vec<Request>,
     requests_begun: u64,
@@ -224,40 +231,44 @@ struct Queue {
 }
 
 impl Queue {
-    fn submit(&mut self, requests: VecDeque<FileRange>, rank: u64) -> PendingReads {
+    fn submit(&mut self, requests: VecDeque<FileRange>, rank: u64, service: Arc<Service>) -> PendingReads {
         self.batches_submitted += 1;
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        self.insert(number, Batch { rank, requests, progress: progress.clone() });
+        self.insert(number, Batch { rank, flow: service.flow(), service, requests, progress: progress.clone() });
         PendingReads { number, progress }
     }
 
     fn insert(&mut self, number: u64, batch: Batch) {
-        self.by_rank.insert((batch.rank, number));
+        self.by_rank.push(batch.flow, (batch.rank, number), ());
         self.batches.insert(number, batch);
     }
 
     fn withdraw(&mut self, number: u64) -> Option<Batch> {
-        self.batches.remove(&number).inspect(|batch| _ = self.by_rank.remove(&(batch.rank, number)))
+        self.batches.remove(&number).inspect(|batch| self.by_rank.remove(batch.flow, (batch.rank, number)))
     }
 
-    fn has_room_at(&self, rank: u64) -> bool {
-        let as_urgent = self.by_rank.range(..(rank.saturating_add(1), 0));
-        let mut requests = as_urgent.flat_map(|(_, number)| &self.batches[number].requests);
+    fn has_room_at(&self, flow: Flow, rank: u64) -> bool {
+        let as_urgent = self.by_rank.keys(flow).take_while(|(other, _)| *other <= rank);
+        let mut requests = as_urgent.flat_map(|(_, number)| &self.batches[&number].requests);
         requests.nth(self.depth.limit()).is_none()
     }
 
     /// The batch whose next request may begin now.
     fn next_batch(&self) -> Option<u64> {
-        let &(rank, least) = self.by_rank.first()?;
+        let head = self.by_rank.head()?;
+        let (rank, least) = head.key;
         if self.under_way.len() < self.depth.limit() {
             let is_for_the_oldest = self.since_the_oldest + 1 >= OLDEST_EVERY;
             return if is_for_the_oldest { self.batches.keys().next().copied() } else { Some(least) };
         }
         // Without the first limit, a stream of short queries could keep the depth exceeded, and starve the rest.
         let is_overtaking = self.since_the_oldest < OLDEST_EVERY * OLDEST_EVERY
-            && self.under_way.iter().any(|request| request.rank / OVERTAKING_FACTOR >= rank);
+            && self
+                .under_way
+                .iter()
+                .any(|request| request.rank / OVERTAKING_FACTOR >= rank || request.flow.class > head.flow.class);
         (is_overtaking && self.under_way.len() < self.depth.limit() + OVERTAKING_REQUESTS).then_some(least)
     }
 
@@ -268,7 +279,8 @@ impl Queue {
             let is_oldest = self.batches.keys().next() == Some(&number);
             let batch = self.batches.get_mut(&number)?;
             let range = batch.requests.pop_front()?;
-            let rank = batch.rank;
+            let Batch { rank, flow, .. } = *batch;
+            let service = batch.service.clone();
             let progress = batch.progress.clone();
             let earlier = self.under_way.iter_mut().find(|request| request.range.overlaps(&range));
             let is_shared = earlier.is_some();
@@ -288,7 +300,16 @@ impl Queue {
                 self.requests_begun += 1;
                 self.since_the_oldest = if is_oldest { 0 } else { self.since_the_oldest + 1 };
                 let serial = self.requests_begun;
-                self.under_way.push(Request { serial, range: range.clone(), rank, waiting: vec![progress] });
+                self.by_rank
+                    .charge(flow, REQUEST_COST.mul_f64(1.0 + range.length() as f64 / BYTES_AS_DEAR_AS_A_REQUEST));
+                self.under_way.push(Request {
+                    serial,
+                    range: range.clone(),
+                    rank,
+                    flow,
+                    service,
+                    waiting: vec![progress],
+                });
                 return Some((serial, range));
             }
         }
@@ -301,7 +322,10 @@ impl Queue {
             self.depth.note(took, serial, self.requests_begun, is_full);
         }
         let position = self.under_way.iter().position(|request| request.serial == serial);
-        self.under_way.swap_remove(position.expect("a request ends once"))
+        let sharers = self.under_way.len() as u32;
+        let request = self.under_way.swap_remove(position.expect("a request ends once"));
+        request.service.add_disk_time(took.unwrap_or_default() / sharers);
+        request
     }
 }
 
@@ -347,7 +371,7 @@ fn rouse_a_thread(mut queue: MutexGuard<Queue>) {
     queue.threads -= 1;
     if queue.threads == 0 {
         // Nobody would serve them, so their scans must read for themselves.
-        queue.by_rank.clear();
+        queue.by_rank = FairQueue::default();
         let batches = std::mem::take(&mut queue.batches);
         drop(queue);
         batches.values().for_each(|batch| batch.requests.iter().for_each(|_| batch.progress.end_one()));
@@ -406,7 +430,7 @@ mod tests {
         /// The result is never dropped, since that would withdraw a batch from the process's queue.
         fn submit(&mut self, rank: u64, requests: u64) -> ManuallyDrop<PendingReads> {
             let request = |number| self.file.with_bytes(rank * MIB + number..rank * MIB + number + 1);
-            ManuallyDrop::new(self.queue.submit((0..requests).map(request).collect(), rank))
+            ManuallyDrop::new(self.queue.submit((0..requests).map(request).collect(), rank, Arc::default()))
         }
 
         fn begin(&mut self) -> Option<u64> {
@@ -428,6 +452,20 @@ mod tests {
         rig.submit(1, 5);
         let order = [(); 8].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
         assert_eq!(order, [1, 1, 1, 100, 1, 1, 50, 100]);
+    }
+
+    #[test]
+    fn a_long_scan_gets_half_of_the_requests_beside_another_roles_many_shorter_ones() {
+        let mut rig = Rig::new();
+        for (role, rank) in (1..=20).map(|rank| (1, rank)).chain([(2, 100)]) {
+            let service = Arc::<Service>::default();
+            let tenant = model::catalog::Tenant::of_role(model::RoleId(role));
+            service.set_terms(model::catalog::ServiceTerms { tenant, ..Default::default() }, 1);
+            let requests = (rank * MIB..).take(100).map(|start| rig.file.with_bytes(start..start + 1));
+            std::mem::forget(rig.queue.submit(requests.collect(), rank, service));
+        }
+        let order = [(); 100].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
+        assert!((49..=51).contains(&order.iter().filter(|rank| **rank == 100).count()), "{order:?}");
     }
 
     #[test]
@@ -460,7 +498,8 @@ mod tests {
     #[test]
     fn bytes_that_are_on_their_way_are_not_requested_again() {
         let mut rig = Rig::new();
-        let mut submit = |bytes| ManuallyDrop::new(rig.queue.submit([rig.file.with_bytes(bytes)].into(), 1));
+        let mut submit =
+            |bytes| ManuallyDrop::new(rig.queue.submit([rig.file.with_bytes(bytes)].into(), 1, Arc::default()));
         let batches = [submit(0..100), submit(20..80), submit(50..150)];
         let requested: Vec<_> = std::iter::from_fn(|| rig.queue.begin()).map(|(_, range)| range.bytes).collect();
         assert_eq!(requested, [0..100, 100..150]);

@@ -17,7 +17,7 @@ use parking_lot::Mutex;
 
 use crate::spill_area::SpillArea;
 use crate::spill_extents::Backing;
-use crate::{FileRange, REQUEST_BYTES, charge_to_process, page_cache, step};
+use crate::{FileRange, REQUEST_BYTES, Service, charge_to_process, page_cache, step};
 
 /// Neither temporary files nor data files take the last of a disk. Without their logs, the coordinators would stop.
 pub const KEPT_FOR_LOGS_BYTES: u64 = 32 << 20;
@@ -30,6 +30,7 @@ const DISK_BLOCK_BYTES: u64 = 4096;
 pub(crate) struct SpillOwner {
     pub area: Arc<SpillArea>,
     pub account: u64,
+    pub service: Arc<Service>,
 }
 
 /// The temporary files of a process.
@@ -105,10 +106,16 @@ impl TemporaryFile {
     /// Makes room for it to be `length` bytes long. Calls must not overlap.
     pub fn grow_to(&self, length: u64) -> Result<()> {
         self.check()?;
-        let SpillOwner { area, account } = &self.owner;
+        let SpillOwner { area, account, service } = &self.owner;
         let more = length.next_multiple_of(DISK_BLOCK_BYTES).saturating_sub(self.counted.load(Relaxed));
         let before = area.quota.used.fetch_add(more, Relaxed);
         self.counted.fetch_add(more, Relaxed);
+        let own = service.temp_file_bytes.fetch_add(more, Relaxed) + more;
+        if let Some(limit) = service.terms().temp_file_limit.filter(|limit| own > *limit) {
+            self.uncount(more);
+            let message = format!("temporary file size exceeds temp_file_limit ({}kB)", limit >> 10);
+            return Err(SqlError::new(SqlState::CONFIGURATION_LIMIT_EXCEEDED, message));
+        }
         if before / QUOTA_STRIDE == (before + more) / QUOTA_STRIDE {
             return Ok(());
         }
@@ -164,6 +171,7 @@ impl TemporaryFile {
     fn uncount(&self, most_bytes: u64) {
         let before = self.counted.update(Relaxed, Relaxed, |counted| counted.saturating_sub(most_bytes));
         self.owner.area.quota.used.fetch_sub(before.min(most_bytes), Relaxed);
+        self.owner.service.temp_file_bytes.fetch_sub(before.min(most_bytes), Relaxed);
     }
 }
 
@@ -184,7 +192,12 @@ mod tests {
     fn files_of<const N: usize>(mebibytes: [u64; N]) -> (Arc<SpillArea>, [Arc<TemporaryFile>; N]) {
         let area = SpillArea::new(std::env::temp_dir());
         let files = std::array::from_fn(|account| {
-            let file = TemporaryFile::new(&SpillOwner { area: area.clone(), account: account as u64 }).unwrap();
+            let file = TemporaryFile::new(&SpillOwner {
+                area: area.clone(),
+                account: account as u64,
+                service: Arc::default(),
+            })
+            .unwrap();
             file.grow_to(mebibytes[account] * MIB).unwrap();
             file.write_at(&[7], 0).unwrap();
             file

@@ -61,6 +61,65 @@ async fn await_value(session: &Session, sql: &str, expected: &str) {
 }
 
 #[tokio::test]
+async fn a_resource_group_is_defined_as_in_greenplum_and_holds_its_roles_to_its_limits() {
+    let (cluster, admin) = books(3).await;
+    let ann = log_in(&cluster, "ann").await;
+    admin.run("CREATE RESOURCE GROUP adhoc WITH (CONCURRENCY=1, CPU_MAX_PERCENT=-1, CPU_WEIGHT=50)").await;
+    admin
+        .run("ALTER ROLE ann RESOURCE GROUP adhoc; CREATE ROLE cy RESOURCE GROUP adhoc LOGIN; GRANT bob TO ann, cy")
+        .await;
+    admin.run("BEGIN; ALTER RESOURCE GROUP adhoc SET CPU_WEIGHT 7; ROLLBACK").await;
+    let members = "SELECT rolname, concurrency, cpu_weight FROM pg_roles JOIN gp_toolkit.gp_resgroup_config
+        ON groupid = rolresgroup WHERE groupname = 'adhoc' ORDER BY 1";
+    assert_eq!(ann.rows(members).await, ["ann|1|50", "cy|1|50"]);
+    for (session, sql, state) in [
+        (&admin, "CREATE RESOURCE GROUP adhoc", "42710"),
+        (&admin, "CREATE RESOURCE GROUP default_group", "42710"),
+        (&admin, "CREATE RESOURCE GROUP g WITH (cpu_weight=0)", "22023"),
+        (&admin, "CREATE RESOURCE GROUP g WITH (concurrency=1, concurrency=2)", "42601"),
+        (&admin, "CREATE RESOURCE GROUP g WITH (speed=1)", "42601"),
+        (&admin, "ALTER RESOURCE GROUP adhoc SET temp_file_limit 'much'", "22023"),
+        (&admin, "ALTER RESOURCE GROUP admin_group SET statement_timeout 1", "22023"),
+        (&admin, "ALTER ROLE bob RESOURCE GROUP g", "42704"),
+        (&admin, "ALTER ROLE ledgerline RESOURCE GROUP adhoc", "42501"),
+        (&admin, "DROP RESOURCE GROUP adhoc", "2BP01"),
+        (&admin, "DROP RESOURCE GROUP default_group", "2BP01"),
+        (&ann, "ALTER RESOURCE GROUP adhoc SET concurrency 9", "42501"),
+        (&ann, "ALTER ROLE ann RESOURCE GROUP NONE", "42501"),
+        (&ann, "SET temp_file_limit = -1", "42501"),
+    ] {
+        assert_eq!(session.error(sql).await, state, "{sql}");
+    }
+
+    const COUNT: &str = "SELECT count(*) FROM t";
+    let status = "SELECT num_running, num_queueing FROM gp_toolkit.gp_resgroup_status WHERE groupname = 'adhoc'";
+    let sleeper = Analyst::start(&cluster, "ann", "SELECT pg_sleep(600 * n) FROM t WHERE n = 1").await;
+    await_value(&admin, status, "1|0").await;
+    let waiter = Analyst::start(&cluster, "cy", COUNT).await;
+    await_value(&admin, "SELECT queued_ms > 1500 FROM gp_stat_queries WHERE usename = 'cy' AND state = 'queued'", "t")
+        .await;
+    await_value(&admin, status, "1|1").await;
+    assert_eq!(log_in(&cluster, "bob").await.value(COUNT).await, "30000");
+    admin.run("ALTER RESOURCE GROUP adhoc SET concurrency 2").await;
+    assert_eq!(waiter.outcome().await, Ok(()));
+    admin.run(&format!("SELECT pg_cancel_backend({})", sleeper.pid)).await;
+    assert_eq!(sleeper.outcome().await, Err("57014".to_owned()));
+
+    let spills = "SELECT count(*) FROM t a JOIN t b USING (s)";
+    admin.run("SET ledgerline.force_spill = on; SET temp_file_limit = 16").await;
+    assert_eq!(admin.error(spills).await, "53400");
+    admin.run("SET temp_file_limit = '1024MB'; ALTER RESOURCE GROUP adhoc SET temp_file_limit '16kB'").await;
+    assert_eq!([admin.value("SHOW temp_file_limit").await, admin.value(spills).await], ["1GB", "30000"]);
+    admin.run("SET SESSION AUTHORIZATION ann; SET ROLE bob").await;
+    assert_eq!(admin.error(spills).await, "53400");
+    admin.run("RESET SESSION AUTHORIZATION; ALTER RESOURCE GROUP adhoc SET statement_timeout '100ms'").await;
+    assert_eq!(ann.error("SELECT pg_sleep(600)").await, "57014");
+
+    admin.run("ALTER ROLE ann RESOURCE GROUP NONE; DROP ROLE cy; DROP RESOURCE GROUP adhoc").await;
+    assert_eq!(ann.rows("SELECT rsgname FROM pg_resgroup ORDER BY oid").await, ["default_group", "admin_group"]);
+}
+
+#[tokio::test]
 async fn queries_are_seen_to_queue_run_and_spill_and_are_logged_under_one_id() {
     let (cluster, admin) = books(3).await;
     let spilling = "SET ledgerline.force_spill = on;

@@ -7,11 +7,12 @@ use std::time::Duration;
 use expr::{Context, Sleep};
 use interconnect::Network;
 use memory::{Account, Broker, Interest};
+use model::catalog::ServiceTerms;
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
-use crate::job::{Job, JobReport, Role};
+use crate::job::{Job, JobReport, MIN_SHORT_WORK, Role, is_write};
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
@@ -76,6 +77,7 @@ impl Executor {
             return Ok(observations);
         }
         let memory = self.broker.account(0, false);
+        memory.set_terms(run.local.memory.service().terms(), self.scheduler.threads());
         let open_samples = run.sampler(plan, scans, memory.clone())?;
         // The job's memory must be freed when the job ends, even if the samples take longer.
         drop(run);
@@ -91,7 +93,7 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
-        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, terms } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {
@@ -105,6 +107,12 @@ impl Executor {
         // Only a second chance is held to one worker.
         let open = if most_workers == 1 { Broker::frugal_account } else { Broker::account };
         let memory = open(&self.broker, minimum, tuning.force_spill);
+        let terms = terms.unwrap_or_else(|| ServiceTerms {
+            short_work: MIN_SHORT_WORK,
+            is_write: is_write(&plan),
+            ..ServiceTerms::default()
+        });
+        memory.set_terms(terms, self.scheduler.threads());
         let _admitted = Admitted(memory.clone());
         let _plan_memory = memory.require(PLAN_COPIES * plan_bytes)?;
         let sleep = Arc::new(Sleep::default());
@@ -154,12 +162,6 @@ impl Executor {
             exported: Arc::default(),
             query,
         };
-        if phases::is_load(&plan.root) {
-            local.tasks.mark_as_load();
-        }
-        if phases::changes_rows(&plan.root) {
-            local.memory.make_reads_urgent();
-        }
         let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
@@ -187,6 +189,7 @@ impl Executor {
         let load = run.load_counters(&plan, &metrics);
         let wrote = run.local.wrote.load(Relaxed);
         let exported = std::mem::take(&mut *run.local.exported.lock());
-        Ok(JobReport { load, metrics, wrote, exported, fired, observations, ..JobReport::default() })
+        let work = Some(run.local.memory.service().work() + run.local.sleep.length());
+        Ok(JobReport { load, metrics, wrote, exported, fired, observations, work, ..JobReport::default() })
     }
 }

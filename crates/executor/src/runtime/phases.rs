@@ -94,24 +94,6 @@ fn collect<'a>(node: &'a Node, gang: Gang, phases: &mut Vec<Phase<'a>>) {
     node.streamed_inputs().iter().for_each(|input| collect(input, below, phases));
 }
 
-/// Whether the plan stores rows that it reads from files or from its client.
-pub fn is_load(root: &Node) -> bool {
-    let mut parses = false;
-    let mut inserts = false;
-    root.visit(&mut |node| {
-        parses |= matches!(node.operator, Operator::ParseCopy(_) | Operator::ReadParquet { .. });
-        inserts |= matches!(node.operator, Operator::Insert { .. });
-    });
-    parses && inserts
-}
-
-/// Whether the plan updates or deletes rows.
-pub fn changes_rows(root: &Node) -> bool {
-    let mut deletes = false;
-    root.visit(&mut |node| deletes |= matches!(node.operator, Operator::Delete { .. }));
-    deletes
-}
-
 /// The motion that brings a COPY's pieces to its parsers and the one that takes their rows, if that redistributes them.
 pub fn around_parsers(root: &Node) -> HashSet<NodeId> {
     let mut motions = HashSet::new();

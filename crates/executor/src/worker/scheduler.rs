@@ -1,29 +1,25 @@
-//! Shares a process's worker threads between queries, so that short ones stay quick beside heavy ones.
+//! Shares a process's worker threads between roles, and between each role's queries, so that short ones stay quick beside heavy ones.
 //!
-//! Workers are async tasks that give up their thread at the end of a *slice*. A task that becomes
-//! ready is given a due time: now, plus a handicap that grows with the processor time that its query has had in
-//! this process. The task due first runs first. A new query therefore passes every heavy one, and because the
-//! handicap is bounded, a task that has waited that long is passed by nobody: nothing starves.
+//! Workers are async tasks that give up their thread at the end of a *slice*. A [`FairQueue`] chooses the role and the class
+//! of query that goes next. Within those, a task that becomes ready is given a due time: now, plus a handicap that grows
+//! with the processor time that its query has had in this process. The task due first runs first. A new query therefore
+//! passes every heavy one, and because the handicap is bounded, nothing starves.
 //!
 //! A task that gives up its thread comes back to cold caches. So the slice grows with the handicap too, and heavy queries
-//! seldom take turns among themselves. It is cut short when a much lighter query is next.
-//!
-//! A load is heavy, but each of its batches passes through several tasks, and would pay the handicap in each. So loads go
-//! next until together they have had their [share](LOAD_SHARE) of the threads, and beyond that are like any heavy query.
+//! seldom take turns among themselves. It is cut short when a much lighter query is next, or one whose flow is owed its turn.
 //!
 //! A slice ends only between batches. If one batch takes far longer, its thread leaves the pool at a preemption point, and
 //! ends once the batch is done. Another thread takes its place. So it does if it must wait for the disk in the middle of a batch.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
 use futures::FutureExt;
-use memory::{Account, ThreadPool, Wanted};
+use memory::{Account, FairQueue, Flow, Service, ThreadPool, Wanted};
 use model::{Result, SqlError};
 use parking_lot::{Condvar, Mutex};
 
@@ -36,9 +32,7 @@ const HEAVIER_FACTOR: u32 = 3;
 const HANDICAP_FACTOR: u32 = 4;
 /// ... but never longer than this behind tasks that became ready after it.
 const MAX_HANDICAP: Duration = Duration::from_millis(200);
-const LOAD_SHARE: f64 = 0.4;
-/// Loads may run so far ahead of their share.
-const LOAD_BURST: Duration = Duration::from_millis(50);
+const NO_FLOW: u64 = u64::MAX;
 /// Well over the longest slice.
 const TIMEOUT: Duration = Duration::from_millis(20);
 /// With this many absent threads for each of its own, a pool's timeout falls to [`MIN_SLICE`].
@@ -61,17 +55,21 @@ struct Slice {
     /// The thread's processor time at the start.
     worked_before: Duration,
     handicap: Duration,
+    flow: Flow,
     pool: Arc<Pool>,
 }
 
 impl Slice {
     fn is_over(&self, now: Instant) -> bool {
         let elapsed = now - self.start;
-        let next_handicap = || Duration::from_nanos(self.pool.next_handicap_nanos.load(Relaxed));
         elapsed >= MIN_SLICE
-            && (elapsed >= self.handicap / HANDICAP_PER_SLICE
-                || HAS_LEFT.get()
-                || next_handicap() < self.handicap / HEAVIER_FACTOR)
+            && (elapsed >= self.handicap / HANDICAP_PER_SLICE || HAS_LEFT.get() || self.should_give_way())
+    }
+
+    fn should_give_way(&self) -> bool {
+        let next_handicap = Duration::from_nanos(self.pool.next_handicap_nanos.load(Relaxed));
+        let owed = self.pool.owed_flow.load(Relaxed);
+        next_handicap < self.handicap / HEAVIER_FACTOR || owed != NO_FLOW && owed != self.flow.id()
     }
 }
 
@@ -90,7 +88,7 @@ pub struct Usage {
     nanos: AtomicU64,
     /// The furthest that a slice had gone when it waited for a turn. `nanos` has it only once it ends, which may be never.
     overrun_nanos: AtomicU64,
-    is_load: AtomicBool,
+    service: Arc<Service>,
     /// The runtime that owns the sockets and timers that the tasks use.
     runtime: tokio::runtime::Handle,
 }
@@ -116,32 +114,19 @@ struct Pool {
     task_nanos: AtomicU64,
     /// The handicap of the task that is due first, for running tasks to read without the lock.
     next_handicap_nanos: AtomicU64,
+    /// The id of that task's flow, if it is owed its turn.
+    owed_flow: AtomicU64,
 }
 
 #[derive(Default)]
 struct Queue {
     /// By due time, then by arrival. Each task has the time at which it became ready.
-    ready: BTreeMap<(Instant, u64), (Runnable, Instant)>,
+    ready: FairQueue<(Instant, u64), (Runnable, Instant)>,
+    /// The flow of each task that has a thread.
+    running: Vec<Flow>,
     arrivals: u64,
     sleeping: usize,
     closed: bool,
-    /// The time at which the work that loads have done will be within their share.
-    loads_paid_at: Option<Instant>,
-}
-
-impl Queue {
-    fn due_time(&self, usage: &Usage, now: Instant) -> Instant {
-        if usage.is_load.load(Relaxed) && self.loads_paid_at.is_none_or(|at| at <= now + LOAD_BURST) {
-            return self.ready.first_key_value().map_or(now, |(&(due, _), _)| due.min(now));
-        }
-        now + usage.handicap()
-    }
-
-    /// `time` is that of the whole pool. What loads took while nobody else wanted it is soon forgiven.
-    fn charge_loads(&mut self, time: Duration, now: Instant) {
-        let paid_at = self.loads_paid_at.map_or(now, |at| at.max(now)) + time.div_f64(LOAD_SHARE);
-        self.loads_paid_at = Some(paid_at.min(now + MAX_HANDICAP));
-    }
 }
 
 impl Scheduler {
@@ -153,12 +138,17 @@ impl Scheduler {
             absent: AtomicUsize::new(0),
             task_nanos: AtomicU64::new(0),
             next_handicap_nanos: AtomicU64::new(u64::MAX),
+            owed_flow: AtomicU64::new(NO_FLOW),
         });
         for _ in 0..pool.threads {
             pool.start_thread().expect("a starting process can start threads");
         }
         memory::allow_turns(pool.threads);
         Self { pool }
+    }
+
+    pub fn threads(&self) -> usize {
+        self.pool.threads
     }
 
     pub fn task_time(&self) -> Duration {
@@ -171,7 +161,7 @@ impl Scheduler {
         let usage = Usage {
             nanos: AtomicU64::new(0),
             overrun_nanos: AtomicU64::new(0),
-            is_load: AtomicBool::new(false),
+            service: memory.service().clone(),
             runtime,
         };
         Spawner { pool: self.pool.clone(), usage: Arc::new(usage), memory, wanted: Wanted::default() }
@@ -229,18 +219,17 @@ impl Pool {
     fn serve(self: Arc<Self>) {
         memory::share_thread_caches(self.threads);
         let mut worked_before = memory::processor_time();
-        while let Some((task, ready_since)) = self.next() {
+        while let Some((flow, task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
-            SLICE.set(Some(Slice { start, worked_before, handicap: usage.handicap(), pool: self.clone() }));
+            SLICE.set(Some(Slice { start, worked_before, handicap: usage.handicap(), flow, pool: self.clone() }));
             task.run();
             let end = Instant::now();
             let worked = memory::processor_time();
             usage.nanos.fetch_add((worked - worked_before).as_nanos() as u64, Relaxed);
-            if usage.is_load.load(Relaxed) {
-                self.queue.lock().charge_loads((worked - worked_before) / self.threads as u32, end);
-            }
+            usage.service.add_processor_time(worked - worked_before);
+            self.end_slice(flow, worked - worked_before);
             worked_before = worked;
             self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
             if HAS_LEFT.get() {
@@ -252,12 +241,21 @@ impl Pool {
         }
     }
 
-    fn next(&self) -> Option<(Runnable, Instant)> {
+    fn end_slice(&self, flow: Flow, worked: Duration) {
+        let mut queue = self.queue.lock();
+        let position = queue.running.iter().position(|running| *running == flow);
+        queue.running.swap_remove(position.expect("a slice ends once"));
+        queue.ready.charge(flow, worked / self.threads as u32);
+    }
+
+    fn next(&self) -> Option<(Flow, Runnable, Instant)> {
         let mut queue = self.queue.lock();
         loop {
-            if let Some((_, task)) = queue.ready.pop_first() {
+            if let Some((flow, key)) = queue.ready.head().map(|head| (head.flow, head.key)) {
+                let (task, ready_since) = queue.ready.remove(flow, key);
+                queue.running.push(flow);
                 self.announce_next(&queue);
-                return Some(task);
+                return Some((flow, task, ready_since));
             }
             if queue.closed {
                 return None;
@@ -273,18 +271,24 @@ impl Pool {
     }
 
     fn announce_next(&self, queue: &Queue) {
-        let next = queue.ready.first_key_value();
-        let nanos = next.map_or(u64::MAX, |(&(due, _), &(_, ready_since))| (due - ready_since).as_nanos() as u64);
+        let next = queue.ready.head();
+        self.owed_flow.store(next.as_ref().filter(|next| next.is_owed).map_or(NO_FLOW, |next| next.flow.id()), Relaxed);
+        let nanos = next.map_or(u64::MAX, |next| {
+            let (due, _) = next.key;
+            let (_, ready_since) = next.item;
+            (due - *ready_since).as_nanos() as u64
+        });
         self.next_handicap_nanos.store(nanos, Relaxed);
     }
 
     fn enqueue(&self, task: Runnable, info: ScheduleInfo) {
         let now = Instant::now();
+        let due = now + task.metadata().handicap();
+        let flow = task.metadata().service.flow();
         let mut queue = self.queue.lock();
-        let due = queue.due_time(task.metadata(), now);
         queue.arrivals += 1;
         let arrival = queue.arrivals;
-        queue.ready.insert((due, arrival), (task, now));
+        queue.ready.push(flow, (due, arrival), (task, now));
         self.announce_next(&queue);
         // A task that yields is put back by its own thread, which is about to look for work itself.
         let needs_thread = queue.sleeping > 0 && !info.woken_while_running;
@@ -308,10 +312,6 @@ impl Spawner {
     /// Its tasks then stop even in the middle of a batch, once nobody waits for them.
     pub fn while_wanted(self, wanted: Wanted) -> Self {
         Self { wanted, ..self }
-    }
-
-    pub fn mark_as_load(&self) {
-        self.usage.is_load.store(true, Relaxed);
     }
 
     /// A panic in the task becomes its error, so that a bug fails one query rather than the process.
@@ -352,13 +352,15 @@ impl Spawner {
         Duration::from_nanos(self.usage.overrun_nanos.load(Relaxed))
     }
 
-    /// How many workers the calling task should split into: its fair part of the threads. On a saturated pool that
-    /// is one, since more would only hold more memory.
+    /// How many workers the calling task should split into: its fair part of the threads. Among many of its
+    /// own flow that is one, since more would only hold more memory.
     pub fn width(&self) -> usize {
         let queue = self.pool.queue.lock();
         let contenders = self.pool.threads - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
-        let share_of_loads = if self.usage.is_load.load(Relaxed) { LOAD_SHARE } else { 0.0 };
-        self.pool.threads.div_ceil(contenders.max(1)).max((share_of_loads * self.pool.threads as f64) as usize)
+        let flow = self.usage.service.flow();
+        let peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| **running == flow).count();
+        let due = self.pool.threads as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
+        self.pool.threads.div_ceil(contenders.max(1)).max(due.ceil() as usize)
     }
 }
 
@@ -396,19 +398,23 @@ mod tests {
     }
 
     #[tokio::test]
-    async fn a_load_pays_no_handicap_until_it_has_had_its_share() {
-        let load = Scheduler::new(1).admit(Account::standalone(0));
-        load.mark_as_load();
-        load.usage.nanos.store(1_000_000_000, Relaxed);
-        let mut queue = Queue::default();
-        let start = Instant::now();
-        let mut delay_after = |worked, at| {
-            let now = start + Duration::from_millis(at);
-            queue.charge_loads(Duration::from_millis(worked), now);
-            queue.due_time(&load.usage, now) - now
-        };
-        let delays = [delay_after(10, 10), delay_after(30, 40), delay_after(1, 200)];
-        assert_eq!(delays, [Duration::ZERO, MAX_HANDICAP, Duration::ZERO]);
+    async fn a_query_is_served_as_short_until_its_own_work_proves_it_long() {
+        let scheduler = Scheduler::new(1);
+        let short_work = Duration::from_millis(5);
+        let account = Account::standalone(0);
+        account.set_terms(model::catalog::ServiceTerms { short_work, ..Default::default() }, 1);
+        let query = scheduler.admit(account);
+        let other = query.clone();
+        let class = || SLICE.with_borrow(|slice| slice.as_ref().unwrap().flow.class);
+        let classes = query.spawn(async move {
+            let first = class();
+            let start = memory::processor_time();
+            while memory::processor_time() < start + short_work {}
+            // A slice is counted when it ends.
+            other.spawn(async { Ok(()) }).await?;
+            Ok([first, other.spawn(async move { Ok(class()) }).await?])
+        });
+        assert_eq!(classes.await, Ok([memory::ServiceClass::Short, memory::ServiceClass::Long]));
     }
 
     #[tokio::test]

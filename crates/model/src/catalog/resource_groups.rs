@@ -81,7 +81,7 @@ impl Tenant {
 /// The cluster's own work, such as compaction.
 impl Default for Tenant {
     fn default() -> Self {
-        Tenant::of_role(RoleId::PUBLIC)
+        Tenant { role: RoleId::PUBLIC, group: RoleId::PUBLIC, weight: ResourceGroup::DEFAULT_WEIGHT / 2 }
     }
 }
 

@@ -37,6 +37,7 @@ mod on_demand;
 mod portals;
 mod reorganize;
 mod reshape;
+mod resource_groups;
 mod roles;
 mod routines;
 mod sequences;
@@ -299,7 +300,7 @@ impl Session {
         &self,
         wait: F,
     ) -> impl Future<Output = Result<()>> + use<F> {
-        self.handle.arm(self.settings.timeout("statement_timeout")).run(wait)
+        self.handle.arm(self.statement_timeout()).run(wait)
     }
 
     pub fn take_notices(&mut self) -> (Vec<model::Notice>, memory::Reservation) {
@@ -325,12 +326,12 @@ impl Session {
 
     /// Starts the clock of `statement_timeout`, and begins to listen for a cancel.
     pub fn arm(&mut self) {
-        self.set_guard(self.handle.arm(self.settings.timeout("statement_timeout")));
+        self.set_guard(self.handle.arm(self.statement_timeout()));
     }
 
     /// The same within one message of the client's, where no cancel may be forgotten.
     fn arm_next(&mut self) {
-        self.set_guard(self.handle.arm_next(self.settings.timeout("statement_timeout")));
+        self.set_guard(self.handle.arm_next(self.statement_timeout()));
     }
 
     fn set_guard(&mut self, guard: Guard) {

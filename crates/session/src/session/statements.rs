@@ -105,6 +105,8 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            terms: self.service_terms(),
+            is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {
                 role: self.current_role(),
@@ -127,6 +129,7 @@ impl Session {
         let origin = QueryOrigin {
             pid: self.handle.pid,
             role: self.handle.role,
+            group: Some(self.service_terms().tenant.group),
             user: self.settings.login().user_name().to_owned(),
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),

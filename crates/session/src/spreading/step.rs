@@ -133,6 +133,7 @@ impl<'a> Step<'a> {
     async fn run(&self, query: Query, view: ReadView) -> Result<(Vec<Vec<u64>>, Written)> {
         let origin = QueryOrigin {
             pid: 0,
+            group: None,
             role: RoleId::BOOTSTRAP,
             user: view.catalog.roles().name_of(RoleId::BOOTSTRAP).to_string(),
             application_name: APPLICATION_NAME.to_owned(),
@@ -146,6 +147,8 @@ impl<'a> Step<'a> {
             context: expr::Context::default(),
             options: planner::Options::default(),
             tuning: Settings::default().tuning(),
+            terms: model::catalog::ServiceTerms::default(),
+            is_measured: false,
             force_mirrors: false,
             resumption: Resumption::Off,
             sequence_user: SequenceUser {

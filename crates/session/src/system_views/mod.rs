@@ -11,6 +11,7 @@ pub(crate) mod history;
 pub(crate) mod layout;
 pub(crate) mod pg_settings;
 mod queries;
+mod resource_groups;
 mod sessions;
 mod sizes;
 mod snapshots;
@@ -56,6 +57,7 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     SIZES,
     LAYOUT,
     advisory_functions::MODULE,
+    resource_groups::MODULE,
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,

@@ -1,12 +1,14 @@
 //! Who is connected and what they are doing, and the functions that stop them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use dispatch::{QueryState, QueryStatus};
 use executor::ListJobs;
 use expr::system::Pending;
 use model::catalog::DATABASE;
+use model::catalog::ResourceGroup;
 use model::{Result, RoleId, SqlError, Type, Value};
 use monitor::{Activity, CopyKind, ListQueries, SessionStatus, Signal, TransactionStatus};
 use system::{Args, Module, NULL, function, relation};
@@ -42,6 +44,8 @@ pub(crate) const SESSIONS: Module<Live> = Module {
             progress: Float8 = backend.status.as_ref().and_then(QueryStatus::progress).map(two_places),
             memory_bytes: Int8 = backend.status.as_ref().map(|status| status.counters.memory_bytes),
             spill_bytes: Int8 = backend.status.as_ref().map(|status| status.counters.spilled_bytes),
+            rsgid: Oid = live.watcher.group_of(backend).id,
+            rsgname: Text = live.watcher.group_of(backend).name.clone(),
         }),
         relation!(pg_catalog.pg_stat_progress_copy(12201), |live|
             for backend in live.watcher.backends(|activity| activity.copy.is_some()).await => {
@@ -124,6 +128,12 @@ fn list_sessions(live: &Live) -> Pending<'_, ()> {
 impl Watcher {
     async fn sessions(&self) -> &[SessionStatus] {
         self.sessions.get_or_init(|| self.monitor.all_sessions()).await
+    }
+
+    fn group_of(&self, backend: &Backend) -> Arc<ResourceGroup> {
+        let roles = self.view.catalog.roles();
+        let of_query = backend.status.as_ref().and_then(|status| roles.resource_group(status.origin.group?));
+        of_query.unwrap_or_else(|| roles.resource_group_of(backend.role))
     }
 
     async fn backends(&self, wanted: fn(&Activity) -> bool) -> Vec<Backend> {

@@ -15,6 +15,7 @@ mod object_names;
 mod partitions;
 mod privileges;
 mod relations;
+mod resource_groups;
 mod roles;
 mod routine_sql;
 mod routines;
@@ -43,6 +44,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     external::MODULE,
     privileges::MODULE,
     relations::MODULE,
+    resource_groups::MODULE,
     roles::MODULE,
     routines::MODULE,
     sequences::MODULE,

@@ -42,6 +42,7 @@ pub const PG_AUTHID: System = relation!(pg_catalog.pg_authid(1260), |snapshot|
         rolconnlimit: Int4 = connection_limit(role),
         rolpassword: Text = role.password.is_some().then_some(HIDDEN_PASSWORD),
         rolvaliduntil: TimestampTz = role.valid_until,
+        rolresgroup: Oid = snapshot.catalog.roles().resource_group_of(role.id).id,
     }
 );
 
@@ -60,6 +61,7 @@ const PG_ROLES: System = relation!(pg_catalog.pg_roles(12000), |snapshot|
         rolbypassrls: Bool = false,
         rolconfig: TEXT_ARRAY = settings(role),
         oid: Oid = role.id,
+        rolresgroup: Oid = snapshot.catalog.roles().resource_group_of(role.id).id,
     }
 );
 
