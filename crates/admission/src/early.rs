@@ -62,18 +62,25 @@ impl<T> Queue<T> {
                 && self.has_spare_memory(demand, tally)
         };
         let candidates = self.waiting.iter().filter_map(|(place, (demand, _))| {
-            let reason = self.reason_to_start_early(demand).filter(|reason| may_start(demand, *reason))?;
+            let reason = self.reason_to_start_early(demand, tally).filter(|reason| may_start(demand, *reason))?;
             Some((reason, demand.work, *place))
         });
         candidates.min().map(|(reason, _, place)| (place, reason))
     }
 
-    pub(crate) fn reason_to_start_early(&self, demand: &Demand) -> Option<Reason> {
+    fn reason_to_start_early(&self, demand: &Demand, tally: &Tally) -> Option<Reason> {
         match demand {
             _ if demand.is_probe || demand.is_memory_retry || self.lane(demand) != Lane::Long => None,
             Demand { is_write: true, .. } => Some(Reason::Write),
             Demand { shape: None, .. } => None,
             Demand { work, .. } if *work < self.workload.short_work() => Some(Reason::Short),
+            // Queries that have not ended have not been measured, but their ages say enough.
+            Demand { work, shape: Some(shape), .. }
+                if tally.stays.held_by_far_longer_than(*work) > tally.long / 2
+                    && self.workload.has_measured(*shape) =>
+            {
+                Some(Reason::Short)
+            }
             Demand { is_new, .. } => is_new.then_some(Reason::Trial),
         }
     }
@@ -104,9 +111,10 @@ mod tests {
     #[test]
     fn a_query_that_is_known_to_be_short_starts_at_once_whatever_its_estimate_and_so_does_an_update() {
         let (mut queue, now) = busy();
-        queue.join(of_shape(1, 30), "short");
+        queue.join(of_shape(1, 20), "short");
+        queue.join(of_shape(1, 20), "short");
         queue.join(Demand { is_write: true, ..of_shape(0, 10) }, "update");
-        assert_eq!(started(&mut queue, now), ["update", "short"]);
+        assert_eq!(started(&mut queue, now), ["short", "update", "short"]);
     }
 
     #[test]

@@ -168,6 +168,9 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
+    use model::RoleId;
+    use model::catalog::Tenant;
+
     use super::*;
     use crate::tests::{demand, queue_of, started};
 
@@ -177,9 +180,15 @@ mod tests {
         queue.running.iter().filter_map(|(place, running)| Some((*place, running.recall?))).collect()
     }
 
+    /// Each is of another role, since one role cannot fill the pool.
+    fn crowd(count: usize, demand: Demand, name: &'static str) -> Queue<&'static str> {
+        let of_role = |role| (Demand { tenant: Some(Tenant::of_role(RoleId(role))), ..demand }, name);
+        queue_of(&Vec::from_iter((1..).map(of_role).take(count)))
+    }
+
     /// Eight queries that were taken for short fill the pool, of which the last two are in the short lane. Four more wait.
     fn filled() -> (Queue<&'static str>, Instant) {
-        let mut queue = queue_of(&[(demand(12, 1), "endless"); 12]);
+        let mut queue = crowd(12, demand(12, 1), "endless");
         let start = Instant::now();
         let count: usize = (0..4).map(|seconds| started(&mut queue, start + seconds * SECOND).len()).sum();
         assert_eq!(count, 8);
@@ -224,7 +233,7 @@ mod tests {
     #[test]
     fn long_queries_are_forced_only_if_they_are_more_than_the_places() {
         for (count, expected) in [(2, Recall::Asked), (PLACES + 1, Recall::Forced)] {
-            let mut queue = queue_of(&vec![(demand(70 / count, 100), "report"); count]);
+            let mut queue = crowd(count, demand(70 / count, 100), "report");
             let start = Instant::now();
             let all: usize = [0, 60].map(|seconds| started(&mut queue, start + seconds * SECOND).len()).iter().sum();
             assert_eq!(all, count);

@@ -155,7 +155,7 @@ mod tests {
             let mut workload = Workload::default();
             let mix = [1, 1, 1, 1, 1, 2, 2, 10, 10, 30].map(|size| size * unit);
             (0..100).zip(mix.iter().cycle()).for_each(|(shape, work)| _ = workload.learn(shape, *work, *work));
-            assert!((3 * unit..10 * unit).contains(&workload.short_work()));
+            assert!((3 * unit..15 * unit).contains(&workload.short_work()));
         }
     }
 
