@@ -186,6 +186,7 @@ def main() -> None:
     parser.add_argument("--rows", type=int, default=100_000_000)
     parser.add_argument("--decks", type=int, default=30)
     parser.add_argument("--repeats", type=int, default=3, help="of each query beside another role, and of the load")
+    parser.add_argument("--unchecked", action="store_true", help="do not compare the answers with the reference")
     args, rest = parser.parse_known_args()
     _, most_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (most_files, most_files))
@@ -201,7 +202,7 @@ def main() -> None:
             for part in args.parts:
                 getattr(sharing, part)()
             caps_held = cluster.check_processes()
-        sys.exit(not (sharing.check() and caps_held))
+        sys.exit(not ((args.unchecked or sharing.check()) and caps_held))
 
 
 if __name__ == "__main__":
