@@ -1,18 +1,18 @@
-//! Starts out of turn the queries of the long lane that should not wait behind long ones.
+//! Starts out of turn, in whatever memory is free, the queries that should not wait behind longer ones.
 //!
 //! Such a query takes no place until it has run for too long to be short. It then goes on as any long query, and loses no work.
 //!
-//! Invariant: none starts early while those that did are all that keep the query whose turn it is from its memory.
+//! Invariant: none starts early while those that did are all that keep the query whose turn it is from its memory. The
+//! exception is one writer at a time.
 
 use std::time::{Duration, Instant};
 
-use crate::{Demand, Lane, Queue, Running, Tally};
+use crate::{CLASS_RATIO, Demand, EARLIEST_RECALL, Lane, OVERSTAY, Queue, Running, Tally};
 
 /// How many of a role's queries may be running that started early for one [`Reason`].
-const EARLY_PLACES: usize = 4;
-/// A query is taken for long once it has run so many times longer than a short one's work, or for [`MIN_TRIAL`].
+const EARLY_PLACES: usize = 3;
+/// A trial is taken for long once it has run so many times longer than a short query's work.
 const TRIAL_FACTOR: u32 = 4;
-const MIN_TRIAL: Duration = Duration::from_millis(400);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Reason {
@@ -22,43 +22,72 @@ pub(crate) enum Reason {
     Short,
     /// It is the first of its shape, so only its estimate says that it is long.
     Trial,
+    /// It has been measured, and belongs in the short lane, which is full.
+    Overflow,
 }
 
 /// One role's running queries that started early.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct EarlyStarts {
     /// By reason. Only those that were expected to be short cease to count when they prove long.
-    counts: [usize; 3],
+    counts: [usize; 4],
+    /// The least work of those that count as short.
+    least_work: Option<Duration>,
     has_undecided_trial: bool,
 }
 
 impl EarlyStarts {
-    pub fn add(&mut self, reason: Reason, is_long: bool) {
+    pub fn add(&mut self, reason: Reason, work: Duration, is_long: bool) {
         self.counts[reason as usize] += usize::from(reason != Reason::Short || !is_long);
         self.has_undecided_trial |= reason == Reason::Trial && !is_long;
+        if reason == Reason::Short && !is_long {
+            self.least_work = Some(self.least_work.map_or(work, |least| least.min(work)));
+        }
+    }
+
+    /// Whether none like it is running. A short query is not like those that are far larger.
+    fn would_be_first(&self, reason: Reason, work: Duration) -> bool {
+        match reason {
+            Reason::Short => self.least_work.is_none_or(|least| work < least / CLASS_RATIO as u32),
+            _ => self.counts[reason as usize] == 0,
+        }
     }
 
     /// Trials go one at a time, or a burst of new reports would use them all.
-    fn allows(&self, reason: Reason) -> bool {
+    fn allows_another(&self, reason: Reason) -> bool {
         self.counts[reason as usize] < EARLY_PLACES && !(reason == Reason::Trial && self.has_undecided_trial)
     }
 }
 
 impl<T> Queue<T> {
     pub(crate) fn takes_a_place(&self, running: &Running, now: Instant) -> bool {
-        let trial = self.workload.short_work().saturating_mul(TRIAL_FACTOR).max(MIN_TRIAL);
-        running.early.is_none() || now - running.since >= trial
+        let (factor, least) = match running.early {
+            None | Some(Reason::Overflow) => return true,
+            Some(Reason::Trial) => (TRIAL_FACTOR, Duration::ZERO),
+            Some(Reason::Short | Reason::Write) => (OVERSTAY, EARLIEST_RECALL),
+        };
+        now - running.since >= self.workload.short_work().saturating_mul(factor).max(least)
     }
 
-    /// `blocked` is the load or the long query whose turn it is, and which lacks memory.
-    pub(crate) fn next_early(&self, blocked: Option<u64>, tally: &Tally) -> Option<(u64, Reason)> {
-        if blocked.is_some_and(|place| self.fits_beside(tally.long - tally.early, &self.waiting[&place].0, tally)) {
-            return None;
+    /// `short` and `blocked` are the short query and the other whose turn it is, and which lack memory.
+    pub(crate) fn next_early(&self, short: Option<u64>, blocked: Option<u64>, tally: &Tally) -> Option<(u64, Reason)> {
+        let demand_at = |place| &self.waiting[&place].0;
+        let would_delay =
+            blocked.is_some_and(|place| self.fits_beside(tally.long - tally.early, demand_at(place), tally));
+        let may_overflow =
+            |demand: &Demand| !would_delay && demand.is_measured() && self.has_spare_memory(demand, tally);
+        if let Some(place) = short.filter(|place| may_overflow(demand_at(*place))) {
+            return Some((place, Reason::Overflow));
         }
         let may_start = |demand: &Demand, reason| {
-            tally.role(demand).early.allows(reason)
+            let own = tally.role(demand).early;
+            let leaves_room = self.has_memory(Lane::Long, demand.memory.minimum + self.largest_short(), tally);
+            let has_turn = own.would_be_first(reason, demand.work) || own.allows_another(reason) && leaves_room;
+            let is_only_writer = reason == Reason::Write && !tally.has_early_writer;
+            // Those that only look short could be misjudged, and would come to hold everything.
+            let is_trusted = demand.is_measured() && tally.early < self.main_pool() / 2;
+            (is_only_writer || has_turn && !would_delay && (is_trusted || self.leaves_some_memory(demand, tally)))
                 && self.is_within_concurrency(demand)
-                && self.leaves_some_memory(demand, tally)
                 && self.has_spare_memory(demand, tally)
         };
         let candidates = self.waiting.iter().filter_map(|(place, (demand, _))| {
@@ -134,7 +163,7 @@ mod tests {
         let (mut queue, now) = busy();
         (2..20).for_each(|shape| _ = queue.join(of_shape(shape, 1), "new"));
         let counts = [0, 1, 2, 3, 4].map(|step| started(&mut queue, now + step * 200 * SECOND).len());
-        assert_eq!((counts, queue.running.len()), ([1, 1, 1, 1, 0], PLACES + EARLY_PLACES));
+        assert_eq!((counts, queue.running.len()), ([1, 1, 1, 0, 0], PLACES + EARLY_PLACES));
     }
 
     #[test]

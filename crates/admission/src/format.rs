@@ -24,7 +24,7 @@ model::formats! {
         #[advisory(V4)] 12 => shape: Option<u64>,
         #[advisory(V4)] 13 => is_write: bool,
         #[advisory(V4)] 14 => is_patient: bool;
-        concurrency, is_new
+        concurrency, is_new, replaced_estimate
     }
 
     struct Grant { 0 => short_work: Duration, 1 => expected_work: Duration }

@@ -61,6 +61,10 @@ pub use workload::shape;
 
 /// The short lane is for queries that are so many times smaller than the longest short one, and that want little memory.
 const SHORT_LANE_RATIO: u32 = 8;
+/// A query that should be short has proved long once it has done so many times a short one's work.
+const SLACK: u32 = 2;
+/// The same for an UPDATE or a DELETE, for whose locks others may wait.
+const WRITERS_SLACK: u32 = 8;
 const CLASS_RATIO: u64 = 4;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 6;
@@ -106,11 +110,17 @@ pub struct Demand {
     pub concurrency: Option<u32>,
     /// Whether it has only just come, and is the first of its shape. The queue fills it in.
     pub is_new: bool,
+    /// The planner's estimate, once the queue has put a measured figure in `work`.
+    pub replaced_estimate: Option<Duration>,
 }
 
 impl Demand {
     fn tenant(&self) -> Tenant {
         self.tenant.unwrap_or_default()
+    }
+
+    fn is_measured(&self) -> bool {
+        self.replaced_estimate.is_some()
     }
 }
 
@@ -176,6 +186,7 @@ struct Tally {
     /// The part of `long` that is held by queries in places, and the part by those that started early.
     in_places: usize,
     early: usize,
+    has_early_writer: bool,
     roles: BTreeMap<RoleId, RoleTally>,
     roles_with_places: usize,
     /// [`RoleTally::running`], by [`Tenant::share`].
@@ -223,7 +234,9 @@ impl<T> Queue<T> {
             self.load_room = demand.memory.minimum.min(self.main_pool() / 4);
         } else if let Some(shape) = demand.shape {
             demand.is_new = !self.workload.has_seen(shape);
-            demand.work = self.workload.expect(shape, demand.work);
+            let estimate = demand.work;
+            demand.work = self.workload.expect(shape, estimate);
+            demand.replaced_estimate = self.workload.has_measured(shape).then_some(estimate);
         }
         self.arrivals += 1;
         self.waiting.insert(self.arrivals, (demand, waiter));
@@ -242,6 +255,7 @@ impl<T> Queue<T> {
         let waiting = self.waiting.values_mut().take(LONG_QUEUE).map(|(demand, _)| demand);
         let mut is_news = false;
         for demand in waiting.filter(|demand| demand.shape == Some(shape)) {
+            demand.replaced_estimate.get_or_insert(estimate);
             demand.work = expected;
             demand.is_new = false;
             is_news = true;
@@ -252,11 +266,11 @@ impl<T> Queue<T> {
     /// One that is expected to be short is given some slack. One whose shape has proved long gets only the least.
     fn grant(&self, demand: &Demand) -> Grant {
         let short_work = self.workload.short_work();
-        let is_measured = demand.shape.is_some_and(|shape| self.workload.has_measured(shape));
         let short_work = match demand {
             Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
-            _ if demand.work < short_work || demand.is_write => short_work.saturating_mul(2),
-            _ if is_measured => MIN_SHORT_WORK,
+            Demand { is_write: true, .. } => short_work.saturating_mul(WRITERS_SLACK),
+            _ if demand.work < short_work || self.lane(demand) == Lane::Short => short_work.saturating_mul(SLACK),
+            _ if demand.is_measured() => MIN_SHORT_WORK,
             _ => short_work,
         };
         Grant { short_work, expected_work: demand.work }
@@ -287,7 +301,7 @@ impl<T> Queue<T> {
         self.is_rarests_turn = short.and(self.is_rarests_turn);
         let can_start = |place: &u64| self.can_start(&self.waiting[place].0, tally);
         if !short.iter().chain(&long_or_load).any(can_start)
-            && let Some((place, reason)) = self.next_early(long_or_load, tally)
+            && let Some((place, reason)) = self.next_early(short, long_or_load, tally)
         {
             return self.start(place, Some(reason), now);
         }
@@ -329,8 +343,9 @@ impl<T> Queue<T> {
             let role = tally.roles.entry(tenant.role).or_default();
             let takes_a_place = !running.demand.is_probe && self.takes_a_place(running, now);
             if let Some(reason) = running.early {
-                tally.early += minimum;
-                role.early.add(reason, takes_a_place);
+                tally.early += if running.lane == Lane::Long { minimum } else { 0 };
+                tally.has_early_writer |= reason == Reason::Write;
+                role.early.add(reason, running.demand.work, takes_a_place);
             }
             if !takes_a_place {
                 continue;
@@ -370,18 +385,21 @@ impl<T> Queue<T> {
         if lane == Lane::Short && self.is_rarests_turn == Some(true) {
             return recall::rarest(due);
         }
-        if lane != Lane::Long {
-            return Some(oldest);
-        }
-        // Waits are counted in arrivals, so that they need no clock and suit any size of cluster. Queries that are not short keep their order.
-        let least_work = self.short_lane_work();
-        let urgency = |&(place, demand): &(u64, &Demand)| {
-            let work = demand.work.clamp(least_work, least_work * SHORT_LANE_RATIO);
-            (self.arrivals - place) as f64 / work.as_secs_f64()
+        // Queries whose work is beyond these bounds keep their order.
+        let (least_work, most_work) = match lane {
+            Lane::Load => return Some(oldest),
+            Lane::Short => (self.short_lane_work() / SHORT_LANE_RATIO, self.short_lane_work() * SLACK),
+            Lane::Long => (self.short_lane_work(), self.short_lane_work() * SHORT_LANE_RATIO),
         };
-        // Only a query that leaves memory for the oldest may pass it.
+        // Waits are counted in arrivals, so that they need no clock and suit any size of cluster.
+        let urgency = |&(place, demand): &(u64, &Demand)| {
+            (self.arrivals + 1 - place) as f64 / demand.work.clamp(least_work, most_work).as_secs_f64()
+        };
+        // Only a long query that leaves memory for the oldest may pass it.
         let may_start = |&(place, demand): &(u64, &Demand)| {
-            place == oldest || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum, tally)
+            place == oldest
+                || lane == Lane::Short
+                || self.has_memory(lane, oldest_demand.memory.minimum + demand.memory.minimum, tally)
         };
         due.filter(may_start).min_by(|a, b| urgency(b).total_cmp(&urgency(a))).map(|(place, _)| place)
     }
@@ -424,12 +442,13 @@ impl<T> Queue<T> {
         }
     }
 
+    /// A look-up that has to go to the disk takes many times its estimate, and is still no long query.
     fn lane(&self, demand: &Demand) -> Lane {
+        let looks_short = demand.replaced_estimate.is_some_and(|estimate| estimate < MIN_SHORT_WORK);
+        let limit = if looks_short { self.workload.short_work().saturating_mul(SLACK) } else { self.short_lane_work() };
         match demand {
             Demand { is_load: true, .. } => Lane::Load,
-            Demand { memory, work, .. } if *work < self.short_lane_work() && memory.wanted <= self.largest_short() => {
-                Lane::Short
-            }
+            Demand { memory, work, .. } if *work < limit && memory.wanted <= self.largest_short() => Lane::Short,
             _ => Lane::Long,
         }
     }
