@@ -8,7 +8,7 @@ use model::ColumnNumber;
 use model::catalog::Tenant;
 
 use crate::sharing::Period;
-use crate::{Demand, Footprint, Grant, Recall};
+use crate::{Demand, Footprint, Recall, WorkGrant};
 
 model::formats! {
     struct Demand {
@@ -27,7 +27,7 @@ model::formats! {
         concurrency, is_new, replaced_estimate
     }
 
-    struct Grant { 0 => short_work: Duration, 1 => expected_work: Duration }
+    struct WorkGrant { 0 => short_work: Duration, 1 => expected_work: Duration }
 
     struct Footprint { 0 => table: u64, 1 => columns: u64, 2 => period: Option<Period> }
     struct Period { 0 => column: ColumnNumber, 1 => first: i64, 2 => last: i64 }

@@ -126,7 +126,7 @@ impl Demand {
 
 /// What admission tells a query as it starts.
 #[derive(Clone, Copy, Debug)]
-pub struct Grant {
+pub struct WorkGrant {
     /// It is served as short until it has done so much work on a segment.
     pub short_work: Duration,
     pub expected_work: Duration,
@@ -264,7 +264,7 @@ impl<T> Queue<T> {
     }
 
     /// One that is expected to be short is given some slack. One whose shape has proved long gets only the least.
-    fn grant(&self, demand: &Demand) -> Grant {
+    fn grant(&self, demand: &Demand) -> WorkGrant {
         let short_work = self.workload.short_work();
         let short_work = match demand {
             Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
@@ -273,7 +273,7 @@ impl<T> Queue<T> {
             _ if demand.is_measured() => MIN_SHORT_WORK,
             _ => short_work,
         };
-        Grant { short_work, expected_work: demand.work }
+        WorkGrant { short_work, expected_work: demand.work }
     }
 
     /// Lets a patient query take its turn once those that came before it have ended. Returns false if they may be waiting for it.
@@ -553,7 +553,11 @@ impl Admission {
     }
 
     /// `refresh` fills in what may change while the query waits.
-    pub async fn admit(self: &Arc<Self>, mut demand: Demand, refresh: impl Fn(&mut Demand)) -> Result<(Ticket, Grant)> {
+    pub async fn admit(
+        self: &Arc<Self>,
+        mut demand: Demand,
+        refresh: impl Fn(&mut Demand),
+    ) -> Result<(Ticket, WorkGrant)> {
         refresh(&mut demand);
         let (admit, mut admitted) = oneshot::channel();
         let place = {

@@ -146,6 +146,7 @@ impl Leader {
         if plan.retiring != layout.retiring() {
             let width = (layout.host_count() - 1).saturating_mul(config.segments_per_host);
             plan.width = (width < layout.width()).then_some(width);
+            plan.slots = config.slots_per_host_after_shrinking();
         }
         for (name, rack) in racks {
             let host = config.host_named(&name)?;
@@ -158,7 +159,7 @@ impl Leader {
             return Ok(());
         }
         // In a large cluster the search would hold up the heartbeats.
-        let search = move || layout.complete_plan(&mut plan, &available).map(|planned| (plan, planned));
+        let search = move || layout.plan_preferring(&plan, &available);
         let searched = tokio::task::spawn_blocking(search).await;
         let (plan, planned) = searched.map_err(|error| SqlError::internal(error.to_string()))??;
         self.require_memory_for(&planned.after_plan()).await?;

@@ -298,6 +298,7 @@ impl Attempt<'_> {
             terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
             plan,
             plan_bytes,
+            row_naming: self.view.row_naming.clone(),
             minimum: need.minimum,
             most_workers: if self.hindsight.refusals > 0 { 1 } else { usize::MAX },
             routes: std::iter::once(coordinator).chain(segments).collect(),

@@ -5,12 +5,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use model::call::Address;
-use model::catalog::{SequenceOperation, ServiceTerms};
+use model::catalog::{SequenceOperation, ServiceTerms, TableColumn};
 use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
 use crate::job::{JobReport, LoadCounters, Tuning};
 use crate::operators::join::{Header, PackedColumnCoding, PackedColumnFormat, PerfectHash};
+use crate::row_locks::{LockKey, NamedTable, RowNaming};
 use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
@@ -27,8 +28,13 @@ model::formats! {
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
+        #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
         #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
     }
+
+    struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }
+    struct NamedTable { 0 => root: ObjectId, 1 => storages: Vec<StorageId>, 2 => old: Vec<LockKey>, 3 => new: Vec<LockKey> }
+    struct LockKey { 0 => columns: Vec<TableColumn>, 1 => skips_nulls: bool }
 
     struct Tuning {
         0 => force_spill: bool,
@@ -49,6 +55,7 @@ model::formats! {
         #[since(V2)] 45 => observations: Vec<NodeObservation>,
         #[since(V2)] 46 => exported: Vec<String>,
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
+        #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
         #[advisory(V4)] 60 => work: Option<Duration>,
     }
 

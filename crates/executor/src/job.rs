@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use model::call::Address;
 use model::catalog::ServiceTerms;
-use model::{Batch, QueryId, Result, RuleSet, Site, StorageId};
+use model::{Batch, ObjectId, QueryId, Result, RuleSet, Site, StorageId};
 use plan::physical::{Node, NodeId, NodeMetrics, NodeObservation, Operator, Plan};
 use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
+use crate::row_locks::RowNaming;
 use crate::tables::Tables;
 
 /// A query that does less work than this on each site is short in any workload.
@@ -32,6 +33,7 @@ pub struct Job {
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
+    pub row_naming: Option<Arc<RowNaming>>,
     /// `None` below cluster version 4.
     pub terms: Option<ServiceTerms>,
 }
@@ -73,6 +75,8 @@ pub struct JobReport {
     pub storages_written: u32,
     /// Which ones. Empty below cluster version 4.
     pub storages: Vec<StorageId>,
+    /// The names that [`Job::row_naming`] asked for, each with its table. `None` if there were too many.
+    pub row_names: Option<Vec<(ObjectId, u64)>>,
     pub load: LoadCounters,
     /// The drafts that it wrote for an export.
     pub exported: Vec<String>,

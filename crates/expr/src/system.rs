@@ -13,7 +13,7 @@ use model::{Batch, ObjectId, Result, Type, Value};
 pub type Pending<'a, T> = Pin<Box<dyn Future<Output = Result<T>> + Send + 'a>>;
 
 /// A batch may have no rows, so that a long search can be stopped.
-pub type Batches<'a> = Box<dyn Iterator<Item = Batch> + Send + 'a>;
+pub type Batches<'a> = Box<dyn Iterator<Item = Result<Batch>> + Send + 'a>;
 
 pub trait System: Send + Sync {
     fn relation(&self, name: &QualifiedName) -> Option<&'static Heading>;
@@ -100,5 +100,15 @@ impl SystemFunction {
     pub fn new(id: FunctionId, name: &str, is_volatile: bool) -> Self {
         let changes_state = is_volatile && id != FunctionId::STAND_IN;
         Self { id, name: name.to_owned(), is_volatile, changes_state, is_declared_volatile: false }
+    }
+}
+
+impl Heading {
+    /// PostgreSQL's catalogs have lower ids, and its views of them higher ones.
+    pub const FIRST_VIEW: ObjectId = ObjectId(12_000);
+
+    /// A catalog has the hidden column `xmin`, at the position after its last.
+    pub fn is_catalog(&self) -> bool {
+        self.id < Self::FIRST_VIEW
     }
 }

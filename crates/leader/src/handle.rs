@@ -7,7 +7,7 @@ use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
 
-use admission::{Demand, EARLIEST_RECALL, Grant, Recall};
+use admission::{Demand, EARLIEST_RECALL, Recall, WorkGrant};
 use coordinator::{History, LocalLog, ReadPreference, Roster, Route};
 use interconnect::CallError;
 use model::call::Address;
@@ -113,7 +113,7 @@ pub struct Admitted {
     /// A member of each segment that was asked for, in the same order.
     pub routes: Vec<Route>,
     /// `None` below cluster version 4.
-    pub grant: Option<Grant>,
+    pub grant: Option<WorkGrant>,
     link: Arc<Link>,
     lease: Lease,
 }
@@ -447,6 +447,16 @@ impl LeaderHandle {
     /// The archive's state and the latest commit, as this coordinator has applied them.
     pub fn archive(&self) -> Option<(ArchiveState, CommitNumber)> {
         self.log.read(|state| Some((state.archive()?.clone(), state.commit())))
+    }
+
+    /// The snapshot of another cluster's archive that this one shows, if it is a follower.
+    pub fn followed(&self) -> Option<protocol::RestoreSource> {
+        self.log.read(|state| Some(state.follower()?.source.clone()))
+    }
+
+    /// Whether the cluster follows an archive, or has been fenced.
+    pub fn is_read_only(&self) -> bool {
+        self.log.read(protocol::ClusterState::is_read_only)
     }
 
     pub fn history(&self) -> History {

@@ -12,6 +12,8 @@ use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Account, preemption};
 
+/// A writer holds locks, so it ranks with queries that have read so many times less.
+const WRITERS_DIVISOR: u64 = 32;
 const LONG_HELD: Duration = Duration::from_millis(10);
 
 thread_local! {
@@ -52,13 +54,6 @@ pub(crate) struct DiskUse {
     waits: Mutex<Waits>,
 }
 
-impl DiskUse {
-    /// Counts so many more bytes, and returns the query's rank. The lowest goes first.
-    pub fn rank_with(&self, bytes: u64) -> u64 {
-        self.bytes.fetch_add(bytes, Relaxed) + bytes
-    }
-}
-
 #[derive(Default)]
 struct Waits {
     /// How many batches are pending, and since when some has been.
@@ -87,6 +82,12 @@ impl Drop for Waiting {
 }
 
 impl Account {
+    /// Counts so many more bytes, and returns the query's rank in its flow. The lowest goes first.
+    pub(crate) fn rank_with(&self, bytes: u64) -> u64 {
+        let divisor = if self.service().terms().is_write { WRITERS_DIVISOR } else { 1 };
+        (self.disk_use().bytes.fetch_add(bytes, Relaxed) + bytes) / divisor
+    }
+
     /// For how long some of its reads have been queued or under way.
     pub fn time_with_pending_reads(&self) -> Duration {
         let waits = self.disk_use().waits.lock();

@@ -94,8 +94,7 @@ impl Account {
     pub fn read_ahead(&self, ranges: &[FileRange]) -> PendingReads {
         charge_to_process(|| {
             let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
-            let rank =
-                self.disk_use().rank_with(ranges.iter().map(|range| range.length() - range.cached_bytes()).sum());
+            let rank = self.rank_with(ranges.iter().map(|range| range.length() - range.cached_bytes()).sum());
             if requests.is_empty() {
                 return PendingReads { number: 0, progress: Arc::default() };
             }
@@ -110,7 +109,7 @@ impl Account {
     /// Whether the disk could run out of work that is as urgent as this query's. If not, reading further ahead would
     /// only crowd the page cache.
     pub fn should_read_further(&self) -> bool {
-        QUEUE.lock().has_room_at(self.service().flow(), self.disk_use().rank_with(0))
+        QUEUE.lock().has_room_at(self.service().flow(), self.rank_with(0))
     }
 }
 

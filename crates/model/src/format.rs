@@ -11,7 +11,7 @@ use crate::archive_settings::ArchiveSettings;
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write, array_length};
 use crate::config::{COORDINATORS, ConfigDigest, Generations};
 use crate::dictionary::DictionaryValues;
-use crate::error::{Fields, Retry, SqlError, SqlState};
+use crate::error::{Fields, Retry, SqlError, SqlState, Subject};
 use crate::ids::{QueryId, Site};
 use crate::numeric::{Long, Numeric};
 use crate::rules::{Rule, RuleSet, Rules};
@@ -39,6 +39,14 @@ crate::formats! {
         3 => hint: Option<String>,
         4 => context: Option<String>,
         5 => retry: Retry,
+        #[advisory(V4)] 6 => subject: Option<Subject>; position
+    }
+
+    struct Subject {
+        0 => schema: Option<String>,
+        1 => table: Option<String>,
+        2 => column: Option<String>,
+        3 => constraint: Option<String>,
     }
 
     enum Retry { 0 => Never, 1 => AfterInterruption, 2 => WithMoreMemory, #[since(V2)] 60 => WithoutCheckpoints }
@@ -49,6 +57,9 @@ crate::formats! {
         0 => Object(0 => object: ObjectId),
         1 => Advisory { 0 => key: i64, 1 => is_pair: bool },
         #[since(V3)] 220 => Compaction(0 => table: ObjectId),
+        #[since(V4)] 221 => Row { 0 => table: ObjectId, 1 => hash: u64 },
+        #[since(V4)] 222 => UnlockedRows(0 => table: ObjectId),
+        #[since(V4)] 223 => Commit(0 => table: ObjectId),
     }
     enum LockMode {
         0 => Append,
@@ -62,6 +73,8 @@ crate::formats! {
         #[since(V3)] 145 => Share,
         #[since(V3)] 146 => ShareRow,
         #[since(V3)] 147 => IntendShareUpdate,
+        #[since(V4)] 148 => ModifyRows,
+        #[since(V4)] 149 => IntendModifyRows,
     }
     struct Element { 0 => oid: u16, 1 => modifier: i32 }
     custom RuleSet {}
@@ -138,6 +151,7 @@ crate::formats! {
         29 => ZeroBasedArray(0 => element: Element),
         30 => Xid,
         31 => Xid8,
+        #[since(V4)] 47 => Tid,
         32 => AclItem,
         33 => NodeTree,
         34 => AnyArray,

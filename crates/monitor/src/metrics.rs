@@ -22,6 +22,8 @@ use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, 
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
 use crate::ListQueries;
+use crate::coordinators::OtherCoordinators;
+use crate::logbook::Logbook;
 use crate::sessions::SessionRegistry;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,6 +71,8 @@ impl TableSize {
 pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
+    pub logbook: Arc<Logbook>,
+    pub(crate) others: OtherCoordinators,
     pub(crate) network: Arc<Network>,
     pub(crate) locator: Arc<Locator>,
     /// For signals that are sent from the executor's threads.
@@ -84,10 +88,14 @@ impl Monitor {
         network: Arc<Network>,
         locator: Arc<Locator>,
         broker: Arc<Broker>,
+        logbook: &std::path::Path,
     ) -> Arc<Monitor> {
+        let others = OtherCoordinators { network: network.clone(), locator: locator.clone() };
         let monitor = Arc::new(Monitor {
             sessions: SessionRegistry::default(),
             dispatcher,
+            logbook: Logbook::start(logbook, others.clone()),
+            others,
             network,
             locator,
             runtime: tokio::runtime::Handle::current(),

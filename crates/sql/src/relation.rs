@@ -8,6 +8,7 @@ use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -161,13 +162,15 @@ impl Binder<'_> {
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
-        let columns = fields.iter().map(|field| field.column).zip(0..).collect();
+        let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
+        let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
         let plan = Logical::SystemScan(scan)
             .extend(vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))]);
-        (plan, Source { name, hidden: vec![own_id], ..Source::anonymous(fields) })
+        let hidden = [own_id].into_iter().chain(version).collect();
+        (plan, Source { name, hidden, ..Source::anonymous(fields) })
     }
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
@@ -222,10 +225,15 @@ impl Binder<'_> {
         columns.push((segment_id, ScanColumn::SegmentId));
         let table_oid = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
         columns.push((table_oid, ScanColumn::PartitionId));
-        let hidden = vec![
+        let mut hidden = vec![
             Field { name: SEGMENT_ID.to_owned(), column: segment_id },
             Field { name: "tableoid".to_owned(), column: table_oid },
         ];
+        if version::allows(FormatVersion::V4) && fields.iter().all(|field| field.name != "ctid") {
+            let tid = self.columns.add(format!("{alias}.ctid"), Type::Tid);
+            columns.push((tid, ScanColumn::Tid));
+            hidden.push(Field { name: "ctid".to_owned(), column: tid });
+        }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
         (
             Scan { table: table.clone(), alias, columns, recent: None },
@@ -233,7 +241,7 @@ impl Binder<'_> {
         )
     }
 
-    /// FOR UPDATE or FOR SHARE. As in Greenplum, whole tables are locked, as an UPDATE locks them.
+    /// FOR UPDATE or FOR SHARE. Whole tables are locked, unless the query turns out to be [simple](crate::for_update).
     /// `named` are the relations that FROM has led to. UPDATE on each is asked of the role that reads it.
     pub fn lock_rows_of(&mut self, from: &Logical, named: &[(ObjectId, RoleId)]) {
         let mut tables = Vec::new();

@@ -80,7 +80,9 @@ pub enum Statement {
     ResetAll,
     /// No name means all.
     Show(Option<String>),
-    DiscardAll,
+    Discard(Discard),
+    /// SET SESSION CHARACTERISTICS.
+    SetDefaultMode(TransactionMode),
     /// There is no LISTEN for it to undo. Connection pools send it.
     Unlisten,
     Declare {
@@ -191,6 +193,8 @@ pub struct Target {
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
+    /// For a MERGE that may insert, the columns that its ON equates with the source.
+    pub matched_by: Option<Vec<model::ColumnNumber>>,
     /// The enforced foreign keys in which the new rows may have new values.
     pub references: Vec<Reference>,
     /// The enforced foreign keys to keys that the statement may delete or change.
@@ -304,6 +308,34 @@ pub struct TransactionMode {
 pub enum Isolation {
     ReadCommitted,
     RepeatableRead,
+    /// One snapshot, and no writes. Such a transaction takes its place in the order of commits at that snapshot.
+    Serializable,
+}
+
+impl Isolation {
+    pub fn name(self) -> &'static str {
+        match self {
+            Isolation::ReadCommitted => "read committed",
+            Isolation::RepeatableRead => "repeatable read",
+            Isolation::Serializable => "serializable",
+        }
+    }
+
+    /// READ UNCOMMITTED is READ COMMITTED, as in PostgreSQL.
+    pub fn named(name: &str) -> Self {
+        [Self::RepeatableRead, Self::Serializable]
+            .into_iter()
+            .find(|it| it.name() == name)
+            .unwrap_or(Self::ReadCommitted)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Discard {
+    All,
+    Plans,
+    Sequences,
+    Temp,
 }
 
 #[derive(Clone, Debug)]

@@ -67,6 +67,7 @@ fn writes_lock_their_table_and_reads_do_not() {
     assert_eq!(modes("SELECT * FROM load"), []);
     assert_eq!(modes("INSERT INTO load TABLE load"), [LockMode::Append]);
     assert_eq!(modes("DELETE FROM load"), [LockMode::Modify]);
+    assert_eq!(modes("DELETE FROM load WHERE true"), [LockMode::ModifyRows]);
     assert_eq!(modes("TRUNCATE load"), [LockMode::Exclusive]);
 }
 
@@ -126,7 +127,6 @@ fn what_would_be_ignored_is_refused() {
         "CREATE TEMP TABLE t (a int) ON COMMIT DELETE ROWS",
         "SELECT * FROM load FOR UPDATE SKIP LOCKED",
         "SELECT * FROM (WITH gone AS (DELETE FROM load RETURNING id) SELECT * FROM gone) t",
-        "BEGIN ISOLATION LEVEL SERIALIZABLE",
         "COPY load TO PROGRAM 'true'",
     ] {
         assert_eq!(refusal(sql), Some(SqlState::FEATURE_NOT_SUPPORTED), "{sql}");

@@ -28,6 +28,8 @@ pub struct Plan {
     pub width: Option<u16>,
     /// The segments whose homes trade roles at once.
     pub trades: Vec<SegmentId>,
+    /// How many slots each host that has at most one coordinator is to have, if that is more than it has.
+    pub slots: u16,
 }
 
 /// A move of a segment's home that has yet to begin.
@@ -83,6 +85,16 @@ impl ClusterLayout {
         self.retiring
     }
 
+    /// Completes a plan with the hosts that answer, if those are enough. Otherwise some moves wait for a host that is
+    /// silent, which is part of the layout all the same. So whether a plan is refused does not depend on a failure.
+    pub fn plan_preferring(&self, aims: &Plan, answering: &BTreeSet<HostId>) -> Result<(Plan, ClusterLayout)> {
+        let among = |hosts: &BTreeSet<HostId>| {
+            let mut plan = aims.clone();
+            self.complete_plan(&mut plan, hosts).map(|planned| (plan, planned))
+        };
+        among(answering).or_else(|_| among(&self.host_ids().collect()))
+    }
+
     /// Gives `plan` its moves, which go only to `available` hosts, and returns the layout with that plan in force.
     pub fn complete_plan(&self, plan: &mut Plan, available: &BTreeSet<HostId>) -> Result<ClusterLayout> {
         let told = self.with_aims_of(plan)?;
@@ -127,6 +139,11 @@ impl ClusterLayout {
             return Err(refusal(&format!("{name} is being retired, and only one host may be at a time")));
         }
         layout.retiring = plan.retiring;
+        for (id, host) in (0..).map(HostId).zip(&mut layout.hosts) {
+            if self.coordinators.iter().filter(|it| **it == id).count() < 2 {
+                host.slots = host.slots.max(plan.slots);
+            }
+        }
         if let Some(width) = plan.width {
             require((1..=self.width()).contains(&width), "a plan cannot widen the cluster")?;
             layout.spare_segments = self.segment_count() - width;

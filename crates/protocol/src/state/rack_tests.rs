@@ -18,6 +18,10 @@ fn apply(state: &mut ClusterState, change: LayoutChange) -> Result<()> {
 fn carry_out(state: &mut ClusterState, racks: Vec<(HostId, String)>, retiring: Option<HostId>) -> Result<usize> {
     let mut plan = Plan { layout_version: state.layout_version(), racks, retiring, ..Plan::default() };
     state.layout().complete_plan(&mut plan, &state.layout().host_ids().collect())?;
+    follow(state, plan)
+}
+
+fn follow(state: &mut ClusterState, plan: Plan) -> Result<usize> {
     apply(state, LayoutChange::Plan(plan.clone()))?;
     for planned in &plan.moves {
         apply(state, LayoutChange::BeginMove(planned.segment))?;
@@ -133,4 +137,31 @@ fn a_second_loss_is_fatal_where_it_takes_the_last_whole_copy_or_a_second_coordin
         ["host h3: segment 3 would have no whole copy", "host h5: segment 4 would have no whole copy"]
     );
     assert_eq!(fatal_without(0)[1], "host h2: fewer than two coordinators would be left");
+}
+
+/// Takes seven hosts of two segments down to four, and returns how many plans had to count on a host that was silent.
+fn shrink_to_four_hosts(slots: u16) -> Result<usize> {
+    let mut state = ClusterState::new(ClusterLayout::regular(7, 2, 8));
+    let mut waits = 0;
+    for left in [6, 5, 4] {
+        let layout = state.layout().clone();
+        let retiring = Some(HostId(left));
+        let aims =
+            Plan { layout_version: state.layout_version(), retiring, width: Some(2 * left), slots, ..Plan::default() };
+        for silent in layout.host_ids() {
+            let (plan, _) =
+                layout.plan_preferring(&aims, &layout.host_ids().filter(|host| *host != silent).collect())?;
+            waits += usize::from(plan.moves.iter().any(|planned| planned.to == silent));
+        }
+        let (plan, _) = layout.plan_preferring(&aims, &BTreeSet::new())?;
+        follow(&mut state, plan)?;
+        apply(&mut state, LayoutChange::RetireHost(HostId(left)))?;
+    }
+    Ok(waits)
+}
+
+#[test]
+fn spare_segments_need_further_slots_and_a_silent_host_stops_no_retirement() {
+    assert!(shrink_to_four_hosts(8).unwrap_err().message.contains("could run out of slots"));
+    assert_eq!(shrink_to_four_hosts(12).unwrap(), 0);
 }

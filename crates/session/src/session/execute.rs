@@ -12,6 +12,7 @@ use system::{Asker, Registry, Snapshot};
 
 use super::environment::Environment;
 use super::history::{AS_OF, definer_of_another_moment};
+use super::row_locks::{Locking, lock_timed_out};
 use super::statements::{Outcome, verb_name};
 use super::{ENTRY_BYTES, Prepared, Session, TempSchema};
 use crate::copy_in::CopySource;
@@ -51,7 +52,8 @@ impl Session {
         self.arm();
         let text = monitor::shown_text(sql);
         self.handle.activity().begin_statement(text);
-        let script = self.warehouse.parse_queue.parse(sql, &self.memory, self.guard(), false).await?;
+        let script =
+            self.warehouse.parse_queue.parse(sql, sql::parse_for_client, &self.memory, self.guard(), false).await?;
         self.script_turn = script.turn.as_ref().map(Arc::downgrade).unwrap_or_default();
         self.script_memory = Arc::downgrade(&script.memory);
         self.script_has_several = script.statements.len() > 1;
@@ -72,7 +74,12 @@ impl Session {
             ));
         }
         self.arm_next();
-        self.guard().run(self.prepare_parsed(name, script.statements.pop(), types)).await
+        let statement = script.statements.pop();
+        // It is recorded now only if it fails.
+        statement.iter().for_each(|statement| self.begin_recording(statement, 1));
+        self.guard().run(self.prepare_parsed(name, statement, types)).await?;
+        self.recording = None;
+        Ok(())
     }
 
     pub(super) async fn prepare_parsed(&mut self, name: &str, statement: Option<Parsed>, types: &[Type]) -> Result<()> {
@@ -148,13 +155,38 @@ impl Session {
             let view = self.view_for(parsed).await?;
             return Box::pin(self.run_restricted(self.current_role(), parsed, view, client)).await;
         }
-        let (mut statement, mut view) = self.resolve(parsed, parameters).await?;
-        if let Statement::Execute { name, arguments } = statement {
-            let prepared = self.prepared(&name)?;
-            let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
-            let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
-            (statement, view) = self.resolve(parsed, &arguments).await?;
-            super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
+        let mut locking = self.locking_by_rows();
+        let (statement, view) = loop {
+            let portal_view = self.portal_view.clone().map(Box::new);
+            let portal_names = self.portal_names.clone();
+            let earlier_notices = self.notices.len();
+            let (mut statement, mut view) = self.resolve_locking(parsed, parameters, &mut locking).await?;
+            if let Statement::Execute { name, arguments } = statement {
+                let prepared = self.prepared(&name)?;
+                let arguments = self.coerce_arguments(&name, &prepared.parameter_types, arguments)?;
+                let Some(parsed) = &prepared.statement else { return Ok(Outcome::Done(String::new())) };
+                (statement, view) = self.resolve_locking(parsed, &arguments, &mut locking).await?;
+                super::portals::check_result_type(prepared.fields.as_ref(), self.fields_of(&statement).as_ref())?;
+            }
+            match (statement, view) {
+                (Statement::Write(write), Some(view)) if locking.is_tentative() => {
+                    if let Some((outcome, _)) = Box::pin(self.try_to_write(write, view, &mut locking)).await? {
+                        return Ok(outcome);
+                    }
+                }
+                (Statement::Query(query), Some(view)) if locking.is_tentative() => {
+                    if Box::pin(self.lock_selected_rows(&query, &view, &mut locking)).await? {
+                        break (Statement::Query(query), Some(view));
+                    }
+                }
+                resolved => break resolved,
+            }
+            self.portal_view = portal_view.map(|view| *view);
+            self.portal_names = portal_names;
+            self.notices.truncate(earlier_notices);
+        };
+        if let Some((query, view)) = statement.query().zip(view.as_ref()).filter(|_| locking.may_select_changed_rows) {
+            Box::pin(self.check_selected_rows(query, view)).await?;
         }
         match view {
             Some(view) if let Some((owner, rest)) = statement.as_owner() => {
@@ -170,7 +202,8 @@ impl Session {
 
     /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
     pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
-        self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await
+        let batch = self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await?;
+        batch.map(|batch| self.shorten_tids(batch, &rows.fields)).transpose()
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an
@@ -179,6 +212,16 @@ impl Session {
         &mut self,
         parsed: &Parsed,
         parameters: &[(Value, Type)],
+    ) -> Result<(Statement, Option<ReadView>)> {
+        self.resolve_locking(parsed, parameters, &mut Locking::default()).await
+    }
+
+    /// The same for a caller that can run a [tentative](Locking::is_tentative) statement.
+    pub(super) async fn resolve_locking(
+        &mut self,
+        parsed: &Parsed,
+        parameters: &[(Value, Type)],
+        locking: &mut Locking,
     ) -> Result<(Statement, Option<ReadView>)> {
         let mut portal_names = self.portal_names.take();
         let session_statement = parsed.as_session_statement();
@@ -220,17 +263,27 @@ impl Session {
                 }
                 // No other session can see or change a temporary table.
                 if !bound.locks.iter().all(|(table, _)| self.is_own_temporary(*table, &view)) {
-                    self.open_transaction().check_may_lock_rows()?;
+                    let is_simple = || match &bound.statement {
+                        Statement::Query(query) | Statement::Declare { query, .. } => {
+                            bound.call.is_none() && sql::search_for_locked_rows(query).is_some()
+                        }
+                        _ => false,
+                    };
+                    self.open_transaction().check_may_lock_rows(is_simple)?;
+                    locking.may_select_changed_rows = self.open_transaction().has_fixed_snapshot();
                 }
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
             if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
             }
+            if locking.escalate_for(&bound) {
+                locked = None;
+            }
             let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
             if needs_locks && !has_locks {
                 self.handle.activity().waits_for_lock = true;
-                self.take_locks(&bound.locks).await?;
+                Box::pin(self.lock_tables(&bound, &view, locking)).await?;
                 self.handle.activity().waits_for_lock = false;
                 locked.get_or_insert_default().extend(bound.locks.iter().copied());
                 if self.open_transaction().has_fixed_snapshot() {
@@ -346,6 +399,7 @@ impl Session {
         let mut view = self.open_transaction().view_for(statement).await?;
         // The snapshot may have waited out an election.
         self.advisory.check_are_held().await?;
+        self.handle.activity().lock_holder = self.advisory.holder();
         // The leader drops the temporary tables of a coordinator that has long been out of touch. Were the session to go
         // on, their names might find permanent tables.
         let has_temp_schema = view.snapshot.catalog().has_schema(&self.temp_schema);
@@ -420,15 +474,27 @@ impl Session {
             Statement::Explain { statement, analyze: true, .. } => return self.check_writable(statement, view),
             _ => return Ok(false),
         };
+        self.command = verb;
         if self.is_read_only() || view.as_of.is_some() {
             let message = format!("cannot execute {verb} in a read-only transaction");
-            return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
+            let error = SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message);
+            return Err(match (self.leader.is_read_only(), self.leader.followed()) {
+                (_, Some(_)) => error.detail("The cluster follows another's archive, until it is promoted."),
+                (true, None) => error.detail("Another cluster has been promoted in this one's place."),
+                (false, None) => error,
+            });
+        }
+        if self.open_transaction().isolation == sql::Isolation::Serializable {
+            return Err(SqlError::unsupported(format_args!("{verb} in a SERIALIZABLE transaction"))
+                .hint("Only a transaction that reads can be SERIALIZABLE. Use REPEATABLE READ."));
         }
         Ok(true)
     }
 
     pub(super) fn is_read_only(&self) -> bool {
-        self.transaction.as_ref().is_some_and(|transaction| transaction.read_only) || self.is_in_the_past()
+        self.transaction.as_ref().is_some_and(|transaction| transaction.read_only)
+            || self.is_in_the_past()
+            || self.leader.is_read_only()
     }
 
     fn is_own_temporary(&self, table: ObjectId, view: &ReadView) -> bool {
@@ -448,7 +514,8 @@ impl Session {
     pub(super) async fn take_locks_once(&mut self, locks: &[(ObjectId, LockMode)]) -> Result<()> {
         let timeout = self.settings.timeout("lock_timeout");
         self.handle.set_writing(true);
-        self.open_transaction().writer().await?;
+        let txn = self.open_transaction().writer().await?.id();
+        self.handle.activity().writer = Some(txn);
         self.update_sequences_of_running_queries();
         let transaction = self.transaction.as_mut().expect("a statement has begun");
         let spare = transaction.conflict_locks.spare();
@@ -456,7 +523,7 @@ impl Session {
         self.advisory.pair_with(writer).await?;
         for &(object, mode) in locks {
             if !writer.lock_sparing(object.into(), mode, timeout, &spare).await? {
-                return Err(SqlError::new(SqlState::LOCK_NOT_AVAILABLE, "canceling statement due to lock timeout"));
+                return Err(lock_timed_out());
             }
         }
         Ok(())

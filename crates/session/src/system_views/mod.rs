@@ -9,12 +9,16 @@ pub(crate) mod advisory_functions;
 mod cluster;
 pub(crate) mod history;
 pub(crate) mod layout;
+mod locks;
+mod logbook;
+mod moves;
 pub(crate) mod pg_settings;
 mod queries;
 mod resource_groups;
 mod sessions;
 mod sizes;
 mod snapshots;
+mod statement_totals;
 mod statistics;
 
 use std::collections::HashMap;
@@ -52,6 +56,7 @@ pub(crate) struct Live {
 pub(crate) const MODULES: &[Module<Live>] = &[
     pg_settings::MODULE,
     SESSIONS,
+    locks::MODULE,
     QUERIES,
     CLUSTER,
     SIZES,
@@ -61,6 +66,9 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,
+    logbook::MODULE,
+    moves::MODULE,
+    statement_totals::MODULE,
 ];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
@@ -78,6 +86,7 @@ pub(crate) struct Watcher {
     sizes: OnceCell<HashMap<ObjectId, TableSize>>,
     /// The sessions that a function may signal, listed once before the statement runs.
     sessions: OnceCell<Vec<SessionStatus>>,
+    locks: OnceCell<Vec<locks::SessionsLock>>,
 }
 
 impl Watcher {
@@ -90,6 +99,7 @@ impl Watcher {
             has_cancelled_itself: false.into(),
             sizes: OnceCell::new(),
             sessions: OnceCell::new(),
+            locks: OnceCell::new(),
         }
     }
 
@@ -103,7 +113,7 @@ impl Watcher {
     }
 }
 
-fn timestamp(time: SystemTime) -> i64 {
+pub(crate) fn timestamp(time: SystemTime) -> i64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
 
