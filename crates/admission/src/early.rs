@@ -7,7 +7,7 @@
 
 use std::time::{Duration, Instant};
 
-use crate::{CLASS_RATIO, Demand, EARLIEST_RECALL, Lane, OVERSTAY, Queue, Running, Tally};
+use crate::{CLASS_RATIO, Demand, EARLIEST_RECALL, LONG_QUEUE, Lane, OVERSTAY, Queue, Running, Tally};
 
 /// How many of a role's queries may be running that started early for one [`Reason`].
 const EARLY_PLACES: usize = 3;
@@ -76,7 +76,14 @@ impl<T> Queue<T> {
             blocked.is_some_and(|place| self.fits_beside(tally.long - tally.early, demand_at(place), tally));
         let may_overflow =
             |demand: &Demand| !would_delay && demand.is_measured() && self.has_spare_memory(demand, tally);
-        if let Some(place) = short.filter(|place| may_overflow(demand_at(*place))) {
+        // Far smaller ones cannot keep the first from its memory for long.
+        let smaller_than = |first| {
+            let most = demand_at(first).memory.minimum / CLASS_RATIO as usize;
+            let waiting = self.waiting.iter().take(LONG_QUEUE).filter(move |(_, (it, _))| it.memory.minimum < most && self.lane(it) == Lane::Short);
+            waiting.filter(|(_, (it, _))| !it.is_probe && self.has_turn(it, tally)).map(|(place, _)| *place)
+        };
+        let mut shorts = short.into_iter().chain(short.into_iter().flat_map(smaller_than));
+        if let Some(place) = shorts.find(|place| may_overflow(demand_at(*place))) {
             return Some((place, Reason::Overflow));
         }
         let may_start = |demand: &Demand, reason| {

@@ -64,7 +64,9 @@ const SHORT_LANE_RATIO: u32 = 8;
 /// A query that should be short has proved long once it has done so many times a short one's work.
 const SLACK: u32 = 2;
 /// The same for an UPDATE or a DELETE, for whose locks others may wait.
-const WRITERS_SLACK: u32 = 8;
+const WRITERS_SLACK: u32 = 32;
+/// The same for one that is estimated as tiny. A look-up that goes to the disk takes many times its estimate.
+const LOOK_UPS_SLACK: u32 = 8;
 const CLASS_RATIO: u64 = 4;
 /// While fewer long queries than this are running, any may start.
 const PLACES: usize = 6;
@@ -117,6 +119,10 @@ pub struct Demand {
 impl Demand {
     fn tenant(&self) -> Tenant {
         self.tenant.unwrap_or_default()
+    }
+
+    fn looks_tiny(&self) -> bool {
+        self.replaced_estimate.unwrap_or(self.work) < MIN_SHORT_WORK
     }
 
     fn is_measured(&self) -> bool {
@@ -269,7 +275,7 @@ impl<T> Queue<T> {
         let short_work = match demand {
             Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
             Demand { is_write: true, .. } => short_work.saturating_mul(WRITERS_SLACK),
-            _ if demand.work < short_work || self.lane(demand) == Lane::Short => short_work.saturating_mul(SLACK),
+            _ if demand.work < short_work || self.lane(demand) == Lane::Short => short_work.max(demand.work).saturating_mul(SLACK),
             _ if demand.is_measured() => MIN_SHORT_WORK,
             _ => short_work,
         };
@@ -442,10 +448,11 @@ impl<T> Queue<T> {
         }
     }
 
-    /// A look-up that has to go to the disk takes many times its estimate, and is still no long query.
     fn lane(&self, demand: &Demand) -> Lane {
-        let looks_short = demand.replaced_estimate.is_some_and(|estimate| estimate < MIN_SHORT_WORK);
-        let limit = if looks_short { self.workload.short_work().saturating_mul(SLACK) } else { self.short_lane_work() };
+        let limit = match demand.looks_tiny() {
+            true => self.workload.short_work().saturating_mul(LOOK_UPS_SLACK),
+            false => self.short_lane_work(),
+        };
         match demand {
             Demand { is_load: true, .. } => Lane::Load,
             Demand { memory, work, .. } if *work < limit && memory.wanted <= self.largest_short() => Lane::Short,
