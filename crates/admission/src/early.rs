@@ -79,7 +79,11 @@ impl<T> Queue<T> {
         // Far smaller ones cannot keep the first from its memory for long.
         let smaller_than = |first| {
             let most = demand_at(first).memory.minimum / CLASS_RATIO as usize;
-            let waiting = self.waiting.iter().take(LONG_QUEUE).filter(move |(_, (it, _))| it.memory.minimum < most && self.lane(it) == Lane::Short);
+            let waiting = self
+                .waiting
+                .iter()
+                .take(LONG_QUEUE)
+                .filter(move |(_, (it, _))| it.memory.minimum < most && self.lane(it) == Lane::Short);
             waiting.filter(|(_, (it, _))| !it.is_probe && self.has_turn(it, tally)).map(|(place, _)| *place)
         };
         let mut shorts = short.into_iter().chain(short.into_iter().flat_map(smaller_than));

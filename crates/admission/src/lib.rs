@@ -275,7 +275,9 @@ impl<T> Queue<T> {
         let short_work = match demand {
             Demand { shape: None, .. } | Demand { is_load: true, .. } => MIN_SHORT_WORK,
             Demand { is_write: true, .. } => short_work.saturating_mul(WRITERS_SLACK),
-            _ if demand.work < short_work || self.lane(demand) == Lane::Short => short_work.max(demand.work).saturating_mul(SLACK),
+            _ if demand.work < short_work || self.lane(demand) == Lane::Short => {
+                short_work.max(demand.work).saturating_mul(SLACK)
+            }
             _ if demand.is_measured() => MIN_SHORT_WORK,
             _ => short_work,
         };

@@ -14,10 +14,11 @@ pub fn row_names(
     statement: &Statement,
     naming: &RowNaming,
     broker: &Arc<Broker>,
+    terms: Option<model::catalog::ServiceTerms>,
 ) -> Result<Option<Vec<(ObjectId, u64)>>> {
     let written = statement.storages_written();
     let memory = broker.account(0, false);
-    memory.make_reads_urgent();
+    memory.set_terms(terms.unwrap_or_default(), 1);
     let mut names = Vec::new();
     for table in &naming.tables {
         for (keys, are_new) in [(&table.old, false), (&table.new, true)] {

@@ -55,6 +55,7 @@ async fn run_share(
     stamp: SegmentStamp,
 ) -> Result<JobReport> {
     let naming = job.row_naming.clone();
+    let terms = job.terms;
     let is_tentative = naming.as_ref().is_some_and(|naming| naming.is_tentative);
     let tables = Arc::new(SegmentTables { is_tentative, ..SegmentTables::at(server, stamp.clone()).await? });
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
@@ -72,7 +73,7 @@ async fn run_share(
             if only_names && !is_tentative {
                 statement.check_deleted_rows_are_live()?;
             }
-            row_names(&statement, &naming, &broker)
+            row_names(&statement, &naming, &broker, terms)
         })
         .await?;
         if only_names {
