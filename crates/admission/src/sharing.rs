@@ -136,7 +136,7 @@ impl<T> Queue<T> {
             let left_free = if place == oldest { 0 } else { oldest_demand.memory.minimum };
             !demand.is_memory_retry
                 && self.is_within_concurrency(demand)
-                && self.would_leave_some_memory(demand, tally)
+                && self.leaves_some_memory(demand, tally)
                 && (self.is_memory_bound(&first) || !self.is_memory_bound(demand))
                 && !would_spill(demand.memory.wanted)
                 && demand.footprint.is_some_and(|footprint| footprint.share_in(&common) >= MIN_SHARE)
@@ -216,7 +216,7 @@ mod tests {
     fn a_short_query_does_not_wait_for_companions() {
         let mut queue = queue_of(&[(reading(1, 1, 0, 5), "long"); 40]);
         let now = Instant::now();
-        assert_eq!(started(&mut queue, now).len(), 11);
+        assert_eq!(started(&mut queue, now).len(), 12);
         queue.join(demand(10, 1), "short");
         assert_eq!(started(&mut queue, now), ["short"]);
     }
