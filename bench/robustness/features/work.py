@@ -48,6 +48,9 @@ SCHEMA = f"""
     CREATE TABLE feature_viewed (id int, amount int) DISTRIBUTED BY (id);
     CREATE MATERIALIZED VIEW feature_view AS SELECT id, sum(amount) AS amount FROM feature_viewed GROUP BY id;
     CREATE TABLE feature_turns (turn int, amount int) DISTRIBUTED BY (amount);
+    CREATE RESOURCE GROUP feature_group WITH (CONCURRENCY=1);
+    CREATE RESOURCE GROUP feature_altered WITH (CONCURRENCY=0);
+    CREATE ROLE feature_member RESOURCE GROUP feature_group IN ROLE pg_read_all_data, pg_write_all_data;
     CREATE PROCEDURE feature_steps(numbers int[]) LANGUAGE plpgsql AS $$
     DECLARE step int;
     BEGIN
@@ -69,6 +72,7 @@ SCHEMA = f"""
         END LOOP;
     END $$"""
 
+CONCURRENCY = "concurrency::int FROM gp_resgroup_config WHERE groupname = 'feature_altered'"
 FIGURES = {
     "keys": "sum(amount) FROM feature_keys",
     "keys held twice": "count(*) - count(DISTINCT id + 1) FROM feature_keys",
@@ -89,6 +93,7 @@ FIGURES = {
     "called": "sum(amount) FROM feature_called",
     "undone, yet there": "count(*) FROM feature_called WHERE amount <= 0",
     "view": "sum(amount) FROM feature_view",
+    "concurrency": CONCURRENCY,
     "turns": "sum(amount) FROM feature_turns",
     "turns taken twice": "count(*) - count(DISTINCT turn) FROM feature_turns",
     "turns miscounted": """sum((SELECT count(*) FROM feature_turns e WHERE e.turn <= t.turn)) - count(*) * (count(*) + 1) / 2
@@ -333,6 +338,15 @@ def take_turn(write):
             write.run(next_turn())
 
 
+def alter_group(write: "Write") -> None:
+    """Its mark is made in a group that has one slot. A failure that kept the slot would stop every later one."""
+    write.effects["concurrency"] = write.number
+    with write.transaction():
+        write.run("SELECT pg_advisory_xact_lock(2, 2)")
+        write.run(f"ALTER RESOURCE GROUP feature_altered SET CONCURRENCY {write.value(f'SELECT {CONCURRENCY}') + write.number}")
+        write.run("SET LOCAL ROLE feature_member")
+
+
 # Each with its longest rest, in seconds.
 WRITERS = {
     claim_keys: 0.6,
@@ -350,6 +364,7 @@ WRITERS = {
     refresh_view: 2,
     export_and_load: 2,
     take_turn: 0.5,
+    alter_group: 2,
     **volatile.WRITERS,
     **row_locks.WRITERS,
 }

@@ -88,7 +88,7 @@ async fn a_resource_group_is_defined_as_in_greenplum_and_holds_its_roles_to_its_
         (&ann, "ALTER ROLE ann RESOURCE GROUP NONE", "42501"),
         (&ann, "SET temp_file_limit = -1", "42501"),
     ] {
-        assert_eq!(session.error(sql).await, state, "{sql}");
+        assert_eq!(&session.error(sql).await[..5], state, "{sql}");
     }
 
     const COUNT: &str = "SELECT count(*) FROM t";
@@ -107,13 +107,13 @@ async fn a_resource_group_is_defined_as_in_greenplum_and_holds_its_roles_to_its_
 
     let spills = "SELECT count(*) FROM t a JOIN t b USING (s)";
     admin.run("SET ledgerline.force_spill = on; SET temp_file_limit = 16").await;
-    assert_eq!(admin.error(spills).await, "53400");
+    assert_eq!(admin.error(spills).await, "53400: temporary file size exceeds temp_file_limit (16kB)");
     admin.run("SET temp_file_limit = '1024MB'; ALTER RESOURCE GROUP adhoc SET temp_file_limit '16kB'").await;
     assert_eq!([admin.value("SHOW temp_file_limit").await, admin.value(spills).await], ["1GB", "30000"]);
     admin.run("SET SESSION AUTHORIZATION ann; SET ROLE bob").await;
-    assert_eq!(admin.error(spills).await, "53400");
+    assert_eq!(admin.error(spills).await, "53400: temporary file size exceeds temp_file_limit (16kB)");
     admin.run("RESET SESSION AUTHORIZATION; ALTER RESOURCE GROUP adhoc SET statement_timeout '100ms'").await;
-    assert_eq!(ann.error("SELECT pg_sleep(600)").await, "57014");
+    assert_eq!(&ann.error("SELECT pg_sleep(600)").await[..5], "57014");
 
     admin.run("ALTER ROLE ann RESOURCE GROUP NONE; DROP ROLE cy; DROP RESOURCE GROUP adhoc").await;
     assert_eq!(ann.rows("SELECT rsgname FROM pg_resgroup ORDER BY oid").await, ["default_group", "admin_group"]);
