@@ -206,6 +206,13 @@ struct Tally {
     stays: Stays,
 }
 
+impl Tally {
+    /// Just the loads, and long queries that hold so much.
+    fn of_main_pool(&self, long: usize) -> Tally {
+        Tally { long, loads: self.loads, ..Tally::default() }
+    }
+}
+
 fn class(work: Duration) -> usize {
     (work.div_duration_f64(MIN_SHORT_WORK) as u64).max(1).ilog(CLASS_RATIO) as usize
 }
@@ -442,7 +449,7 @@ impl<T> Queue<T> {
                 .running
                 .iter()
                 .find(|(_, running)| has_overstayed(running) && self.would_leave_some_memory(&running.demand, tally))
-            && self.has_memory(Lane::Long, running.demand.memory.minimum, tally)
+            && self.has_memory(Lane::Long, running.demand.memory.minimum, &tally.of_main_pool(tally.long))
             && self.first_in(Lane::Load, tally).is_none()
             && self.first_in(Lane::Long, tally).is_none_or(|first| place < first)
         {
@@ -504,11 +511,7 @@ impl<T> Queue<T> {
 
     /// Whether a load or a long query could start if long queries held only so much.
     fn fits_beside(&self, long: usize, demand: &Demand, tally: &Tally) -> bool {
-        self.has_memory(
-            self.lane(demand),
-            demand.memory.minimum,
-            &Tally { long, loads: tally.loads, ..Tally::default() },
-        )
+        self.has_memory(self.lane(demand), demand.memory.minimum, &tally.of_main_pool(long))
     }
 
     fn running_in(&self, lane: Lane) -> impl Iterator<Item = &Running> {
