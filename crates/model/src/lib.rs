@@ -14,6 +14,7 @@ pub mod directory;
 pub mod distribution;
 mod error;
 mod format;
+pub mod hex;
 mod ids;
 mod lock;
 pub mod masks;

@@ -78,13 +78,15 @@ pub enum Rule {
     ArrayAggTopN,
     /// Computes a DISTINCT count or sum by grouping twice, instead of by sorting.
     DistinctAggregateExpansion,
+    /// Computes DISTINCT aggregates of one value under different conditions from a single grouping by that value.
+    SharedDistinctArgument,
     /// Computes all grouping sets from the finest one, instead of from the input.
     GroupingSetReuse,
     /// Computes grouping sets that have one DISTINCT argument from a grouping by all of their keys and that argument.
     DistinctGroupingSetReuse,
     /// Puts a WITH query in the place of its only reference.
     CteInlining,
-    /// Copies a WITH query that only filters and projects a table to each of its references.
+    /// Copies a WITH query that only filters, projects and unites a few tables to each of its references.
     CteDuplication,
     /// Makes a full join a left join, or a left join an inner join, if no row that it extends with NULLs would be kept.
     OuterJoinSimplification,
@@ -112,6 +114,10 @@ pub enum Rule {
     EmptyPropagation,
     /// Moves a limit below projections.
     LimitPushdown,
+    /// Also applies a limit to the left side of the left joins beneath it, if that side alone decides the order.
+    LimitBeforeJoin,
+    /// Also applies a sort and its limit to each table of a UNION ALL beneath them.
+    LimitBeforeUnion,
     /// Computes an expression of text only for the rows that a top-N keeps.
     ProjectionAfterLimit,
     /// Has an UPDATE read and carry only the columns that it sets, and find the others when it stores the rows.
@@ -122,7 +128,7 @@ pub enum Rule {
     SortElimination,
     /// Merges a projection into the single row of constants beneath it.
     ValuesFolding,
-    /// Drops a join that changes no rows and whose columns nothing uses.
+    /// Drops a left join whose columns nothing uses, if it repeats no row or nothing counts the repeats.
     JoinElimination,
     /// Computes a grouping key that is a function of the other keys for each group, instead of for each row.
     DependentKeyElimination,
@@ -140,6 +146,8 @@ pub enum Rule {
     EquivalenceClasses,
     /// Joins on an outer join's nullable copy of a key where the rows lie by the key itself.
     NullableKeyColocation,
+    /// Does a left join whose condition reads only an earlier left join's small right side on that side first.
+    OuterJoinReassociation,
     /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
     OrExpansion,
     /// Divides out an average before a join repeats it.
@@ -283,6 +291,8 @@ pub enum Rule {
     BuildSideReordering,
     /// Leaves a join's probe side unread when its build side is empty.
     EmptyBuildShortCircuit,
+    /// Passes rows through a left join without looking them up, if nothing reads its build side and no key there is repeated.
+    UnreadJoinBypass,
     /// Skips the groupings, sorts and windows beneath a join's probe side, when no site has a build row.
     ProbeSideSkipping,
     /// Leaves a batch out of a join's build side if one of its keys is NULL in every row.
@@ -317,6 +327,8 @@ pub enum Rule {
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.
     NarrowMotionBuffers,
+    /// Buffers, sends and spills a redistribution's uuids, and texts that spell an md5 or a uuid, as sixteen bytes each.
+    PackedIdentifiers,
     /// Has a large redistribution sort its rows for the receiver's buckets or join partitions too, which then store them as they come.
     PartitionedMotion,
     /// Leaves a motion's reader asleep beside a sender's last few rows, until the other senders have ended too.

@@ -77,6 +77,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     push_down, PushDown => *root = Pushdown { context: cx.context, has_subqueries: false }.normalise(root.take());
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);
+    add_early_limits, None => rewrite::add_early_limits(root, cx.rules);
     eliminate_dependent_keys, None => rewrite::eliminate_dependent_keys(root, cx.outputs, cx.rules);
     merge_window_totals, None => rewrite::merge_window_totals(root, cx.rules);
     stream_to_limits, None => volatile::stream_to_limits(root);

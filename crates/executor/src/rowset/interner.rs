@@ -4,14 +4,17 @@
 //! and flags that most text keys are cost one load and one comparison. So do most of sixteen bytes, such as uuids: those
 //! whose last byte is neither a length nor the mark of a hash. Any other string's tag is its hash.
 
+use std::hint::select_unpredictable;
+use std::ops::Range;
+
 use arrow::array::{Array, BinaryArray};
 use arrow::buffer::{Buffer, OffsetBuffer};
+use model::masks::fill_nulls;
+use model::strings::FlatStrings;
 
-use super::key::hash_bytes;
+use super::short_text::{TextHasher, are_equal};
 use super::{CACHED_ROWS, mix, prefetch};
 
-/// With no more strings than this, everything is in the cache anyway.
-const CACHED_CODES: usize = 2048;
 const KEPT_CODES: usize = 8192;
 const LONG: u128 = 0xff << 120;
 /// For each length, the bits of a tag that hold the string.
@@ -31,17 +34,12 @@ fn spread(tag: u128) -> usize {
 }
 
 #[inline(always)]
-fn tag_of(strings: &BinaryArray, row: usize) -> u128 {
-    let offsets = strings.value_offsets();
-    let start = offsets[row] as usize;
-    let end = offsets[row + 1] as usize;
-    let onward = &strings.value_data()[start..];
-    let value = &onward[..end - start];
-    match (value.len(), onward.first_chunk::<16>()) {
+fn tag_of(data: &[u8], span: Range<usize>) -> u128 {
+    match (span.len(), data[span.start..].first_chunk::<16>()) {
         (16, Some(&word @ [.., 16..=0xfe])) => u128::from_le_bytes(word),
-        (16.., _) => u128::from(hash_bytes(value)) | LONG,
+        (16.., _) => u128::from(TextHasher::new(0).hash_one(data, span)) | LONG,
         (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
-        (length, None) => value.iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
+        (length, None) => data[span].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
     }
 }
 
@@ -87,39 +85,69 @@ impl Interner {
     }
 
     pub fn intern_all(&mut self, strings: &BinaryArray) -> Vec<i64> {
+        let flat = FlatStrings::of(strings);
         let mut codes = Vec::with_capacity(strings.len());
-        let mut tags = Vec::with_capacity(CACHED_ROWS);
+        let mut tags = [0; CACHED_ROWS];
+        let mut guesses = [0; CACHED_ROWS];
+        let mut misses = [0; CACHED_ROWS];
         for first in (0..strings.len()).step_by(CACHED_ROWS) {
-            tags.clear();
-            tags.extend((first..strings.len().min(first + CACHED_ROWS)).map(|row| tag_of(strings, row)));
-            if self.codes() > CACHED_CODES {
-                self.warm(&tags);
+            let rows = CACHED_ROWS.min(strings.len() - first);
+            let tags = &mut tags[..rows];
+            let guesses = &mut guesses[..rows];
+            for (tag, row) in tags.iter_mut().zip(first..) {
+                *tag = tag_of(flat.bytes(), flat.span(row));
             }
-            for (row, &tag) in (first..).zip(&tags) {
-                codes.push(if strings.is_null(row) { 0 } else { self.find(tag, strings.value(row)).into() });
+            self.guess(tags, guesses);
+            if 4 * tags.iter().filter(|&&tag| tag >= LONG).count() > rows {
+                self.confirm(flat, first, guesses);
+            } else {
+                for (guess, &tag) in guesses.iter_mut().zip(&*tags) {
+                    *guess = select_unpredictable((self.tags[*guess as usize] == tag) & (tag < LONG), *guess, 0);
+                }
             }
+            // Always writing, and advancing only on a miss, leaves no branch to mispredict.
+            let mut count = 0;
+            for (row, &guess) in guesses.iter().enumerate() {
+                misses[count] = row;
+                count += usize::from(guess == 0);
+            }
+            for &row in misses[..count].iter().filter(|&row| strings.is_valid(first + row)) {
+                guesses[row] = self.find(tags[row], strings.value(first + row));
+            }
+            codes.extend(guesses.iter().map(|&code| i64::from(code)));
         }
+        fill_nulls(&mut codes, strings.nulls(), 0);
         codes
     }
 
     #[inline(always)]
     pub fn intern(&mut self, strings: &BinaryArray, row: usize) -> u32 {
-        self.find(tag_of(strings, row), strings.value(row))
+        let ends = &strings.value_offsets()[row..row + 2];
+        self.find(tag_of(strings.value_data(), ends[0] as usize..ends[1] as usize), strings.value(row))
     }
 
-    /// A look-up is a chain of up to three cache misses. Taking each link for many strings at once overlaps them.
-    fn warm(&self, tags: &[u128]) {
+    /// Sets each guess to the code in its tag's first slot, which is usually the right one. A look-up is a chain of up to
+    /// three cache misses. Taking each link for many strings at once, and without a branch, overlaps them.
+    fn guess(&self, tags: &[u128], guesses: &mut [u32]) {
         let mask = self.slots.len() - 1;
-        let slots: Vec<usize> = tags.iter().map(|&tag| spread(tag) & mask).collect();
-        slots.iter().for_each(|&slot| prefetch(&self.slots, slot));
-        let codes = || slots.iter().map(|&slot| self.slots[slot] as usize);
-        codes().for_each(|code| prefetch(&self.tags, code));
-        if 4 * tags.iter().filter(|&&tag| tag >= LONG).count() > tags.len() {
-            codes().for_each(|code| prefetch(&self.offsets, code));
-            for start in codes().map(|code| self.offsets[code] as usize) {
-                prefetch(&self.bytes, start);
-                prefetch(&self.bytes, start + 32);
-            }
+        for (guess, &tag) in guesses.iter_mut().zip(tags) {
+            *guess = (spread(tag) & mask) as u32;
+            prefetch(&self.slots, *guess as usize);
+        }
+        guesses.iter_mut().for_each(|guess| *guess = self.slots[*guess as usize]);
+    }
+
+    /// Compares the strings from the row `first` onward with those of their guesses, and sets the wrong ones to 0.
+    fn confirm(&self, strings: FlatStrings, first: usize, guesses: &mut [u32]) {
+        let mut spans = [const { 0..0 }; CACHED_ROWS];
+        for (span, &guess) in spans.iter_mut().zip(&*guesses) {
+            *span = self.offsets[guess as usize] as usize..self.offsets[guess as usize + 1] as usize;
+            prefetch(&self.bytes, span.start);
+            prefetch(&self.bytes, span.start + 31);
+        }
+        for ((guess, span), row) in guesses.iter_mut().zip(spans).zip(first..) {
+            let is_right = are_equal(strings.bytes(), strings.span(row), &self.bytes, span);
+            *guess = select_unpredictable(is_right, *guess, 0);
         }
     }
 

@@ -4,7 +4,6 @@
 //! order as SQL orders the values. Strings stay bytes, and numerics become bytes. Under a NULL, a key word or a string holds anything.
 
 use std::cmp::Ordering;
-use std::hash::BuildHasher;
 
 use arrow::array::{Array, ArrayRef, AsArray, BinaryArray};
 use arrow::buffer::{BooleanBuffer, NullBuffer, ScalarBuffer};
@@ -258,11 +257,6 @@ pub fn compare_rows(left: &[Key], left_row: usize, right: &[Key], right_row: usi
     let keys = left.iter().zip(right).zip(order);
     let mut orderings = keys.map(|((left, right), &order)| left.compare(left_row, right, right_row, order));
     orderings.find(|ordering| ordering.is_ne()).unwrap_or(Ordering::Equal)
-}
-
-#[inline]
-pub fn hash_bytes(bytes: &[u8]) -> u64 {
-    foldhash::fast::FixedState::default().hash_one(bytes)
 }
 
 /// `a == b`, without a call for the short strings that most keys are.

@@ -13,7 +13,7 @@ use model::batch::{BATCH_BYTES, flatten};
 use model::dictionary::TextDictionary;
 use model::scattering::Scattering;
 use model::vocabulary::{Vocabulary, is_worth_keeping};
-use model::{Batch, Result};
+use model::{Batch, Result, Rule, Rules};
 use parking_lot::Mutex;
 
 use super::spool::compact_column;
@@ -49,6 +49,8 @@ pub struct Narrower {
     vocabularies: Mutex<Vocabularies>,
     /// Whether integers are left as wide as they came. It changes only how many bytes they take.
     pub keeps_widths: bool,
+    /// Identifiers are packed only if there are rules, and they allow it. An older build could not read them.
+    pub rules: Option<Rules>,
 }
 
 /// Has each column's dictionaries share their values, so that rows from many batches can be joined as they are.
@@ -94,8 +96,13 @@ impl Narrower {
         let recoded = TextDictionary::of(column).and_then(recode);
         let narrows = recoded.is_some() || !self.keeps_widths;
         let column = recoded.map_or_else(|| flatten(column), |text| Ok(text.into_array()))?;
-        let narrow = narrows.then(|| NarrowColumn::of(&column)).flatten();
+        let narrow = narrows.then(|| NarrowColumn::of(&column).or_else(|| self.pack_identifiers(&column))).flatten();
         narrow.map_or_else(|| compact_column(column).map(NarrowColumn::from), Ok)
+    }
+
+    fn pack_identifiers(&self, column: &ArrayRef) -> Option<NarrowColumn> {
+        let rules = self.rules.as_ref().filter(|rules| rules.is_enabled(Rule::PackedIdentifiers))?;
+        NarrowColumn::of_identifiers(column).inspect(|_| rules.record(Rule::PackedIdentifiers))
     }
 }
 

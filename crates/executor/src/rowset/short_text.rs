@@ -20,6 +20,7 @@ static MASKS: [[u8; BYTES]; 2] = [[0xff; BYTES], [0; BYTES]];
 pub struct TextHasher([u64; 4]);
 
 impl TextHasher {
+    #[inline(always)]
     pub fn new(seed: u64) -> Self {
         Self([1, 2, 3, 4].map(|number| mix(mix(seed) ^ mix(number))))
     }
@@ -32,6 +33,11 @@ impl TextHasher {
         } else {
             spans.map(|span| self.hash::<BYTES>(data, span)).collect()
         }
+    }
+
+    #[inline(always)]
+    pub fn hash_one(self, data: &[u8], span: Range<usize>) -> u64 {
+        self.hash::<BYTES>(data, span)
     }
 
     /// The result does not depend on `READ`, which only says how many bytes can be read without a branch.

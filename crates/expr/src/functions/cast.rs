@@ -293,6 +293,12 @@ pub fn convert_exact(arg: &Datum, from: Type, to: Type) -> Option<ArrayRef> {
     if is_safe && fixed_scale_of(to) == Some(scale) || from.is_integer() && to.is_integer() {
         return resize(arg, to.layout());
     }
+    if let (true, Layout::I64, Layout::I128) = (is_safe, from.layout(), to.layout())
+        && let Some(places @ ..=18) = fixed_scale_of(to).and_then(|new_scale| new_scale.checked_sub(scale))
+    {
+        let factor = pow10(places) as i64;
+        return map(arg, |units: i64| (i128::from(units) * i128::from(factor), false));
+    }
     let units = Datum::rows(resize(arg, if is_wide { Layout::I128 } else { Layout::I64 })?);
     let Some(new_scale) = fixed_scale_of(to) else {
         let units = View::new(units.array(), Type::Decimal { precision: Type::MAX_PRECISION, scale }, false);

@@ -15,7 +15,7 @@ use crate::Expr;
 use crate::numeric::{self, MAX_DIGITS, Rounding, pow10, product, round};
 use crate::vector::Datum;
 use crate::vector::cell::{Builder, Cell, View};
-use crate::vector::loops::{either_null, map, values, zip};
+use crate::vector::loops::{Native, either_null, map, values, zip};
 
 pub const FUNCTIONS: &[Overload] = &[
     function("+", &[Numeric, Numeric], Numeric, |r| ok(numeric::add(&r.numeric(0), &r.numeric(1))?))
@@ -251,15 +251,39 @@ fn add(call: &Call, args: &[Datum], sign: i8) -> Option<ArrayRef> {
     if call.ty == Numeric {
         return if sign > 0 { by_pairs(call, args, numeric::add) } else { by_pairs(call, args, numeric::subtract) };
     }
+    let has_its_scale = |argument: &Type| fixed_scale_of(*argument) == fixed_scale_of(call.ty);
+    if call.ty.layout() == Layout::I128 && call.argument_types.iter().all(has_its_scale) {
+        let quick = match (call.argument_types[0].layout(), call.argument_types[1].layout()) {
+            (Layout::I128, Layout::I128) => add_modest::<i128, i128>(args, sign),
+            (Layout::I128, Layout::I64) => add_modest::<i128, i64>(args, sign),
+            (Layout::I64, Layout::I128) => add_modest::<i64, i128>(args, sign),
+            _ => None,
+        };
+        if quick.is_some() {
+            return quick;
+        }
+    }
     let a = converted(call, args, 0, call.ty)?;
     let b = converted(call, args, 1, call.ty)?;
     match call.ty.layout() {
         Layout::I64 if sign > 0 => zip(&a, &b, |a: i64, b| (a.wrapping_add(b), false)),
         Layout::I64 => zip(&a, &b, |a: i64, b| (a.wrapping_sub(b), false)),
-        _ => zip(&a, &b, |a: i128, b: i128| {
-            let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
-            (sum, is_too_long(sum))
+        _ => add_modest::<i128, i128>(&[a.clone(), b.clone()], sign).or_else(|| {
+            zip(&a, &b, |a: i128, b: i128| {
+                let sum = a.saturating_add(if sign > 0 { b } else { b.wrapping_neg() });
+                (sum, is_too_long(sum))
+            })
         }),
+    }
+}
+
+/// Adds decimals of one scale without widening either first, and declines if a sum is anywhere near 38 digits. The top half
+/// shows that. Two numbers of 38 digits that wrap around are still further from zero than that.
+fn add_modest<A: Native + Into<i128>, B: Native + Into<i128>>(args: &[Datum], sign: i8) -> Option<ArrayRef> {
+    let flagged = |sum: i128| (sum, ((sum >> 64) as u64).wrapping_add(1 << 60) >> 61 != 0);
+    match sign > 0 {
+        true => zip(&args[0], &args[1], |a: A, b: B| flagged(a.into().wrapping_add(b.into()))),
+        false => zip(&args[0], &args[1], |a: A, b: B| flagged(a.into().wrapping_sub(b.into()))),
     }
 }
 

@@ -6,6 +6,7 @@
 //! For the next process or the page cache they take 0, 1, 2 or 4 whole bytes. The caller adds the checksum.
 //! That is also how a [`NarrowBatch`] holds them, so one is packed by copying, and unpacked without a copy.
 
+mod identifiers;
 mod narrow;
 mod pages;
 
@@ -19,6 +20,7 @@ use model::dictionary::{DictionaryValues, TextDictionary};
 use model::vocabulary::is_worth_keeping;
 use model::{Layout, Result, SqlError, bits, numeric, strings};
 
+use self::identifiers::{Identifiers, Spelling};
 use self::narrow::{Distances, Form, Meaning, Narrow, Span, are_partition_ends};
 pub use self::narrow::{NarrowBatch, NarrowColumn, NarrowRun};
 pub use self::pages::into_pages;
@@ -40,6 +42,8 @@ const MAX_ROWS: usize = 1 << 26;
 const DICTIONARY: u8 = 0xfe;
 /// In place of a layout, from cluster version 3: the entries of numerics, some of which are long.
 const LONG_NUMERICS: u8 = 0xfc;
+/// In place of a layout, from cluster version 4: the length of some identifiers' strings, and then sixteen bytes for each.
+const IDENTIFIERS: u8 = 0xfb;
 /// Before the first column, from cluster version 2: the rows are sorted by partition, and each partition's end follows.
 const PARTITION_ENDS: u8 = 0xfd;
 
@@ -87,6 +91,11 @@ fn pack_column(column: &NarrowColumn, rows: usize, compression: Compression, out
             pack_header(DICTIONARY, text.nulls(), out);
             pack_integers(text.keys().values(), compression, out);
             pack_dictionary(text.values().as_string(), compression, out);
+        }
+        Form::Identifiers(Identifiers { spelling, nulls, bytes }) => {
+            pack_header(IDENTIFIERS, nulls.as_ref(), out);
+            out.push(spelling.length() as u8);
+            compress(bytes, compression, out);
         }
         _ => pack_flat(&flatten(&column.widen(0..rows)?)?, compression, out),
     }
@@ -324,6 +333,13 @@ impl<'a> Input<'a> {
             let values = DictionaryValues::new(&self.strings::<Utf8Type>(entries, None, false)?);
             return narrow(Meaning::Keys(values), nulls, distances);
         }
+        if code == IDENTIFIERS {
+            let [length] = self.fixed()?;
+            let fits = |spelling: &Spelling| i32::try_from(rows * spelling.length()).is_ok();
+            let spelling = Spelling::of_length(length.into()).filter(fits).ok_or_else(malformed)?;
+            let bytes = self.bytes(rows * identifiers::WIDTH, true)?;
+            return Ok(NarrowColumn(Form::Identifiers(Identifiers { spelling, nulls, bytes })));
+        }
         if code == LONG_NUMERICS {
             return Ok(numeric::column::of_entries(self.strings(rows, nulls, self.is_to_be_stored)?).into());
         }
@@ -399,15 +415,19 @@ impl<'a> Input<'a> {
         let offsets = strings::offsets_of(&self.distances::<i32>(rows)?.widen(0..rows)).ok_or_else(malformed)?;
         // The lengths have been copied.
         self.shared_bytes = shared_bytes;
-        let length = offsets[rows] as usize;
-        let bytes = match self.rest.strip_prefix(&(length as u32).to_le_bytes()) {
+        let bytes = self.bytes(offsets[rows] as usize, may_share)?;
+        strings::from_parts(offsets, bytes, nulls).ok_or_else(malformed)
+    }
+
+    /// Takes what [`compress`] wrote.
+    fn bytes(&mut self, length: usize, may_share: bool) -> Result<Buffer> {
+        match self.rest.strip_prefix(&(length as u32).to_le_bytes()) {
             Some(uncompressed) if may_share => {
                 self.rest = uncompressed;
-                self.share(length)?
+                self.share(length)
             }
-            _ => self.compressed::<u8>(length)?.into_inner(),
-        };
-        strings::from_parts(offsets, bytes, nulls).ok_or_else(malformed)
+            _ => Ok(self.compressed::<u8>(length)?.into_inner()),
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 //! are narrowed once, as they enter a buffer, and widened once, a batch at a time, when an operator reads them.
 //! In between, a buffer holds two or three times as many, and packing and unpacking have no values to convert.
 //!
-//! Invariant: widening gives back exactly the values that were narrowed, including those beneath NULLs.
+//! Invariant: widening gives back exactly the values that were narrowed, including the integers beneath NULLs.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -17,6 +17,7 @@ use model::copying::{self, prefetch_start};
 use model::dictionary::{DictionaryValues, TextDictionary};
 use model::{Batch, Layout, Result};
 
+use super::identifiers::Identifiers;
 use super::{Integer, malformed};
 
 const RUNS_AHEAD: usize = 4;
@@ -40,6 +41,7 @@ pub struct NarrowColumn(pub(super) Form);
 #[derive(Clone)]
 pub(super) enum Form {
     Narrow(Narrow),
+    Identifiers(Identifiers),
     /// Any column may be left as it is.
     Array(ArrayRef),
 }
@@ -216,6 +218,11 @@ impl NarrowColumn {
         Some(Self(Form::Narrow(Narrow { meaning, nulls, distances })))
     }
 
+    /// Returns a copy with sixteen bytes for each value, or `None` unless all are uuids or spell an md5 or a uuid.
+    pub fn of_identifiers(array: &ArrayRef) -> Option<Self> {
+        Identifiers::of(array).map(|identifiers| Self(Form::Identifiers(identifiers)))
+    }
+
     /// A copy that keeps no message alive. Returns `None` unless these are narrow integers.
     pub fn copy_integers(&self) -> Option<Self> {
         let Form::Narrow(narrow @ Narrow { meaning: Meaning::Integers(_), distances, .. }) = &self.0 else {
@@ -227,6 +234,9 @@ impl NarrowColumn {
 
     /// The same as [`Self::join`] and then [`Self::widen`], but it copies integers only once.
     fn widen_runs(runs: &[(&Self, Range<usize>)], rows: usize) -> Result<ArrayRef> {
+        if let Some(runs) = identifier_runs(runs) {
+            return Ok(Identifiers::widen(&runs, rows));
+        }
         let narrow = narrow_runs(runs);
         let Some(runs @ [(Narrow { meaning: Meaning::Integers(layout), .. }, _), ..]) = narrow.as_deref() else {
             return Self::join(runs, rows)?.widen(0..rows);
@@ -246,8 +256,11 @@ impl NarrowColumn {
         if let Some(joined) = narrow_runs(runs).and_then(|runs| Narrow::join(&runs, rows)) {
             return Ok(Self(Form::Narrow(joined)));
         }
+        if let Some(runs) = identifier_runs(runs) {
+            return Ok(Self(Form::Identifiers(Identifiers::join(&runs, rows))));
+        }
         let arrays = runs.iter().map(|(column, run)| match &column.0 {
-            Form::Narrow(_) => None,
+            Form::Narrow(_) | Form::Identifiers(_) => None,
             Form::Array(array) => Some((array, run.clone())),
         });
         if let Some(arrays) = arrays.collect::<Option<Vec<_>>>() {
@@ -260,6 +273,7 @@ impl NarrowColumn {
     pub fn widen(&self, run: Range<usize>) -> Result<ArrayRef> {
         let Narrow { meaning, nulls, distances } = match &self.0 {
             Form::Narrow(narrow) => narrow,
+            Form::Identifiers(identifiers) => return Ok(Identifiers::widen(&[(identifiers, run.clone())], run.len())),
             Form::Array(array) if run.len() == array.len() => return Ok(array.clone()),
             Form::Array(array) => return Ok(array.slice(run.start, run.len())),
         };
@@ -281,6 +295,10 @@ impl NarrowColumn {
         if let Form::Narrow(narrow) = &self.0 { Some(narrow) } else { None }
     }
 
+    pub(super) fn as_identifiers(&self) -> Option<&Identifiers> {
+        if let Form::Identifiers(identifiers) = &self.0 { Some(identifiers) } else { None }
+    }
+
     /// The offsets of flat text, bytes or numerics.
     fn offsets(&self) -> Option<&[i32]> {
         let Form::Array(array) = &self.0 else { return None };
@@ -289,11 +307,12 @@ impl NarrowColumn {
         text.or_else(|| bytes().map(BinaryArray::value_offsets))
     }
 
-    /// The bytes of one value once it is widened. Text counts only as its key or its offset.
+    /// The bytes of one value once it is widened. Text other than identifiers counts only as its key or its offset.
     fn fixed_width(&self) -> usize {
         match &self.0 {
             Form::Narrow(Narrow { meaning: Meaning::Integers(layout), .. }) => layout.width().unwrap_or(0),
             Form::Narrow(_) => size_of::<u32>(),
+            Form::Identifiers(identifiers) => size_of::<u32>() + identifiers.spelling.length(),
             Form::Array(array) => array.data_type().primitive_width().unwrap_or(size_of::<u32>()),
         }
     }
@@ -306,6 +325,10 @@ fn narrow_runs<'a>(runs: &[(&'a NarrowColumn, Range<usize>)]) -> Option<Vec<(&'a
         narrow.push((column.as_narrow()?, run.clone()));
     }
     Some(narrow)
+}
+
+fn identifier_runs<'a>(runs: &[(&'a NarrowColumn, Range<usize>)]) -> Option<Vec<(&'a Identifiers, Range<usize>)>> {
+    Identifiers::alike(runs.iter().map(|(column, run)| (column.as_identifiers(), run.clone())))
 }
 
 /// The least and the greatest. Vector registers can compare only the low halves, which are nearly always enough.
@@ -521,7 +544,7 @@ impl NarrowBatch {
         let bytes = |column: &NarrowColumn| match &column.0 {
             Form::Array(array) => flat_bytes(array),
             Form::Narrow(Narrow { meaning: Meaning::Keys(_), .. }) => 0,
-            Form::Narrow(_) => column.fixed_width() * self.rows,
+            Form::Narrow(_) | Form::Identifiers(_) => column.fixed_width() * self.rows,
         };
         self.columns.iter().map(bytes).sum::<usize>() + self.spelled_out_bytes()
     }
@@ -540,6 +563,7 @@ impl NarrowBatch {
         let bytes = |column: &NarrowColumn| match &column.0 {
             Form::Array(array) => TextDictionary::of(array).map_or_else(|| flat_bytes(array), |text| 4 * text.rows()),
             Form::Narrow(narrow) => narrow.distances.bytes.len() + narrow.nulls.as_ref().map_or(0, |_| self.rows / 8),
+            Form::Identifiers(it) => it.bytes.len() + it.nulls.as_ref().map_or(0, |_| self.rows / 8),
         };
         let headers = 192 * (1 + self.columns.len()) + size_of_val(self.partition_ends.as_slice());
         self.columns.iter().map(bytes).sum::<usize>() + headers + self.unused_bytes
@@ -550,7 +574,7 @@ impl NarrowBatch {
         let values = self.columns.iter().filter_map(|column| match &column.0 {
             Form::Array(array) => TextDictionary::of(array).map(TextDictionary::values),
             Form::Narrow(Narrow { meaning: Meaning::Keys(values), .. }) => Some(values.array()),
-            Form::Narrow(_) => None,
+            Form::Narrow(_) | Form::Identifiers(_) => None,
         });
         values.map(|values| flat_bytes(values)).sum()
     }

@@ -8,6 +8,7 @@ use model::Result;
 use model::batch::flatten;
 use model::scattering::Scattering;
 
+use super::identifiers::Identifiers;
 use super::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
 
 /// Returns a batch for each page that has rows, in which each of the page's targets is a partition. There must be one or more
@@ -18,7 +19,7 @@ pub fn into_pages(batches: Vec<NarrowBatch>, scattering: &Scattering) -> Result<
     let mut pages: Vec<_> = scattering.pages().map(|_| Vec::with_capacity(width)).collect();
     for _ in 0..width {
         let pieces: Vec<_> = sources.iter_mut().filter_map(|(rows, columns)| Some((columns.next()?, *rows))).collect();
-        let scattered = match scatter_narrow(&pieces, scattering) {
+        let scattered = match scatter_narrow(&pieces, scattering).or_else(|| scatter_identifiers(&pieces, scattering)) {
             Some(columns) => columns,
             None => {
                 let flat = pieces.into_iter().map(|(piece, rows)| flatten(&piece.widen(0..rows)?));
@@ -47,6 +48,12 @@ fn scatter_narrow(pieces: &[(NarrowColumn, usize)], scattering: &Scattering) -> 
         NarrowColumn(Form::Narrow(Narrow { meaning: meaning.clone(), nulls, distances: Distances { span, bytes } }))
     };
     Some(scatter_distances(&pieces, span, scattering).into_iter().zip(nulls).map(column).collect())
+}
+
+fn scatter_identifiers(pieces: &[(NarrowColumn, usize)], scattering: &Scattering) -> Option<Vec<NarrowColumn>> {
+    let columns = Identifiers::alike(pieces.iter().map(|(piece, rows)| (piece.as_identifiers(), 0..*rows)))?;
+    let pages = Identifiers::scatter(&columns, scattering);
+    Some(pages.into_iter().map(|page| NarrowColumn(Form::Identifiers(page))).collect())
 }
 
 fn scatter_distances(pieces: &[&Narrow], span: Span, scattering: &Scattering) -> Vec<Buffer> {

@@ -6,10 +6,12 @@
 use std::rc::Rc;
 
 use expr::{CompareOp, Expr, Meaning};
+use itertools::Itertools;
 use model::{Type, Value};
 
+use super::skew::image_of;
 use super::{ColumnProfile, Profile, position, step};
-use crate::scalar::{as_bound, as_literal, widened_column};
+use crate::scalar::{as_bound, as_literal, size, widened_column};
 
 /// Guesses, for when statistics say nothing.
 const INEQUALITY: f64 = 1.0 / 3.0;
@@ -18,6 +20,9 @@ const COMPUTED_EQUALITY: f64 = 0.005;
 /// A pattern of this many fixed characters is an opaque test, and each one more keeps this fraction.
 const TELLING_CHARACTERS: usize = 6;
 const FURTHER_CHARACTER: f64 = 0.5;
+/// A predicate is tried on a column's listed values if they are in this share of its rows, and that evaluates no more nodes than that.
+const MIN_LISTED_SHARE: f64 = 0.95;
+const MAX_TRIED_NODES: usize = 256;
 
 impl Profile {
     /// Keeps the rows that pass, and returns their fraction.
@@ -50,6 +55,9 @@ impl Profile {
 
     pub fn selectivity(&self, predicate: &Expr) -> f64 {
         if let Some((_, kept, _)) = self.narrow(predicate) {
+            return kept;
+        }
+        if let Some(kept) = self.share_that_passes(predicate) {
             return kept;
         }
         let kept = match predicate {
@@ -114,7 +122,22 @@ impl Profile {
                 (subject, op, value) => (subject, bounded(self.of(subject), op, value, subject.ty())),
             },
         };
-        Some((subject, kept.clamp(0.0, 1.0), after))
+        let tried = widened_column(subject).is_none().then(|| self.share_that_passes(predicate)).flatten();
+        Some((subject, tried.unwrap_or(kept).clamp(0.0, 1.0), after))
+    }
+
+    /// Tries a predicate on each value of its one column, if the statistics list nearly all of them. That serves
+    /// `lower(status) <> 'void'` and `NOT coalesce(is_deleted, false)` as well as it would a plain comparison.
+    fn share_that_passes(&self, predicate: &Expr) -> Option<f64> {
+        let column = self.columns.get(&predicate.columns().into_iter().exactly_one().ok()?)?;
+        let listed: f64 = column.values_above(0.0).map(|(_, share)| share).sum();
+        let is_harmless = || !predicate.can_fail() && !predicate.is_volatile() && !predicate.needs_coordinator();
+        if listed < MIN_LISTED_SHARE || size(predicate) * column.frequent.len() > MAX_TRIED_NODES || !is_harmless() {
+            return None;
+        }
+        let passing = |(value, share)| Some(if image_of(predicate, value)? == Value::Bool(true) { share } else { 0.0 });
+        let passed: f64 = column.values_above(0.0).map(passing).sum::<Option<_>>()?;
+        Some((passed / listed).clamp(0.001, 1.0))
     }
 }
 

@@ -24,9 +24,7 @@ impl Profile {
         let Some(input) = only.and_then(|id| self.columns.get(id)) else { return profile };
         let mut images: Vec<(Value, f64)> = Vec::new();
         for (value, share) in input.values_above(MIN_SHARE.max(TIMES_ITS_SHARE / input.distinct)) {
-            let mut constant = expr.clone();
-            constant.replace(&mut |part| Some(Expr::Literal(value.clone(), part.as_column()?.ty)));
-            let Ok(image) = expr::evaluate_constant(&constant, &Context::default()) else { continue };
+            let Some(image) = image_of(expr, value) else { continue };
             match images.iter_mut().find(|(other, _)| *other == image) {
                 Some((_, total)) => *total += share,
                 None => images.push((image, share)),
@@ -37,4 +35,11 @@ impl Profile {
         }
         ColumnProfile { frequent: images.into(), ..profile }
     }
+}
+
+/// What an expression of one column gives for one of its values, unless that fails.
+pub(super) fn image_of(expr: &Expr, value: &Value) -> Option<Value> {
+    let mut constant = expr.clone();
+    constant.replace(&mut |part| Some(Expr::Literal(value.clone(), part.as_column()?.ty)));
+    expr::evaluate_constant(&constant, &Context::default()).ok()
 }

@@ -13,6 +13,7 @@ mod enumerate;
 mod flatten;
 mod graph;
 mod limits;
+mod outer_chains;
 mod packing;
 mod placement;
 mod search;
@@ -44,11 +45,12 @@ fn is_within(part: Set, whole: Set) -> bool {
 /// A tree without any join is a graph of one relation, for which only that choice is left.
 pub fn plan(
     planner: &mut Planner,
-    tree: Logical,
+    mut tree: Logical,
     wanted: &ColumnSet,
     early_aggregation: Option<PendingAggregate>,
 ) -> Result<Joined> {
     let rules = planner.rules();
+    outer_chains::reassociate(&mut tree, planner);
     let mut flat = flatten::flatten(tree);
     flat.take_means_early(planner.columns, rules);
     alternatives::give_keys(&mut flat, planner.columns, rules);

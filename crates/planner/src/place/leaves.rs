@@ -159,7 +159,7 @@ impl Planner<'_> {
         rows * self.exaggeration_of(&scan.table.name.name)
     }
 
-    fn stored_profile(&self, scan: &Scan) -> Profile {
+    pub fn stored_profile(&self, scan: &Scan) -> Profile {
         let statistics = self.environment.statistics.get(&scan.table.id);
         let rows = self.stored_rows(scan);
         let mut columns = BTreeMap::new();

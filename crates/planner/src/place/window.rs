@@ -15,7 +15,7 @@ use plan::{Window, WindowFunction};
 
 use super::Planner;
 use crate::cost::{self, Volume};
-use crate::estimate::{ColumnProfile, combinations};
+use crate::estimate::{ColumnProfile, combinations, expected_distinct};
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 use crate::rewrite::is_cheap_to_repeat;
@@ -23,6 +23,8 @@ use crate::scalar::last_wanted_rank;
 
 /// So few rows on a site are sorted in the cache.
 const MIN_TOP_N_ROWS: f64 = 10_000.0;
+/// A partition key that has this share of the rows is common.
+const COMMON_SHARE: f64 = 0.01;
 
 impl Planner<'_> {
     /// `filter` is what will be applied to the result.
@@ -89,7 +91,11 @@ impl Planner<'_> {
         if let (Some(last_rank), Some(cheapest)) = (last_rank, apart.first())
             && self.rules().is_enabled(Rule::PartialRanking)
         {
-            let rows = (wanted * self.cluster.segments).min(cheapest.rows);
+            // The rows of common keys are nearly all dropped, and no segment has every one of the other keys.
+            let common = |key: &ColumnProfile| key.values_above(COMMON_SHARE).map(|(_, share)| share).sum::<f64>();
+            let others = self.rows_per_site(cheapest) * (1.0 - key_profiles.iter().map(common).product::<f64>()).max(0.0);
+            let local_partitions = partitions.min(expected_distinct(partitions, others) + 1.0 / COMMON_SHARE);
+            let rows = (local_partitions * last_rank as f64 * self.cluster.segments).min(cheapest.rows);
             apart.push(self.first_ranks(partition_top_n(self, cheapest.clone(), rows), window, last_rank, rows, width));
         }
         for path in apart {

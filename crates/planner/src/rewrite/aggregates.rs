@@ -1,6 +1,7 @@
 //! Spells grouping sets and DISTINCT aggregates as plain groupings, which every segment can share in.
 //!
-//! `count(DISTINCT x)` is a count over a grouping by `x`. Where one input is grouped in several ways, it is computed
+//! `count(DISTINCT x)` is a count over a grouping by `x`. Counts of `x` under several conditions share that grouping, which notes
+//! the conditions that each value has met. Where one input is grouped in several ways, it is computed
 //! once, as a CTE, and the groupings are put together by a union. Many small groups are better off without that. And if
 //! `x` is a dense integer, it is cheaper to group by the word that it has in a bitmap, and to count bits. Only estimates
 //! can tell, so these choices are [postponed](is_postponed) until placement.
@@ -13,8 +14,9 @@ use model::{Rule, Rules, Type, Value};
 use plan::Columns;
 use plan::logical::{CteId, Logical};
 
+use super::sums::Grouping;
 use super::{contains, ctes, map_inputs, prune};
-use crate::scalar::{ids, only_if, rename};
+use crate::scalar::{any, equal_means_same, ids, only_if, rename};
 
 type Aggregates = Vec<(Column, Aggregate)>;
 
@@ -88,6 +90,37 @@ fn distinct_argument(aggregate: &Aggregate) -> Option<Expr> {
     })
 }
 
+/// The value that a DISTINCT count or sum takes once, without its FILTER, if others under other conditions can share a grouping by it.
+fn shareable_argument(aggregate: &Aggregate) -> Option<&Expr> {
+    distinct_argument(aggregate)?;
+    let argument = &aggregate.args[0];
+    // A sum shows whether it took `1.0` or `1.00`, and a shared group might have its key from a row that the sum refuses.
+    let is_exact = aggregate.function == AggregateFunction::Count || equal_means_same(argument.ty());
+    (is_exact && !aggregate.exprs().any(|expr| expr.is_volatile() || expr.needs_coordinator())).then_some(argument)
+}
+
+/// Spells `count(DISTINCT CASE WHEN c THEN x END)` with a FILTER, if another DISTINCT aggregate takes `x` too.
+fn reveal_shared_arguments(aggregates: &mut Aggregates) {
+    let with_filter = |aggregate: &Aggregate| match shareable_argument(aggregate) {
+        Some(Expr::Case { branches, otherwise })
+            if let ([(condition, value)], Expr::Literal(Value::Null, _)) = (&branches[..], &**otherwise)
+                && aggregate.filter.is_none()
+                && aggregate.order_by.is_empty() =>
+        {
+            Aggregate { args: vec![value.clone()], filter: Some(condition.clone()), ..aggregate.clone() }
+        }
+        _ => aggregate.clone(),
+    };
+    let mut distinct = aggregates.iter_mut().map(|(_, aggregate)| aggregate).filter(|it| it.distinct).collect_vec();
+    let respelled = distinct.iter().map(|aggregate| with_filter(aggregate)).collect_vec();
+    let uses = respelled.iter().filter_map(shareable_argument).counts();
+    for (aggregate, respelled) in distinct.iter_mut().zip(&respelled) {
+        if shareable_argument(respelled).is_some_and(|argument| uses[argument] > 1) {
+            aggregate.clone_from(respelled);
+        }
+    }
+}
+
 /// The number of the word that a DISTINCT count's argument has in a bitmap, if it is an integer.
 pub fn bitmap_word(aggregate: &Aggregate) -> Option<Expr> {
     let [argument] = aggregate.args.as_slice() else { return None };
@@ -110,6 +143,9 @@ fn group(
     for (_, aggregate) in aggregates.iter_mut().filter(|(_, aggregate)| aggregate.is_decomposable()) {
         aggregate.distinct = false;
         aggregate.order_by.clear();
+    }
+    if rules.is_enabled(Rule::SharedDistinctArgument) {
+        reveal_shared_arguments(&mut aggregates);
     }
     // Placement may plan the input twice, so postponed groupings must not nest.
     let is_one = |node: &Logical| matches!(node, Logical::Aggregate { keys, aggregates, .. } if is_postponed(keys, aggregates, rules));
@@ -172,11 +208,17 @@ fn expand(
     // One branch for each DISTINCT argument, and one for the aggregates that need their groups whole.
     let (decomposable, others): (Aggregates, Aggregates) =
         aggregates.into_iter().partition(|(_, aggregate)| aggregate.is_decomposable());
-    let mut branches: Vec<(Option<Expr>, Aggregates)> = Vec::new();
+    let mut branches: Vec<(_, Aggregates)> = Vec::new();
     for (column, aggregate) in others {
-        let argument = distinct_argument(&aggregate);
+        let shared = shareable_argument(&aggregate).filter(|_| rules.is_enabled(Rule::SharedDistinctArgument));
+        let argument = (shared.is_some(), shared.cloned().or_else(|| distinct_argument(&aggregate)));
         match branches.iter_mut().find(|(other, _)| *other == argument) {
-            Some((_, branch)) => branch.push((column, aggregate)),
+            Some((_, branch)) => {
+                if distinct_argument(&branch[0].1) != distinct_argument(&aggregate) {
+                    rules.record(Rule::SharedDistinctArgument);
+                }
+                branch.push((column, aggregate));
+            }
             None => branches.push((argument, vec![(column, aggregate)])),
         }
     }
@@ -192,7 +234,7 @@ fn expand(
     }
 }
 
-/// Aggregates that are each decomposable, or DISTINCT in one and the same argument.
+/// Aggregates that are each decomposable, or DISTINCT in one and the same argument, whatever their filters.
 struct Branch {
     aggregates: Aggregates,
     /// Whether the DISTINCT ones are all counts of an integer that is to be held as bitmaps.
@@ -201,29 +243,41 @@ struct Branch {
 
 fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut Columns) -> Logical {
     let Branch { aggregates, by_bitmaps } = branch;
-    let Some(argument) = aggregates.iter().find_map(|(_, aggregate)| distinct_argument(aggregate)) else {
-        return input.aggregate(keys, aggregates);
+    let (decomposable, mut distinct): (Aggregates, Aggregates) =
+        aggregates.iter().cloned().partition(|(_, aggregate)| aggregate.is_decomposable());
+    let argument = match distinct.iter().filter_map(|(_, aggregate)| distinct_argument(aggregate)).unique().at_most_one() {
+        Ok(None) => return input.aggregate(keys, aggregates),
+        Ok(Some(argument)) => Some(argument),
+        Err(_) => None,
+    };
+    let argument = if let Some(argument) = argument {
+        distinct.iter_mut().for_each(|(_, aggregate)| aggregate.filter = None);
+        argument
+    } else {
+        // The rows that no filter admits all fall in one group.
+        let filters: Option<Vec<Expr>> = distinct.iter().map(|(_, it)| it.filter.clone()).unique().collect();
+        only_if(&filters.map_or(Expr::TRUE, any), distinct[0].1.args[0].clone())
     };
     let (value, mut input) = as_column(argument, input, columns);
-    let (decomposable, distinct): (Aggregates, Aggregates) =
-        aggregates.into_iter().partition(|(_, aggregate)| aggregate.is_decomposable());
     let Combination { mut partial, mut combining, mut repairs } = combine(&decomposable, keys.is_empty(), columns);
     let mut fine_key = value;
     if by_bitmaps {
         fine_key = columns.add("word", value.ty);
         input = input.extend(vec![(fine_key, bitmap_call(bitmaps::WORD, value.into()))]);
-        let bits = columns.add("bits", Type::Int8);
-        let bit = bitmap_call(bitmaps::BIT, value.into());
-        partial.push((bits, Aggregate::new(AggregateFunction::BitOr, vec![bit], Type::Int8)));
-        let count = columns.add("count", Type::Int8);
-        let counts = bitmap_call(bitmaps::COUNT, bits.into());
-        combining.push((count, Aggregate::new(AggregateFunction::Sum, vec![counts], Type::Int8)));
-        // The sum is NULL for a group that has no value.
-        let count = Expr::Coalesce(vec![count.into(), Expr::bigint(0)]);
-        repairs.extend(distinct.iter().map(|(result, _)| (*result, count.clone())));
-    } else {
-        for (column, Aggregate { function, ty, .. }) in distinct {
-            combining.push((column, Aggregate::new(function, vec![value.into()], ty)));
+    }
+    for (result, Aggregate { function, ty, filter, .. }) in distinct {
+        let mut fine = Grouping { aggregates: &mut partial, columns };
+        if by_bitmaps {
+            let bit = bitmap_call(bitmaps::BIT, value.into());
+            let bits = fine.add("bits", Aggregate::new(AggregateFunction::BitOr, vec![bit], Type::Int8), &filter);
+            let sum = Aggregate::new(AggregateFunction::Sum, vec![bitmap_call(bitmaps::COUNT, bits)], Type::Int8);
+            let count = Grouping { aggregates: &mut combining, columns }.add("count", sum, &None);
+            // The sum is NULL for a group that has no value.
+            repairs.push((result, Expr::Coalesce(vec![count, Expr::bigint(0)])));
+        } else {
+            let is_met = |filter| fine.add("met", Aggregate::new(AggregateFunction::Max, vec![filter], Type::Bool), &None);
+            let filter = filter.map(is_met);
+            combining.push((result, Aggregate { filter, ..Aggregate::new(function, vec![value.into()], ty) }));
         }
     }
     let fine_keys = keys.iter().copied().chain([fine_key]).unique().collect();

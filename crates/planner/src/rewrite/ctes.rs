@@ -1,6 +1,6 @@
 //! Puts a CTE's definition in the place of its scans, where that is cheaper than keeping its rows.
 //!
-//! It is when there is one scan; and when the definition only reads a table, since a column file is faster to
+//! It is when there is one scan; and when the definition only reads a few tables, since a column file is faster to
 //! read again than a spool, and each reader's filters can then prune it.
 
 use std::collections::HashMap;
@@ -15,6 +15,8 @@ use crate::scalar::size;
 
 /// The most expression nodes that a definition may have and still be copied.
 const COPIED_SIZE: usize = 200;
+/// Each table of a union counts as so many.
+const UNION_INPUT_SIZE: usize = 10;
 
 pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
     match map_inputs(node, |input| inline(input, columns, rules)) {
@@ -42,10 +44,13 @@ pub fn inline(node: Logical, columns: &mut Columns, rules: &Rules) -> Logical {
     }
 }
 
-/// The size of a definition's expressions, if all it does is to filter and project one table repeatably.
+/// The size of a definition's expressions, if all it does is to filter, project and unite tables repeatably.
 fn reading_size(node: &Logical) -> Option<usize> {
     let (input, exprs) = match node {
         Logical::Scan(_) => return Some(0),
+        Logical::UnionAll { inputs, .. } => {
+            return inputs.iter().map(|(input, _)| Some(UNION_INPUT_SIZE + reading_size(input)?)).sum();
+        }
         Logical::Filter { input, predicate } => (input, vec![predicate]),
         Logical::Project { input, exprs } => (input, exprs.iter().map(|(_, expr)| expr).collect()),
         _ => return None,

@@ -6,6 +6,7 @@
 mod aggregates;
 mod ctes;
 mod dependent_keys;
+mod early_limits;
 mod equalities;
 mod first_elements;
 mod implied;
@@ -30,6 +31,7 @@ pub use aggregates::{
 };
 pub use ctes::inline as inline_ctes;
 pub use dependent_keys::eliminate as eliminate_dependent_keys;
+pub use early_limits::add as add_early_limits;
 pub use equalities::reveal as reveal_equalities;
 pub use first_elements::shorten_arrays;
 pub use outer_joins::{full_to_left, strengthen as strengthen_joins};

@@ -1,10 +1,11 @@
 //! Turns outer joins into inner ones, which can be reordered, when no NULL-extended row could reach the result.
 
 use expr::{CompareOp, Expr};
-use model::{Rule, Rules};
+use model::{Rule, Rules, Value};
+use plan::WindowFunction;
 use plan::logical::{JoinKind, Logical};
 
-use crate::scalar::{ColumnSet, ids, rejects_nulls, size, substitute};
+use crate::scalar::{ColumnSet, as_bound, ids, rejects_nulls, size, substitute};
 
 /// A predicate that grows past this on its way through projections is forgotten.
 const CARRIED_SIZE: usize = 200;
@@ -95,11 +96,32 @@ pub fn is_unique(node: &Logical, columns: &ColumnSet) -> bool {
             let sources = exprs.iter().filter(|(column, _)| columns.contains(&column.id));
             is_unique(input, &sources.filter_map(|(_, expr)| Some(expr.as_column()?.id)).collect())
         }
-        Logical::Filter { input, .. } | Logical::Sort { input, .. } | Logical::Limit { input, .. } => {
-            is_unique(input, columns)
+        Logical::Filter { input, predicate } if keeps_one_row_of_each(input, predicate, columns) => true,
+        Logical::Join { kind: JoinKind::Inner | JoinKind::Left, left, right, condition } => {
+            is_unique(left, columns) && is_unique(right, &equated_columns(condition, &ids(&right.outputs())))
         }
+        Logical::Join { kind: JoinKind::Semi | JoinKind::Anti, left: input, .. }
+        | Logical::Filter { input, .. }
+        | Logical::Window { input, .. }
+        | Logical::Sort { input, .. }
+        | Logical::Limit { input, .. } => is_unique(input, columns),
         _ => false,
     }
+}
+
+/// Whether a predicate asks for a single row number of a window whose partitions these columns decide.
+fn keeps_one_row_of_each(numbered: &Logical, predicate: &Expr, columns: &ColumnSet) -> bool {
+    let Logical::Window { window, .. } = numbered else { return false };
+    let is_row_number = |subject: &Expr| {
+        let mut numbers = window.calls.iter().filter(|(_, call)| call.function == WindowFunction::RowNumber);
+        numbers.any(|(number, _)| subject.as_column() == Some(*number))
+    };
+    let asks_for_one = |conjunct: &Expr| match as_bound(conjunct) {
+        Some((subject, CompareOp::Eq, _) | (subject, CompareOp::LtEq, Value::Int(1))) => is_row_number(subject),
+        _ => false,
+    };
+    window.partition_by.iter().all(|key| key.as_column().is_some_and(|key| columns.contains(&key.id)))
+        && predicate.clone().into_conjuncts().iter().any(asks_for_one)
 }
 
 fn has_one_row(node: &Logical) -> bool {

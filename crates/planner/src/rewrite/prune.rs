@@ -6,7 +6,7 @@
 
 use std::collections::HashMap;
 
-use expr::{CompareOp, Expr};
+use expr::{Aggregate, AggregateFunction, CompareOp, Expr};
 use model::{Rule, Rules, Value};
 use plan::logical::{CopyIn, CteId, JoinKind, Logical};
 use plan::{CopyOrigin, WindowCall, WindowFunction};
@@ -17,13 +17,13 @@ use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted, Repeats::Count);
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
 pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted);
+    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted, Repeats::Count);
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -55,6 +55,30 @@ fn is_distinct_by_clause(plan: &Logical, columns: &ColumnSet) -> bool {
     }
 }
 
+/// Whether it matters how often a node outputs each of its rows.
+#[derive(Clone, Copy, PartialEq)]
+enum Repeats {
+    Count,
+    AreIgnored,
+}
+
+impl Repeats {
+    /// What holds of a node's inputs, if this holds of the node. The definition of a WITH is not among those.
+    fn beneath(self, node: &Logical) -> Self {
+        use AggregateFunction::{BitAnd, BitOr, Max, Min};
+        let ignores_repeats = |call: &Aggregate| call.distinct || matches!(call.function, Min | Max | BitAnd | BitOr);
+        let beneath = match node {
+            Logical::Aggregate { aggregates, .. } if aggregates.iter().all(|(_, call)| ignores_repeats(call)) => {
+                Self::AreIgnored
+            }
+            Logical::Join { kind: JoinKind::Single, .. } => Self::Count,
+            Logical::Project { .. } | Logical::Filter { .. } | Logical::Join { .. } => self,
+            _ => Self::Count,
+        };
+        if beneath == Self::Count || node.exprs().into_iter().any(Expr::is_volatile) { Self::Count } else { beneath }
+    }
+}
+
 struct Pruner<'a> {
     rules: &'a Rules,
     has_subqueries: bool,
@@ -70,7 +94,7 @@ impl Pruner<'_> {
     }
 
     /// Whether a join changes none of the rows and columns that are wanted, and need not be run for its calls.
-    fn may_drop_join(&self, kind: &JoinKind, right: &Logical, condition: &Expr, wanted: &ColumnSet) -> bool {
+    fn may_drop_join(&self, kind: &JoinKind, right: &Logical, condition: &Expr, wanted: &ColumnSet, repeats: Repeats) -> bool {
         let is_unread = match kind {
             JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
             JoinKind::Single | JoinKind::Left => wanted.is_disjoint(&ids(&right.outputs())),
@@ -84,12 +108,18 @@ impl Pruner<'_> {
             (true, has_effect) => self.has_subqueries || !has_effect,
             // PostgreSQL drops such a written join, and with it the calls there.
             (false, true) => self.has_subqueries && is_distinct_by_clause(right, &equated()),
-            (false, false) => is_unique(right, &equated()) && self.rules.try_fire(Rule::JoinElimination),
+            (false, false) => {
+                let may_repeat = repeats == Repeats::AreIgnored && !self.has_subqueries;
+                (may_repeat || is_unique(right, &equated())) && self.rules.try_fire(Rule::JoinElimination)
+            }
         }
     }
 
     /// `wanted` may also hold columns that the node does not have.
-    fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet) {
+    fn prune(&mut self, node: &mut Logical, mut wanted: ColumnSet, mut repeats: Repeats) {
+        if matches!(node, Logical::Join { .. }) {
+            repeats = repeats.beneath(node);
+        }
         match node {
             Logical::Scan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
             Logical::SystemScan(scan) => scan.columns.retain(|(column, _)| wanted.contains(&column.id)),
@@ -120,13 +150,13 @@ impl Pruner<'_> {
                 window.calls.retain(|(column, _)| wanted.contains(&column.id));
                 if window.calls.is_empty() {
                     *node = input.take();
-                    return self.prune(node, wanted);
+                    return self.prune(node, wanted, repeats);
                 }
             }
             Logical::Join { kind, left, right, condition } => {
-                if self.may_drop_join(kind, right, condition, &wanted) {
+                if self.may_drop_join(kind, right, condition, &wanted, repeats) {
                     *node = left.take();
-                    return self.prune(node, wanted);
+                    return self.prune(node, wanted, repeats);
                 }
                 wanted.extend(condition.columns());
                 if let JoinKind::Mark { test, .. } = kind {
@@ -136,32 +166,32 @@ impl Pruner<'_> {
                 if self.has_subqueries && right.is_volatile() {
                     self.outer.extend(ids(&right.free_columns()));
                 }
-                self.prune(right, wanted.clone());
+                self.prune(right, wanted.clone(), repeats);
                 self.outer = around;
                 wanted.extend(ids(&right.free_columns()));
-                return self.prune(left, wanted);
+                return self.prune(left, wanted, repeats);
             }
             Logical::UnionAll { columns, inputs } => {
                 let kept: Vec<bool> = columns.iter().map(|column| wanted.contains(&column.id)).collect();
                 retain_positions(columns, &kept);
                 for (input, own) in inputs {
                     retain_positions(own, &kept);
-                    self.prune(input, ids(own));
+                    self.prune(input, ids(own), repeats);
                 }
                 return;
             }
             Logical::With { cte, definition, body } => {
-                self.prune(body, wanted);
+                self.prune(body, wanted, repeats);
                 // The joins that read a stored subquery may be dropped, but not its effects.
                 let must_run = writes(definition) || !self.has_subqueries && definition.runs_even_if_unused();
                 match self.read.remove(cte) {
                     None if !must_run => *node = body.take(),
-                    read => self.prune(definition, read.unwrap_or_default()),
+                    read => self.prune(definition, read.unwrap_or_default(), Repeats::Count),
                 }
                 return;
             }
             Logical::Recursive { seed, step, .. } => {
-                return [seed, step].into_iter().for_each(|(input, own)| self.prune(input, ids(own)));
+                return [seed, step].into_iter().for_each(|(input, own)| self.prune(input, ids(own), Repeats::Count));
             }
             Logical::Delete { segment_id, row_id, .. } => wanted.extend([segment_id.id, row_id.id]),
             Logical::Insert { values, replaces, relocation, .. } => {
@@ -188,7 +218,8 @@ impl Pruner<'_> {
             | Logical::Limit { .. } => {}
         }
         wanted.extend(columns_of(node.exprs()));
-        node.inputs_mut().into_iter().for_each(|input| self.prune(input, wanted.clone()));
+        let repeats = repeats.beneath(node);
+        node.inputs_mut().into_iter().for_each(|input| self.prune(input, wanted.clone(), repeats));
     }
 }
 

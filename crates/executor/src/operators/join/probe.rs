@@ -66,6 +66,11 @@ impl<'a> Prober<'a> {
         is_last_chunk: bool,
         output: &Output,
     ) -> Result<()> {
+        if is_last_chunk && earlier.is_none() && self.changes_nothing() && self.spec.rules.try_fire(Rule::UnreadJoinBypass) {
+            let unpaired = Pairs { probe: None, build: UInt32Array::new_null(batch.rows()) };
+            output.emit(self.assemble(&self.spec.outputs, batch, &unpaired)?).await;
+            return Ok(());
+        }
         let mut groups = Vec::with_capacity(batch.rows());
         self.table.find(self.spec, batch, &mut self.codes, &mut groups);
         if self.spec.tracks_probe_rows() {
@@ -111,6 +116,14 @@ impl<'a> Prober<'a> {
 
     pub fn matched(&self) -> BooleanBuffer {
         BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
+    }
+
+    /// Whether each probe row is output once, and as it is, whether it matches or not.
+    fn changes_nothing(&self) -> bool {
+        self.spec.kind == JoinKind::Left
+            && self.spec.residual.is_none()
+            && self.spec.build_payload.is_empty()
+            && !matches!(self.table.members, Members::Many { .. })
     }
 
     fn can_pad_in_place(&self, batch: &Batch) -> bool {

@@ -187,6 +187,7 @@ async fn send_leg(
     };
     let mut narrower = Narrower::default();
     narrower.keeps_widths = !(is_by_row && !is_loading && local.context.rules.try_fire(Rule::NarrowMotionBuffers));
+    narrower.rules = Some(local.context.rules.clone());
     let outlet = Arc::new(Outlet {
         sender,
         buffer: RowBuffer::new(limits, workers.len(), &local.meter(node).memory),
