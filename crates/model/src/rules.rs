@@ -148,6 +148,8 @@ pub enum Rule {
     NullableKeyColocation,
     /// Does a left join whose condition reads only an earlier left join's small right side on that side first.
     OuterJoinReassociation,
+    /// Joins the few keys that a grouped or windowed join will be asked for into that join, before its order is chosen.
+    MagicSets,
     /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
     OrExpansion,
     /// Divides out an average before a join repeats it.

@@ -24,11 +24,13 @@ impl<'a> FlatStrings<'a> {
         array.as_string_opt::<i32>().map_or_else(|| parts(array.as_binary::<i32>()), parts)
     }
 
+    #[inline]
     pub fn offsets(self) -> &'a [i32] {
         self.offsets
     }
 
     /// The buffer that the offsets point into.
+    #[inline(always)]
     pub fn bytes(self) -> &'a [u8] {
         self.bytes
     }

@@ -50,7 +50,7 @@ impl Scope<'_> {
         let number = || Integer.literal(dice);
         let partition = dice.clause(60, || format!("PARTITION BY {}", key()));
 
-        let body = match dice.below(51) {
+        let body = match dice.below(56) {
             0 => format!("{id}, {} FROM {from} LEFT JOIN {totals} ON k = {}{filter}", key(), key()),
             1 => {
                 let mean =
@@ -261,6 +261,7 @@ impl Scope<'_> {
             42..=44 => self.join_in_disguise(&outer, &few),
             45 | 46 => scope.tool_written(&outer),
             47..=49 => self.described_groups(&outer, &other),
+            51..=55 => scope.modelled(&outer, &other, &few),
             _ if dice.chance(50) => {
                 let copy = format!("{} ON {other_id} = {id} AND {} % 3 > 0", other.sql, other.columns[1].sql);
                 format!("{id}, {few_id} FROM {from} LEFT JOIN {copy} {join} {} ON {few_id} = {other_id}", few.sql)
@@ -316,6 +317,62 @@ impl Scope<'_> {
                     percentile(),
                     percentile()
                 )
+            }
+        }
+    }
+
+    /// The same for the shapes that come of stacking models: chains of left joins, unions of sources, and keys that are hashes.
+    fn modelled(&self, facts: &Relation, other: &Relation, few: &Relation) -> String {
+        let dice = self.dice;
+        let [from, second, small] = [facts, other, few].map(|table| &table.sql);
+        let [id, other_id, few_id] = [facts, other, few].map(|table| &table.columns[0].sql);
+        let key = |table: &Relation| dice.pick(&table.columns[..3]).sql;
+        let filter = self.filter(None);
+        let first_rows = || format!("LIMIT {} OFFSET {}", 1 + dice.below(20), dice.below(3));
+        match dice.below(7) {
+            0 => {
+                let joined = format!("{from} LEFT JOIN {second} ON {} = {id}{filter}", key(other));
+                format!("{}, {id} FROM {joined} ORDER BY 1{}, 2 {}", key(facts), self.direction(), first_rows())
+            }
+            1 => format!(
+                "* FROM (SELECT {}, {id} FROM {from}{filter} UNION ALL SELECT {}, 0 FROM {second}) sources ORDER BY 1{}, 2 {}",
+                key(facts),
+                key(other),
+                self.direction(),
+                first_rows()
+            ),
+            2 => {
+                let value = key(facts);
+                let call = dice.pick(&["count", "sum"]);
+                let first = format!("{call}(DISTINCT CASE WHEN {} THEN {value} END)", self.condition());
+                let only = dice.clause(60, || format!("FILTER (WHERE {})", self.condition()));
+                format!(
+                    "({first} % 1000)::int, count(DISTINCT {value}) {only} FROM {from}{filter} GROUP BY {}",
+                    key(facts)
+                )
+            }
+            3 => {
+                let link = dice.pick(&[key(few), key(few), format!("coalesce({}, 1)", key(few))]);
+                let chain =
+                    format!("LEFT JOIN {small} ON {few_id} = {} LEFT JOIN {second} ON {other_id} = {link}", key(facts));
+                format!("{id}, {} FROM {from} {chain}", dice.pick(&[key(other), key(few)]))
+            }
+            4 | 5 => {
+                let joined = format!("{from} LEFT JOIN {second} ON {other_id} = {}{filter}", key(facts));
+                let model =
+                    format!("(SELECT {} AS k, count({other_id}) AS n FROM {joined} GROUP BY 1) model", key(facts));
+                let join = dice.pick(&["JOIN", "LEFT JOIN", "LEFT JOIN", "RIGHT JOIN"]);
+                let chosen = format!(
+                    "SELECT {few_id} AS wanted FROM {small} ORDER BY {}, 1 LIMIT {}",
+                    key(few),
+                    1 + dice.below(2)
+                );
+                format!("wanted, n FROM ({chosen}) chosen {join} {model} ON k = wanted")
+            }
+            _ => {
+                let hash = format!("md5({}::text){}", key(facts), dice.pick(&["", "::uuid", "::uuid::text"]));
+                let groups = format!("SELECT {hash} AS hash, count(*) AS n FROM {from}{filter} GROUP BY 1");
+                format!("strpos(hash::text, 'a'), n FROM ({groups}) hashed")
             }
         }
     }

@@ -227,6 +227,46 @@ SELECT count(a), max(name) FROM tiny JOIN (SELECT * FROM dim ORDER BY name LIMIT
 SELECT x + 1 FROM (VALUES (1)) v (x);
 -- does not fire: values_folding
 SELECT x + 1 FROM (VALUES (1), (2)) v (x);
+-- fires: limit_before_join
+SELECT f.id, name FROM fact f LEFT JOIN dim ON grp = f.d LEFT JOIN tiny ON a = f.k ORDER BY f.sparse DESC NULLS LAST, f.id LIMIT 43 OFFSET 20;
+-- does not fire: limit_before_join
+SELECT f.id, name FROM fact f LEFT JOIN dim ON dim.id = f.k ORDER BY name, f.id LIMIT 5;
+-- does not fire: limit_before_join
+SELECT f.id, name FROM fact f LEFT JOIN dim ON dim.id = f.k WHERE coalesce(name, '') <> '' ORDER BY f.id LIMIT 5;
+-- does not fire: limit_before_join
+SELECT f.id, name FROM fact f JOIN dim ON dim.id = f.k ORDER BY f.id LIMIT 5;
+-- fires: limit_before_union
+SELECT * FROM (SELECT k AS n, 'fact' AS source FROM fact UNION ALL SELECT low + 1, 'dim' FROM dim) u ORDER BY n, source LIMIT 9 OFFSET 20;
+-- does not fire: limit_before_union
+SELECT k FROM fact UNION SELECT low FROM dim ORDER BY 1 LIMIT 9;
+-- fires: shared_distinct_argument
+SELECT d, count(DISTINCT CASE WHEN sparse > 50000 THEN day END), count(DISTINCT day) FILTER (WHERE d < 9), count(*) FROM fact GROUP BY 1;
+-- fires: shared_distinct_argument
+SELECT d % 3, count(DISTINCT k), count(DISTINCT k) FILTER (WHERE d = 7), count(DISTINCT CASE WHEN sparse > 9 THEN k END) FROM fact GROUP BY 1;
+-- fires: shared_distinct_argument
+SELECT sum(DISTINCT CASE WHEN b > 1 THEN 14 / b END), count(DISTINCT CASE WHEN b <> 0 THEN 14 / b END) FROM tiny;
+-- does not fire: shared_distinct_argument
+SELECT count(DISTINCT day), count(DISTINCT CASE WHEN d < 9 THEN day ELSE date '2000-01-01' END) FROM fact;
+-- fires: outer_join_reassociation
+SELECT b, count(*), count(name) FROM fact f LEFT JOIN dim ON dim.id = f.k % 150 LEFT JOIN tiny ON b = grp GROUP BY 1;
+-- does not fire: outer_join_reassociation
+SELECT b, count(*), count(name) FROM fact f LEFT JOIN dim ON dim.id = f.k % 150 LEFT JOIN tiny ON b = coalesce(grp, 7) GROUP BY 1;
+-- fires: magic_sets
+SELECT id, n FROM dim LEFT JOIN (SELECT d, sum(g) AS n FROM fact f LEFT JOIN long ON long.id = f.k GROUP BY 1) t ON d = id WHERE low < 30;
+-- does not fire: magic_sets
+SELECT id, n FROM (SELECT d, sum(g) AS n FROM fact f LEFT JOIN long ON long.id = f.k GROUP BY 1) t LEFT JOIN dim ON d = id AND low < 30;
+-- fires: unread_join_bypass
+SELECT f.id FROM fact f LEFT JOIN dim ON dim.id = f.k WHERE f.d = 3;
+-- does not fire: unread_join_bypass
+SELECT f.id FROM fact f LEFT JOIN (SELECT a % 5 AS a FROM everywhere WHERE a < 11) e ON a = f.k WHERE f.d < 30;
+-- fires: join_elimination
+SELECT a FROM tiny LEFT JOIN (SELECT grp, row_number() OVER (PARTITION BY grp ORDER BY id) AS n FROM dim) d ON a = grp AND n = 1;
+-- does not fire: join_elimination
+SELECT a FROM tiny LEFT JOIN (SELECT grp, rank() OVER (PARTITION BY grp ORDER BY id / 50) AS n FROM dim) d ON a = grp AND n = 1;
+-- fires: join_elimination
+SELECT b, count(DISTINCT a), max(a) FROM tiny LEFT JOIN dim ON a = grp GROUP BY 1;
+-- does not fire: join_elimination
+SELECT b, count(DISTINCT a), count(a) FROM tiny LEFT JOIN dim ON a = grp GROUP BY 1;
 -- fires: join_elimination
 SELECT a FROM tiny LEFT JOIN (SELECT DISTINCT grp FROM dim) d ON a = grp;
 -- does not fire: join_elimination
@@ -707,6 +747,10 @@ SET ledgerline.grid_width = 2;
 SELECT count(DISTINCT k) FROM fact;
 -- does not fire: elastic_motion_buffers
 SELECT count(DISTINCT k) FROM fact;
+-- fires: packed_identifiers
+SELECT count(*), min(a), max(b::text), max(c) FROM (SELECT DISTINCT md5(nullif(k, 5)::text) AS a, md5(d::text)::uuid AS b, md5(k::text)::uuid::text AS c FROM fact) ids;
+-- does not fire: packed_identifiers
+SELECT count(*), min(a) FROM (SELECT DISTINCT upper(md5(k::text)) AS a FROM fact) ids;
 -- fires: narrow_motion_buffers
 SELECT sum(DISTINCT k) FROM fact;
 -- does not fire: narrow_motion_buffers

@@ -39,7 +39,9 @@ fn tag_of(data: &[u8], span: Range<usize>) -> u128 {
         (16, Some(&word @ [.., 16..=0xfe])) => u128::from_le_bytes(word),
         (16.., _) => u128::from(TextHasher::new(0).hash_one(data, span)) | LONG,
         (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
-        (length, None) => data[span].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120,
+        (length, None) => {
+            data[span].iter().rfold(0, |word, &byte| word << 8 | u128::from(byte)) | (length as u128) << 120
+        }
     }
 }
 
@@ -101,8 +103,10 @@ impl Interner {
             if 4 * tags.iter().filter(|&&tag| tag >= LONG).count() > rows {
                 self.confirm(flat, first, guesses);
             } else {
+                guesses.iter().for_each(|&guess| prefetch(&self.tags, guess as usize));
                 for (guess, &tag) in guesses.iter_mut().zip(&*tags) {
-                    *guess = select_unpredictable((self.tags[*guess as usize] == tag) & (tag < LONG), *guess, 0);
+                    let difference = self.tags[*guess as usize] ^ tag | u128::from(tag >= LONG);
+                    *guess = select_unpredictable(difference == 0, *guess, 0);
                 }
             }
             // Always writing, and advancing only on a miss, leaves no branch to mispredict.

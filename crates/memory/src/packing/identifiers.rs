@@ -112,7 +112,8 @@ impl Identifiers {
         let nulls = scattering.nulls(&columns.iter().map(|(column, _)| column.nulls.as_ref()).collect::<Vec<_>>());
         let mut scattered = scattering.column::<Identifier>();
         columns.iter().for_each(|run| scattered.push(values(run), |identifier| identifier));
-        let page = |(values, nulls): (Vec<Identifier>, _)| Self { spelling, nulls, bytes: values.into_flattened().into() };
+        let page =
+            |(values, nulls): (Vec<Identifier>, _)| Self { spelling, nulls, bytes: values.into_flattened().into() };
         scattered.finish().into_iter().zip(nulls).map(page).collect()
     }
 }

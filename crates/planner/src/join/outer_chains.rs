@@ -8,6 +8,7 @@ use expr::Expr;
 use model::Rule;
 use plan::logical::{JoinKind, Logical};
 
+use super::rough_size::rough_size;
 use crate::place::{Planner, is_join_tree, is_movable};
 use crate::scalar::{ColumnSet, ids, rejects_nulls};
 
@@ -57,45 +58,6 @@ fn dimension_of<'a>(node: &'a mut Logical, read: &ColumnSet, tested: &Expr) -> O
                 (*kind == JoinKind::Left && read.is_subset(&own) && rejects_nulls(tested, &own)).then_some(right)
             }
         }
-        _ => None,
-    }
-}
-
-#[derive(Clone, Copy)]
-struct Size {
-    rows: f64,
-    /// What `rows` would be without any filter.
-    unfiltered: f64,
-}
-
-/// Estimates a plan without placing it, and takes each join to follow a foreign key. Returns `None` where that says too little.
-fn rough_size(node: &Logical, planner: &Planner) -> Option<Size> {
-    const UNKNOWN_SELECTIVITY: f64 = 1.0 / 3.0;
-    let of = |input| rough_size(input, planner);
-    match node {
-        Logical::Scan(scan) => {
-            let rows = planner.stored_profile(scan).rows;
-            Some(Size { rows, unfiltered: rows })
-        }
-        Logical::Filter { input, predicate } => {
-            let kept = match &**input {
-                Logical::Scan(scan) => planner.stored_profile(scan).filter(predicate),
-                _ => UNKNOWN_SELECTIVITY,
-            };
-            of(input).map(|input| Size { rows: input.rows * kept, ..input })
-        }
-        Logical::Project { input, .. }
-        | Logical::Window { input, .. }
-        | Logical::Join { kind: JoinKind::Left, left: input, .. } => of(input),
-        Logical::Join { kind: JoinKind::Inner, left, right, .. } => {
-            let left = of(left)?;
-            let right = of(right)?;
-            let rows = left.rows * right.rows / left.unfiltered.min(right.unfiltered);
-            Some(Size { rows, unfiltered: left.unfiltered.max(right.unfiltered) })
-        }
-        Logical::UnionAll { inputs, .. } => inputs.iter().try_fold(Size { rows: 0.0, unfiltered: 1.0 }, |sum, input| {
-            of(&input.0).map(|input| Size { rows: sum.rows + input.rows, unfiltered: sum.unfiltered + input.unfiltered })
-        }),
         _ => None,
     }
 }

@@ -13,6 +13,9 @@ use crate::estimate::{ColumnProfile, Origin, Profile};
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
 
+/// A column is taken to be unique if it has a value for this share of its rows, since those are counted only roughly.
+const UNIQUE_SHARE: f64 = 0.9;
+
 impl Planner<'_> {
     pub(super) fn union(&mut self, columns: Vec<Column>, inputs: Vec<(Logical, Vec<Column>)>) -> Result<Choices> {
         let (inputs, input_columns): (Vec<_>, Vec<_>) = inputs.into_iter().unzip();
@@ -66,14 +69,21 @@ impl Planner<'_> {
     }
 }
 
-/// The inputs are taken to have their values from one domain, as the same column of similar tables does.
+/// The inputs are taken to have their values from one domain, as the same column of similar tables does. But a column
+/// that is unique in each of several tables is taken to be unique in their union.
 fn united(columns: &[Column], inputs: &[Profile], input_columns: &[Vec<Column>]) -> Profile {
     let mut profile = Profile::unknown(&[], inputs.iter().map(|input| input.rows).sum());
     for (index, column) in columns.iter().enumerate() {
         let parts = inputs.iter().zip(input_columns).map(|(input, own)| (input.of(&own[index].into()), input.rows));
         let parts = parts.collect_vec();
         let Some((largest, _)) = parts.iter().max_by(|a, b| a.1.total_cmp(&b.1)) else { continue };
-        let domain = parts.iter().map(|(part, _)| part.domain).fold(parts.len() as f64, f64::max);
+        let domains = parts.iter().map(|(part, _)| part.domain);
+        let is_key = |part: &ColumnProfile| part.is_scanned && part.domain >= UNIQUE_SHARE * part.origin.stored_rows;
+        let are_of_other_tables = parts.iter().map(|(part, _)| part.origin.stored_rows.to_bits()).all_unique();
+        let domain = match are_of_other_tables && parts.iter().all(|(part, _)| is_key(part)) {
+            true => domains.sum(),
+            false => domains.fold(parts.len() as f64, f64::max),
+        };
         let ranges: Option<Vec<(f64, f64)>> = parts.iter().map(|(part, _)| part.range).collect();
         let united = ColumnProfile {
             distinct: parts.iter().map(|(part, _)| part.distinct).sum::<f64>().min(domain),

@@ -93,7 +93,8 @@ impl Planner<'_> {
         {
             // The rows of common keys are nearly all dropped, and no segment has every one of the other keys.
             let common = |key: &ColumnProfile| key.values_above(COMMON_SHARE).map(|(_, share)| share).sum::<f64>();
-            let others = self.rows_per_site(cheapest) * (1.0 - key_profiles.iter().map(common).product::<f64>()).max(0.0);
+            let others =
+                self.rows_per_site(cheapest) * (1.0 - key_profiles.iter().map(common).product::<f64>()).max(0.0);
             let local_partitions = partitions.min(expected_distinct(partitions, others) + 1.0 / COMMON_SHARE);
             let rows = (local_partitions * last_rank as f64 * self.cluster.segments).min(cheapest.rows);
             apart.push(self.first_ranks(partition_top_n(self, cheapest.clone(), rows), window, last_rank, rows, width));

@@ -245,11 +245,12 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
     let Branch { aggregates, by_bitmaps } = branch;
     let (decomposable, mut distinct): (Aggregates, Aggregates) =
         aggregates.iter().cloned().partition(|(_, aggregate)| aggregate.is_decomposable());
-    let argument = match distinct.iter().filter_map(|(_, aggregate)| distinct_argument(aggregate)).unique().at_most_one() {
-        Ok(None) => return input.aggregate(keys, aggregates),
-        Ok(Some(argument)) => Some(argument),
-        Err(_) => None,
-    };
+    let argument =
+        match distinct.iter().filter_map(|(_, aggregate)| distinct_argument(aggregate)).unique().at_most_one() {
+            Ok(None) => return input.aggregate(keys, aggregates),
+            Ok(Some(argument)) => Some(argument),
+            Err(_) => None,
+        };
     let argument = if let Some(argument) = argument {
         distinct.iter_mut().for_each(|(_, aggregate)| aggregate.filter = None);
         argument
@@ -275,7 +276,8 @@ fn group_twice(input: Logical, keys: Vec<Column>, branch: Branch, columns: &mut 
             // The sum is NULL for a group that has no value.
             repairs.push((result, Expr::Coalesce(vec![count, Expr::bigint(0)])));
         } else {
-            let is_met = |filter| fine.add("met", Aggregate::new(AggregateFunction::Max, vec![filter], Type::Bool), &None);
+            let is_met =
+                |filter| fine.add("met", Aggregate::new(AggregateFunction::Max, vec![filter], Type::Bool), &None);
             let filter = filter.map(is_met);
             combining.push((result, Aggregate { filter, ..Aggregate::new(function, vec![value.into()], ty) }));
         }

@@ -17,13 +17,21 @@ use crate::scalar::{ColumnSet, as_bound, columns_of, ids};
 use crate::subquery_joins::is_subquery;
 
 pub fn prune(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted, Repeats::Count);
+    Pruner { rules, has_subqueries: false, outer: ColumnSet::new(), read: HashMap::new() }.prune(
+        root,
+        wanted,
+        Repeats::Count,
+    );
 }
 
 /// For a plan in which an expression still [stands in](Expr::with_stand_in) for each subquery that has an effect. A
 /// subquery that nothing reads was then in a branch that is never taken, and is dropped with its effects.
 pub fn prune_with_subqueries(root: &mut Logical, wanted: ColumnSet, rules: &Rules) {
-    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(root, wanted, Repeats::Count);
+    Pruner { rules, has_subqueries: true, outer: ColumnSet::new(), read: HashMap::new() }.prune(
+        root,
+        wanted,
+        Repeats::Count,
+    );
 }
 
 fn any_runs_unused<'a>(exprs: impl IntoIterator<Item = &'a Expr>) -> bool {
@@ -94,7 +102,14 @@ impl Pruner<'_> {
     }
 
     /// Whether a join changes none of the rows and columns that are wanted, and need not be run for its calls.
-    fn may_drop_join(&self, kind: &JoinKind, right: &Logical, condition: &Expr, wanted: &ColumnSet, repeats: Repeats) -> bool {
+    fn may_drop_join(
+        &self,
+        kind: &JoinKind,
+        right: &Logical,
+        condition: &Expr,
+        wanted: &ColumnSet,
+        repeats: Repeats,
+    ) -> bool {
         let is_unread = match kind {
             JoinKind::Mark { mark, .. } => !wanted.contains(&mark.id),
             JoinKind::Single | JoinKind::Left => wanted.is_disjoint(&ids(&right.outputs())),

@@ -66,7 +66,11 @@ impl<'a> Prober<'a> {
         is_last_chunk: bool,
         output: &Output,
     ) -> Result<()> {
-        if is_last_chunk && earlier.is_none() && self.changes_nothing() && self.spec.rules.try_fire(Rule::UnreadJoinBypass) {
+        if is_last_chunk
+            && earlier.is_none()
+            && self.changes_nothing()
+            && self.spec.rules.try_fire(Rule::UnreadJoinBypass)
+        {
             let unpaired = Pairs { probe: None, build: UInt32Array::new_null(batch.rows()) };
             output.emit(self.assemble(&self.spec.outputs, batch, &unpaired)?).await;
             return Ok(());
