@@ -20,12 +20,18 @@ from harness.processes import processor_seconds
 from workloads.closebench import Query
 
 
+def read_cases(path: Path) -> list[Query]:
+    models, *cases = path.read_text().split("-- name: ")
+    return [Query(name, "", 1, False, {}, models + body) for name, body in (case.split("\n", 1) for case in cases)]
+
+
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
     parser.add_argument("workload", type=Path)
     parser.add_argument("--dir", required=True, help="the cluster's folder")
     parser.add_argument("--binary", default=BINARY)
     parser.add_argument("--rows", type=int, default=20_000_000, help="as given to closebench's load")
+    parser.add_argument("--cases", type=Path, help="a file like long_queries.sql, to run in the place of its queries")
     parser.add_argument("--without", default="", help="rules to disable")
     parser.add_argument("--runs", type=int, default=3)
     args = parser.parse_args()
@@ -34,7 +40,7 @@ def main() -> None:
     pids = [process["pid"] for process in status["processes"] if process["pid"]]
     with psycopg.connect(status["dsn"], autocommit=True, prepare_threshold=None) as session:
         session.execute(f"SET ledgerline.disabled_rules = '{args.without}'")
-        for query in map(Query.read, sorted(args.workload.glob("queries/*.sql"))):
+        for query in read_cases(args.cases) if args.cases else map(Query.read, sorted(args.workload.glob("queries/*.sql"))):
             used = []
             for _ in range(args.runs):
                 before = processor_seconds(pids)

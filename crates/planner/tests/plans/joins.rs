@@ -228,7 +228,8 @@ fn a_common_value_is_not_hot_once_an_outer_join_has_made_nearly_all_rows_null() 
     let sql = "SELECT count(k.contract_id) FROM shipment_event e
                LEFT JOIN (SELECT * FROM shipment WHERE shipment_id < 1000) s ON s.shipment_id = e.event_id
                LEFT JOIN contract k ON k.shipper_id = s.shipper_id";
-    let plan = freight().with(|it| it.segments = 192).without([model::Rule::BroadcastJoin]).explain(sql);
+    let disabled = [model::Rule::BroadcastJoin, model::Rule::OuterJoinReassociation];
+    let plan = freight().with(|it| it.segments = 192).without(disabled).explain(sql);
     // NULL is the only one. With the large shipper's share still counted, more than all of the rows would stay in place.
     assert!(plan.contains("Hot Keys: 1 left in place"), "{plan}");
 }

@@ -121,8 +121,25 @@ const OUTER_CHAIN: &str =
     LEFT JOIN contract k ON k.contract_id = n.shipment_id";
 
 #[test]
-fn a_join_on_an_outer_joins_copy_of_a_key_moves_nothing() {
+fn a_small_outer_side_meets_its_own_dimension_before_the_facts() {
     insta::assert_snapshot!(freight().without([Rule::BroadcastJoin, Rule::EagerAggregation]).explain(OUTER_CHAIN), @"
+    Gather Motion 8:1  (stage 1 on all segments)
+      ->  Hash Left Join
+            Hash Cond: s.shipment_id = n.shipment_id
+            ->  Scan on shipment s
+            ->  Hash Left Join
+                  Hash Cond: n.shipment_id = k.contract_id
+                  ->  Redistribute Motion 8:8  (stage 2 on all segments)
+                        Hash Key: n.shipment_id
+                        ->  Scan on note n
+                  ->  Scan on contract k
+    ");
+}
+
+#[test]
+fn a_join_on_an_outer_joins_copy_of_a_key_moves_nothing() {
+    let freight = freight().without([Rule::BroadcastJoin, Rule::EagerAggregation, Rule::OuterJoinReassociation]);
+    insta::assert_snapshot!(freight.explain(OUTER_CHAIN), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Hash Left Join
             Hash Cond: n.shipment_id = k.contract_id
@@ -138,7 +155,12 @@ fn a_join_on_an_outer_joins_copy_of_a_key_moves_nothing() {
 
 #[test]
 fn nulls_that_an_outer_join_made_are_a_hot_key_for_the_next_join() {
-    let freight = freight().without([Rule::BroadcastJoin, Rule::EagerAggregation, Rule::NullableKeyColocation]);
+    let freight = freight().without([
+        Rule::BroadcastJoin,
+        Rule::EagerAggregation,
+        Rule::NullableKeyColocation,
+        Rule::OuterJoinReassociation,
+    ]);
     insta::assert_snapshot!(freight.explain(OUTER_CHAIN), @"
     Gather Motion 8:1  (stage 1 on all segments)
       ->  Hash Left Join

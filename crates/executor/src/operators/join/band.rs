@@ -29,6 +29,8 @@ use crate::rowset::{CACHED_ROWS, prefetch};
 
 /// A group of up to this many members is not searched: all are tested.
 const FEW: usize = 8;
+/// Wide values are not ranked if no group has more members than this.
+const MAX_UNRANKED_MEMBERS: u32 = 16;
 /// The rows of each layer are displaced up to 2 to this power times as far as those of the one before.
 const LAYER_BITS: u32 = 3;
 
@@ -97,6 +99,13 @@ impl Band {
         let floor = band.floor.map(|it| limit(it.upper, it.lower, true)).transpose()?;
         let ceiling = band.ceiling.map(|it| limit(it.lower, it.upper, false)).transpose()?;
         Ok(Some(Band([floor, ceiling])))
+    }
+
+    /// Whether groups that begin at these places, and end at the last, are worth searching. Ranking a wide value is a search
+    /// among those of all groups, which costs as much as trying many pairs does.
+    pub fn pays_for(&self, starts: &[u32]) -> bool {
+        let is_ranked = self.0.iter().flatten().any(|limit| limit.is_ranked);
+        !is_ranked || starts.windows(2).any(|ends| ends[1] - ends[0] > MAX_UNRANKED_MEMBERS)
     }
 
     /// About what it takes to measure a payload of this size, and to arrange its rows in so many ways.

@@ -199,7 +199,9 @@ impl BuildRows {
                 arms = disjunction.index(&payload, starts, members, !spec.nulls_equal.is_empty());
                 residual_bytes += if arms.is_some() { disjunction.bytes_for(rows) } else { 0 };
             }
-            if let Some(measures) = spec.band.as_ref().and_then(|band| band.measure(&payload)) {
+            if let Some(measures) =
+                spec.band.as_ref().filter(|band| band.pays_for(starts)).and_then(|band| band.measure(&payload))
+            {
                 residual_bytes += measures.scale_bytes() + bounds.insert(measures.arrange(starts, members)).bytes();
                 for arm in arms.iter_mut().flat_map(|indexes| &mut indexes.arms) {
                     residual_bytes += arm.bounds.insert(measures.arrange(&arm.starts, &mut arm.members)).bytes();
