@@ -150,6 +150,8 @@ pub enum Rule {
     OuterJoinReassociation,
     /// Joins the few keys that a grouped or windowed join will be asked for into that join, before its order is chosen.
     MagicSets,
+    /// Keeps only the repeated keys of a left join's large right side, if nothing reads its columns.
+    UnreadJoinReduction,
     /// Turns a join on `a = x OR a = y` into a hash join with a union of the alternatives.
     OrExpansion,
     /// Divides out an average before a join repeats it.

@@ -329,7 +329,7 @@ impl Scope<'_> {
         let key = |table: &Relation| dice.pick(&table.columns[..3]).sql;
         let filter = self.filter(None);
         let first_rows = || format!("LIMIT {} OFFSET {}", 1 + dice.below(20), dice.below(3));
-        match dice.below(7) {
+        match dice.below(9) {
             0 => {
                 let joined = format!("{from} LEFT JOIN {second} ON {} = {id}{filter}", key(other));
                 format!("{}, {id} FROM {joined} ORDER BY 1{}, 2 {}", key(facts), self.direction(), first_rows())
@@ -369,6 +369,7 @@ impl Scope<'_> {
                 );
                 format!("wanted, n FROM ({chosen}) chosen {join} {model} ON k = wanted")
             }
+            6 | 7 => format!("{id}, {} FROM {from} LEFT JOIN {second} ON {} = {id}", key(facts), key(other)),
             _ => {
                 let hash = format!("md5({}::text){}", key(facts), dice.pick(&["", "::uuid", "::uuid::text"]));
                 let groups = format!("SELECT {hash} AS hash, count(*) AS n FROM {from}{filter} GROUP BY 1");

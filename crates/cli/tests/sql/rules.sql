@@ -228,7 +228,7 @@ SELECT x + 1 FROM (VALUES (1)) v (x);
 -- does not fire: values_folding
 SELECT x + 1 FROM (VALUES (1), (2)) v (x);
 -- fires: limit_before_join
-SELECT f.id, name FROM fact f LEFT JOIN dim ON grp = f.d LEFT JOIN tiny ON a = f.k ORDER BY f.sparse DESC NULLS LAST, f.id LIMIT 43 OFFSET 20;
+SELECT f.id, grp FROM fact f LEFT JOIN dim ON grp = f.d LEFT JOIN tiny ON a = f.k ORDER BY f.sparse DESC NULLS LAST, f.id LIMIT 43 OFFSET 20;
 -- does not fire: limit_before_join
 SELECT f.id, name FROM fact f LEFT JOIN dim ON dim.id = f.k ORDER BY name, f.id LIMIT 5;
 -- does not fire: limit_before_join
@@ -255,10 +255,14 @@ SELECT b, count(*), count(name) FROM fact f LEFT JOIN dim ON dim.id = f.k % 150 
 SELECT id, n FROM dim LEFT JOIN (SELECT d, sum(g) AS n FROM fact f LEFT JOIN long ON long.id = f.k GROUP BY 1) t ON d = id WHERE low < 30;
 -- does not fire: magic_sets
 SELECT id, n FROM (SELECT d, sum(g) AS n FROM fact f LEFT JOIN long ON long.id = f.k GROUP BY 1) t LEFT JOIN dim ON d = id AND low < 30;
+-- fires: unread_join_reduction
+SELECT count(*), sum(l.id) FROM lopsided l LEFT JOIN (SELECT id FROM long UNION ALL SELECT low FROM dim) u ON u.id = l.owner;
+-- does not fire: unread_join_reduction
+SELECT count(u.id), sum(l.id) FROM lopsided l LEFT JOIN (SELECT id FROM long UNION ALL SELECT low FROM dim) u ON u.id = l.owner;
 -- fires: unread_join_bypass
-SELECT f.id FROM fact f LEFT JOIN dim ON dim.id = f.k WHERE f.d = 3;
+SELECT sum(f.id) FROM fact f LEFT JOIN dim ON dim.id = f.k;
 -- does not fire: unread_join_bypass
-SELECT f.id FROM fact f LEFT JOIN (SELECT a % 5 AS a FROM everywhere WHERE a < 11) e ON a = f.k WHERE f.d < 30;
+SELECT sum(f.id) FROM fact f LEFT JOIN (SELECT a % 5 AS a FROM everywhere WHERE a < 11) e ON a = f.k;
 -- fires: join_elimination
 SELECT a FROM tiny LEFT JOIN (SELECT grp, row_number() OVER (PARTITION BY grp ORDER BY id) AS n FROM dim) d ON a = grp AND n = 1;
 -- does not fire: join_elimination
@@ -355,9 +359,9 @@ SET ledgerline.exaggeration = 5;
 -- does not fire: table_broadcast_fallback
 SELECT max(k + low) FROM fact LEFT JOIN dim ON d = dim.id;
 -- fires: nullable_key_colocation
-SELECT count(*), sum(f.k), sum(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.id = f.id;
+SELECT count(*), sum(f.k), sum(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.id = f.id AND l.g < 3;
 -- fires: nullable_key_colocation
-SELECT count(*), count(f.k), count(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.topic = f.id;
+SELECT count(*), count(f.k), count(n.topic) FROM long l LEFT JOIN fact f ON f.id = l.id AND f.d < 50 LEFT JOIN notes n ON n.topic = f.id AND l.g < 3;
 -- Here the rows without a match must meet the NULLs of the third table.
 SET ledgerline.broadcast = off;
 -- does not fire: nullable_key_colocation

@@ -24,6 +24,8 @@ use crate::scalar::widened_column;
 const COMPARED_VALUES: usize = 8;
 /// A key's value is still called frequent after a grouping if it may be in this share of the groups.
 const MIN_GROUPED_SHARE: f64 = 0.01;
+/// A column is taken to be unique if it has a value for this share of its rows, since those are counted only roughly.
+pub const UNIQUE_SHARE: f64 = 0.9;
 
 #[derive(Clone, Debug)]
 pub struct Profile {

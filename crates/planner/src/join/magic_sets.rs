@@ -100,7 +100,7 @@ fn joins_beneath(node: &mut Logical, key: Column, is_grouped: bool) -> Option<(&
 
 /// Whether a plan may become a CTE, which runs even if its readers are skipped. It is planned once more if it does not, so it
 /// must have no grouped join for which the same could happen.
-fn may_run_first(plan: &Logical) -> bool {
+pub fn may_run_first(plan: &Logical) -> bool {
     let is_unfit = |node: &Logical| {
         let is_bound = match node {
             Logical::Scan(scan) => scan.columns.iter().any(|(_, source)| !matches!(source, ScanColumn::Stored(_))),

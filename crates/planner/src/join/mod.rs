@@ -21,6 +21,7 @@ mod rough_size;
 mod search;
 mod split;
 mod transfer;
+mod unread;
 
 use model::Result;
 use plan::logical::Logical;
@@ -53,8 +54,10 @@ pub fn plan(
 ) -> Result<Joined> {
     let rules = planner.rules();
     outer_chains::reassociate(&mut tree, planner);
+    let size = rough_size::rough_size(&tree, planner);
     let mut flat = flatten::flatten(tree);
     magic_sets::restrict(&mut flat, planner)?;
+    unread::keep_repeated_keys(&mut flat, wanted, size.map_or(0.0, |size| size.rows), planner)?;
     flat.take_means_early(planner.columns, rules);
     alternatives::give_keys(&mut flat, planner.columns, rules);
     let graph = graph::Graph::new(planner, flat, wanted)?;

@@ -8,7 +8,7 @@ use crate::place::Planner;
 pub struct Size {
     pub rows: f64,
     /// What `rows` would be without any filter.
-    unfiltered: f64,
+    pub unfiltered: f64,
 }
 
 /// Estimates a plan without placing it, and takes each join to follow a foreign key. Returns `None` where that says too little.

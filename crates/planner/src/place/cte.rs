@@ -102,11 +102,11 @@ impl Planner<'_> {
         scan
     }
 
-    /// The same for a plan, if its profile passes a test. Otherwise nothing has been planned.
-    pub fn spooled_if(&mut self, plan: &Logical, test: impl FnOnce(&Profile) -> bool) -> Result<Option<Logical>> {
+    /// The same for a plan, if its profile passes a test, which may also correct it. Otherwise nothing has been planned.
+    pub fn spooled_if(&mut self, plan: &Logical, test: impl FnOnce(&mut Profile) -> bool) -> Result<Option<Logical>> {
         let earlier_definitions = self.definitions.len();
-        let planned = self.plan(plan.clone())?;
-        if test(&planned.profile) && planned.paths.iter().all(|path| path.resident_row_ids.is_empty()) {
+        let mut planned = self.plan(plan.clone())?;
+        if test(&mut planned.profile) && planned.paths.iter().all(|path| path.resident_row_ids.is_empty()) {
             return Ok(Some(self.spooled(planned, plan.outputs())));
         }
         self.definitions.truncate(earlier_definitions);

@@ -9,12 +9,9 @@ use plan::logical::Logical;
 use plan::physical::Operator;
 
 use super::Planner;
-use crate::estimate::{ColumnProfile, Origin, Profile};
+use crate::estimate::{ColumnProfile, Origin, Profile, UNIQUE_SHARE};
 use crate::locus::Sites;
 use crate::path::{Choices, Path};
-
-/// A column is taken to be unique if it has a value for this share of its rows, since those are counted only roughly.
-const UNIQUE_SHARE: f64 = 0.9;
 
 impl Planner<'_> {
     pub(super) fn union(&mut self, columns: Vec<Column>, inputs: Vec<(Logical, Vec<Column>)>) -> Result<Choices> {
