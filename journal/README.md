@@ -17,4 +17,4 @@ A figure is what was measured at the time, on the machine that the entry names. 
 | Clients | [JSON, and rows as values](json.md) · [what tools need](tools.md) · [the system catalogs](system-catalogs.md), [comparing them with PostgreSQL's](catalogs-beside-postgresql.md) |
 | Security | [members and TLS](members-and-tls.md) · [roles and grants](roles-and-grants.md) · [local users](local-users.md) |
 | Operating | [watching a cluster](watching-a-cluster.md) · [rolling upgrades](rolling-upgrades.md) |
-| Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) · [scalar expressions](scalar-expressions.md) · [dashboards, and hostile skew](dashboards-and-skew.md) · [a numeric as a decimal and a scale](shown-scales.md) · [groupings and windows that carry less](carrying-less.md) |
+| Speed | [the baseline and the results](speed.md) · [a second workload](text-keys.md) · [a third, and its cliffs](unseen-workloads.md) · [less work for each row](work-per-row.md) · [scalar expressions](scalar-expressions.md) · [dashboards, and hostile skew](dashboards-and-skew.md) · [a numeric as a decimal and a scale](shown-scales.md) · [groupings and windows that carry less](carrying-less.md) · [long queries that tools write](long-queries.md) |
