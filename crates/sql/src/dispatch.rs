@@ -13,7 +13,7 @@ use crate::define::Definer;
 use crate::invocation::Invocation;
 use crate::scope::Clause;
 use crate::syntax::{Command, Name, Parsed, too_complex};
-use crate::{Environment, Statement, Write, WriteVerb};
+use crate::{Environment, Statement, Vacancy, Write, WriteVerb};
 
 pub struct Bound {
     pub statement: Statement,
@@ -30,6 +30,7 @@ pub struct Bound {
     pub notices: Vec<SqlError>,
     /// A table that it creates ON COMMIT DROP.
     pub dropped_at_commit: Option<ObjectId>,
+    pub vacancy: Option<Vacancy>,
     /// The table that it loads with COPY FREEZE, which must be new.
     pub frozen: Option<Arc<Table>>,
     /// Whether an inlined function reads a table, and should see what the statement's other calls have written.
@@ -60,7 +61,7 @@ impl Definer<'_> {
         self.writes.feed = parsed.feed_rows.map(crate::feed::Feed::new);
         self.prepared_literals.context = parsed.prepared_in.clone();
         let statement = self.command(command).or_else(|error| self.stand_in_for(command).ok_or(error));
-        let Definer { mut binder, continued_sequences, dropped_at_commit, .. } = self;
+        let Definer { mut binder, continued_sequences, dropped_at_commit, vacancy, .. } = self;
         let mut statement = statement.map_err(|error| binder.refuse_row_type(error))?;
         binder.check_volatile_reads(&statement)?;
         if let Some(denial) = binder.denial.take().filter(|_| !binder.is_describing()) {
@@ -101,6 +102,7 @@ impl Definer<'_> {
             continued_sequences,
             notices: binder.notices,
             dropped_at_commit,
+            vacancy,
             frozen: binder.writes.frozen,
             has_volatile_reads: !binder.calls.volatile_reads.is_empty(),
             called_names: binder.calls.names.into_iter().collect(),
@@ -113,7 +115,10 @@ impl Definer<'_> {
             Command::Query(query) if let Some(statement) = self.truncate_error_log(query)? => statement,
             Command::Query(query) => {
                 self.writes.are_allowed_in_with = true;
-                let rows = self.query(query)?;
+                let mut rows = self.query(query)?;
+                for (_, output) in rows.outputs.iter_mut().filter(|_| self.calls.variables.list.is_empty()) {
+                    *output = list_of_type_names(std::mem::replace(output, expr::Expr::TRUE))?;
+                }
                 // The fields of a PL/pgSQL record are those of a plan, too.
                 if !self.calls.variables.list.is_empty() {
                     self.fold_modifiers(rows.outputs.iter().filter_map(|(_, output)| output.as_column()));
@@ -219,6 +224,8 @@ impl Definer<'_> {
             Command::ResourceGroup(command) => self.resource_group_command(command)?,
             Command::Role(command) => self.role_command(command)?,
             Command::Grant(command) => self.grant_command(command)?,
+            Command::Policy(statement) => self.policy_statement(statement)?,
+            Command::Database(name, action) => self.database_statement(name, action)?,
         })
     }
 
@@ -248,4 +255,15 @@ fn check_depth(plan: &Logical, depth: usize) -> Result<()> {
         return Err(too_complex());
     }
     plan.inputs().into_iter().try_for_each(|input| check_depth(input, depth + 1))
+}
+
+/// Tools list a function's types as `COALESCE(proallargtypes::regtype[], proargtypes::regtype[])::text[]`. The second array
+/// starts at 0 and the first at 1, which no one type here can hold. Drivers drop the bounds, so a client is sent none.
+fn list_of_type_names(output: expr::Expr) -> Result<expr::Expr> {
+    Ok(match output {
+        expr::Expr::Cast { input, to, explicit } if input.ty() == model::Type::TYPE_ARRAY => {
+            expr::Expr::Cast { input: Box::new(expr::ignoring_subscripts(*input)?), to, explicit }
+        }
+        other => other,
+    })
 }

@@ -84,6 +84,7 @@ pub(crate) enum Clause {
     Select,
     On,
     Where,
+    CopyWhere,
     GroupBy,
     Having,
     Limit,
@@ -111,6 +112,7 @@ impl Clause {
             Clause::From => "FROM",
             Clause::On => "JOIN conditions",
             Clause::Where => "WHERE",
+            Clause::CopyWhere => "COPY FROM WHERE conditions",
             Clause::GroupBy => "GROUP BY",
             Clause::Having => "HAVING",
             Clause::Limit => "LIMIT",
@@ -167,6 +169,10 @@ pub(crate) struct Level {
     /// By their positions in the WINDOW clause, for those that are used.
     pub keys_of_named_windows: std::collections::BTreeMap<usize, Vec<Expr>>,
     pub windows: Vec<Window>,
+    /// Windows whose results those others use, in the order in which to compute them.
+    pub earlier_windows: Vec<Window>,
+    /// The outputs of a SELECT, and how many of the first may be named by their aliases at the moment.
+    pub aliases: Option<(std::sync::Arc<Vec<ast::Output>>, usize)>,
     /// The first mistake in a window's definition, which PostgreSQL reports only if the other clauses have none.
     pub window_error: Option<SqlError>,
     /// The failure of a frame's offset, which is raised only if the query is run.
@@ -360,7 +366,7 @@ impl Binder<'_> {
             Err(SqlError::new(SqlState::UNDEFINED_COLUMN, format!("column {spelling} does not exist")))
         })?;
         self.referenced_levels.push(depth);
-        self.usage.columns.insert(column.id);
+        self.use_columns([column]);
         Ok(column)
     }
 
@@ -371,7 +377,7 @@ impl Binder<'_> {
         self.record_star(star, &fields);
         let columns: Vec<Column> = fields.iter().map(|field| field.column).collect();
         self.referenced_levels.push(depth);
-        self.usage.columns.extend(columns.iter().map(|column| column.id));
+        self.use_columns(columns.iter().copied());
         Ok(columns.into_iter().map(Expr::Column).collect())
     }
 

@@ -92,6 +92,12 @@ pub(crate) fn by_name(name: &str, modifiers: &[u64]) -> Result<NamedType> {
         {
             by_name(element, modifiers)?.into_array()?.ty
         }
+        // These domains are read as their base types.
+        ("information_schema.sql_identifier", []) => Type::Name,
+        ("information_schema.character_data", []) => Type::Varchar(None),
+        ("information_schema.yes_or_no", []) => Type::Varchar(Some(3)),
+        ("information_schema.cardinal_number", []) => Type::Int4,
+        ("information_schema.time_stamp", []) => return by_name("timestamptz", &[2]),
         ("numeric", [0, ..]) => return invalid("NUMERIC precision 0 must be between 1 and 1000".to_owned()),
         ("numeric", &[precision] | &[precision, _]) => {
             let scale = modifiers.get(1).copied().unwrap_or(0);
@@ -130,14 +136,17 @@ pub(crate) fn check_collation(name: &[String]) -> Result<()> {
     match name.last().map(String::as_str) {
         Some("C" | "POSIX" | "default" | "ucs_basic") => Ok(()),
         Some(name) if knows_unicode(name) => Ok(()),
-        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join(".")))
-            .hint("For upper and lower case beyond ASCII, use COLLATE \"C.utf8\".")),
+        _ => Err(SqlError::unsupported(format!("collation \"{}\"", name.join("."))).hint(
+            "For the order of a dictionary, and for upper and lower case beyond ASCII, use COLLATE \"und-x-icu\".",
+        )),
     }
 }
 
+pub(crate) const ICU_COLLATION: &str = "und-x-icu";
+
 /// Whether letters beyond ASCII have a case under this collation. The last name is PostgreSQL 17's.
 pub(crate) fn knows_unicode(collation: &str) -> bool {
-    matches!(collation, "C.utf8" | "C.UTF-8" | "pg_c_utf8")
+    matches!(collation, ICU_COLLATION | "C.utf8" | "C.UTF-8" | "pg_c_utf8")
 }
 
 /// A column's collation is not kept. If it could be another than "C", two columns could conflict unnoticed.

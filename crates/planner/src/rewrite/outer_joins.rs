@@ -104,6 +104,7 @@ pub fn is_unique(node: &Logical, columns: &ColumnSet) -> bool {
         | Logical::Filter { input, .. }
         | Logical::Window { input, .. }
         | Logical::Sort { input, .. }
+        | Logical::Barrier { input }
         | Logical::Limit { input, .. } => is_unique(input, columns),
         _ => false,
     }

@@ -3,12 +3,12 @@
 //! While FROM is bound, the level's sources are the items to the left, which LATERAL and function arguments can see.
 
 use expr::{CompareOp, Expr};
-use model::Result;
+use model::{Result, SqlState};
 use plan::logical::{JoinKind, Logical};
 
 use crate::binder::Binder;
 use crate::refusal::refuse;
-use crate::relation::without_partitions;
+use crate::relation::{scan_of, without_partitions};
 use crate::scope::{Clause, Field, Source, WholeRow, check_distinct_names, unqualified_fields};
 use crate::set_functions::{column_names, has_defined_columns, returns_set};
 use crate::syntax::ast;
@@ -51,7 +51,10 @@ impl Binder<'_> {
     }
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
-        let item = self.bind_item(item)?;
+        let item = self.bind_item(item).map_err(|error| match error.state {
+            SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_FUNCTION => error.at(item.identity.position()),
+            _ => error,
+        })?;
         if let Logical::CteScan { columns, .. } = &item.plan {
             columns.iter().for_each(|(own, id)| self.note_if_constant(*own, &expr::Column { id: *id, ..*own }.into()));
         }
@@ -68,7 +71,7 @@ impl Binder<'_> {
             ast::FromSource::Named { name, only } => {
                 let (mut plan, source) = self.read_named(name, alias.map(|alias| alias.name.as_str()))?;
                 if *only
-                    && let Logical::Scan(scan) = &mut plan
+                    && let Some(scan) = scan_of(&mut plan)
                     && source.name.iter().eq([&scan.table.name.schema, &scan.table.name.name])
                 {
                     scan.table = without_partitions(&scan.table);
@@ -144,6 +147,10 @@ impl Binder<'_> {
             && let Some(read) = self.replacing_table_function(identity.id(), name, &args, with_ordinality, alias)?
         {
             return Ok(read);
+        }
+        if name == "pg_show_all_settings" && args.is_empty() && !with_ordinality {
+            let (plan, settings) = self.read_relation(&["pg_catalog".to_owned(), "pg_settings".to_owned()], None)?;
+            return Ok((plan, Source { name: vec![name.to_owned()], ..Source::anonymous(settings.fields) }));
         }
         if name == "gp_read_error_log" && !with_ordinality {
             return self.read_error_log(&args);

@@ -93,6 +93,8 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
+            ("nvl", [_, _]) => self.scalars(&call.args).and_then(|args| self.scalar_function("coalesce", args)),
+            ("dateadd" | "datediff", [unit, first, second]) => self.date_arithmetic(name, [unit, first, second]),
             ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases, self.is_made_once(call)),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr { kind: ast::ExprKind::Variadic(path), .. }])
@@ -241,9 +243,10 @@ impl Binder<'_> {
             _ if name.starts_with('(') => return Err(no_such_function(name, &args)),
             ("user" | "current_role", []) => return self.scalar_function("current_user", args),
             ("current_catalog", []) => return self.scalar_function("current_database", args),
-            ("bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "date" | "timestamptz", [arg])
-                if !matches!(arg.ty(), Type::Record(_)) =>
-            {
+            (
+                "bool" | "int2" | "int4" | "int8" | "float4" | "float8" | "text" | "bpchar" | "date" | "timestamptz",
+                [arg],
+            ) if !matches!(arg.ty(), Type::Record(_)) => {
                 let ty = type_name::by_name(name, &[])?.ty;
                 self.modifiers.note_cast(arg.ty(), ty);
                 let missing = no_such_function(name, &args);

@@ -31,7 +31,7 @@ mod frame_option {
 
 impl Lowering<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Expr> {
-        self.nested(|lowering| lowering.expr_node(node)).map(Expr::from)
+        self.nested(|lowering| lowering.expr_node(node)).map(|kind| Expr::at(self.position_of(node), kind))
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
@@ -207,6 +207,7 @@ impl Lowering<'_> {
             order_by: self.order_keys(&call.agg_order)?,
             within_group: Vec::new(),
             filter: self.optional_expr(&call.agg_filter)?,
+            ignores_nulls: false,
             over: None,
         };
         if call.func_variadic {
@@ -222,7 +223,7 @@ impl Lowering<'_> {
                 None => Over::Defined(self.window(over)?),
             });
         }
-        Ok(ExprKind::Call(Box::new(lowered)))
+        super::dialect::call(lowered)
     }
 
     pub(super) fn order_keys(&mut self, keys: &[Node]) -> Result<Vec<OrderKey>> {
