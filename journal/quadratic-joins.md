@@ -21,7 +21,8 @@ Steps won as the general method because the large side is neither sorted nor mov
 apply as they are. They also give LIMIT n, OFFSET and ties for nothing. The window would need "the last inner row", NULLs included, which no window function gives.
 
 Steps lose where both sides are large and the key is hot or absent, since they are then copied to every segment. A running sum of 1,000,000 rows with a tie-break took 3.6 s by steps,
-23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union, in 0.31 s. The nearest row of a table's own rows still takes steps.
+23 times the hand-written window. So a correlated aggregate over the outer rows' own table takes the union, in 0.31 s. So does a subquery's `ORDER BY ... LIMIT 1` over them, since IGNORE NULLS brought a function for the last inner row.
+By steps, `next-row` cost 20 times as much for ten times the rows, and 23 times the hand-written `lead`. By the union those are 7.8 and 3.9, though in an unoptimised build.
 At first the union was taken whenever the outer side read that table anywhere. That caught `s JOIN r ON r.at = (SELECT max(at) FROM r ...)`, and put the window above
 every pair of the join: 100 million for 20,000 rows a side with a hot key. Beside a join, the union now needs the bound's outer value to come from the table's only scan.
 
@@ -71,8 +72,8 @@ A recursion over 20 million rows did not fit, and each round read a whole partit
 
 ## What is left
 
-- These miss the target of 15 times the processor time for ten times the rows. When spilling: `float-tolerance` 91, `open-start` 64, `next-row` 58, `open-ended-period` 45,
-  `as-of-rate` 16, and `nested-prefixes` did not end in 8 s. In memory: `next-row` 22, `recursion-over-a-table` 20 and `nested-prefixes` 19. The band joins among them have a hot key or none.
+- In one run of all 46 cases on an optimised build of 5ab37403, four missed the target of 15 times the processor time for ten times the rows: `next-row`, as above,
+  `recursion-over-a-table` 19 (it begins to spill), `nested-prefixes` 15.8, and `open-ended-period` 19.5 when spilling (it begins to sort).
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.

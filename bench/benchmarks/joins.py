@@ -5,19 +5,18 @@ Load the `scattered` workload first, and run `joins.py DIR setup` once. Several 
 
 import argparse
 import json
-import os
 import re
 import subprocess
+import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import psycopg
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-def processor_seconds(pids):
-    stats = [Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids]
-    return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
+from harness.processes import processor_seconds
 
 
 def main():

@@ -13,17 +13,17 @@ import os
 import signal
 import statistics
 import subprocess
+import sys
 import time
 from pathlib import Path
 
 import psycopg
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
+
+from harness.processes import processor_seconds
+
 BLOCK_ROWS = 100_000
-
-
-def processor_seconds(pids):
-    fields = (Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2].split() for pid in pids)
-    return sum(int(it[11]) + int(it[12]) for it in fields) / os.sysconf("SC_CLK_TCK")
 
 
 def workloads(session, block, blocks):

@@ -7,7 +7,6 @@ cluster's processes, and of the seconds that the client waited. The answers must
 
 import argparse
 import json
-import os
 import random
 import re
 import statistics
@@ -21,10 +20,9 @@ import psycopg
 sys.path.insert(0, str(Path(__file__).parents[1] / "workloads"))
 from closebench import Query
 
+sys.path.append(str(Path(__file__).resolve().parents[1]))
 
-def processor_seconds(pids):
-    fields = (Path(f"/proc/{pid}/stat").read_text().rsplit(")", 1)[1].split() for pid in pids)
-    return sum(int(stat[11]) + int(stat[12]) for stat in fields) / os.sysconf("SC_CLK_TCK")
+from harness.processes import processor_seconds
 
 
 def measure(session, pids, sql):

@@ -8,20 +8,15 @@ import argparse
 import re
 import statistics
 import sys
-import time
 from pathlib import Path
 from string import Template
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 from harness.cluster import RELEASE_BUILD, Cluster
+from harness.processes import processor_seconds
 
 SHAPES = [(4, 2), (8, 4)]
-
-
-def processor_seconds(pids: list[int]) -> float:
-    """Reads each process's own clock, whose id Linux derives from the pid."""
-    return sum(time.clock_gettime(~pid << 3 | 2) for pid in pids)
 
 
 def measure(cluster: Cluster, queries: dict[str, str], args: argparse.Namespace) -> dict[str, tuple[float, object]]:

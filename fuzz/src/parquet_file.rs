@@ -38,6 +38,7 @@ fn load(folder: &LoadFolder, ty: Type) -> Result<()> {
     let mut reader = ParquetReader::open(folder, &file, 0, &copy, &Context::default(), &rows::account())?;
     // A short file can hold any number of equal rows, so only the first batches are read.
     for _ in 0..4 {
+        reader.decode()?;
         let Some(batch) = reader.take_batch(&mut |rejection| Err(rejection.error))? else { continue };
         rows::validate(&batch);
     }

@@ -5,7 +5,7 @@
 //! `r.at`. So a window turns the inner rows into [`steps`], each of which knows where the next begins, and an outer row
 //! joins just the step that it falls in. That is a band join, and both it and the window spill and share out a hot key.
 //!
-//! A running total over the outer rows' own table is one window instead: see [`merge`].
+//! Over the outer rows' own table, a running total or a subquery's one nearest row is one window instead: see [`merge`].
 //!
 //! Decorrelation does this for subqueries. [`joins`] does it for the same questions asked by a join.
 

@@ -61,7 +61,7 @@ impl Correlation {
     }
 
     /// A NULL loses every tie, and yet the query may want it after the rows that win.
-    fn has_misplaced_nulls(&self, wanted: &Nearest, inner: &Logical) -> bool {
+    pub(super) fn has_misplaced_nulls(&self, wanted: &Nearest, inner: &Logical) -> bool {
         wanted.order[1..self.parts.len()].iter().any(|key| !key.nulls_first && !is_never_null(&key.expr, inner))
     }
 

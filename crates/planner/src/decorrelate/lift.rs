@@ -170,6 +170,35 @@ impl Decorrelator<'_> {
         Ok(Some(left.take().join(JoinKind::Left, plan, Expr::all(predicates))))
     }
 
+    /// Gives each row of `left` the one row of an `ORDER BY ... LIMIT 1` over its own table, or NULLs.
+    pub(super) fn merge_nearest(&mut self, left: &Logical, plan: &Logical, outer: &Outer) -> Result<Option<Logical>> {
+        if let Logical::Project { input, exprs } = plan
+            && exprs.iter().all(|(_, expr)| expr.as_column().is_some_and(|it| input.outputs().contains(&it)))
+        {
+            let own = left.outputs().into_iter().map(|column| (column, column.into()));
+            let merged = self.merge_nearest(left, input, outer)?;
+            return Ok(merged.map(|merged| merged.project(own.chain(exprs.iter().cloned()).collect())));
+        }
+        let Logical::Limit { input, offset: 0, limit: Some(1) } = plan else { return Ok(None) };
+        let results = plan.outputs();
+        let mut input = Logical::clone(input);
+        let order = take_order(&mut input);
+        let may_merge = !self.is_in_step && !order.iter().any(|key| outer.is_used_by(&key.expr));
+        let Some(mut lifted) = may_merge.then(|| self.lift(input, outer)).flatten() else { return Ok(None) };
+        let wanted = Nearest { order: &order, offset: 0, count: 1, with_ties: false };
+        match lifted.correlation() {
+            Some(it)
+                if it.finds_by_merging(&wanted, &lifted.plan)
+                    && it.should_merge(left, &lifted.plan)
+                    && self.rules.try_fire(Rule::AsOfJoin) =>
+            {
+                self.rewrite(&mut lifted.plan)?;
+                Ok(Some(it.merged_nearest(left, lifted.plan, &wanted, &results, self.columns)))
+            }
+            _ => Ok(None),
+        }
+    }
+
     /// Lifts, provided that each outer row selects one value of some columns, which are returned.
     fn lift_equalities(&mut self, plan: Logical, outer: &Outer) -> Option<(Lifted, Vec<Column>)> {
         let lifted = self.lift(plan, outer)?;

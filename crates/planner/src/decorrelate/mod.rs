@@ -341,6 +341,14 @@ impl Decorrelator<'_> {
         outer: &Outer,
     ) -> Result<Logical> {
         let may_lift = self.rules.is_enabled(Rule::PredicateLifting) && !varies_by_outer_row(&right, outer);
+        let keeps_every_row = matches!(kind, JoinKind::Left | JoinKind::Single) && condition == Expr::TRUE;
+        if may_lift
+            && keeps_every_row
+            && let Some(merged) = self.merge_nearest(&left, &right, outer)?
+        {
+            self.rules.record(Rule::PredicateLifting);
+            return Ok(merged);
+        }
         let lifted = may_lift.then(|| self.lift(right.clone(), outer)).flatten();
         let Some(Lifted { plan: mut right, mut predicates, mut computed }) = lifted else {
             return self.join_by_domain(left, kind, right, condition, outer);
