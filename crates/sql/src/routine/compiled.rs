@@ -64,6 +64,17 @@ fn is_portable(expr: &Expr) -> bool {
     has_plain_types && !expr.is_volatile() && !expr.needs_coordinator()
 }
 
+/// A joined query may also ask about the session, as policies do: the answer is a constant of the caller's plan.
+fn is_portable_in_query(expr: &Expr) -> bool {
+    let mut expr = expr.clone();
+    expr.replace(&mut |part| {
+        let Expr::SystemFunctionCall { function, .. } = part else { return None };
+        let asks = ["current_setting", "pg_has_role"].contains(&&*function.name);
+        (asks && part.columns().is_empty() && !part.is_volatile()).then(|| Expr::null(part.ty()))
+    });
+    is_portable(&expr)
+}
+
 impl ProgramBuilder for Builder<'_, '_> {
     fn scope(&mut self) -> &mut StepScope {
         &mut self.scope
@@ -178,7 +189,7 @@ impl Builder<'_, '_> {
         refuse(self.scope.is_in_loop, "a query in a program's loop")?;
         let outputs = rows.outputs.iter().map(|(name, value)| (name.as_str(), value.clone()));
         let (mut plan, mut columns) = self.binder.project(rows.plan, outputs)?;
-        refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable)), "this query in a program")?;
+        refuse(any_node(&plan, |node| !node.exprs().into_iter().all(is_portable_in_query)), "this query in a program")?;
         let can_fail = can_fail(&plan);
         refuse(can_fail && !self.scope.handlers.is_empty(), "a query whose error a program would have to catch")?;
 
