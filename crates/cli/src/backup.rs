@@ -63,6 +63,9 @@ pub struct RestoreOptions {
     /// Give the restored table this name
     #[arg(long = "as", value_name = "NAME", value_parser = parse_name, requires = "table")]
     new_name: Option<QualifiedName>,
+    /// The database that the table is in
+    #[arg(long, requires = "table", default_value = model::catalog::DATABASE_NAME)]
+    database: String,
     /// Go on taking what the archive gains, read-only, until `ledgerline promote`
     #[arg(long, conflicts_with_all = ["at", "table", "cancel"])]
     follow: bool,
@@ -219,7 +222,11 @@ pub async fn restore(options: RestoreOptions) -> Result<()> {
         println!("{}", if was_unfinished { "The restore is cancelled." } else { "No restore is unfinished." });
         return Ok(());
     };
-    let table = options.table.map(|name| TableChoice { new_name: options.new_name.unwrap_or(name.clone()), name });
+    let table = options.table.map(|name| TableChoice {
+        new_name: options.new_name.unwrap_or(name.clone()),
+        name,
+        database: options.database,
+    });
     let mode = if options.follow { RestoreMode::Follow } else { RestoreMode::Plain };
     drive_restore(&client, AdvanceRestore { location, table, at: options.at, run: rand::random(), mode }).await?;
     if options.follow {

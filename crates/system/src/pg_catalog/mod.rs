@@ -14,6 +14,7 @@ mod indexes;
 mod names;
 mod object_names;
 mod partitions;
+mod policies;
 mod privileges;
 mod relations;
 mod resource_groups;
@@ -45,6 +46,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     object_names::MODULE,
     partitions::MODULE,
     external::MODULE,
+    policies::MODULE,
     privileges::MODULE,
     relations::MODULE,
     resource_groups::MODULE,
