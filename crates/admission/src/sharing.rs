@@ -138,6 +138,8 @@ impl<T> Queue<T> {
         let is_companion = |&(place, demand): &(u64, &Demand)| {
             let left_free = if place == oldest { 0 } else { oldest_demand.memory.minimum };
             !demand.is_memory_retry
+                && self.is_within_concurrency(demand)
+                && self.leaves_some_memory(demand, tally)
                 && (self.is_memory_bound(&first) || !self.is_memory_bound(demand))
                 && demand.work <= first.work.saturating_mul(MAX_WORK_RATIO)
                 && !would_spill(demand.memory.wanted)
@@ -171,6 +173,8 @@ mod tests {
         queue.join(reading(2, 0b11, 0, 1), "other table");
         queue.join(reading(1, 0b1100, 0, 1), "other columns");
         queue.join(reading(1, 0b11, 100, 1), "other days");
+        let all_days = Footprint { table: 1, columns: 0b11, period: None };
+        queue.join(Demand { footprint: Some(all_days), ..demand(1, 1000) }, "all days");
         queue.join(reading(1, 0b111, 20, 1), "companion");
         assert_eq!(started(&mut queue, now), ["first", "companion"]);
         queue.join(reading(1, 0b11, 0, 1), "late");
@@ -218,7 +222,7 @@ mod tests {
     fn a_short_query_does_not_wait_for_companions() {
         let mut queue = queue_of(&[(reading(1, 1, 0, 5), "long"); 40]);
         let now = Instant::now();
-        assert_eq!(started(&mut queue, now).len(), 15);
+        assert_eq!(started(&mut queue, now).len(), 12);
         queue.join(demand(10, 1), "short");
         assert_eq!(started(&mut queue, now), ["short"]);
     }

@@ -78,6 +78,7 @@ const PASSES: &[Pass] = passes! { |root, cx|
     remove_barriers, None => rewrite::remove_barriers(root, cx.rules);
     reveal_equalities, None => rewrite::reveal_equalities(root, cx.rules);
     prune, None => rewrite::prune(root, cx.outputs.clone(), cx.rules);
+    add_early_limits, None => rewrite::add_early_limits(root, cx.rules);
     eliminate_dependent_keys, None => rewrite::eliminate_dependent_keys(root, cx.outputs, cx.rules);
     merge_window_totals, None => rewrite::merge_window_totals(root, cx.rules);
     stream_to_limits, None => volatile::stream_to_limits(root);
