@@ -33,8 +33,6 @@ use crate::{
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
 const OLDEST_EVERY: u64 = 4;
-/// A batch that has begun ranks so many times lower. If it stalled, its first pages would be evicted before its last had come.
-const BEGUN_DIVISOR: u64 = 8;
 /// What a flow is charged for a request, and again for each [`BYTES_AS_DEAR_AS_A_REQUEST`] in it.
 const REQUEST_COST: Duration = Duration::from_millis(2);
 const BYTES_AS_DEAR_AS_A_REQUEST: f64 = (128 << 10) as f64;
@@ -202,7 +200,6 @@ impl Drop for PendingReads {
 struct Batch {
     /// By the bytes that its query had missed, with these.
     rank: u64,
-    has_begun: bool,
     flow: Flow,
     service: Arc<Service>,
     requests: VecDeque<FileRange>,
@@ -240,10 +237,7 @@ impl Queue {
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        self.insert(
-            number,
-            Batch { rank, has_begun: false, flow: service.flow(), service, requests, progress: progress.clone() },
-        );
+        self.insert(number, Batch { rank, flow: service.flow(), service, requests, progress: progress.clone() });
         PendingReads { number, progress }
     }
 
@@ -302,9 +296,6 @@ impl Queue {
             }
             if batch.requests.is_empty() {
                 self.withdraw(number);
-            } else if !batch.has_begun {
-                let batch = self.withdraw(number)?;
-                self.insert(number, Batch { rank: rank / BEGUN_DIVISOR, has_begun: true, ..batch });
             }
             if !is_shared {
                 self.requests_begun += 1;
@@ -474,7 +465,7 @@ mod tests {
         rig.submit(50, 10);
         rig.submit(1, 5);
         let order = [(); 8].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
-        assert_eq!(order, [1, 1, 1, 100, 1, 1, 100, 100], "one that has begun is finished first");
+        assert_eq!(order, [1, 1, 1, 100, 1, 1, 50, 100]);
     }
 
     #[test]
