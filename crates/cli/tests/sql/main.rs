@@ -15,6 +15,7 @@ mod feeds;
 mod foreign_keys;
 mod greenplum;
 mod keys;
+mod long_inserts;
 mod memory;
 mod narrow;
 mod nightly;
