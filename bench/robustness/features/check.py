@@ -31,6 +31,8 @@ PROMISES = {
     "called": "each transaction of a procedure is all or nothing",
     "undone, yet there": "what a procedure undoes is gone, and no handler catches a failure",
     "view": "a REFRESH is all or nothing",
+    "raises": "a change of a resource group is all or nothing",
+    "raises that the group lacks": "a change of a resource group is all or nothing",
     "turns": "a write under an advisory lock is all or nothing",
     "turns taken twice": "two holders of an advisory lock never both commit",
     **row_locks.PROMISES,

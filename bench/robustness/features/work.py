@@ -50,6 +50,7 @@ SCHEMA = f"""
     CREATE TABLE feature_turns (turn int, amount int) DISTRIBUTED BY (amount);
     CREATE RESOURCE GROUP feature_group WITH (CONCURRENCY=1);
     CREATE RESOURCE GROUP feature_altered WITH (CONCURRENCY=0);
+    CREATE TABLE feature_raises (amount int, did_agree bool) DISTRIBUTED BY (amount);
     CREATE ROLE feature_member RESOURCE GROUP feature_group IN ROLE pg_read_all_data, pg_write_all_data;
     CREATE PROCEDURE feature_steps(numbers int[]) LANGUAGE plpgsql AS $$
     DECLARE step int;
@@ -93,7 +94,8 @@ FIGURES = {
     "called": "sum(amount) FROM feature_called",
     "undone, yet there": "count(*) FROM feature_called WHERE amount <= 0",
     "view": "sum(amount) FROM feature_view",
-    "concurrency": CONCURRENCY,
+    "raises": "sum(amount) FROM feature_raises",
+    "raises that the group lacks": "count(*) FROM feature_raises WHERE NOT did_agree",
     "turns": "sum(amount) FROM feature_turns",
     "turns taken twice": "count(*) - count(DISTINCT turn) FROM feature_turns",
     "turns miscounted": """sum((SELECT count(*) FROM feature_turns e WHERE e.turn <= t.turn)) - count(*) * (count(*) + 1) / 2
@@ -340,9 +342,11 @@ def take_turn(write):
 
 def alter_group(write: "Write") -> None:
     """Its mark is made in a group that has one slot. A failure that kept the slot would stop every later one."""
-    write.effects["concurrency"] = write.number
+    write.effects["raises"] = write.number
     with write.transaction():
         write.run("SELECT pg_advisory_xact_lock(2, 2)")
+        # Groups, like rights, are always the latest, so a reader at an older snapshot could not compare them with rows.
+        write.run(f"INSERT INTO feature_raises SELECT {write.number}, coalesce(sum(amount), 0) = (SELECT {CONCURRENCY}) FROM feature_raises")
         write.run(f"ALTER RESOURCE GROUP feature_altered SET CONCURRENCY {write.value(f'SELECT {CONCURRENCY}') + write.number}")
         write.run("SET LOCAL ROLE feature_member")
 

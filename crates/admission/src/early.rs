@@ -109,13 +109,11 @@ impl<T> Queue<T> {
     }
 
     fn reason_to_start_early(&self, demand: &Demand, tally: &Tally) -> Option<Reason> {
-        // From disk, one that waits may share a pass, and one that starts early makes its own.
-        let short_work = self.workload.short_work() / if demand.footprint.is_some() { CLASS_RATIO as u32 } else { 1 };
         match demand {
             _ if demand.is_probe || demand.is_memory_retry || self.lane(demand) != Lane::Long => None,
             Demand { is_write: true, .. } => Some(Reason::Write),
             Demand { shape: None, .. } => None,
-            Demand { work, .. } if *work < short_work => Some(Reason::Short),
+            Demand { work, .. } if *work < self.workload.short_work() => Some(Reason::Short),
             // Queries that have not ended have not been measured, but their ages say enough.
             Demand { work, shape: Some(shape), .. }
                 if tally.stays.held_by_far_longer_than(*work) > tally.long / 2
