@@ -36,6 +36,7 @@ async fn a_policy_binds_old_snapshots_history_statistics_plans_and_clones() {
 
     counts_and_values_are_not_shown(&ann).await;
     clones_keep_the_policies(&admin, &ann).await;
+    other_dialects_are_bound_too(&admin, &ann).await;
     definitions_cannot_break_each_other(&admin, &cluster.connect().await).await;
     history_obeys_todays_rules(&admin, &ann).await;
     cluster.assert_nothing_panicked();
@@ -62,6 +63,20 @@ async fn clones_keep_the_policies(admin: &Session, ann: &Session) {
     assert_denied(ann, "CREATE TABLE mine CLONE pay FOR SYSTEM_TIME AS OF 'then'").await;
     admin.run("CREATE TABLE twin CLONE pay FOR SYSTEM_TIME AS OF 'then'; GRANT SELECT ON twin TO ann").await;
     assert_eq!(ann.value("SELECT count(*) FROM twin").await, "3");
+}
+
+async fn other_dialects_are_bound_too(admin: &Session, ann: &Session) {
+    admin.run("REVOKE ALL ON twin FROM ann; GRANT SELECT (id), DELETE ON twin TO ann").await;
+    ann.run("MERGE INTO twin USING (VALUES (1)) kept (n) ON id = n WHEN NOT MATCHED BY SOURCE THEN DELETE").await;
+    assert_eq!(admin.value("SELECT count(*) FROM twin").await, "7775");
+    assert_eq!(ann.value("SELECT * EXCLUDE (clerk, note) FROM twin").await, "1");
+    for sql in [
+        "SELECT * EXCLUDE (clerk) FROM twin",
+        "SELECT id FROM twin QUALIFY rank() OVER (ORDER BY note) = 1",
+        "SELECT ctid FROM twin",
+    ] {
+        assert_denied(ann, sql).await;
+    }
 }
 
 async fn definitions_cannot_break_each_other(one: &Session, other: &Session) {

@@ -4,9 +4,9 @@ use std::collections::{BTreeSet, HashMap};
 
 use expr::system::Pending;
 use leader::LockStatus;
-use model::catalog::DATABASE;
+use model::catalog::{Catalog, DATABASE};
 use model::version::{self, FormatVersion};
-use model::{LockMode, Lockable, Result, TxnId, Type, Value};
+use model::{LockMode, Lockable, ObjectId, Result, TxnId, Type, Value};
 use system::{Args, Module, NULL, function, relation};
 
 use super::{Live, Watcher};
@@ -15,7 +15,7 @@ pub(crate) const MODULE: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.pg_locks(12207), |live| for (lock, pid) in live.watcher.locks().await?.iter().copied() => {
             locktype: Text = type_name(lock.object),
-            database: Oid = DATABASE,
+            database: Oid = database_of(&live.watcher.view.catalog, lock.object),
             relation: Oid = relation_of(lock.object),
             page: Int4 = NULL,
             tuple: Int2 = NULL,
@@ -55,6 +55,12 @@ fn relation_of(object: Lockable) -> Option<u32> {
         Object(table) | Row { table, .. } | Compaction(table) | UnlockedRows(table) | Commit(table) => Some(table.0),
         Advisory { .. } => None,
     }
+}
+
+/// An advisory lock is the whole cluster's, and an uncommitted object is in no catalog. Both count as the asker's.
+fn database_of(catalog: &Catalog, object: Lockable) -> ObjectId {
+    let access = relation_of(object).and_then(|id| catalog.access(ObjectId(id)));
+    access.map_or(catalog.current_database(), |access| access.database.unwrap_or(DATABASE))
 }
 
 /// A row's hash is not shown, since its key could be guessed from that.
