@@ -7,6 +7,7 @@ mod aggregates;
 mod barriers;
 mod ctes;
 mod dependent_keys;
+mod early_limits;
 mod equalities;
 mod first_elements;
 mod implied;
@@ -32,6 +33,7 @@ pub use aggregates::{
 pub use barriers::remove as remove_barriers;
 pub use ctes::inline as inline_ctes;
 pub use dependent_keys::eliminate as eliminate_dependent_keys;
+pub use early_limits::add as add_early_limits;
 pub use equalities::reveal as reveal_equalities;
 pub use first_elements::shorten_arrays;
 pub use outer_joins::{full_to_left, strengthen as strengthen_joins};
