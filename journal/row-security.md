@@ -33,7 +33,7 @@ The barrier is then removed wherever nothing could leak, and the search for a jo
 Under three policies on the three largest tables, one of them with a subquery, no query of the close has a higher estimated cost than with the same WHERE. A test keeps that so. The close has not been timed under a policy.
 
 Removal is the risky part. Its first version leaked: a harmless `number = 20` above a view became `note::int = 20` beneath the view's join, since the search puts projections into conditions.
-It showed only under some statistics. So a test now runs 22 shapes of query over tables whose hidden rows make any evaluation fail.
+It showed only under some statistics. So a test now runs 26 shapes of query over tables whose hidden rows make any evaluation fail.
 
 ## Writes
 

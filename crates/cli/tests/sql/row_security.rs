@@ -131,7 +131,7 @@ const POISONED: &str = "
     ANALYZE";
 
 /// `@` stands for the relation, and `#` for the value that only its visible rows have.
-const PROBES: [&str; 22] = [
+const PROBES: [&str; 26] = [
     "count(*) FROM @ WHERE # = 2",
     "count(*) FROM @ WHERE # = 2 AND t.id < 9 OR # = 3 AND t.id > 99",
     "count(*) FROM @ JOIN kind k ON k.id = # WHERE k.family = 1",
@@ -151,6 +151,10 @@ const PROBES: [&str; 22] = [
     "count(*) FROM @ GROUP BY # HAVING # = 2",
     "count(DISTINCT #), min(#), count(*) FILTER (WHERE # = 2) FROM @",
     "t.id FROM @ ORDER BY # LIMIT 1",
+    "k.family FROM @ LEFT JOIN kind k ON k.id = t.kind ORDER BY # LIMIT 3",
+    "# FROM @ UNION ALL SELECT id FROM kind ORDER BY 1 LIMIT 3",
+    "n FROM kind k JOIN (SELECT # AS id, count(*) AS n FROM @ GROUP BY 1) g USING (id) WHERE k.family = 1",
+    "count(l.id) FROM @ LEFT JOIN kind k ON k.id = # LEFT JOIN kind l ON l.id = k.family",
     "max(rank) FROM (SELECT # AS n, rank() OVER (PARTITION BY # ORDER BY t.id) FROM @) w WHERE n = 2",
     "count(*) FROM (SELECT # AS n FROM @ UNION ALL SELECT id FROM kind) u JOIN kind ON id = n WHERE n = 2",
     "count(*) FROM (WITH c AS (SELECT # AS n FROM @) SELECT FROM c WHERE n = 2 UNION ALL SELECT FROM c WHERE n = 3) u",

@@ -1,8 +1,9 @@
 //! Which roles the grants on an object name: `aclexplode` and `pg_shdepend`.
 
-use model::catalog::{DATABASE, Grants, Privileges};
+use model::catalog::{Grants, Privileges};
 use model::{ObjectId, Result, RoleId, Type, Value};
 
+use super::policies::PG_POLICY;
 use super::relations::{PG_CLASS, PG_NAMESPACE};
 use super::routines::PG_PROC;
 use crate::{Args, Module, Snapshot, array, function, relation};
@@ -12,7 +13,7 @@ const PG_AUTHID: u32 = 1260;
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[relation!(pg_catalog.pg_shdepend(1214), |snapshot|
         for &(class, object, role, kind) in dependencies_on_roles(snapshot) => {
-            dbid: Oid = DATABASE,
+            dbid: Oid = snapshot.catalog.current_database(),
             classid: Oid = class,
             objid: Oid = object,
             objsubid: Int4 = 0,
@@ -30,14 +31,17 @@ fn dependencies_on_roles(snapshot: &Snapshot) -> impl Iterator<Item = (ObjectId,
     let schemas = catalog.schemas().map(|(_, id)| (PG_NAMESPACE.heading.id, id));
     let relations = catalog.relations().map(|relation| (PG_CLASS.heading.id, relation.id()));
     let routines = catalog.routines().map(|routine| (PG_PROC.heading.id, routine.id));
-    schemas.chain(relations).chain(routines).flat_map(move |(class, object)| {
+    let policies = catalog
+        .policies()
+        .flat_map(|(_, policy)| policy.roles.iter().map(|role| (PG_POLICY.heading.id, policy.id, *role, 'r')));
+    let rights = schemas.chain(relations).chain(routines).flat_map(move |(class, object)| {
         let owner = snapshot.owner(object);
         let grants = catalog.access(object).map(|access| access.effective_grants()).unwrap_or_default();
         let mut roles = vec![(owner, 'o')];
         roles.extend(grants.iter().filter(|(grantee, _)| *grantee != owner).map(|(grantee, _)| (grantee, 'a')));
-        roles.retain(|(role, _)| ![RoleId::BOOTSTRAP, RoleId::PUBLIC].contains(role));
         roles.into_iter().map(move |(role, kind)| (class, object, role, kind))
-    })
+    });
+    rights.chain(policies).filter(|(_, _, role, _)| ![RoleId::BOOTSTRAP, RoleId::PUBLIC].contains(role))
 }
 
 /// One of the columns of `aclexplode`, as text.
