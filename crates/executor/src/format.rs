@@ -2,9 +2,10 @@
 
 use std::num::NonZeroU32;
 use std::sync::Arc;
+use std::time::Duration;
 
 use model::call::Address;
-use model::catalog::{SequenceOperation, TableColumn};
+use model::catalog::{SequenceOperation, ServiceTerms, TableColumn};
 use model::{ObjectId, QueryId, RuleSet, SegmentStamp, Site, StorageId};
 use plan::physical::{NodeId, NodeMetrics, NodeObservation, Plan};
 
@@ -28,6 +29,7 @@ model::formats! {
         6 => context: expr::Context,
         7 => tuning: Tuning,
         #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
+        #[advisory(V4)] 20 => terms: Option<ServiceTerms>,
     }
 
     struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }
@@ -54,6 +56,7 @@ model::formats! {
         #[since(V2)] 46 => exported: Vec<String>,
         #[advisory(V4)] 47 => storages: Vec<StorageId>,
         #[since(V4)] 49 => row_names: Option<Vec<(ObjectId, u64)>>,
+        #[advisory(V4)] 60 => work: Option<Duration>,
     }
 
     call RunJob { 0 => job: Job, 1 => stamp: SegmentStamp, 2 => onward: Vec<Recipient> }

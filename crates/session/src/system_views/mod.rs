@@ -14,6 +14,7 @@ mod logbook;
 mod moves;
 pub(crate) mod pg_settings;
 mod queries;
+mod resource_groups;
 mod sessions;
 mod sizes;
 mod snapshots;
@@ -61,6 +62,7 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     SIZES,
     LAYOUT,
     advisory_functions::MODULE,
+    resource_groups::MODULE,
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,
