@@ -6,7 +6,7 @@
 //!
 //! Invariant: a change applies alike to the whole catalog and to any such view of it.
 
-use std::sync::{Arc, LazyLock};
+use std::sync::{Arc, OnceLock};
 
 use imbl::OrdMap;
 
@@ -36,8 +36,10 @@ pub(super) struct Namespace {
 }
 
 /// It is stored only once it has been altered.
-static FIRST: LazyLock<Arc<Database>> =
-    LazyLock::new(|| Arc::new(Database { id: DATABASE, name: DATABASE_NAME.to_owned(), settings: Vec::new() }));
+fn first_database<'a>() -> &'a Arc<Database> {
+    static FIRST: OnceLock<Arc<Database>> = OnceLock::new();
+    FIRST.get_or_init(|| Arc::new(Database { id: DATABASE, name: DATABASE_NAME.to_owned(), settings: Vec::new() }))
+}
 
 impl Catalog {
     /// The same catalog, as a session of this database sees it.
@@ -67,11 +69,11 @@ impl Catalog {
     }
 
     pub fn databases(&self) -> impl Iterator<Item = &Arc<Database>> {
-        (!self.databases.contains_key(&DATABASE)).then(|| &*FIRST).into_iter().chain(self.databases.values())
+        (!self.databases.contains_key(&DATABASE)).then(first_database).into_iter().chain(self.databases.values())
     }
 
     pub fn database(&self, id: ObjectId) -> Option<&Arc<Database>> {
-        self.databases.get(&id).or_else(|| (id == DATABASE).then(|| &*FIRST))
+        self.databases.get(&id).or_else(|| (id == DATABASE).then(first_database))
     }
 
     pub fn database_named(&self, name: &str) -> Result<&Arc<Database>> {
