@@ -4,7 +4,7 @@
 
 use std::time::SystemTime;
 
-use model::{ClusterId, Result};
+use model::{ClusterId, Result, SqlState};
 
 use crate::Archive;
 use crate::sealed::seal;
@@ -18,9 +18,12 @@ pub struct Fence {
 }
 
 impl Archive {
-    /// A damaged fence counts too.
-    pub async fn has_fence(&self) -> Result<bool> {
-        Ok(self.length_of(FENCE).await?.is_some())
+    /// The follower that has written a fence. A damaged one counts too, and is of no cluster in particular.
+    pub async fn fenced_by(&self) -> Result<Option<ClusterId>> {
+        match self.fence().await {
+            Err(error) if error.state == SqlState::DATA_CORRUPTED => Ok(Some(ClusterId(0))),
+            fence => Ok(fence?.map(|fence| fence.cluster)),
+        }
     }
 
     pub async fn fence(&self) -> Result<Option<Fence>> {

@@ -28,7 +28,7 @@ model::formats! {
         6 => gaps: u64,
         7 => increment: Option<Increment>,
         8 => base: Option<Base>,
-        #[since(V4)] 9 => is_final: bool,
+        #[since(V4)] 9 => fenced_by: Option<ClusterId>,
         #[since(V4)] 10 => has_staged: bool,
     }
 

@@ -13,7 +13,7 @@ use futures::stream::{self, BoxStream};
 use futures::{StreamExt, TryStreamExt};
 use model::catalog::Catalog;
 use model::version::FormatVersion;
-use model::{CommitNumber, Result, SqlError, SqlState, TxnId};
+use model::{ClusterId, CommitNumber, Result, SqlError, SqlState, TxnId};
 use protocol::{Archived, DatedCommit, OpenTransactions};
 
 use crate::sealed::{blocking, seal};
@@ -37,8 +37,8 @@ pub struct Record {
     pub gaps: u64,
     pub increment: Option<Increment>,
     pub base: Option<Base>,
-    /// Whether the cluster had seen a fence, so that no client can have committed anything later.
-    pub is_final: bool,
+    /// The follower whose fence the cluster had seen. The record is then *final*: no client commits anything later.
+    pub fenced_by: Option<ClusterId>,
     /// Whether a restore was filling storages, which a later record may give to a table without adding their files.
     pub has_staged: bool,
 }

@@ -106,7 +106,7 @@ impl Leader {
     }
 
     pub(crate) async fn unfence(&self, _: Unfence) -> Result<bool> {
-        let was_fenced = self.applied().state.is_fenced();
+        let was_fenced = self.applied().state.fenced_by().is_some();
         self.decree(Command::Archive(ArchiveChange::Unfence)).await.map(|()| was_fenced)
     }
 
@@ -276,7 +276,7 @@ impl Leader {
             gaps: last.map_or(0, |last| last.gaps + u64::from(continued.is_none())),
             increment,
             base,
-            is_final: state.is_fenced(),
+            fenced_by: state.fenced_by(),
             has_staged: state.restore().is_some_and(|restore| restore.table.is_some()),
         };
         let archived = record.summary();
@@ -370,15 +370,15 @@ impl Leader {
     /// Stops writes once a follower has been promoted, and archives the last commits at once, since it waits for those.
     async fn watch_for_fence(&self) -> Infallible {
         let look = async || {
-            if Archive::open(&self.archive_state()?.settings.location)?.has_fence().await? {
+            if let Some(follower) = Archive::open(&self.archive_state()?.settings.location)?.fenced_by().await? {
                 tracing::warn!("the archive has a fence: another cluster has been promoted, and this one is read-only");
-                self.note(ArchiveChange::Fence).await?;
+                self.note(ArchiveChange::Fence(follower)).await?;
                 self.backup(Backup { is_full: false }).await?;
             }
             Ok::<_, SqlError>(())
         };
         loop {
-            if !self.applied().state.is_fenced() {
+            if self.applied().state.fenced_by().is_none() {
                 let _reported_by_the_rounds = look().await;
             }
             sleep(CHECK_INTERVAL).await;

@@ -337,7 +337,7 @@ impl Leader {
             restoring_from: state.restore().filter(|_| state.follower().is_none()).map(|it| it.source.location.clone()),
             is_rolling_back: state.is_rolling_back(),
             follower: self.follower_status(state),
-            is_fenced: state.is_fenced(),
+            is_fenced: state.fenced_by().is_some(),
             owes_fence_to: state.promotion().filter(|it| !it.has_fenced).map(|it| it.source.location.clone()),
             error,
             failing_coordinators: peers.config.coordinator_ids().filter(|id| self.is_failing(*id)).collect(),

@@ -71,6 +71,9 @@ impl Leader {
         tracing::warn!("promoting the cluster, at {:?}", follower.source);
         let step = RestoreStep::Promote { has_fenced, is_lossless };
         self.commit_step(self.begin(), follower, step, changes, None).await?;
+        if has_fenced {
+            let _expires_by_itself = timeout(POLL_INTERVAL, self.end_lease(&follower.source)).await;
+        }
         Ok(Promotion { source: follower.source.clone(), has_fenced, is_lossless })
     }
 
@@ -103,7 +106,8 @@ impl Leader {
             let take = async {
                 loop {
                     let source = leader.report_following().await?.source;
-                    let is_final = open(&source).await?.record(source.record).await?.is_final;
+                    let last = open(&source).await?.record(source.record).await?;
+                    let is_final = last.fenced_by == Some(leader.log.peers.config.cluster_id);
                     if is_final || Instant::now() >= deadline {
                         return Ok(is_final);
                     }

@@ -144,6 +144,7 @@ impl Leader {
                 .hint("Run that again to finish it, or give it up with `ledgerline restore --cancel`."));
         }
         if state.follower().is_some() {
+            *plan = None;
             return self.report_following().await;
         }
         Archive::of(source.cluster, &source.location).await?;
@@ -176,7 +177,7 @@ impl Leader {
     }
 
     async fn begin_restore(self: &Arc<Self>, archive: &Archive, call: &AdvanceRestore) -> Result<RestoreReport> {
-        if self.applied().state.is_fenced() {
+        if self.applied().state.fenced_by().is_some() {
             return Err(refusal("another cluster has been promoted in this one's place, so it is read-only"));
         }
         if call.mode != RestoreMode::Plain && (call.table.is_some() || call.at.is_some()) {

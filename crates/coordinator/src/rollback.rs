@@ -46,8 +46,12 @@ impl Leader {
         for segment in state.layout().segment_ids() {
             match state.membership(segment).primary {
                 Some(primary) if self.heartbeats.is_answering(segment, primary) => {}
-                Some(_) => return Err(model::SqlError::interrupted(format!("segment {segment} is failing over"))),
-                None => lost.push(self.check_is_destroyed(state, segment).map(|()| segment)?),
+                // If it has never had a commit, an empty copy is whole.
+                None if state.last_commit(segment).0 > 0 => {
+                    self.check_is_destroyed(state, segment)?;
+                    lost.push(segment);
+                }
+                _ => return Err(refusal(format!("segment {segment} is failing over")).hint("Try again in a moment.")),
             }
         }
         if lost.is_empty() {

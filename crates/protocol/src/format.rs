@@ -251,7 +251,7 @@ model::formats! {
         3 => Release,
         4 => Advance { 0 => location: String, 1 => to: Archived },
         5 => Fail(0 => error: String),
-        6 => Fence,
+        6 => Fence(0 => follower: ClusterId),
         7 => Unfence,
     }
 
@@ -404,7 +404,7 @@ model::formats! {
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
         #[since(V4)] 70 => replaced_catalog: Option<TxnId>,
         #[since(V4)] 71 => promotion: Option<Arc<Promotion>>,
-        #[since(V4)] 72 => is_fenced: bool,
+        #[since(V4)] 72 => fenced_by: Option<ClusterId>,
         #[since(V4)] 48 => timeline: Option<Timeline>,
     }
 }

@@ -13,7 +13,7 @@ use model::call::{Call, TrafficClass};
 use model::{Batch, ColumnNumber, CommitNumber, Result, SegmentId, Site, SqlError, Type};
 use protocol::{CloneStorages, Cloned, Place, ReadPage, WritePage};
 use storage::{Chunk, ChunkId, FileRecord};
-use tokio::time::{Instant, sleep, sleep_until, timeout};
+use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::compaction::Rewrite;
@@ -234,7 +234,7 @@ async fn fetch_index(server: &Server, place: Place, chunk: ChunkId) -> Result<()
 async fn fetch_files(server: &Server) -> Result<Attempt> {
     let may_go_on = || !server.defers_backfill.load(Ordering::Relaxed) && server.store.file_counts().missing == 0;
     let log = server.store.files().undo_log();
-    let mut outcome = Ok(());
+    let failure = parking_lot::Mutex::new(None);
     // The newest are the likeliest to be wanted, and the last to be pruned.
     let mut chunks = log.partial_chunks();
     while let Some(chunk) = chunks.pop() {
@@ -244,23 +244,20 @@ async fn fetch_files(server: &Server) -> Result<Attempt> {
             blocking(move || store.complete_chunk(&chunk))
         };
         let files = lacking().await?;
-        for file in &files {
-            if !may_go_on() {
-                return Ok(Attempt::PutOff);
-            }
-            if !log.has_room() || chunk.is_obsolete() {
-                break;
-            }
-            let due = Instant::now() + Duration::from_secs_f64(file.length as f64 / server.backfill_rate.0 as f64);
-            outcome = outcome.and(fetch_file(server, &chunk, file).await);
-            sleep_until(due).await;
+        let fetch = async |file: Arc<FileRecord>| {
+            fetch_file(server, &chunk, &file).await.map_err(|error| *failure.lock() = Some(error)).is_ok()
+        };
+        let is_wanted = || may_go_on() && log.has_room() && !chunk.is_obsolete();
+        Backfill::default().run(&files, server.backfill_rate, is_wanted, &fetch).await;
+        if !files.is_empty() && !may_go_on() {
+            return Ok(Attempt::PutOff);
         }
         if !files.is_empty() {
             lacking().await?;
         }
         chunks.retain(|chunk| !chunk.is_obsolete());
     }
-    outcome.map(|()| Attempt::Done)
+    failure.into_inner().map_or(Ok(Attempt::Done), Err)
 }
 
 async fn fetch_file(server: &Server, chunk: &Arc<Chunk>, file: &Arc<FileRecord>) -> Result<()> {

@@ -291,7 +291,7 @@ fn awaited_copies(roster: &Roster, layout: &ClusterLayout) -> Vec<String> {
         let names: Vec<_> = hosts.iter().map(|host| layout.host(*host).name.as_str()).collect();
         let problem = format!("Segment {segment} has no primary: no copy that answers is known to have every commit.");
         match names.is_empty() {
-            true => problem,
+            true => format!("{problem} If they are all destroyed, see `ledgerline rollback`."),
             false => format!("{problem} It waits for {}, whose disk must be kept.", names.join(" or ")),
         }
     };

@@ -10,7 +10,7 @@ use std::time::{Duration, SystemTime};
 use imbl::Vector;
 use model::catalog::CatalogChange;
 use model::config::ArchiveSettings;
-use model::{CommitNumber, StorageId, codec};
+use model::{ClusterId, CommitNumber, StorageId, codec};
 
 use super::ClusterState;
 
@@ -71,8 +71,8 @@ pub enum ArchiveChange {
         to: Archived,
     },
     Fail(String),
-    /// A follower has been promoted, so the cluster takes no more writes.
-    Fence,
+    /// This follower has been promoted, so the cluster takes no more writes.
+    Fence(ClusterId),
     /// Takes writes again, and stops archiving.
     Unfence,
 }
@@ -108,8 +108,8 @@ impl ClusterState {
         self.archive.as_ref().filter(|archive| !archive.is_stopped)
     }
 
-    pub fn is_fenced(&self) -> bool {
-        self.is_fenced
+    pub fn fenced_by(&self) -> Option<ClusterId> {
+        self.fenced_by
     }
 
     /// The latest settings, even if archiving has been stopped since.
@@ -161,9 +161,9 @@ impl ClusterState {
                 archive.is_stopped = true;
                 archive.hold = None;
             }
-            (ArchiveChange::Fence, Some(archive)) if !archive.is_stopped => self.is_fenced = true,
-            (ArchiveChange::Unfence, _) if self.is_fenced => {
-                self.is_fenced = false;
+            (ArchiveChange::Fence(by), Some(archive)) if !archive.is_stopped => self.fenced_by = Some(*by),
+            (ArchiveChange::Unfence, _) if self.fenced_by.is_some() => {
+                self.fenced_by = None;
                 self.change_archive(&ArchiveChange::Stop);
             }
             (ArchiveChange::Hold, Some(archive)) if !archive.is_stopped => {

@@ -142,8 +142,8 @@ pub struct ClusterState {
     /// The step of a restore that last replaced the whole catalog.
     pub(crate) replaced_catalog: Option<TxnId>,
     pub(crate) promotion: Option<Arc<Promotion>>,
-    /// Whether the cluster has found a fence in its archive.
-    pub(crate) is_fenced: bool,
+    /// The follower whose fence the cluster has found in its archive.
+    pub(crate) fenced_by: Option<model::ClusterId>,
     pub(crate) timeline: Option<Timeline>,
 }
 

@@ -175,7 +175,7 @@ impl ClusterState {
     }
 
     pub fn is_read_only(&self) -> bool {
-        self.is_fenced || self.follower().is_some()
+        self.fenced_by.is_some() || self.follower().is_some()
     }
 
     /// Whether a restore is going to replace the whole catalog.
@@ -304,7 +304,7 @@ impl ClusterState {
             Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, "the cluster is being restored").hint(hint))
         } else if self.follower().is_some() {
             Err(read_only("the cluster follows an archive, and is read-only"))
-        } else if self.is_fenced {
+        } else if self.fenced_by.is_some() {
             Err(read_only("another cluster has been promoted in this one's place, so it is read-only"))
         } else {
             Ok(())
