@@ -52,7 +52,7 @@ def read_tables(connection: psycopg.Connection) -> Line:
 
 
 def inspect(connection: psycopg.Connection) -> Line:
-    line = read_tables(connection) | {"sequences": {}}
+    line: Line = read_tables(connection) | {"sequences": {}}
     for field, (sequence, table) in SEQUENCES.items():
         [[stored]] = connection.execute(f"SELECT coalesce(max(id), 0) FROM {table}")
         [[following]] = connection.execute(f"SELECT nextval('{sequence}')")

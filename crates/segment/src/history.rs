@@ -16,6 +16,7 @@ use storage::{Chunk, ChunkId, FileRecord};
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
+use crate::backfill::Backfill;
 use crate::compaction::Rewrite;
 use crate::peers::CHUNK_BYTES;
 use crate::server::{Server, check_segment};
