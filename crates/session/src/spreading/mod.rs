@@ -42,6 +42,9 @@ const MAX_LOCK_TIMEOUT: Duration = Duration::from_secs(2);
 /// A table rests for this many times its lock timeout after a failure.
 const REST_FACTOR: u32 = 2;
 
+/// A table's segments, and how far it has been spread over them.
+type State = (u16, Option<Spreading>);
+
 /// What the mover remembers of a table, for as long as it leads and the width stays. It only saves work.
 #[derive(Default)]
 struct Memory {
@@ -53,8 +56,8 @@ struct Memory {
     pacing: Pacing,
     /// Whether open writers have kept it from a lock for the longest that it waits.
     is_crowded: bool,
-    /// The table's segments and state, and the transactions that may have been bound before it had those.
-    earlier_writers: Option<((u16, Option<Spreading>), BTreeSet<TxnId>)>,
+    /// A state of the table, and the transactions that may have been bound before it had that.
+    earlier_writers: Option<(State, BTreeSet<TxnId>)>,
 }
 
 struct Mover<'a> {
