@@ -10,11 +10,14 @@ mod cluster;
 pub(crate) mod history;
 pub(crate) mod layout;
 mod locks;
+mod logbook;
+mod moves;
 pub(crate) mod pg_settings;
 mod queries;
 mod sessions;
 mod sizes;
 mod snapshots;
+mod statement_totals;
 mod statistics;
 
 use std::collections::HashMap;
@@ -61,6 +64,9 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,
+    logbook::MODULE,
+    moves::MODULE,
+    statement_totals::MODULE,
 ];
 
 pub(crate) static LISTING: Global<Listing> = Global::new(|| Listing::with(MODULES));
@@ -105,7 +111,7 @@ impl Watcher {
     }
 }
 
-fn timestamp(time: SystemTime) -> i64 {
+pub(crate) fn timestamp(time: SystemTime) -> i64 {
     time.duration_since(SystemTime::UNIX_EPOCH).unwrap_or_default().as_micros() as i64
 }
 
