@@ -26,6 +26,7 @@ mod reclamation;
 mod replanning;
 mod rights;
 mod row_locks;
+mod row_security;
 mod rules;
 mod scripts;
 mod sqllogictest;
