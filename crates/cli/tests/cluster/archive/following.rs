@@ -49,6 +49,7 @@ async fn a_smaller_follower_takes_every_kind_of_change_through_kills_pruning_and
 
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
     let earlier = contents(&reader).await;
+    make_governed_database(&source).await;
     for changes in [
         "DELETE FROM events WHERE id % 11 = 0; UPDATE events SET amount = id % 3; INSERT INTO mine DEFAULT VALUES",
         "UPDATE events SET amount = amount + 1; UPDATE events SET memo = 'z' WHERE id = 5; DELETE FROM rates WHERE rate = 3",
@@ -60,6 +61,7 @@ async fn a_smaller_follower_takes_every_kind_of_change_through_kills_pruning_and
         old.run(changes).await;
         assert_catches_up(&source, &follower).await;
     }
+    assert_has_governed_database(&follower).await;
     assert_eq!(contents(&reader).await[..3], earlier[..3]);
     assert!(!has_logged(&follower, "whole catalog") && !has_logged(&follower, "latest base"));
 

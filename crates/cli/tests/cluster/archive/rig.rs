@@ -5,7 +5,7 @@ use std::path::{Path, PathBuf};
 
 use nix::sys::stat::Mode;
 use serde_json::Value;
-use testbed::{Cluster, ObjectServer, eventually};
+use testbed::{Cluster, ObjectServer, Session, eventually};
 
 use crate::LEDGERLINE;
 
@@ -94,4 +94,27 @@ impl HungFile {
         let _other_end = fs::File::options().read(true).write(true).open(&self.path).unwrap();
         fs::rename(self.original, self.path).unwrap();
     }
+}
+
+/// Makes a second database, with a table of which the role `clerk` sees three rows.
+pub async fn make_governed_database(cluster: &Cluster) {
+    cluster.connect().await.run("CREATE DATABASE sales").await;
+    let definitions = "
+        CREATE TABLE deals AS SELECT generate_series(1, 10) AS n;
+        CREATE TABLE allowed AS SELECT generate_series(1, 3) AS n;
+        CREATE TEMP TABLE scratch (n int);
+        GRANT SELECT (n) ON deals, allowed TO clerk;
+        ALTER TABLE deals ENABLE ROW LEVEL SECURITY;
+        CREATE POLICY few ON deals USING (n IN (SELECT n FROM allowed))";
+    connect_to_sales(cluster).await.run(definitions).await;
+}
+
+pub async fn assert_has_governed_database(cluster: &Cluster) {
+    let counts = "SELECT count(n) FROM deals; SET ROLE clerk; SELECT count(n) FROM deals";
+    assert_eq!(connect_to_sales(cluster).await.rows(counts).await, ["10", "3"]);
+}
+
+async fn connect_to_sales(cluster: &Cluster) -> Session {
+    let dsn = cluster.dsn().replace("/ledgerline?", "/sales?");
+    eventually("the database takes a session", async || Session::open(&dsn).await.ok()).await
 }

@@ -14,6 +14,7 @@ use crate::restart::assert_mirrors_equal_primaries;
 async fn run_ahead_of_the_archive(cluster: &Cluster) -> Vec<String> {
     let session = cluster.connect().await;
     session.run(&format!("{EVENTS}; {DEFINITIONS}")).await;
+    make_governed_database(cluster).await;
     session.run("SELECT ledgerline.keep_snapshot('december')").await;
     succeeds(cluster, &["backup"]).await;
     fails_with(cluster, &["rollback", "--accept-loss"], "nothing to roll back").await;
@@ -40,6 +41,7 @@ async fn assert_is_whole_again(cluster: &Cluster, location: &str, archived: &[St
     let status = cluster.await_health().await;
     let session = cluster.connect().await;
     assert_eq!(contents(&session).await, archived);
+    assert_has_governed_database(cluster).await;
     assert_eq!(session.value("SELECT count(*) FROM gp_snapshots").await, "0");
     for segment in [1, 2] {
         let copies = status.copies_of(segment).0;
