@@ -17,6 +17,7 @@ mod partitions;
 mod policies;
 mod privileges;
 mod relations;
+mod resource_groups;
 mod roles;
 mod routine_sql;
 mod routines;
@@ -48,6 +49,7 @@ pub(crate) const MODULES: &[Module<Snapshot>] = &[
     policies::MODULE,
     privileges::MODULE,
     relations::MODULE,
+    resource_groups::MODULE,
     roles::MODULE,
     routines::MODULE,
     sequences::MODULE,
