@@ -83,10 +83,13 @@ during a move is copied unless its rows are at their homes.
 ## Slots for spare segments
 
 `retire` stopped with "could run out of slots" in the fault checks, and a host that was cut off got the blame. A test of that guess found no such refusal in a cluster that had never shrunk.
-The cause was the spare segments. Seven hosts have 28 copies, and four hosts have 32 slots, so no host's copies could be replaced. A cut-off host only makes the plan less even, and the refusal come sooner.
+The cause was the spare segments. Seven hosts have 28 copies, and four hosts have 32 slots, so no host's copies could be replaced. A cut-off host probably makes the plan less even, and the refusal come sooner.
 
 Spare segments cannot go while history needs them, and a slot is a port, in a range that firewalls and neighbours on loopback have fixed. But four ports of that range serve only clusters of two hosts, so a retirement makes slots of those.
 And a plan that the answering hosts cannot hold now counts on the silent ones too.
+
+`faults --growth --only cut_host --faults 6 --clusters 1` gave the refusal at its sixth fault. With the change it did not get that far, at a load average of over 200. A retirement took 272 s where 240 are allowed,
+and for 112 s of that one primary waited for a gap between writers, some of which stayed open for 40 s. A mirror can take open transactions over, so a switchover off a retiring host need not wait for ever. That is not built.
 
 ## Writers that overlap
 
