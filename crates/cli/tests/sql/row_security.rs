@@ -36,6 +36,7 @@ async fn a_policy_binds_old_snapshots_history_statistics_plans_and_clones() {
 
     counts_and_values_are_not_shown(&ann).await;
     clones_keep_the_policies(&admin, &ann).await;
+    other_dialects_are_bound_too(&admin, &ann).await;
     definitions_cannot_break_each_other(&admin, &cluster.connect().await).await;
     history_obeys_todays_rules(&admin, &ann).await;
     cluster.assert_nothing_panicked();
@@ -62,6 +63,20 @@ async fn clones_keep_the_policies(admin: &Session, ann: &Session) {
     assert_denied(ann, "CREATE TABLE mine CLONE pay FOR SYSTEM_TIME AS OF 'then'").await;
     admin.run("CREATE TABLE twin CLONE pay FOR SYSTEM_TIME AS OF 'then'; GRANT SELECT ON twin TO ann").await;
     assert_eq!(ann.value("SELECT count(*) FROM twin").await, "3");
+}
+
+async fn other_dialects_are_bound_too(admin: &Session, ann: &Session) {
+    admin.run("REVOKE ALL ON twin FROM ann; GRANT SELECT (id), DELETE ON twin TO ann").await;
+    ann.run("MERGE INTO twin USING (VALUES (1)) kept (n) ON id = n WHEN NOT MATCHED BY SOURCE THEN DELETE").await;
+    assert_eq!(admin.value("SELECT count(*) FROM twin").await, "7775");
+    assert_eq!(ann.value("SELECT * EXCLUDE (clerk, note) FROM twin").await, "1");
+    for sql in [
+        "SELECT * EXCLUDE (clerk) FROM twin",
+        "SELECT id FROM twin QUALIFY rank() OVER (ORDER BY note) = 1",
+        "SELECT ctid FROM twin",
+    ] {
+        assert_denied(ann, sql).await;
+    }
 }
 
 async fn definitions_cannot_break_each_other(one: &Session, other: &Session) {
@@ -116,7 +131,7 @@ const POISONED: &str = "
     ANALYZE";
 
 /// `@` stands for the relation, and `#` for the value that only its visible rows have.
-const PROBES: [&str; 22] = [
+const PROBES: [&str; 26] = [
     "count(*) FROM @ WHERE # = 2",
     "count(*) FROM @ WHERE # = 2 AND t.id < 9 OR # = 3 AND t.id > 99",
     "count(*) FROM @ JOIN kind k ON k.id = # WHERE k.family = 1",
@@ -136,6 +151,10 @@ const PROBES: [&str; 22] = [
     "count(*) FROM @ GROUP BY # HAVING # = 2",
     "count(DISTINCT #), min(#), count(*) FILTER (WHERE # = 2) FROM @",
     "t.id FROM @ ORDER BY # LIMIT 1",
+    "k.family FROM @ LEFT JOIN kind k ON k.id = t.kind ORDER BY # LIMIT 3",
+    "# FROM @ UNION ALL SELECT id FROM kind ORDER BY 1 LIMIT 3",
+    "n FROM kind k JOIN (SELECT # AS id, count(*) AS n FROM @ GROUP BY 1) g USING (id) WHERE k.family = 1",
+    "count(l.id) FROM @ LEFT JOIN kind k ON k.id = # LEFT JOIN kind l ON l.id = k.family",
     "max(rank) FROM (SELECT # AS n, rank() OVER (PARTITION BY # ORDER BY t.id) FROM @) w WHERE n = 2",
     "count(*) FROM (SELECT # AS n FROM @ UNION ALL SELECT id FROM kind) u JOIN kind ON id = n WHERE n = 2",
     "count(*) FROM (WITH c AS (SELECT # AS n FROM @) SELECT FROM c WHERE n = 2 UNION ALL SELECT FROM c WHERE n = 3) u",
