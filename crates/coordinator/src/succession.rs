@@ -9,8 +9,8 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use model::Term;
 use model::call::{Call, TrafficClass};
-use model::{Term, TxnId};
 use tokio::sync::watch;
 
 use crate::drain::is_on_draining_host;

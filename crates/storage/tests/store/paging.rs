@@ -68,13 +68,22 @@ fn deletes_that_are_paged_out_still_conflict() {
 }
 
 #[test]
-fn a_row_that_two_transactions_deleted_counts_once_at_the_latest_snapshot() {
+fn a_transaction_cannot_read_a_snapshot_in_which_another_has_deleted_its_rows_too() {
     let folder = Folder::new();
     folder.autocommit(|it| insert(it, &[1, 2, 3, 4]));
     let mut txn = folder.begin();
     folder.run(&mut txn, |it| delete(it, |row| row <= 2)).unwrap();
-    txn.snapshot = folder.autocommit(|it| delete(it, |row| row <= 2));
-    assert_eq!(folder.rows_seen_by(&txn), [3, 4]);
+    txn.snapshot = folder.autocommit(|it| delete(it, |row| row == 4));
+    folder.store.reclaim(txn.snapshot, None);
+    folder.store.tidy().unwrap();
+    assert_eq!(folder.rows_seen_by(&txn), [3]);
+    txn.snapshot = folder.autocommit(|it| delete(it, |row| row == 2));
+    for _before_and_after_settling in 0..2 {
+        let statement = folder.statement(txn.snapshot, Some(&txn.own)).unwrap();
+        assert_eq!(statement.files(TABLE).err().unwrap().state, model::SqlState::SERIALIZATION_FAILURE);
+        folder.store.reclaim(txn.snapshot, None);
+        folder.store.tidy().unwrap();
+    }
 }
 
 #[test]
@@ -123,4 +132,21 @@ fn a_store_with_too_many_files_refuses_more_and_takes_the_work_that_leaves_fewer
     folder.reclaim(folder.autocommit(|it| compact(it, 100)));
     assert_eq!(refusal(), None);
     assert_eq!(folder.rows(), Vec::from_iter(1..=40));
+}
+
+#[test]
+fn writers_are_held_back_until_what_they_left_behind_is_reclaimed() {
+    let folder = Folder::new();
+    folder.store.keep_within(64 << 20);
+    let mut commits = 0;
+    while !folder.store.holds_writers_back() {
+        folder.autocommit(|it| (0..100).for_each(|row| insert(it, &[row])));
+        commits += 1;
+    }
+    assert!((20..50).contains(&commits), "{commits}");
+    let emptied = folder.autocommit(|it| delete(it, |_| true));
+    folder.store.tidy().unwrap();
+    assert!(folder.store.holds_writers_back() && folder.store.is_crowded());
+    folder.reclaim(emptied);
+    assert!(!folder.store.holds_writers_back() && !folder.store.is_crowded());
 }
