@@ -3,12 +3,12 @@
 
     isolation.py CHECKOUT/src/test/isolation/specs [--only merge-update] [--most 40]
 
-Ledgerline locks tables where PostgreSQL locks rows, so a step may wait longer, and its session's later steps wait with it. A
+Ledgerline may lock a table where PostgreSQL locks rows, so a step may wait longer, and its session's later steps wait with it. A
 permutation therefore passes if PostgreSQL gives the same either for the steps as they are written, or in the order in which Ledgerline
 ended them. A step that Ledgerline refuses (0A000), or fails with a retryable error, is made to fail on PostgreSQL too, so that the
 rest is still compared. Both get REPEATABLE READ for SERIALIZABLE, and neither gets a statement of the setup that the other refuses, or a
 setting that Ledgerline lacks, or the columns that locate a row. Neither is given the setup's foreign keys, and random() is a constant.
-Writers do not wait for each other's keys. The list may demand that a permutation agrees when PostgreSQL runs whole sessions in the order of their commits.
+The list may demand that a permutation agrees when PostgreSQL runs whole sessions in the order of their commits.
 
 It prints each difference and the count of each verdict, and exits with 1 if more of a spec's permutations differ than isolation-differences.txt allows.
 The specs' expected outputs are not used. PostgreSQL is used by a role that is no superuser.

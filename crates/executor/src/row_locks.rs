@@ -8,10 +8,11 @@
 use std::sync::Arc;
 
 use columnar::{RowSet, VisibleFile};
-use expr::{Column, ColumnId, Context};
+use expr::{Column, ColumnId, Context, Expr};
 use memory::Account;
 use model::catalog::TableColumn;
-use model::{ObjectId, Result, StorageId};
+use model::distribution::hash_values;
+use model::{ObjectId, Result, StorageId, Value};
 
 use crate::rowset::placement::Placement;
 
@@ -75,6 +76,14 @@ impl LockKey {
             names.extend(hashes.filter(|(row, _)| is_named(*row)).map(|(_, hash)| hash ^ salt));
         }
         Ok(names)
+    }
+
+    /// The name that a row with these constants in the key would have.
+    pub fn name_of(&self, values: impl Iterator<Item = Expr>, context: &Context) -> Result<Option<u64>> {
+        let evaluate = |key: Expr| Ok((expr::evaluate_constant(&key, context)?, key.ty()));
+        let values = values.map(expr::key_of).map(evaluate).collect::<Result<Vec<_>>>()?;
+        let is_named = !self.skips_nulls || values.iter().all(|(value, _)| *value != Value::Null);
+        Ok(is_named.then_some(hash_values(&values)? ^ self.salt()))
     }
 
     /// Tells equal values in different keys apart. A key's id would not do, since ATTACH and DETACH change it.

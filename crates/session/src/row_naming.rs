@@ -5,8 +5,10 @@
 
 use executor::{LockKey, NamedTable};
 use model::catalog::{Index, Table, Timing};
-use model::{ColumnNumber, ObjectId};
-use sql::Target;
+use model::{ColumnNumber, ObjectId, Result};
+use sql::{ProposedKeys, Target};
+
+use crate::written::Written;
 
 /// In a table without a key, rows are told apart by their distribution key and so many of their first columns.
 const NAMING_COLUMNS: usize = 16;
@@ -48,6 +50,20 @@ pub(crate) fn of_target(target: &Target, root: &Table, is_tentative: bool) -> Na
     new.extend(target.matched_by.as_ref().filter(|_| is_tentative).map(|numbers| by_columns(table, numbers, true)));
     let old = if is_tentative && target.deletes { keys_of_rows(root) } else { Vec::new() };
     NamedTable { old, new, ..unnamed(table, target.root) }
+}
+
+/// Adds the names of the rows that ON CONFLICT has met and left alone.
+pub(crate) fn add_unchanged_rows(target: &Target, written: &mut Written, context: &expr::Context) -> Result<()> {
+    for ProposedKeys { key, columns, stay_locked } in &target.proposed {
+        let Some(key) = target.table.keys().find(|it| it.id == *key) else { continue };
+        let key = by_key(&target.table, key);
+        for row in 0..columns.first().map_or(0, Vec::len) {
+            let name = key.name_of(columns.iter().map(|values| values[row].clone()), context)?;
+            let unchanged = name.map(|name| (target.root, name)).filter(|name| !written.row_names.contains(name));
+            if *stay_locked { &mut written.row_names } else { &mut written.met_rows }.extend(unchanged);
+        }
+    }
+    Ok(())
 }
 
 fn unnamed(table: &Table, root: ObjectId) -> NamedTable {

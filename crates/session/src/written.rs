@@ -16,7 +16,9 @@ pub(crate) struct Written {
     pub rejected: u64,
     /// The names that the segments were asked to give its rows, each with its table.
     pub row_names: BTreeSet<(ObjectId, u64)>,
-    /// Whether they were not asked, or there were too many.
+    /// The names of the rows for which DO NOTHING did nothing. It waits for their locks, but need not keep them.
+    pub met_rows: BTreeSet<(ObjectId, u64)>,
+    /// Whether the segments were not asked, or there were too many.
     pub has_unnamed_rows: bool,
     /// Whether the transaction has locked all that there was to name.
     pub are_rows_locked: bool,

@@ -48,6 +48,7 @@ mod partitions;
 mod past;
 mod prepared_literals;
 mod program_builder;
+mod proposed_keys;
 mod query;
 mod recorder;
 mod refusal;
@@ -83,8 +84,8 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement, TableClone,
-    Target, TransactionMode, Validation, Write, WriteVerb,
+    ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape, Statement,
+    TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_name, parse_type, without_passwords};

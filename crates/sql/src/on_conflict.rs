@@ -19,6 +19,7 @@ use model::{LockMode, Result, Since, SqlError, SqlState, Type};
 use plan::WindowFunction;
 use plan::logical::{Check, JoinKind, Logical, Recent};
 
+use crate::ProposedKeys;
 use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
@@ -107,6 +108,18 @@ impl Binder<'_> {
         self.lock(table.key_lock().unwrap_or(first.id), LockMode::ModifyRows);
         if clause.arbiter != Arbiter::Any {
             self.require_on_rows(table.id, Privileges::SELECT);
+        }
+        if !matches!(clause.update, Some((_, None))) {
+            let stay_locked = clause.update.is_some();
+            for key in &arbiters {
+                match self.proposed_values(&rows.plan, &of_key(table, key, &rows.values)) {
+                    Some(columns) => {
+                        self.target_of(table).proposed.push(ProposedKeys { key: key.id, columns, stay_locked })
+                    }
+                    None if stay_locked => self.lock(table.id, LockMode::Modify),
+                    None => {}
+                }
+            }
         }
         // As in PostgreSQL, even a row that will not be inserted must pass the table's other constraints.
         let mut checks = self.row_checks(table, &rows.values, &[])?;

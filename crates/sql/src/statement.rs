@@ -191,6 +191,8 @@ pub struct Target {
     pub arbiters: Vec<ObjectId>,
     /// The keys that ON CONFLICT goes by, hints included.
     pub conflict_keys: Vec<ObjectId>,
+    /// Those of their values that are known, if ON CONFLICT may leave a row alone.
+    pub proposed: Vec<ProposedKeys>,
     /// For a MERGE that may insert, the columns that its ON equates with the source.
     pub matched_by: Option<Vec<model::ColumnNumber>>,
     /// The enforced foreign keys in which the new rows may have new values.
@@ -203,6 +205,15 @@ pub struct Target {
     pub orphans: Vec<Orphans>,
     /// The statement changes one row at most, and makes all of its calls before that.
     pub is_one_row: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct ProposedKeys {
+    pub key: ObjectId,
+    /// For each of the key's columns, a constant for each row.
+    pub columns: Vec<Vec<expr::Expr>>,
+    /// Whether a row that is left alone stays locked, as it does under DO UPDATE and not under DO NOTHING.
+    pub stay_locked: bool,
 }
 
 impl Target {

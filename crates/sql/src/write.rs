@@ -370,6 +370,7 @@ impl Binder<'_> {
                 keys: Vec::new(),
                 arbiters: Vec::new(),
                 conflict_keys: Vec::new(),
+                proposed: Vec::new(),
                 matched_by: None,
                 references: Vec::new(),
                 referrers: Vec::new(),

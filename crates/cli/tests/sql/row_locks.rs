@@ -86,6 +86,16 @@ async fn keys_are_locked_by_value(first: &Session, second: &Session) {
     tokio::join!(second.run("INSERT INTO t VALUES (600, 1)"), once_awaited(first, "COMMIT"));
     assert_eq!(first.rows("SELECT * FROM t WHERE id >= 600 ORDER BY 1").await, ["600|1", "601|1"]);
 
+    // ON CONFLICT also waits for a row that it would leave alone, though DO NOTHING does not keep it locked.
+    let if_two = format!("{} WHERE t.n = 2 RETURNING n", upsert(600));
+    first.run("BEGIN; UPDATE t SET n = 2 WHERE id = 600").await;
+    assert_eq!(tokio::join!(second.value(&if_two), once_awaited(first, "COMMIT")).0, "3");
+    let if_new = "INSERT INTO t VALUES (600, 4), (601, 4) ON CONFLICT DO NOTHING RETURNING id";
+    first.run(&format!("BEGIN; {if_new}")).await;
+    assert!(second.rows(if_new).await.is_empty());
+    first.run("DELETE FROM t WHERE id = 601").await;
+    assert_eq!(tokio::join!(second.rows(if_new), once_awaited(first, "COMMIT")).0, ["601"]);
+
     // Values that are equal, though they are stored differently, have one lock. NULLs have none.
     first.run("CREATE TABLE loose (a numeric, b jsonb, c float8, d interval, UNIQUE (a, b, c, d))").await;
     first.run("BEGIN; INSERT INTO loose VALUES (1.0, '[2.0]', 0, '1 day'), (NULL, NULL, NULL, NULL)").await;

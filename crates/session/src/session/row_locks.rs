@@ -10,6 +10,7 @@
 //! Invariant: an attempt counts only if no transaction has changed its rows between its snapshot and its locks, or else
 //! the segments will fail its commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{Delivery, ReadView};
@@ -79,6 +80,10 @@ fn is_repeatable(bound: &Bound) -> bool {
 
 fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockMode)> {
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
+}
+
+fn row_locks(names: &BTreeSet<(ObjectId, u64)>) -> Vec<(Lockable, LockMode)> {
+    names.iter().map(|&(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)).collect()
 }
 
 fn search_of(query: &Query) -> Result<Query> {
@@ -221,10 +226,20 @@ impl Session {
         let before = locking.before.as_ref().expect("a tentative statement has taken locks");
         let is_fixed = self.open_transaction().has_fixed_snapshot();
         let has_written = !written.statements.is_empty();
-        let grant = self.lock_named_rows(written, Wait::SparingRowsAfter(before.last_batch)).await?;
+        let wait = Wait::SparingRowsAfter(before.last_batch);
         // At a fixed snapshot, the second attempt has had the segments say whether the change was to its rows.
-        if matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit() || is_fixed && locking.is_repeated())
-        {
+        let is_checked = is_fixed && locking.is_repeated();
+        let counts =
+            |grant| matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit() || is_checked);
+        let mut grant = self.lock_named_rows(written, wait).await?;
+        if counts(grant) && !written.met_rows.is_empty() {
+            let kept = self.open_transaction().locks();
+            grant = self.lock_all(&row_locks(&written.met_rows), wait).await?;
+            if counts(grant) {
+                self.open_transaction().writer().await?.release_locks_since(&kept);
+            }
+        }
+        if counts(grant) {
             if has_written {
                 self.open_transaction().pin(snapshot, false);
             }
@@ -250,8 +265,7 @@ impl Session {
     }
 
     async fn lock_named_rows(&mut self, written: &mut Written, wait: Wait) -> Result<Grant> {
-        let row = |(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive);
-        let rows: Vec<_> = std::mem::take(&mut written.row_names).into_iter().map(row).collect();
+        let rows = row_locks(&std::mem::take(&mut written.row_names));
         let grant = match written.has_unnamed_rows {
             true => Grant::TooMany,
             false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },

@@ -298,6 +298,10 @@ impl Session {
         };
         let mut written = Written::default();
         written.add(&finished, count);
+        if tentative_at.is_some() && !written.has_unnamed_rows {
+            let add = |target| crate::row_naming::add_unchanged_rows(target, &mut written, &self.context);
+            self.memory.guarded(|| targets.iter().try_for_each(add))?;
+        }
         match tentative_at {
             Some(snapshot) if !Box::pin(self.lock_rows(&mut written, &snapshot, locking)).await? => return Ok(None),
             Some(_) => {}
