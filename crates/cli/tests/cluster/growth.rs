@@ -295,6 +295,56 @@ async fn a_move_waits_for_an_open_writer_without_holding_up_others_and_new_hosts
 }
 
 #[tokio::test]
+async fn a_table_moves_though_some_writer_is_always_open_and_its_key_holds_between_them() {
+    let mut cluster = start(3, 4, 1, &[]).await;
+    let writers = [cluster.connect().await, cluster.connect().await];
+    writers[0].run("CREATE TABLE t (n int PRIMARY KEY); INSERT INTO t SELECT generate_series(0, 999)").await;
+    rebalance(&cluster, &["--throttle=100"]).await;
+    let insert = |batch: usize| format!("BEGIN; INSERT INTO t SELECT generate_series({batch}00, {batch}99)");
+    let mut batch = 10;
+    writers[0].run(&insert(batch)).await;
+    grow(&mut cluster, 4).await;
+    let rival = cluster.connect().await;
+    let is_done = Cell::new(false);
+    let hand_over = async {
+        while !is_done.get() {
+            writers[(batch + 1) % 2].run(&insert(batch + 1)).await;
+            // It may place the same keys by a later state of the table than the writer that is about to commit.
+            let same_keys = insert(batch);
+            let (inserted, ()) = tokio::join!(rival.try_rows(&same_keys), writers[batch % 2].run("COMMIT"));
+            let refusal = inserted.and(rival.try_rows("COMMIT").await).unwrap_err();
+            assert_eq!(testbed::sqlstate(&refusal), Some("23505"));
+            batch += 1;
+        }
+        writers[batch % 2].run("COMMIT").await;
+    };
+    let resize = async {
+        rebalance(&cluster, &[]).await;
+        is_done.set(true);
+    };
+    tokio::join!(hand_over, resize);
+    rival.run("CREATE TABLE twin AS TABLE t DISTRIBUTED BY (n)").await;
+    let found = "SELECT count(*), count(DISTINCT t.gp_segment_id) FROM t JOIN twin USING (n) WHERE t.gp_segment_id = twin.gp_segment_id";
+    assert_eq!(rival.rows(found).await, [format!("{}00|4", batch + 1)]);
+}
+
+#[tokio::test]
+async fn a_cluster_whose_spare_segments_outgrow_its_first_slots_still_survives_the_loss_of_a_host() {
+    let cluster = start(5, 5, 1, &[]).await;
+    cluster.connect().await.run("CREATE TABLE t AS SELECT generate_series(1, 1000) AS n DISTRIBUTED BY (n)").await;
+    for host in ["--host=h4", "--host=h3"] {
+        cluster.ledgerline(&["retire", host, "--timeout=300"]).await.unwrap();
+    }
+    cluster.await_health().await.on_host("h2").kill();
+    let has_every_segment = |status: &testbed::Status| {
+        let copies = status.select(|it| it.host != "h2" && it.segment.is_some() && it.is_running());
+        copies.0.len() == 10 && status.takes_writes
+    };
+    cluster.await_status("each of two hosts runs five copies", has_every_segment).await;
+    assert_eq!(cluster.connect().await.rows("SELECT count(*) FROM t").await, ["1000"]);
+}
+
+#[tokio::test]
 async fn a_restore_into_a_wider_cluster_spreads_even_from_a_moment_after_a_host_retired() {
     let original = start(4, 4, 1, &[]).await;
     let archive = original.scratch("archive").display().to_string();
