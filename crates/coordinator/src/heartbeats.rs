@@ -246,6 +246,12 @@ struct Caller {
 }
 
 impl Leader {
+    /// The segments whose writers should pause, in order.
+    pub fn backlogged(&self) -> Vec<SegmentId> {
+        let applied = self.applied();
+        self.heartbeats.detector.lock().backlogged(&applied.state)
+    }
+
     /// Keeps a caller for each copy in the state, and wakes those whose segment has news.
     pub(crate) async fn direct_copies(self: &Arc<Self>) {
         let mut applied = self.log.applied.clone();

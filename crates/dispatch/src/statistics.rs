@@ -25,6 +25,7 @@ use crate::read_view::ReadView;
 const TIMEOUT: Duration = Duration::from_secs(5);
 /// Bounds the sketches in the coordinator's memory at once.
 const CONCURRENT_CALLS: usize = 32;
+const FEW_ROWS: u64 = 100;
 
 /// Those of all a table's partitions. They name its rows: after a TRUNCATE, or with other partitions, it has others.
 pub type Storages = Vec<StorageId>;
@@ -91,6 +92,10 @@ impl Statistics {
         let own: HashSet<_> = storages.iter().collect();
         let own_writes = view.work.changed_rows.iter().filter(|(written, _)| written.iter().any(|it| own.contains(it)));
         let own_rows: u64 = own_writes.map(|(_, rows)| rows).sum();
+        // A table may be read only by the checks that follow small inserts, and each of those would gather its own.
+        if (1..=FEW_ROWS).contains(&own_rows) && view.is_fresh && view.work.catalog.is_empty() {
+            self.of_committed_rows(table, view).await;
+        }
         let now = view.snapshot.rows_changed(&storages);
         let entry = self.entry(storages, &view.catalog);
         let mut known = entry.lock().await;
@@ -115,6 +120,15 @@ impl Statistics {
             *self.entry(storages, &view.catalog).lock().await = Some(known);
         }
         Some(statistics)
+    }
+
+    fn of_committed_rows<'a>(
+        &'a self,
+        table: &'a Table,
+        view: &ReadView,
+    ) -> futures::future::BoxFuture<'a, Option<Arc<TableStatistics>>> {
+        let committed = ReadView { work: Arc::default(), ..view.clone() };
+        Box::pin(async move { self.of(table, &committed).await })
     }
 
     /// Like [`Statistics::current`], but each segment is asked by itself. Fails with 57P03 for one that does not answer.

@@ -38,6 +38,7 @@ model::formats! {
         4 => linked: Vec<CoordinatorId>,
         5 => degraded: Vec<CoordinatorId>,
         #[advisory(V3)] 6 => unfit: Vec<CoordinatorId>,
+        #[skippable(V4)] 9 => backlogged: Vec<SegmentId>,
     }
 
     #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => lock_holders: Vec<(LeaseId, TxnId)> }

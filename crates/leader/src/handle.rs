@@ -30,6 +30,8 @@ use crate::{CounterOperation, Lease, Locator, LockFence, SequenceCaller, Sequenc
 
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
+/// The most by which one commit's answer is held back.
+const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(1);
 /// A request may itself be what makes its long tries fail, as a VACUUM can, so only this many begin that time afresh.
 const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.
@@ -326,6 +328,14 @@ impl LeaderHandle {
 
     pub fn largest_minimum(&self) -> usize {
         self.locator.admission.largest_minimum()
+    }
+
+    /// Waits while any of these segments is short of room for want of reclaiming. The caller must hold no snapshot.
+    pub async fn wait_out_backlog(&self, written: &[SegmentId]) {
+        let give_up_at = Instant::now() + MAX_BACKLOG_WAIT;
+        while self.news().backlogged.iter().any(|segment| written.contains(segment)) && Instant::now() < give_up_at {
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
     }
 
     pub fn has_queued_queries(&self) -> bool {

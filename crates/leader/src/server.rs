@@ -48,6 +48,8 @@ pub(crate) struct News {
     pub down: Vec<SegmentId>,
     pub suspects: Vec<HostId>,
     pub has_queued_queries: bool,
+    /// The segments whose writers should pause.
+    pub backlogged: Vec<SegmentId>,
     /// The coordinators that have a link.
     pub linked: Vec<CoordinatorId>,
     pub degraded: Vec<CoordinatorId>,
@@ -230,6 +232,7 @@ impl Server {
             is_halted: !leader.is_serving(),
             down: (0..leader.segments()).map(SegmentId).filter(|segment| !leader.is_up(*segment)).collect(),
             suspects: leader.suspects(),
+            backlogged: leader.backlogged(),
             has_queued_queries: self.admission.has_waiters(),
             linked: coordinator_ids().filter(|id| self.table_of(*id).is_some()).collect(),
             degraded: coordinator_ids().filter(|id| leader.is_degraded(*id)).collect(),

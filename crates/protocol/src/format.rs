@@ -155,6 +155,7 @@ model::formats! {
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
         #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
         #[advisory(V4)] 86 => is_crowded: bool,
+        #[skippable(V4)] 87 => holds_writers_back: bool,
         #[skippable(V4)] 60 => is_disk_busy: bool,
         #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
         #[skippable(V4)] 70 => has_separate_disk: bool,

@@ -147,6 +147,8 @@ pub struct Report {
     pub shed_floor: Option<CommitNumber>,
     /// Whether what old snapshots hold back takes memory that writes may soon need.
     pub is_crowded: bool,
+    /// Whether writers should pause until it has reclaimed what they have left behind.
+    pub holds_writers_back: bool,
     pub backfill: Option<BackfillProgress>,
 }
 

@@ -189,6 +189,7 @@ impl Server {
             damaged: self.damaged.lock().clone(),
             backfill: self.backfill.progress(),
             shed_floor: self.store.files().undo_log().shed_floor(),
+            holds_writers_back: self.store.holds_writers_back(),
             is_crowded: self.store.is_crowded(),
             failed_dials: self.peers.failed_dials(),
         }))

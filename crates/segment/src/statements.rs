@@ -26,7 +26,6 @@ use crate::{blocking, compaction, mirroring};
 const SKETCHES_AT_ONCE: usize = 4;
 /// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
 const ONWARD_TIMEOUT: Duration = Duration::from_secs(4);
-const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -84,9 +83,6 @@ async fn run_share(
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
         if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
             mirroring::mirror_work(server, stamp.epoch, own.txn).await;
-        }
-        while server.store.holds_writers_back() {
-            tokio::time::sleep(PRESSURE_CHECK_INTERVAL).await;
         }
     }
     Ok(JobReport { wrote, ..report })

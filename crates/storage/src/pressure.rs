@@ -3,6 +3,7 @@
 //! Each small commit leaves files and deletes that take memory until compaction has merged them and the horizon has passed
 //! that. This takes seconds, and longer if an old snapshot must first be released. Fast writers would fill the memory
 //! meanwhile, so they wait once this *backlog* has used its allowance, or half of the room that there is for it.
+//! They wait in their sessions, after a commit. A statement that waited here would keep the horizon from moving.
 //!
 //! Invariant: nobody waits for longer than [`MAX_WAIT`]. A backlog that outlasts that is left to [`Footprint`]'s limit.
 

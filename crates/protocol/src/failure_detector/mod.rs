@@ -354,6 +354,16 @@ impl FailureDetector {
         self.reports_of_members(state).any(|report| report.is_crowded)
     }
 
+    /// The segments whose writers should pause, in order.
+    pub fn backlogged(&self, state: &ClusterState) -> Vec<SegmentId> {
+        let holds_back = |segment: &SegmentId| {
+            let report =
+                state.membership(*segment).primary.and_then(|primary| self.last_report(*segment, primary.place));
+            report.is_some_and(|report| report.holds_writers_back)
+        };
+        state.layout().segment_ids().filter(holds_back).collect()
+    }
+
     fn reports_of_members<'a>(&'a self, state: &'a ClusterState) -> impl Iterator<Item = &'a Report> {
         state.layout().segment_ids().flat_map(move |segment| {
             let membership = state.membership(segment);

@@ -263,6 +263,7 @@ impl Process {
         Ok(Report {
             shed_floor: None,
             is_crowded: false,
+            holds_writers_back: false,
             incarnation: self.replica.me().incarnation,
             epoch,
             applied: self.store.applied(),

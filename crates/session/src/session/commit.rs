@@ -102,11 +102,15 @@ impl Session {
         let settings_before = transaction.settings_before.take();
         // A transaction that has only exported has made its commit already, and has only locks to free.
         let is_committed = self.has_published && !transaction.has_written();
+        let written: Vec<_> = transaction.work.statements.keys().copied().collect();
         let outcome = transaction.commit().await.or_else(|error| if is_committed { Ok(()) } else { Err(error) });
         if let Some(exists) = temp_schema_exists {
             self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
         }
         self.end_transaction(outcome.is_ok(), settings_before);
+        if outcome.is_ok() {
+            self.leader.wait_out_backlog(&written).await;
+        }
         outcome
     }
 

@@ -1,5 +1,5 @@
 """A large DELETE fits on its primary's disk. The mirror's is much fuller, and it gives the DELETE the last 16 MiB, which are kept for the coordinator's log.
-Every disk here is too full for the leader to move a role. Cause: only the primary asked for room (`Store::place_prepared`, crates/storage/src/store.rs).
+Every disk here is too full for the leader to move a role. Cause: only the primary asked for room (`Store::place_prepared`, crates/storage/src/committing.rs).
 """
 
 import shutil
