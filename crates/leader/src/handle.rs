@@ -31,7 +31,7 @@ use crate::{CounterOperation, Lease, Locator, LockFence, SequenceCaller, Sequenc
 /// A request is repeated for this long after it first failed.
 pub(crate) const RETRY_FOR: Duration = Duration::from_secs(25);
 /// The most by which one commit's answer is held back.
-const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(1);
+const MAX_BACKLOG_WAIT: Duration = Duration::from_secs(5);
 /// A request may itself be what makes its long tries fail, as a VACUUM can, so only this many begin that time afresh.
 const MAX_RENEWALS: u32 = 5;
 /// How long a snapshot waits for this coordinator's log to catch up.

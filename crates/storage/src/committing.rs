@@ -10,12 +10,9 @@ use roaring::RoaringBitmap;
 use crate::log::Record;
 use crate::manifest::{Listing, Manifest};
 use crate::shelf::{BACKLOG_BYTES, Shelved};
-use crate::transaction::{Transaction, WorkUpdate, work_lost};
-use crate::{
-    Condition, FileRecord, Recovered, WriteSet, WriteSetPart,
-    conflicts,
-};
 use crate::store::{State, Store};
+use crate::transaction::{Transaction, WorkUpdate, work_lost};
+use crate::{Condition, FileRecord, Recovered, WriteSet, WriteSetPart, conflicts};
 
 const FEW_FILES: usize = 64;
 
@@ -365,5 +362,4 @@ impl State {
         }
         self.append(Record::Prepared(writes));
     }
-
 }

@@ -17,6 +17,7 @@
 //! not open, and nothing in it changes.
 
 mod clustering;
+mod committing;
 mod compaction;
 mod conflicts;
 mod disk;
@@ -27,6 +28,7 @@ mod footprint;
 mod format;
 mod history;
 mod log;
+mod log_damage;
 mod log_writer;
 mod long_records;
 mod manifest;
@@ -47,6 +49,7 @@ mod superseded;
 mod transaction;
 mod undo;
 mod undo_repair;
+mod upkeep;
 mod write_set;
 mod write_set_parts;
 

@@ -13,10 +13,8 @@ use crate::log::Reader;
 use crate::log_writer::Work;
 use crate::manifest::Entry;
 use crate::scrub::ScrubState;
-use crate::{
-    FileId, quarantine,
-};
 use crate::store::Store;
+use crate::{FileId, quarantine};
 
 impl Store {
     /// Whether the scrub has found the log damaged, and a new one is not yet on the disk.
@@ -96,4 +94,3 @@ impl Store {
         }
     }
 }
-

@@ -26,7 +26,7 @@ use crate::manifest::Entry;
 use crate::pressure::Pressure;
 use crate::recovery::{Checkpoint, Found};
 use crate::scrub::ScrubState;
-use crate::settling::{self};
+use crate::settling;
 use crate::transaction::Transaction;
 use crate::{Condition, Disk, FileRecord, Files, Identity, OtherCopy, Recovered, Settings, permutation, quarantine};
 

@@ -20,11 +20,9 @@ use crate::log_writer::Work;
 use crate::manifest::Entry;
 use crate::retiring::Retirement;
 use crate::settling::Unsettled;
-use crate::transaction::Transaction;
-use crate::{
-    FileId, Recovered,
-};
 use crate::store::{State, Store};
+use crate::transaction::Transaction;
+use crate::{FileId, Recovered};
 
 const MIN_REFRESH_INTERVAL: Duration = Duration::from_secs(10);
 /// A refresh spoils the reads that are under way, so a long log is left alone until even a slow reader can have had it.
