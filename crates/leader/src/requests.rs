@@ -246,12 +246,15 @@ requests! {
         Ok(tokio::time::timeout(timeout.unwrap_or(Duration::MAX), granted).await.ok().transpose()?.is_some())
     }
 
-    "leader.lock_all": LockAll { txn: TxnId, batch: LockBatch, spare: Vec<ObjectId> } -> Grant = |_, table| {
+    /// The reply also has the last commit, as of when the wait ended.
+    "leader.lock_all": LockAll { txn: TxnId, batch: LockBatch, spare: Vec<ObjectId> }
+        -> (Grant, CommitNumber) = |server, table| {
         let transaction = table.transaction(txn)?;
         let transaction = transaction.read().await;
         let transaction = transaction.as_ref().ok_or_else(transaction_lost)?;
         transaction.offer(spare);
-        transaction.lock_all(&batch).await
+        let grant = transaction.lock_all(&batch).await?;
+        Ok((grant, server.log.read(|state| state.commit())))
     }
 
     "leader.list_locks": ListLocks {} -> Vec<LockStatus> = |server, _| { Ok(server.leader.list_locks()) }

@@ -13,7 +13,7 @@ use coordinator::{Changes, Grant, HeldLocks, LockBatch, LockStatus, outcome_unkn
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use interconnect::CallError;
-use model::{LockMode, Lockable, ObjectId, Result, SqlState, StorageId, TxnId};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlState, StorageId, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
 use tokio::time::{Instant, sleep, timeout};
@@ -213,14 +213,14 @@ impl Transaction {
         Ok(is_granted)
     }
 
-    /// The same for many locks, which may be on rows. It needs cluster version 4.
+    /// The same for many locks, which may be on rows. Also returns the last commit by then. It needs cluster version 4.
     pub async fn lock_all(
         &self,
         locks: &[(Lockable, LockMode)],
         wait: Wait,
         timeout: Option<Duration>,
         spare: &[ObjectId],
-    ) -> Result<Grant> {
+    ) -> Result<(Grant, CommitNumber)> {
         let number = self.batches_made.fetch_add(1, Ordering::Relaxed) + 1;
         self.locks.lock().last_batch = number;
         let timeout = if wait == Wait::Never { Some(Duration::ZERO) } else { timeout };
@@ -232,14 +232,14 @@ impl Transaction {
             spares_rows_after,
             timeout,
         };
-        let grant =
+        let (grant, last_commit) =
             self.ask(|| LockAll { link: self.link.id, txn: self.id, batch: batch(), spare: spare.to_vec() }).await?;
         if let Grant::Granted { .. } = grant {
             let held = &mut self.locks.lock().held;
             let listed = locks.iter().filter(|(object, _)| !matches!(object, Lockable::Row { .. }));
             listed.for_each(|&(object, mode)| held.add(object, mode));
         }
-        Ok(grant)
+        Ok((grant, last_commit))
     }
 
     /// Lets the search for deadlocks know that neither of the two can end while the other waits.

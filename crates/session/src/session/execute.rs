@@ -276,7 +276,7 @@ impl Session {
             let has_locks = locked.as_ref().is_some_and(|locked| bound.locks.iter().all(|lock| locked.contains(lock)));
             if needs_locks && !has_locks {
                 self.handle.activity().waits_for_lock = true;
-                Box::pin(self.lock_tables(&bound, &view, locking)).await?;
+                let is_latest = Box::pin(self.lock_tables(&bound, &view, locking)).await?;
                 self.handle.activity().waits_for_lock = false;
                 locked.get_or_insert_default().extend(bound.locks.iter().copied());
                 if self.open_transaction().has_fixed_snapshot() {
@@ -284,7 +284,10 @@ impl Session {
                     let binding = (parsed, Parameters::Values(parameters), &provisions);
                     Box::pin(self.check_definitions_are_current(binding, &bound, &view)).await?;
                 }
-                let bound_in = std::mem::replace(&mut view, self.view_for(parsed).await?).catalog;
+                let bound_in = view.catalog.clone();
+                if !(is_latest && view.is_fresh && work_at_bind.is_none()) {
+                    view = self.view_for(parsed).await?;
+                }
                 // A function that is not volatile has its caller's view, which may be from before any lock.
                 view.txn = self.open_transaction().id();
                 // A portal does not see what its transaction has written since its Bind.

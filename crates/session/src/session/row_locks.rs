@@ -17,7 +17,7 @@ use dispatch::{Delivery, ReadView};
 use executor::RowNaming;
 use leader::{Grant, LockState, Wait};
 use model::version::{self, FormatVersion};
-use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Statement, Target, WriteVerb};
 
@@ -104,24 +104,30 @@ impl Session {
         Locking { is_by_rows: self.locks_rows(), ..Locking::default() }
     }
 
-    /// Takes the locks that a statement needs before its snapshot. It was bound in `view`.
-    pub(super) async fn lock_tables(&mut self, bound: &Bound, view: &ReadView, locking: &mut Locking) -> Result<()> {
+    /// Takes the locks that a statement needs before its snapshot. It was bound in `view`. Returns whether it is known
+    /// that nothing has committed since that.
+    pub(super) async fn lock_tables(&mut self, bound: &Bound, view: &ReadView, locking: &mut Locking) -> Result<bool> {
         let locks = &bound.locks;
         locking.shared.clear();
         if !locks.iter().any(|(_, mode)| mode.needs_row_locks()) {
-            return self.take_locks(locks).await;
+            return self.take_locks(locks).await.map(|()| false);
         }
-        if locking.is_by_rows {
-            locking.before.get_or_insert_with(|| self.open_transaction().locks());
-            self.take_locks(locks).await?;
-            let transaction = self.open_transaction();
-            let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
-            if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole))
-            {
-                locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
-            }
-            return Ok(());
+        if !locking.is_by_rows {
+            return self.lock_whole_tables(bound, view).await.map(|()| false);
         }
+        locking.before.get_or_insert_with(|| self.open_transaction().locks());
+        let all: Vec<_> = locks.iter().map(|&(object, mode)| (object.into(), mode)).collect();
+        let (_, last_commit) = self.lock_all_at(&all, Wait::InTurn).await?;
+        let transaction = self.open_transaction();
+        let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
+        if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole)) {
+            locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
+        }
+        Ok(last_commit == view.snapshot.commit())
+    }
+
+    async fn lock_whole_tables(&mut self, bound: &Bound, view: &ReadView) -> Result<()> {
+        let locks = &bound.locks;
         let root_of = |object| view.catalog.root_table(object).map(|root| root.id);
         let (tables, others): (Vec<_>, Vec<_>) =
             locks.iter().partition(|(object, mode)| mode.needs_row_locks() && root_of(*object).is_some());
@@ -277,6 +283,11 @@ impl Session {
 
     /// Only a try comes back as timed out. A wait that does fails with 55P03.
     pub(super) async fn lock_all(&mut self, locks: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
+        Ok(self.lock_all_at(locks, wait).await?.0)
+    }
+
+    /// Also returns the last commit before the locks were granted.
+    async fn lock_all_at(&mut self, locks: &[(Lockable, LockMode)], wait: Wait) -> Result<(Grant, CommitNumber)> {
         let timeout = self.settings.timeout("lock_timeout");
         self.take_locks_once(&[]).await?;
         let was_waiting = std::mem::replace(&mut self.handle.activity().waits_for_lock, true);
@@ -285,7 +296,7 @@ impl Session {
             let spare = transaction.conflict_locks.spare();
             match transaction.writer().await?.lock_all(locks, wait, timeout, &spare).await {
                 Err(error) if wait != Wait::GivingWay && transaction.spare_key_locks_after(&error) => {}
-                Ok(Grant::TimedOut) if wait != Wait::Never => break Err(lock_timed_out()),
+                Ok((Grant::TimedOut, _)) if wait != Wait::Never => break Err(lock_timed_out()),
                 outcome => break outcome,
             }
         };
