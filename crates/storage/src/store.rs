@@ -15,7 +15,7 @@ use std::time::{Duration, Instant};
 use memory::PageFile;
 use model::{CommitNumber, Epoch, Result, SqlError, StorageId, TxnId};
 use parking_lot::Mutex;
-use protocol::{CommitStore, OpenTransactions};
+use protocol::OpenTransactions;
 use tokio::sync::watch;
 
 use crate::file_counts::{FileCounts, LastFileCounts};

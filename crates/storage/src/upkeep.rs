@@ -11,7 +11,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use model::{CommitNumber, Result, SqlError, StorageId};
-use protocol::{CommitStore, Heartbeat, LiveStorages};
+use protocol::{Heartbeat, LiveStorages};
 
 use crate::compaction::{self, Weight};
 use crate::footprint::Footprint;
