@@ -207,6 +207,9 @@ impl<'a> Binder<'a> {
     }
 
     pub fn lock(&mut self, object: ObjectId, mode: LockMode) {
+        if mode.needs_row_locks() && self.locks.contains(&(object, mode.escalated())) {
+            return;
+        }
         let ancestors = self.catalog.ancestors(object);
         if !ancestors.iter().any(|ancestor| self.locks.contains(&(*ancestor, LockMode::Exclusive))) {
             self.locks.push((object, mode));
