@@ -69,6 +69,7 @@ use plan::logical::{Logical, Query};
 use census::Census;
 
 pub use actuals::NodeActuals;
+pub use as_of::may_be_of_running_total;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
@@ -98,6 +99,12 @@ pub struct Rewritten {
     root: Logical,
     outputs: Vec<Column>,
     columns: Columns,
+}
+
+impl Rewritten {
+    pub fn root(&self) -> &Logical {
+        &self.root
+    }
 }
 
 pub fn plan(query: Query, environment: &Environment) -> Result<Planned> {
