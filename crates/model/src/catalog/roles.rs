@@ -46,9 +46,9 @@ pub struct Role {
     pub is_superuser: bool,
     pub inherits: bool,
     pub can_create_roles: bool,
-    /// Kept only to be shown, since there is one database.
     pub can_create_databases: bool,
     pub can_log_in: bool,
+    pub bypasses_row_security: bool,
     pub connection_limit: Option<u32>,
     /// `None` means one of the built-in groups.
     pub resource_group: Option<RoleId>,
@@ -79,6 +79,7 @@ impl Role {
             can_create_roles: false,
             can_create_databases: false,
             can_log_in: false,
+            bypasses_row_security: false,
             connection_limit: None,
             resource_group: None,
             password: None,
@@ -176,7 +177,12 @@ impl Roles {
 
     /// Whether `member` may become `role`.
     pub fn is_member_of(&self, member: RoleId, role: RoleId) -> bool {
-        self.is_superuser(member) || self.reachable(member, |_| true).contains(&role)
+        self.is_superuser(member) || self.belongs_to(member, role)
+    }
+
+    /// Whether a chain of memberships leads from `member` to `role`. Being a superuser does not count.
+    pub fn belongs_to(&self, member: RoleId, role: RoleId) -> bool {
+        self.reachable(member, |_| true).contains(&role)
     }
 
     /// Whether `member` may add members to `role`, leaving CREATEROLE aside.
