@@ -13,11 +13,15 @@ mod enumerate;
 mod flatten;
 mod graph;
 mod limits;
+mod magic_sets;
+mod outer_chains;
 mod packing;
 mod placement;
+mod rough_size;
 mod search;
 mod split;
 mod transfer;
+mod unread;
 
 use model::Result;
 use plan::logical::Logical;
@@ -44,12 +48,16 @@ fn is_within(part: Set, whole: Set) -> bool {
 /// A tree without any join is a graph of one relation, for which only that choice is left.
 pub fn plan(
     planner: &mut Planner,
-    tree: Logical,
+    mut tree: Logical,
     wanted: &ColumnSet,
     early_aggregation: Option<PendingAggregate>,
 ) -> Result<Joined> {
     let rules = planner.rules();
+    outer_chains::reassociate(&mut tree, planner);
+    let size = rough_size::rough_size(&tree, planner);
     let mut flat = flatten::flatten(tree);
+    magic_sets::restrict(&mut flat, planner)?;
+    unread::keep_repeated_keys(&mut flat, wanted, size.map_or(0.0, |size| size.rows), planner)?;
     flat.take_means_early(planner.columns, rules);
     alternatives::give_keys(&mut flat, planner.columns, rules);
     let graph = graph::Graph::new(planner, flat, wanted)?;
