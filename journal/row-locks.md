@@ -1,0 +1,52 @@
+# Row locks
+
+## The problem
+
+UPDATE locked its table. With each transaction held for 20 ms, one writer committed 38 times a second and 64 writers 39 (build 7e1e6aaf). The ceiling is 64 times the one, about 2,400.
+The lock could not just go: a prepare sees only committed deletes, and compaction and patches relied on it too.
+
+## The options
+
+Only the third was built, so the others have reasons and no numbers.
+
+1. **Claims on the segments**, with a transaction's bitmap of deletes as its lock. That is exact and has no size limit. But segments know nothing of savepoints or failed attempts,
+   claims would have to survive a failover and follow compactions, deadlocks would span processes, and a key that is not yet stored has no position.
+2. **Locks on the values in WHERE**, taken before the statement. Nothing ever runs twice, but only `key = constant` gains.
+3. **Run first, and then lock hashes of the rows at the leader.** Queues, deadlocks, savepoints and failover are the lock table's as they were. It costs a second run after a real conflict,
+   and about 500 bytes a lock, so large statements escalate.
+
+A row's name is its key's hash, and not its position, which changes with every compaction and every update.
+
+## What that forced
+
+- **Compaction may not wait for writers of rows.** If it queued for the table behind one long transaction, every writer would queue behind it. It now excludes only commits in flight, and deletes follow their rows as they did under REPEATABLE READ.
+- **Escalation must not cost a lone writer a second run.** So a large statement runs to its end, patches and all, and is kept if the table's lock is free and nobody changed a row meanwhile.
+- **Two escalations would deadlock on different rows**, which neither PostgreSQL nor table locks do. One goes on unlocked and commits alone.
+- **A statement locks in the order of hashes**, and a transaction in its own. So a waiting statement gives up its own rows if that ends a deadlock.
+
+## The results
+
+| Commits a second | 1 writer | 64 writers | Ratio |
+| --- | ---: | ---: | ---: |
+| UPDATE, median of three runs | 37 | 1,768 | 48 (34 to 53) |
+| INSERT, one run | 35 | 1,947 | 56 |
+| ON CONFLICT DO UPDATE, one run | 33 | 754 | 23 |
+
+At 64 writers an UPDATE takes 6.3 to 8.0 ms of processor time over the whole cluster, and an upsert 18.6. The run that gave 34 was on a host that was starved.
+
+One writer without a pause, in commits a second, over two quiet runs of 3 s:
+
+| | 7e1e6aaf | With row locks |
+| --- | ---: | ---: |
+| UPDATE | 189, 202 | 173, 167 |
+| Keyed INSERT | 143, 122 | 147, 134 |
+| Upsert | 142, 120 | 121, 114 |
+
+So a lone UPDATE takes about 0.8 ms longer, which is 3% with the 20 ms hold. That misses the aim of no loss. The two builds differ in more than row locks, and the share of each change was not measured.
+Reading the keys back on another thread is the likely cost, and hashing them as they pass through the plan would save it. A writer already skips its second snapshot if nothing committed while it locked.
+
+## What was wrong at first
+
+- ON CONFLICT locked only the rows that it changed. PostgreSQL's isolation specs then differed in 8 permutations: DO UPDATE ... WHERE went by a version that was being replaced. The session now hashes the proposed keys, and none of them differs.
+- 64 keyed inserters were only 2.4 times as fast as one, on an unoptimised build, and nine in ten were "planning". Statistics that include uncommitted rows are not cached, and the key's check was the table's only reader.
+  So each check gathered them under the table's mutex. After a small write they are now gathered without it, and cached.
