@@ -5,15 +5,15 @@
 
 use std::cell::Cell;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use parking_lot::{Mutex, MutexGuard};
 
 use crate::{Account, preemption};
 
-/// An urgent query ranks with those that have read so many times less. A huge one still lets short queries pass.
-const URGENT_DIVISOR: u64 = 32;
+/// A writer holds locks, so it ranks with queries that have read so many times less.
+const WRITERS_DIVISOR: u64 = 32;
 const LONG_HELD: Duration = Duration::from_millis(10);
 
 thread_local! {
@@ -51,15 +51,7 @@ pub(crate) fn timed<T>(least: Duration, call: impl FnOnce() -> T) -> T {
 #[derive(Default)]
 pub(crate) struct DiskUse {
     bytes: AtomicU64,
-    is_urgent: AtomicBool,
     waits: Mutex<Waits>,
-}
-
-impl DiskUse {
-    /// Counts so many more bytes, and returns the query's rank. The lowest goes first.
-    pub fn rank_with(&self, bytes: u64) -> u64 {
-        (self.bytes.fetch_add(bytes, Relaxed) + bytes) / if self.is_urgent.load(Relaxed) { URGENT_DIVISOR } else { 1 }
-    }
 }
 
 #[derive(Default)]
@@ -90,9 +82,10 @@ impl Drop for Waiting {
 }
 
 impl Account {
-    /// For a statement that holds up a commit, and others behind its locks.
-    pub fn make_reads_urgent(&self) {
-        self.disk_use().is_urgent.store(true, Relaxed);
+    /// Counts so many more bytes, and returns the query's rank in its flow. The lowest goes first.
+    pub(crate) fn rank_with(&self, bytes: u64) -> u64 {
+        let divisor = if self.service().terms().is_write { WRITERS_DIVISOR } else { 1 };
+        (self.disk_use().bytes.fetch_add(bytes, Relaxed) + bytes) / divisor
     }
 
     /// For how long some of its reads have been queued or under way.

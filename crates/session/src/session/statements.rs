@@ -108,6 +108,8 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            terms: self.service_terms(),
+            is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {
                 role: self.current_role(),
@@ -130,6 +132,7 @@ impl Session {
         let origin = QueryOrigin {
             pid: self.handle.pid,
             role: self.handle.role,
+            group: Some(self.service_terms().tenant.group),
             user: self.settings.login().user_name().to_owned(),
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),
