@@ -102,6 +102,7 @@ impl Session {
         let settings_before = transaction.settings_before.take();
         // A transaction that has only exported has made its commit already, and has only locks to free.
         let is_committed = self.has_published && !transaction.has_written();
+        let written: Vec<_> = transaction.work.statements.keys().copied().collect();
         let outcome = self
             .audited(Box::pin(transaction.commit()))
             .await
@@ -110,6 +111,9 @@ impl Session {
             self.temp_schema_state = if exists && outcome.is_ok() { TempSchema::Made } else { TempSchema::InDoubt };
         }
         self.end_transaction(outcome.is_ok(), settings_before);
+        if outcome.is_ok() {
+            self.leader.wait_out_backlog(&written).await;
+        }
         outcome
     }
 
