@@ -93,6 +93,8 @@ impl Binder<'_> {
                 let (attribute, _) = (self.scalar(attribute)?, self.scalar(ty)?);
                 self.field_of(attribute, if name.ends_with("id") { "atttypid" } else { "atttypmod" })
             }
+            ("nvl", [_, _]) => self.scalars(&call.args).and_then(|args| self.scalar_function("coalesce", args)),
+            ("dateadd" | "datediff", [unit, first, second]) => self.date_arithmetic(name, [unit, first, second]),
             ("decode", [value, cases @ ..]) if cases.len() >= 2 => self.decode(value, cases, self.is_made_once(call)),
             _ if has_defined_columns(name) => Err(SqlError::unsupported(format!("{name} outside FROM"))),
             (_, [json, ast::Expr { kind: ast::ExprKind::Variadic(path), .. }])
