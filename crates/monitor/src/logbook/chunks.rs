@@ -17,6 +17,9 @@ use model::CoordinatorId;
 /// A chunk counts as at least so many bytes, which bounds their number too.
 const MIN_CHARGE: u64 = 64 << 10;
 
+/// A frame's length and checksum.
+pub(super) const HEADER_BYTES: usize = 8;
+
 /// They sort by age.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct ChunkId {
@@ -95,14 +98,19 @@ impl Chunks {
         ChunkId { begun: now.max(after_newest), writer, nonce: rand::random() }
     }
 
+    pub fn path_of(&self, id: ChunkId) -> PathBuf {
+        self.folder.join(id.file_name())
+    }
+
     pub fn length_of(&self, id: ChunkId) -> u64 {
         self.lengths.get(&id).copied().unwrap_or(0)
     }
 
     /// The chunk is cut short at any damage, so that the rest is fetched from another coordinator again.
     pub fn read(&mut self, id: ChunkId) -> Vec<u8> {
+        let path = self.path_of(id);
         let Some(length) = self.lengths.get_mut(&id) else { return Vec::new() };
-        let mut bytes = fs::read(self.folder.join(id.file_name())).unwrap_or_default();
+        let mut bytes = fs::read(path).unwrap_or_default();
         bytes.truncate(*length as usize);
         bytes.truncate(split_frames(&bytes).1);
         *length = bytes.len() as u64;
@@ -116,8 +124,7 @@ impl Chunks {
             return Ok(());
         }
         DirBuilder::new().recursive(true).mode(0o700).create(&self.folder)?;
-        let file =
-            OpenOptions::new().write(true).create(true).truncate(false).open(self.folder.join(id.file_name()))?;
+        let file = OpenOptions::new().write(true).create(true).truncate(false).open(self.path_of(id))?;
         self.lengths.entry(id).or_default();
         self.make_room()?;
         file.write_all_at(frames, offset)?;
@@ -135,7 +142,7 @@ impl Chunks {
             && let Some((oldest, _)) = self.lengths.pop_first()
         {
             self.removed = Some(oldest);
-            fs::remove_file(self.folder.join(oldest.file_name()))?;
+            fs::remove_file(self.path_of(oldest))?;
         }
         Ok(())
     }

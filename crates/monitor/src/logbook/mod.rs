@@ -35,6 +35,8 @@ const WRITE_INTERVAL: Duration = Duration::from_secs(1);
 
 pub struct Logbook {
     books: [Arc<OpenBook>; Book::ALL.len()],
+    /// For readers that add up a whole book, so that few hold their sums at once.
+    pub summing_turns: tokio::sync::Semaphore,
     others: OtherCoordinators,
     runtime: tokio::runtime::Handle,
 }
@@ -69,7 +71,12 @@ impl Logbook {
             own: tokio::sync::Mutex::default(),
         };
         let books = Book::ALL.map(open).map(Arc::new);
-        let logbook = Arc::new(Logbook { books, others, runtime: tokio::runtime::Handle::current() });
+        let logbook = Arc::new(Logbook {
+            books,
+            summing_turns: tokio::sync::Semaphore::new(2),
+            others,
+            runtime: tokio::runtime::Handle::current(),
+        });
         copies::serve(&logbook);
         for book in Book::ALL {
             tokio::spawn(keep_writing(logbook.clone(), book));

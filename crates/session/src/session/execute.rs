@@ -586,7 +586,7 @@ impl Session {
         let layout_change = (!self.is_in_block()).then(|| self.layout_change.clone());
         let exports = self.transaction.as_ref().and_then(Transaction::exports);
         let dispatcher = self.warehouse.dispatcher.clone();
-        let live = Live { settings, watcher, history, layout_change, exports, dispatcher };
+        let live = Live { settings, watcher, history, layout_change, exports, dispatcher, memory: self.memory.clone() };
         expr::Context { system: Some(Arc::new(Registry::new(snapshot, live, MODULES))), ..self.context().clone() }
     }
 

@@ -2,15 +2,16 @@
 
 use std::collections::HashMap;
 
+use memory::Account;
 use model::{Result, RoleId, SqlState, Type};
-use monitor::logbook::{Action, Actor, Book, Entry, Event, Execution, Outcome};
+use monitor::logbook::{Action, Actor, Book, Entry, Event, Execution, Logbook, Outcome};
 use system::{Module, array, relation};
 
 use super::{Live, Watcher, milliseconds, timestamp};
 
 pub(crate) const MODULE: Module<Live> = Module {
     relations: &[
-        relation!(pg_catalog.gp_query_history(12420), |live| try for (end, actor, it) in live.watcher.executions().await? => {
+        relation!(pg_catalog.gp_query_history(12420), |live| try for (end, actor, it) in live.watcher.executions(&live.memory).await? => {
             query_start: TimestampTz = end - it.elapsed.as_micros() as i64,
             query_end: TimestampTz = *end,
             pid: Int4 = actor.pid,
@@ -35,7 +36,7 @@ pub(crate) const MODULE: Module<Live> = Module {
             query: Text = &*it.text,
             plan: Text = it.query.as_ref().filter(|query| !query.hides_counts).map(|query| &query.plan),
         }),
-        relation!(pg_catalog.gp_audit_log(12421), |live| try for (time, actor, it) in live.watcher.actions().await? => {
+        relation!(pg_catalog.gp_audit_log(12421), |live| try for (time, actor, it) in live.watcher.actions(&live.memory).await? => {
             time: TimestampTz = *time,
             event: Text = it.kind.name(),
             outcome: Text = match it.outcome {
@@ -67,29 +68,35 @@ impl Watcher {
     }
 
     /// Those that this role may see, with the marks that every reader needs.
-    pub(super) async fn entries(&self, books: [Book; 2]) -> Result<impl Iterator<Item = Result<Entry>> + Send> {
+    pub(super) async fn entries(
+        &self,
+        books: [Book; 2],
+        memory: &Account,
+    ) -> Result<impl Iterator<Item = Result<Entry>> + Send> {
         let sees_all = self.may_watch_all();
+        let reserved = memory.require(Logbook::READER_BYTES)?;
         let is_shown = move |entry: &Entry| {
+            let _held_by_the_scan = &reserved;
             sees_all
                 || matches!(entry.event, Event::StatisticsReset)
                 || entry.actor.role.as_ref().is_some_and(|(role, _)| self.may_watch(*role))
         };
         let entries = self.monitor.logbook.entries(books).await?;
         // A long run of entries that are left out makes no batch, and so must notice a cancel by itself.
-        Ok(entries.map(|entry| memory::pause().and(entry)).filter(move |entry| entry.as_ref().map_or(true, is_shown)))
+        Ok(entries.map(|entry| memory::pause().and(entry)).filter(move |entry| entry.as_ref().map_or(true, &is_shown)))
     }
 
-    async fn executions(&self) -> Result<impl Iterator<Item = Row<Execution>> + Send> {
+    async fn executions(&self, memory: &Account) -> Result<impl Iterator<Item = Row<Execution>> + Send> {
         let sees_all = self.may_watch_all();
         let row = move |Entry { time, actor, event }| {
             let Event::Statement(mut execution) = event else { return None };
             execution.query.iter_mut().for_each(|query| query.hides_counts &= !sees_all);
             Some((timestamp(time), actor, execution))
         };
-        Ok(self.entries(Book::STATEMENTS).await?.filter_map(move |entry| entry.map(row).transpose()))
+        Ok(self.entries(Book::STATEMENTS, memory).await?.filter_map(move |entry| entry.map(row).transpose()))
     }
 
-    async fn actions(&self) -> Result<impl Iterator<Item = Row<Action>> + Send> {
+    async fn actions(&self, memory: &Account) -> Result<impl Iterator<Item = Row<Action>> + Send> {
         // The commits whose ends have been read, but not yet all of their actions.
         let mut ends = HashMap::new();
         let mut row = move |Entry { time, actor, event }| match event {
@@ -106,6 +113,6 @@ impl Watcher {
             }
             Event::Statement(_) | Event::StatisticsReset => None,
         };
-        Ok(self.entries(Book::AUDIT).await?.filter_map(move |entry| entry.map(&mut row).transpose()))
+        Ok(self.entries(Book::AUDIT, memory).await?.filter_map(move |entry| entry.map(&mut row).transpose()))
     }
 }

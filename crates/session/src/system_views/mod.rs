@@ -50,6 +50,8 @@ pub(crate) struct Live {
     /// `None` after a savepoint.
     pub exports: Option<Weak<Exports>>,
     pub dispatcher: Arc<Dispatcher>,
+    /// The session's.
+    pub memory: memory::Account,
 }
 
 pub(crate) const MODULES: &[Module<Live>] = &[

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
+use memory::Account;
 use model::catalog::DATABASE;
 use model::{Result, RoleId, SqlError, Type};
 use monitor::logbook::{Actor, Book, Entry, Event, Execution};
@@ -18,7 +19,7 @@ const BLOCK_BYTES: u64 = 8192;
 /// It has PostgreSQL 15's columns. Those of buffers, WAL and JIT are zero, and planning counts as execution.
 pub(crate) const MODULE: Module<Live> = Module {
     relations: &[
-        relation!(pg_catalog.pg_stat_statements(12422), |live| for (key, total) in live.watcher.totals().await? => {
+        relation!(pg_catalog.pg_stat_statements(12422), |live| for (key, total) in live.watcher.totals(&live.memory).await? => {
             userid: Oid = key.role,
             dbid: Oid = DATABASE,
             toplevel: Bool = true,
@@ -127,9 +128,10 @@ impl Total {
 
 impl Watcher {
     /// As in PostgreSQL, a statement that failed is not counted.
-    async fn totals(&self) -> Result<HashMap<Key, Total>> {
+    async fn totals(&self, memory: &Account) -> Result<impl Iterator<Item = (Key, Total)> + use<>> {
+        let _turn = self.monitor.logbook.summing_turns.acquire().await;
         let mut totals = HashMap::new();
-        for entry in self.entries(Book::STATEMENTS).await? {
+        for entry in self.entries(Book::STATEMENTS, memory).await? {
             let Entry { actor, event, .. } = entry?;
             match event {
                 Event::StatisticsReset => break,
@@ -143,6 +145,10 @@ impl Watcher {
                 _ => {}
             }
         }
-        Ok(totals)
+        let reserved =
+            memory.require(totals.values().map(|total| 2 * size_of::<(Key, Total)>() + total.text.len()).sum())?;
+        Ok(totals.into_iter().inspect(move |_| {
+            let _held_by_the_scan = &reserved;
+        }))
     }
 }
