@@ -48,12 +48,14 @@ async fn changes_are_audited_if_they_commit(admin: &Session) {
     admin.run("BEGIN; CREATE TABLE never (n int); ROLLBACK").await;
     admin.run("BEGIN; CREATE SCHEMA kept; SAVEPOINT s; CREATE SCHEMA undone; ROLLBACK TO s; COMMIT").await;
     admin.run("DO $$ BEGIN EXECUTE 'GRANT SELECT ON loads TO ann'; END $$").await;
+    admin.run("CREATE DATABASE sandbox").await;
     admin.error("ALTER USER ann WITH 'hunter3'").await;
     let expected = [
         "definition|CREATE TABLE AS|public.loads|ledgerline",
         "role|CREATE ROLE|ann|ledgerline",
         "definition|CREATE SCHEMA|kept|ledgerline",
         "grant|GRANT|public.loads {ledgerline=arwdDxt/ledgerline,ann=r/ledgerline}|ledgerline",
+        "definition|CREATE DATABASE|database sandbox|ledgerline",
     ];
     assert_eq!(admin.rows(CHANGES).await, expected);
     assert_eq!(admin.rows("SELECT DISTINCT outcome FROM gp_audit_log WHERE event <> 'login'").await, ["succeeded"]);

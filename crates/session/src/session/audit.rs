@@ -105,7 +105,8 @@ fn object_of(change: &CatalogChange, catalog: &Catalog) -> Option<String> {
     let spell = |name: &QualifiedName| format!("{}.{}", name.schema, name.name);
     let name_of = |id: ObjectId| {
         let named = catalog.get(id).map(|relation| relation.name()).or_else(|| Some(&catalog.routine(id)?.name));
-        named.map(spell).or_else(|| Some(catalog.schemas().find(|(_, schema)| *schema == id)?.0.to_owned()))
+        let name = named.map(spell).or_else(|| Some(format!("database {}", catalog.database(id)?.name)));
+        name.or_else(|| Some(catalog.schemas().find(|(_, schema)| *schema == id)?.0.to_owned()))
     };
     Some(match change {
         CatalogChange::CreateSchema { name, .. } | CatalogChange::DropSchema { name, .. } => name.clone(),
@@ -113,11 +114,14 @@ fn object_of(change: &CatalogChange, catalog: &Catalog) -> Option<String> {
         CatalogChange::CreateRoutine(routine, _) | CatalogChange::ReplaceRoutine { new: routine, .. } => {
             spell(&routine.name)
         }
-        CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => name_of(*id)?,
+        CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) | CatalogChange::DropDatabase(id) => name_of(*id)?,
         CatalogChange::ReplaceRole { old, new } if old.member_of != new.member_of => {
             format!("{} in {{{}}}", new.name, new.member_of.iter().map(|group| roles.name_of(group.role)).join(","))
         }
         CatalogChange::CreateRole(role) | CatalogChange::ReplaceRole { new: role, .. } => role.name.clone(),
+        CatalogChange::CreateDatabase(new, _) | CatalogChange::ReplaceDatabase { new, .. } => {
+            format!("database {}", new.name)
+        }
         CatalogChange::DropRole(id) => roles.name_of(*id),
         CatalogChange::ReplaceAccess { object, new, .. } => {
             format!("{} {{{}}}", name_of(*object)?, new.effective_grants().items(new.owner, roles).join(","))

@@ -4,7 +4,6 @@ use std::collections::HashMap;
 use std::sync::Arc;
 
 use memory::Account;
-use model::catalog::DATABASE;
 use model::{Result, RoleId, SqlError, Type};
 use monitor::logbook::{Actor, Book, Entry, Event, Execution};
 use system::{IntoValue, Module, function, relation};
@@ -21,7 +20,7 @@ pub(crate) const MODULE: Module<Live> = Module {
     relations: &[
         relation!(pg_catalog.pg_stat_statements(12422), |live| for (key, total) in live.watcher.totals(&live.memory).await? => {
             userid: Oid = key.role,
-            dbid: Oid = DATABASE,
+            dbid: Oid = live.watcher.database_id(&key.database),
             toplevel: Bool = true,
             queryid: Int8 = key.fingerprint as i64,
             query: Text = &*total.text,

@@ -1,6 +1,6 @@
 //! Which roles the grants on an object name: `aclexplode` and `pg_shdepend`.
 
-use model::catalog::{DATABASE, Grants, Privileges};
+use model::catalog::{Grants, Privileges};
 use model::{ObjectId, Result, RoleId, Type, Value};
 
 use super::relations::{PG_CLASS, PG_NAMESPACE};
@@ -12,7 +12,7 @@ const PG_AUTHID: u32 = 1260;
 pub const MODULE: Module<Snapshot> = Module {
     relations: &[relation!(pg_catalog.pg_shdepend(1214), |snapshot|
         for &(class, object, role, kind) in dependencies_on_roles(snapshot) => {
-            dbid: Oid = DATABASE,
+            dbid: Oid = snapshot.catalog.current_database(),
             classid: Oid = class,
             objid: Oid = object,
             objsubid: Int4 = 0,

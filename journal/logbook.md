@@ -1,0 +1,38 @@
+# The history and the audit
+
+## The problem
+
+The last 64 queries were kept in a coordinator's memory, and nothing recorded who had logged in, defined or granted. The record must outlast a coordinator's host, be bounded, and cost queries next to nothing.
+
+## The options
+
+Only the last was built.
+
+| Where it lies | Judgement |
+| --- | --- |
+| A table | Scans would be pruned and parallel. But each batch is a commit on every segment, which the archive, undo and compaction all pay for. A read-only follower could record nothing, nor a cluster with a segment down. |
+| The Raft log | A definition and its record would commit together. But that state is in memory and in every snapshot, so it could keep only a tail. |
+| **Files on the coordinators** | No commit and no segment is involved. A definition needs a step of its own before its commit. |
+
+A file has one writer and only grows, so its copies differ only in length. One step, "list your lengths, and give me what I lack", serves new entries, an old disk, an empty one and damage.
+
+A definition is flushed on two coordinators before its commit, and its outcome follows. Recording it only afterwards would save that wait, but a crash could then leave a grant with no record.
+If the flush fails, the commit goes on with a warning, because a full disk must not forbid DROP TABLE.
+
+`pg_stat_statements` adds up the history when it is read. Counters of its own would be quicker to read, but would need a second way to be stored and copied.
+
+## Measured
+
+All figures are of an unoptimised build on a busy machine, so the times are upper bounds. The close was not run with and without the logbook.
+
+| | |
+| --- | --- |
+| Processor time of all three coordinators for a statement that does nothing, with its parsing, recording and copying | 0.1 ms |
+| A look-up by key with its plan, on the disk | 32 bytes, over 8,000 of them |
+| 25,200 statements of 15 KB of random text, sent to all three coordinators | The last 22,840 are kept, in 256 MiB on each. The audit loses nothing. |
+| Counting those | 1.4 s, and the same after a restart |
+
+## What failed
+
+A reader first held a whole chunk of each writer, and reserved nothing. A hundred readers of that full book, half of them summing it, took their coordinator to 970 MiB of its 1,024, and no sum ended within 40 s.
+A reader now holds one frame of each writer and reserves it, and two sum at a time. With those three changes together, the peak is 259 MiB, and 37 of the 50 sums end within 25 s.
