@@ -3,6 +3,7 @@
 use model::catalog::{Grants, Privileges};
 use model::{ObjectId, Result, RoleId, Type, Value};
 
+use super::policies::PG_POLICY;
 use super::relations::{PG_CLASS, PG_NAMESPACE};
 use super::routines::PG_PROC;
 use crate::{Args, Module, Snapshot, array, function, relation};
@@ -30,14 +31,17 @@ fn dependencies_on_roles(snapshot: &Snapshot) -> impl Iterator<Item = (ObjectId,
     let schemas = catalog.schemas().map(|(_, id)| (PG_NAMESPACE.heading.id, id));
     let relations = catalog.relations().map(|relation| (PG_CLASS.heading.id, relation.id()));
     let routines = catalog.routines().map(|routine| (PG_PROC.heading.id, routine.id));
-    schemas.chain(relations).chain(routines).flat_map(move |(class, object)| {
+    let policies = catalog
+        .policies()
+        .flat_map(|(_, policy)| policy.roles.iter().map(|role| (PG_POLICY.heading.id, policy.id, *role, 'r')));
+    let rights = schemas.chain(relations).chain(routines).flat_map(move |(class, object)| {
         let owner = snapshot.owner(object);
         let grants = catalog.access(object).map(|access| access.effective_grants()).unwrap_or_default();
         let mut roles = vec![(owner, 'o')];
         roles.extend(grants.iter().filter(|(grantee, _)| *grantee != owner).map(|(grantee, _)| (grantee, 'a')));
-        roles.retain(|(role, _)| ![RoleId::BOOTSTRAP, RoleId::PUBLIC].contains(role));
         roles.into_iter().map(move |(role, kind)| (class, object, role, kind))
-    })
+    });
+    rights.chain(policies).filter(|(_, _, role, _)| ![RoleId::BOOTSTRAP, RoleId::PUBLIC].contains(role))
 }
 
 /// One of the columns of `aclexplode`, as text.
