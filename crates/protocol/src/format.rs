@@ -155,6 +155,7 @@ model::formats! {
         #[skippable(V4)] 55 => damaged: Vec<StorageId>,
         #[since(V4)] 85 => shed_floor: Option<CommitNumber>,
         #[advisory(V4)] 86 => is_crowded: bool,
+        #[skippable(V4)] 87 => holds_writers_back: bool,
         #[skippable(V4)] 60 => is_disk_busy: bool,
         #[skippable(V4)] 61 => backfill: Option<BackfillProgress>,
         #[skippable(V4)] 70 => has_separate_disk: bool,
@@ -251,7 +252,7 @@ model::formats! {
         3 => Release,
         4 => Advance { 0 => location: String, 1 => to: Archived },
         5 => Fail(0 => error: String),
-        6 => Fence,
+        6 => Fence(0 => follower: ClusterId),
         7 => Unfence,
     }
 
@@ -404,7 +405,7 @@ model::formats! {
         #[since(V4)] 47 => finished_restore: Option<Arc<FinishedRestore>>,
         #[since(V4)] 70 => replaced_catalog: Option<TxnId>,
         #[since(V4)] 71 => promotion: Option<Arc<Promotion>>,
-        #[since(V4)] 72 => is_fenced: bool,
+        #[since(V4)] 72 => fenced_by: Option<ClusterId>,
         #[since(V4)] 48 => timeline: Option<Timeline>,
     }
 }

@@ -51,6 +51,7 @@ mod past;
 mod policy_command;
 mod prepared_literals;
 mod program_builder;
+mod proposed_keys;
 mod query;
 mod recorder;
 mod refusal;
@@ -89,8 +90,8 @@ pub use prepared_literals::read_literals;
 pub use program_builder::{Label, ProgramBuilder};
 pub use routine::{callee_of, column_types, is_borrowed, refuse_row_type};
 pub use statement::{
-    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, Reference, Reorganize, Reshape, Statement,
-    TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
+    Discard, ExplainStyle, Fetch, Isolation, KeyChanges, KeyEvent, ProposedKeys, Reference, Reorganize, Reshape,
+    Statement, TableClone, Target, TransactionMode, Validation, Write, WriteVerb,
 };
 pub use stored::{Printer, Reader};
 pub use syntax::{parse, parse_for_client, parse_name, parse_type, without_passwords};

@@ -10,13 +10,14 @@
 //! Invariant: an attempt counts only if no transaction has changed its rows between its snapshot and its locks, or else
 //! the segments will fail its commit.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use dispatch::{Delivery, ReadView};
 use executor::RowNaming;
 use leader::{Grant, LockState, Wait};
 use model::version::{self, FormatVersion};
-use model::{LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
+use model::{CommitNumber, LockMode, Lockable, ObjectId, Result, SqlError, SqlState};
 use plan::logical::{Logical, Query};
 use sql::{Bound, Statement, Target, WriteVerb};
 
@@ -81,6 +82,10 @@ fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockM
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
 }
 
+fn row_locks(names: &BTreeSet<(ObjectId, u64)>) -> Vec<(Lockable, LockMode)> {
+    names.iter().map(|&(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive)).collect()
+}
+
 fn search_of(query: &Query) -> Result<Query> {
     sql::search_for_locked_rows(query).ok_or_else(|| SqlError::internal("a query cannot lock its rows"))
 }
@@ -99,24 +104,30 @@ impl Session {
         Locking { is_by_rows: self.locks_rows(), ..Locking::default() }
     }
 
-    /// Takes the locks that a statement needs before its snapshot. It was bound in `view`.
-    pub(super) async fn lock_tables(&mut self, bound: &Bound, view: &ReadView, locking: &mut Locking) -> Result<()> {
+    /// Takes the locks that a statement needs before its snapshot. It was bound in `view`. Returns whether it is known
+    /// that nothing has committed since that.
+    pub(super) async fn lock_tables(&mut self, bound: &Bound, view: &ReadView, locking: &mut Locking) -> Result<bool> {
         let locks = &bound.locks;
         locking.shared.clear();
         if !locks.iter().any(|(_, mode)| mode.needs_row_locks()) {
-            return self.take_locks(locks).await;
+            return self.take_locks(locks).await.map(|()| false);
         }
-        if locking.is_by_rows {
-            locking.before.get_or_insert_with(|| self.open_transaction().locks());
-            self.take_locks(locks).await?;
-            let transaction = self.open_transaction();
-            let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
-            if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole))
-            {
-                locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
-            }
-            return Ok(());
+        if !locking.is_by_rows {
+            return self.lock_whole_tables(bound, view).await.map(|()| false);
         }
+        locking.before.get_or_insert_with(|| self.open_transaction().locks());
+        let all: Vec<_> = locks.iter().map(|&(object, mode)| (object.into(), mode)).collect();
+        let (_, last_commit) = self.lock_all_at(&all, Wait::InTurn).await?;
+        let transaction = self.open_transaction();
+        let is_whole = |mode| matches!(mode, LockMode::Modify | LockMode::Exclusive);
+        if locks.iter().any(|&(object, mode)| mode == LockMode::ModifyRows && !transaction.holds(object, is_whole)) {
+            locking.shared.extend(locks.iter().filter(|(_, mode)| mode.needs_row_locks()));
+        }
+        Ok(last_commit == view.snapshot.commit())
+    }
+
+    async fn lock_whole_tables(&mut self, bound: &Bound, view: &ReadView) -> Result<()> {
+        let locks = &bound.locks;
         let root_of = |object| view.catalog.root_table(object).map(|root| root.id);
         let (tables, others): (Vec<_>, Vec<_>) =
             locks.iter().partition(|(object, mode)| mode.needs_row_locks() && root_of(*object).is_some());
@@ -221,10 +232,20 @@ impl Session {
         let before = locking.before.as_ref().expect("a tentative statement has taken locks");
         let is_fixed = self.open_transaction().has_fixed_snapshot();
         let has_written = !written.statements.is_empty();
-        let grant = self.lock_named_rows(written, Wait::SparingRowsAfter(before.last_batch)).await?;
+        let wait = Wait::SparingRowsAfter(before.last_batch);
         // At a fixed snapshot, the second attempt has had the segments say whether the change was to its rows.
-        if matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit() || is_fixed && locking.is_repeated())
-        {
+        let is_checked = is_fixed && locking.is_repeated();
+        let counts =
+            |grant| matches!(grant, Grant::Granted { changed_at, .. } if changed_at <= snapshot.commit() || is_checked);
+        let mut grant = self.lock_named_rows(written, wait).await?;
+        if counts(grant) && !written.met_rows.is_empty() {
+            let kept = self.open_transaction().locks();
+            grant = self.lock_all(&row_locks(&written.met_rows), wait).await?;
+            if counts(grant) {
+                self.open_transaction().writer().await?.release_locks_since(&kept);
+            }
+        }
+        if counts(grant) {
             if has_written {
                 self.open_transaction().pin(snapshot, false);
             }
@@ -250,8 +271,7 @@ impl Session {
     }
 
     async fn lock_named_rows(&mut self, written: &mut Written, wait: Wait) -> Result<Grant> {
-        let row = |(table, hash)| (Lockable::Row { table, hash }, LockMode::Exclusive);
-        let rows: Vec<_> = std::mem::take(&mut written.row_names).into_iter().map(row).collect();
+        let rows = row_locks(&std::mem::take(&mut written.row_names));
         let grant = match written.has_unnamed_rows {
             true => Grant::TooMany,
             false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },
@@ -263,6 +283,11 @@ impl Session {
 
     /// Only a try comes back as timed out. A wait that does fails with 55P03.
     pub(super) async fn lock_all(&mut self, locks: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
+        Ok(self.lock_all_at(locks, wait).await?.0)
+    }
+
+    /// Also returns the last commit before the locks were granted.
+    async fn lock_all_at(&mut self, locks: &[(Lockable, LockMode)], wait: Wait) -> Result<(Grant, CommitNumber)> {
         let timeout = self.settings.timeout("lock_timeout");
         self.take_locks_once(&[]).await?;
         let was_waiting = std::mem::replace(&mut self.handle.activity().waits_for_lock, true);
@@ -271,7 +296,7 @@ impl Session {
             let spare = transaction.conflict_locks.spare();
             match transaction.writer().await?.lock_all(locks, wait, timeout, &spare).await {
                 Err(error) if wait != Wait::GivingWay && transaction.spare_key_locks_after(&error) => {}
-                Ok(Grant::TimedOut) if wait != Wait::Never => break Err(lock_timed_out()),
+                Ok((Grant::TimedOut, _)) if wait != Wait::Never => break Err(lock_timed_out()),
                 outcome => break outcome,
             }
         };
