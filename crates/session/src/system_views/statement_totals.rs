@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::DATABASE;
+use memory::Account;
 use model::{Result, RoleId, SqlError, Type};
 use monitor::logbook::{Actor, Book, Entry, Event, Execution};
 use system::{IntoValue, Module, function, relation};
@@ -18,9 +18,9 @@ const BLOCK_BYTES: u64 = 8192;
 /// It has PostgreSQL 15's columns. Those of buffers, WAL and JIT are zero, and planning counts as execution.
 pub(crate) const MODULE: Module<Live> = Module {
     relations: &[
-        relation!(pg_catalog.pg_stat_statements(12422), |live| for (key, total) in live.watcher.totals().await? => {
+        relation!(pg_catalog.pg_stat_statements(12422), |live| for (key, total) in live.watcher.totals(&live.memory).await? => {
             userid: Oid = key.role,
-            dbid: Oid = DATABASE,
+            dbid: Oid = live.watcher.database_id(&key.database),
             toplevel: Bool = true,
             queryid: Int8 = key.fingerprint as i64,
             query: Text = &*total.text,
@@ -127,9 +127,10 @@ impl Total {
 
 impl Watcher {
     /// As in PostgreSQL, a statement that failed is not counted.
-    async fn totals(&self) -> Result<HashMap<Key, Total>> {
+    async fn totals(&self, memory: &Account) -> Result<impl Iterator<Item = (Key, Total)> + use<>> {
+        let _turn = self.monitor.logbook.summing_turns.acquire().await;
         let mut totals = HashMap::new();
-        for entry in self.entries(Book::STATEMENTS).await? {
+        for entry in self.entries(Book::STATEMENTS, memory).await? {
             let Entry { actor, event, .. } = entry?;
             match event {
                 Event::StatisticsReset => break,
@@ -143,6 +144,10 @@ impl Watcher {
                 _ => {}
             }
         }
-        Ok(totals)
+        let reserved =
+            memory.require(totals.values().map(|total| 2 * size_of::<(Key, Total)>() + total.text.len()).sum())?;
+        Ok(totals.into_iter().inspect(move |_| {
+            let _held_by_the_scan = &reserved;
+        }))
     }
 }
