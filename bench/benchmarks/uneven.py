@@ -2,7 +2,8 @@
 """The close on uneven hosts: one machine plays the hosts, each pinned to cores of its own.
 
 It runs with all hosts well, with one on half its processor, with that one dead and its copies still being replaced, and
-with it dead and the backfill done. Each is run with `mirror_reads` off and on, alternately.
+with it dead and the backfill done. Each is run with `mirror_reads` and `weighted_redistribution` off and on, alternately.
+`--switches` can also name either alone.
 
 Builds nothing. Halving a host of one core takes a cgroup, and so root. Options that are not listed here go to closebench.py.
 """
@@ -28,14 +29,19 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
 import servers
+from harness.processes import limited
 from servers import pin
 
-QUOTA_PERIOD_MICROSECONDS = 10_000
 LIBC = ctypes.CDLL(None)
 CACHESTAT = 451
 MIN_SQUEEZED_BYTES = 256 << 10
 SQUEEZE_EVERY_SECONDS = 0.1
-SWITCHES = {"off": "-c ledgerline.disabled_rules=mirror_reads", "on": ""}
+SWITCHES = {
+    "off": "-c ledgerline.disabled_rules=mirror_reads,weighted_redistribution",
+    "mirrors": "-c ledgerline.disabled_rules=weighted_redistribution",
+    "weights": "-c ledgerline.disabled_rules=mirror_reads",
+    "on": "",
+}
 
 
 def pids_on(cluster, host):
@@ -51,23 +57,8 @@ def halved(pids, cores):
         finally:
             pin(pids, cores)
         return
-    is_version_1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
-    group = Path("/sys/fs/cgroup/cpu" if is_version_1 else "/sys/fs/cgroup") / f"ledgerline-uneven-{os.getpid()}"
-    quota = len(cores) * QUOTA_PERIOD_MICROSECONDS // 2
-    group.mkdir()
-    try:
-        if is_version_1:
-            (group / "cpu.cfs_period_us").write_text(str(QUOTA_PERIOD_MICROSECONDS))
-            (group / "cpu.cfs_quota_us").write_text(str(quota))
-        else:
-            (group / "cpu.max").write_text(f"{quota} {QUOTA_PERIOD_MICROSECONDS}")
-        for pid in pids:
-            (group / "cgroup.procs").write_text(str(pid))
+    with limited(pids, len(cores) / 2):
         yield
-    finally:
-        for pid in (group / "cgroup.procs").read_text().split():
-            (group.parent / "cgroup.procs").write_text(pid)
-        group.rmdir()
 
 
 def cached_bytes(descriptor):
@@ -200,7 +191,7 @@ class Bench:
         busy = " ".join(f"{used_by(host) / len(cores) / elapsed:.0%}" for host, cores in self.cores.items())
         commits = [answer["ended"] - answer["began"] for answer in answers if answer["name"] == "post"]
         print(
-            f"{case:9}{switch:4}{rate:8.0f} an hour in {elapsed:.1f} s; {sum(used.values()):.0f} processor s, "
+            f"{case:9}{switch:8}{rate:8.0f} an hour in {elapsed:.1f} s; {sum(used.values()):.0f} processor s, "
             f"{used_by('mirror') / sum(used.values()):.0%} on mirrors; read {read / 1e6:.0f} MB; "
             f"slowest write {max(commits, default=0):.1f} s; hosts busy {busy}",
             flush=True,
@@ -208,7 +199,7 @@ class Bench:
 
     def alternate(self, case):
         for switch in self.switches:
-            if switch == "on":
+            if switch != "off":
                 # The leader's shares are still those of the last case, and take some seconds to follow the load.
                 self.run_close(switch, os.devnull, "--decks", "2", "--read-only")
             self.run(case, switch)
@@ -246,7 +237,7 @@ class Bench:
         medians = {key: statistics.median(rates) for key, rates in self.rates.items()}
         for (case, switch), median in medians.items():
             even = medians.get(("even", switch))
-            print(f"{case:9}{switch:4}{median:8.0f} an hour" + (f", {median / even:.0%} of even" if even else ""))
+            print(f"{case:9}{switch:8}{median:8.0f} an hour" + (f", {median / even:.0%} of even" if even else ""))
 
 
 def main():

@@ -7,6 +7,9 @@ import json
 import subprocess
 from collections.abc import Sequence
 from pathlib import Path
+from typing import Any
+
+from .processes import wait_for
 
 PORT = 5432
 CLIENT_ADDRESS = "10.9.0.100"
@@ -15,6 +18,19 @@ CLIENT_HARDWARE_ADDRESS = "02:00:00:00:02:00"
 
 def shell(command: str, on: Sequence[str] = ()) -> None:
     subprocess.run([*on, "sh", "-c", command], check=True)
+
+
+def await_health(program: str | Path, host_folder: Path, seconds: float = 300) -> dict[str, Any]:
+    """Returns the status of a host's cluster, once that is healthy."""
+
+    def status_if_healthy() -> dict[str, Any]:
+        status = json.loads(subprocess.run([program, "status", "--dir", host_folder, "--json"], capture_output=True).stdout or "{}")
+        return status if status.get("healthy") else {}
+
+    status = wait_for(status_if_healthy, seconds, every=1)
+    if not status:
+        raise TimeoutError("the cluster did not become healthy")
+    return status
 
 
 class Machines:
@@ -51,8 +67,12 @@ class Machines:
         machine.stdout.readline()
         self.machines[name] = machine
         hardware_address = f"02:00:00:00:01:{self.numbers[name]:02x}"
-        shell(f"ip link add to-{name} type veth peer name eth0 address {hardware_address} netns {machine.pid} && ip link set to-{name} master lan up")
+        self.lay_cable(name, hardware_address)
+        shell(f"ip link set to-{name} master lan up")
         shell(f"ip link set lo up && ip addr add {self.address(name)}/24 dev eth0 && ip link set eth0 up", on=self.on(name))
+
+    def lay_cable(self, name: str, hardware_address: str) -> None:
+        shell(f"ip link add to-{name} type veth peer name eth0 address {hardware_address} netns {self.machines[name].pid}")
 
     def configuration(self, names: Sequence[str], segments_per_host: int, threads: int = 2, settings: str = "") -> str:
         """The file of a cluster of these machines. The first three of all the machines have the coordinators."""

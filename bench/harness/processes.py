@@ -3,6 +3,7 @@
 import os
 import re
 import signal
+import tempfile
 import time
 from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager, suppress
@@ -10,6 +11,7 @@ from pathlib import Path
 from typing import TypeVar
 
 T = TypeVar("T")
+QUOTA_PERIOD_MICROSECONDS = 10_000
 
 
 def wait_for(condition: Callable[[], T], seconds: float, every: float = 0.05) -> T | None:
@@ -66,6 +68,28 @@ def pin(pids: Iterable[int], cores: Iterable[int]) -> None:
         for thread in os.listdir(f"/proc/{pid}/task"):
             with suppress(ProcessLookupError):
                 os.sched_setaffinity(int(thread), cores)
+
+
+@contextmanager
+def limited(pids: Iterable[int], cores: float) -> Iterator[None]:
+    """Lets these processes use only so many cores between them. It takes a cgroup, and so root."""
+    is_version_1 = Path("/sys/fs/cgroup/cpu/cpu.cfs_quota_us").exists()
+    group = Path(tempfile.mkdtemp(prefix="ledgerline-", dir="/sys/fs/cgroup/cpu" if is_version_1 else "/sys/fs/cgroup"))
+    quota = round(cores * QUOTA_PERIOD_MICROSECONDS)
+    try:
+        if is_version_1:
+            (group / "cpu.cfs_period_us").write_text(str(QUOTA_PERIOD_MICROSECONDS))
+            (group / "cpu.cfs_quota_us").write_text(str(quota))
+        else:
+            (group / "cpu.max").write_text(f"{quota} {QUOTA_PERIOD_MICROSECONDS}")
+        for pid in pids:
+            (group / "cgroup.procs").write_text(str(pid))
+        yield
+    finally:
+        for member in (group / "cgroup.procs").read_text().split():
+            with suppress(ProcessLookupError):
+                (group.parent / "cgroup.procs").write_text(member)
+        group.rmdir()
 
 
 def processor_seconds(pids: Iterable[int]) -> float:

@@ -3,10 +3,12 @@
 
 Four hosts run in private namespaces, as in faults/. Each query is timed with its mechanism off and on, alternately.
 Then it is run once for each fault, which strikes the host without a coordinator when 80% of its usual time has passed.
+With `--host-cores` the hosts can be uneven, which shows what handing scans to mirrors gains.
 Every answer is compared with the first. Builds nothing.
 """
 
 import argparse
+import itertools
 import os
 import re
 import statistics
@@ -17,13 +19,14 @@ import threading
 import time
 import zlib
 from collections import namedtuple
-from contextlib import ExitStack, suppress
+from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
 
 import psycopg
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, paused, set_aside
+from harness.processes import limited
 from servers import RELEASE_BUILD
 
 VICTIM = "h3"
@@ -82,10 +85,21 @@ def rows_scanned(rig, pid):
         return int(connection.execute(sql, [pid]).fetchone()[0] or 0)
 
 
-def run(rig, sql, is_on, fault=None, after=0):
+@contextmanager
+def processors_limited(args, rig):
+    with ExitStack() as limits:
+        for process in rig.status()["processes"] if args.copy_cores else []:
+            if process["role"] in ("primary", "mirror"):
+                limits.enter_context(limited([process["pid"]], args.copy_cores))
+        for host, cores in zip(HOSTS, args.host_cores):
+            limits.enter_context(limited(rig.pids(host), cores))
+        yield
+
+
+def run(args, rig, sql, is_on, fault=None, after=0):
     """Returns the answer or the SQLSTATE, the seconds that the client waited, the cluster's processor seconds, and the rows
     that were scanned before the fault and in the last attempt."""
-    with psycopg.connect(rig.dsn, autocommit=True) as connection, ExitStack() as failure:
+    with psycopg.connect(rig.dsn, autocommit=True) as connection, processors_limited(args, rig), ExitStack() as failure:
         connection.execute("SET ledgerline.broadcast = off" + ("" if is_on else f"; {OFF}"))
         pairs = [pair for other in HOSTS if other != VICTIM for pair in ((VICTIM, other), (other, VICTIM))]
         strikes = {
@@ -123,7 +137,7 @@ def measure(args, rig, name):
     sql = statement(args, name)
     calm = {False: [], True: []}
     for is_on in [False, True] * args.repeats:
-        calm[is_on].append(run(rig, sql, is_on))
+        calm[is_on].append(run(args, rig, sql, is_on))
     usual = calm[False] + calm[True]
     expected = usual[0].outcome
     is_right = not isinstance(expected, str) and all(it.outcome == expected for it in usual)
@@ -132,14 +146,14 @@ def measure(args, rig, name):
         uses = " ".join(f"{it.used:.1f}" for it in runs)
         print(f"{name}, {'on' if is_on else 'off'}, no fault: {waits} s; processor {uses} s", flush=True)
     usual_wait = statistics.median(it.waited for it in usual)
-    for fault in filter(None, args.faults.split(",")):
+    for fault, moment in itertools.product(filter(None, args.faults.split(",")), args.at):
         is_on = not fault.endswith("-off")
-        hit = run(rig, sql, is_on, fault.removesuffix("-off"), 0.8 * usual_wait)
+        hit = run(args, rig, sql, is_on, fault.removesuffix("-off"), moment * usual_wait)
         verdict = "right" if hit.outcome == expected else f"error {hit.outcome}" if isinstance(hit.outcome, str) else "WRONG"
         is_right &= hit.outcome == expected or hit.outcome == "40001" and not is_on
         scanned = hit.scanned / max(1, *(it.scanned for it in usual))
         ratios = f"{hit.waited / usual_wait:.2f} times the usual time, {scanned:.2f} times the rows"
-        print(f"{name}, {fault}: {hit.waited:.1f} s, {ratios}; {verdict}", flush=True)
+        print(f"{name}, {fault} at {moment:.0%}: {hit.waited:.1f} s, {ratios}; {verdict}", flush=True)
     return is_right
 
 
@@ -177,6 +191,9 @@ parser.add_argument("--segments-per-host", type=int, default=1)
 parser.add_argument("--clients", type=int, default=1, help="all but one repeat another query")
 parser.add_argument("--repeats", type=int, default=2)
 parser.add_argument("--faults", default="kill,pause,cut,pause-off", help="each may end in -off, to switch the mechanisms off")
+parser.add_argument("--at", type=float, nargs="+", default=[0.8], help="when to strike, as fractions of the usual time")
+parser.add_argument("--copy-cores", type=float, help="limits each copy, so that a large join can be long without a large disk; needs root")
+parser.add_argument("--host-cores", type=float, nargs=len(HOSTS), default=[], help="limits each host instead")
 parser.add_argument("--only", default="", help="a pattern for the queries' names")
 parser.add_argument("--keep", action="store_true", help="the cluster's logs, even if every answer is right")
 parser.add_argument("--inside", action="store_true", help=argparse.SUPPRESS)

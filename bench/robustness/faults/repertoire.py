@@ -6,6 +6,7 @@ Most last until the clients have service again, so that the outage is the cluste
 import itertools
 import shutil
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, closing, contextmanager, suppress
 from pathlib import Path
 
@@ -50,12 +51,17 @@ BETWEEN_FAILURES_SECONDS = 63
 CURSOR_ROWS = 500_000
 # Its files are then larger than any of the ballast's.
 DOOMED_ROWS = 1_000_000
+JOINED_ROWS = 600_000
+# Each key meets one row of `x` and one of `y`, so the sum is twice that of all the numbers.
+LONG_JOIN = f"""SELECT count(*), sum(x.n + y.n) FROM joined f JOIN joined x ON x.k = f.n * 7919 % {JOINED_ROWS} JOIN joined y ON y.k = x.n * 104729 % {JOINED_ROWS}
+    WHERE length(md5(repeat((f.n + x.n + y.n)::text, 2000))) = 32"""
 DISKS = ["same", "empty", "old", "damaged"]
 # When one of these hits the leader, the sessions of the other coordinators must carry on. One that only half fails may hold them up for longer.
 OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_host", "freeze_in_serial_insert"]
 # A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in_a_move", "damage_the_last_copy"]
+BEYOND_THE_SOAK += ["fail_in_long_join"]
 
 
 def deck(has_relays=False, has_racks=False):
@@ -98,6 +104,7 @@ def deck(has_relays=False, has_racks=False):
         "hang_load_folder": [["every call", "reads"], WORKLOADS],
         "hang_logs": [WORKLOADS],
         "fail_again_after_a_minute": [WORKLOADS],
+        "fail_in_long_join": [WHOSE, ["killed", "paused", "cut off"]],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
@@ -521,6 +528,28 @@ class Fault:
                     raise Stuck(f"after two failures a minute apart, reading on gave {outcome}")
                 self.await_everyone()
             session.execute("COMMIT")
+
+    def fail_in_long_join(self, whose: str, how: str) -> None:
+        """A host fails once a join with partitioned build sides has kept some rounds. Its session is on another host."""
+        victim = self.host(whose)
+        home = self.random.choice([it["host"] for it in self.processes if it["role"] == "standby" and it["host"] != victim])
+        connect = lambda: psycopg.connect(self.rig.dsn, host=address(home), port=PORT, autocommit=True)
+        with connect() as session, connect() as observer, ThreadPoolExecutor(1) as background:
+            rows = f"SELECT n, n * 31 % {JOINED_ROWS} AS k FROM generate_series(0::bigint, {JOINED_ROWS - 1}) n"
+            session.execute(f"CREATE TABLE IF NOT EXISTS joined AS {rows} DISTRIBUTED BY (n)")
+            session.execute(f"SET statement_timeout = '{3 * PROMISED_RECOVERY}s'")
+            for switch in ("checkpoints", "spill", "mirrors"):
+                session.execute(f"SET ledgerline.force_{switch} = on")
+            # A forced checkpoint begins a second attempt when it has kept two rounds.
+            has_kept_rounds = f"SELECT FROM gp_stat_queries WHERE pid = {session.info.backend_pid} AND attempt > 1 AND query_end IS NULL"
+            answer = background.submit(lambda: session.execute(LONG_JOIN).fetchone())
+            wait_for(lambda: answer.done() or observer.execute(has_kept_rounds).rowcount, PROMISED_RECOVERY)
+            time.sleep(self.random.uniform(0, 1))
+            self.line["missed"] = answer.done()
+            self.lose_hosts([victim], how)
+            outcome = answer.exception() or answer.result()
+            if outcome != (JOINED_ROWS, JOINED_ROWS * (JOINED_ROWS - 1)):
+                raise Stuck(f"a long join that lost a host gave {outcome!r}")
 
     def every_disk_slow(self):
         """No host is worse than another, so there is nothing to gain by an election."""

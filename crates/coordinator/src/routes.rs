@@ -87,6 +87,11 @@ impl Leader {
         self.heartbeats.balancer.lock().choose_mirrors(segments, work)
     }
 
+    /// The hosts that are to get more or less than their share of the work after a redistribution.
+    pub fn host_weights(&self) -> Vec<(HostId, u8)> {
+        self.heartbeats.balancer.lock().weights()
+    }
+
     async fn await_route(&self, segment: SegmentId, find: impl Fn() -> Result<Option<Route>>) -> Result<Route> {
         self.refuse_if_log_has_lost_commits().await?;
         if let Some(route) = find()? {

@@ -6,6 +6,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use admission::{Demand, EARLIEST_RECALL, Footprint, Recall};
@@ -15,12 +16,14 @@ use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
+use parking_lot::Mutex;
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::handover::{Copies, Handovers};
 use crate::query::has_routine;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
@@ -61,6 +64,9 @@ pub(crate) struct Attempt<'a> {
     pub is_repeatable: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
+    pub handovers: Arc<Mutex<Handovers>>,
+    /// For tests.
+    pub feigns_uneven_hosts: bool,
     pub is_load: bool,
     pub is_probe: bool,
     pub hindsight: Hindsight,
@@ -167,8 +173,11 @@ impl Attempt<'_> {
         drop(own_memory);
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
-        let (reports, have_all_reported) =
-            self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await?;
+        let outcome = self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await;
+        if self.checkpoints.has_reloaded.load(Relaxed) {
+            self.context.rules.record(Rule::PartitionedJoinRounds);
+        }
+        let (reports, have_all_reported) = outcome?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
@@ -227,9 +236,57 @@ impl Attempt<'_> {
             self.dispatcher.cache_watch.is_cache_short() && self.context.rules.is_enabled(Rule::SharedScans);
         let footprint = may_share.then(|| Footprint::of(&planned.plan)).flatten();
         let demand = Demand { memory, work, is_load, blocks_others: false, is_probe, is_memory_retry, footprint };
-        let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
+        let mirrors = self.chosen_mirrors(&planned.plan, segments);
+        let admitted = leader.admit(demand, segments, self.read_preference, *txn, mirrors).await?;
         leader.check_is_kept(snapshot)?;
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
+    }
+
+    fn may_hand_over(&self) -> bool {
+        self.read_preference != ReadPreference::Primary && self.context.rules.is_enabled(Rule::ScanHandover)
+    }
+
+    /// The segments whose mirrors are to answer, if a handover has chosen them.
+    fn chosen_mirrors(&self, plan: &Plan, segments: &[SegmentId]) -> Option<Vec<SegmentId>> {
+        if self.checkpoints.rounds() == 0 || !self.may_hand_over() {
+            return None;
+        }
+        let mut is_forced = false;
+        plan.root.visit(&mut |node| is_forced |= matches!(&node.operator, Operator::Checkpoint(it) if it.is_forced));
+        let mut handovers = self.handovers.lock();
+        if is_forced {
+            handovers.force(segments);
+        }
+        handovers.mirrors().inspect(|_| self.context.rules.record(Rule::ScanHandover))
+    }
+
+    /// Resolves when a round has shown that other copies should go on with the scan.
+    async fn handover_due(&self, participants: &Participants) {
+        let mut rounds = self.checkpoints.watch_progress();
+        loop {
+            rounds.changed().await.expect("the attempt keeps the sender");
+            let copies_of = |(segment, route): (SegmentId, &Route)| {
+                let [primary, mirror] = self.view.leader.member_hosts(segment);
+                Copies { primary: primary.unwrap_or(route.host), mirror, is_on_mirror: route.is_to_mirror() }
+            };
+            let copies = participants.iter().map(copies_of).collect();
+            let progress = rounds.borrow_and_update().clone();
+            if self.handovers.lock().consider(&progress, copies, self.dispatcher.cache_watch.is_still_short()) {
+                return;
+            }
+        }
+    }
+
+    fn weights(&self, query: QueryId, plan: &Plan, routes: &[Route]) -> Vec<u8> {
+        if routes.len() != usize::from(plan.grid.segments())
+            || !self.context.rules.is_enabled(Rule::WeightedRedistribution)
+        {
+            return Vec::new();
+        }
+        if self.feigns_uneven_hosts {
+            return [0, 50, 200].into_iter().cycle().skip(query.attempt as usize).take(routes.len()).collect();
+        }
+        self.view.leader.weights(routes)
     }
 
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
@@ -250,6 +307,7 @@ impl Attempt<'_> {
         Job {
             query,
             tuning: self.tuning.for_plan(&plan),
+            weights: self.weights(query, &plan, &participants.routes),
             plan,
             plan_bytes,
             minimum: need.minimum,
@@ -345,6 +403,7 @@ impl Attempt<'_> {
         let suspected =
             tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));
         let mut suspected = pin!(suspected.fuse());
+        let mut handover_due = Box::pin(self.handover_due(participants).fuse());
         let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
         let mut reports = Vec::new();
         let mut is_root_done = false;
@@ -373,6 +432,9 @@ impl Attempt<'_> {
                         Some(segment) => participants.loss_of(segment),
                         None => SqlError::interrupted("the leading coordinator was lost"),
                     });
+                },
+                () = &mut handover_due, if self.may_hand_over() => if !is_root_done && !self.delivery.has_begun() {
+                    return Err(SqlError::interrupted("other copies can finish the scan sooner"));
                 },
                 outcome = &mut stopped => outcome?,
             }

@@ -20,6 +20,11 @@ impl CacheWatch {
         }
     }
 
+    /// The same as [`CacheWatch::is_cache_short`], for a query that has been counted.
+    pub fn is_still_short(&self) -> bool {
+        self.queries_left.load(Relaxed) > 0
+    }
+
     /// It is asked once for each query.
     pub fn is_cache_short(&self) -> bool {
         self.queries_left.fetch_update(Relaxed, Relaxed, |left| left.checked_sub(1)).is_ok()

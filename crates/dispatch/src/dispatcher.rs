@@ -9,6 +9,7 @@ use model::call::Address;
 use model::config::ClusterConfig;
 
 use crate::cache_watch::CacheWatch;
+use crate::head::Heads;
 use crate::registry::QueryRegistry;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
@@ -27,6 +28,7 @@ pub struct Dispatcher {
     pub(crate) address: Address,
     pub(crate) sequences: Arc<SequenceServer>,
     pub(crate) cache_watch: Arc<CacheWatch>,
+    pub(crate) heads: Heads,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
 }
@@ -43,6 +45,7 @@ impl Dispatcher {
             network,
             address,
             cache_watch: Arc::default(),
+            heads: Heads::new(),
             probe_turns: tokio::sync::Semaphore::new(1),
         }
     }

@@ -8,12 +8,14 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
+//! | `handover` | has the other copy of a lagging segment go on with its scan |
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
 //! | `resume` | lets a result go on when its query is run again after some rows have been sent |
 //! | `stage` | keeps the sites, attempt, state and report of each stage |
 //! | `status`, `registry` | record how far each query has come, and list the open and recent ones |
 //! | `statistics`, `copy_files`, `preemption` | fetch what the planner needs, and give it a thread |
+//! | `head` | chooses the segment that heads a query's grid |
 //! | `read_view` | says what one statement sees |
 //! | `sequences`, `copy_values` | answer the sites of a query when they use a sequence |
 //! | `on_demand` | keeps the effects and errors of rows that nobody reads from happening |
@@ -27,6 +29,8 @@ mod copy_values;
 mod disk_waits;
 mod dispatcher;
 mod format;
+mod handover;
+mod head;
 mod kept_pieces;
 mod on_demand;
 mod outlet;

@@ -1,7 +1,7 @@
 //! Plans a bound query and runs it, again if need be.
 //!
 //! A query is run again if a segment or the leader was lost, once the failover is over. If its client has seen some rows, [`crate::resume`]
-//! leaves those out. For six more reasons, it is run again only while its client has seen none:
+//! leaves those out. For seven more reasons, it is run again only while its client has seen none:
 //!
 //! - It was refused memory, perhaps only because of other queries or of poor estimates. It is retried with one worker
 //!   and a generous minimum, and if only its neighbours stopped that, once more with the largest minimum.
@@ -9,6 +9,7 @@
 //! - A subquery may have failed on a row that never reaches it. The query is planned with exact subqueries.
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
+//! - A host lags, and [`crate::handover`] has chosen other copies to go on from its checkpoint.
 //! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
 //!
 //! A retry with the same plan leaves out the work that its [`Checkpoints`] have kept. All other stages start again.
@@ -26,6 +27,7 @@ use memory::{Account, Reservation};
 use model::catalog::Table;
 use model::statistics::TableStatistics;
 use model::{Result, Retry, Rule, SegmentId, SqlError, SqlState};
+use parking_lot::Mutex;
 use plan::logical::{Logical, Query};
 use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
@@ -34,6 +36,7 @@ use tokio::time::Instant;
 use crate::attempt::{Attempt, ClientData, Finished, Hindsight, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
+use crate::handover::Handovers;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
@@ -67,7 +70,7 @@ pub struct Dispatch {
     pub context: expr::Context,
     pub options: planner::Options,
     pub tuning: Tuning,
-    /// For tests: whether to read every mirror that may answer.
+    /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
     pub force_mirrors: bool,
     pub resumption: Resumption,
     pub sequence_user: SequenceUser,
@@ -82,6 +85,7 @@ pub struct Dispatch {
 struct ChosenPlan {
     planned: Arc<Planned>,
     checkpoints: Arc<Checkpoints>,
+    handovers: Arc<Mutex<Handovers>>,
     /// The positions of the result's sort keys, or `None` if it is not to be resumed.
     sort_keys: Option<Vec<usize>>,
     _memory: Reservation,
@@ -271,7 +275,13 @@ impl Dispatch {
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();
         let sort_keys =
             may_resume.then(|| resume::expose_sort_keys(&self.query.root, &mut planned.plan.root)).flatten();
-        Ok(ChosenPlan { planned: planned.into(), checkpoints: Arc::default(), sort_keys, _memory: memory })
+        Ok(ChosenPlan {
+            planned: planned.into(),
+            checkpoints: Arc::default(),
+            handovers: Arc::default(),
+            sort_keys,
+            _memory: memory,
+        })
     }
 
     /// Returns the plan, and the reservation that accounts for it.
@@ -294,7 +304,8 @@ impl Dispatch {
         let segments = crate::widths::segments_for(&self.query, leader);
         let segments = copy_files::usable_segments(&self.query, &self.view.catalog, segments)?;
         let candidates = planner::segments_with_every_copy(&self.query.root, segments);
-        let first = rand::random_range(0..candidates);
+        let may_repeat = self.record.id().attempt == 0 && self.dispatcher.queries.open_count() <= 1;
+        let SegmentId(first) = self.dispatcher.heads.choose(candidates, may_repeat);
         let any_segment = (first..candidates).chain(0..first).map(SegmentId).find(|&segment| leader.is_up(segment));
         let environment = planner::Environment {
             segments,
@@ -384,6 +395,7 @@ impl Dispatch {
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {
                     checkpoints: chosen.checkpoints.clone(),
+                    handovers: chosen.handovers.clone(),
                     ..self.attempt_of(&self.record, delivery, hindsight)
                 };
                 // The sizes that a continued plan shows are those of only a part of its work.
@@ -452,6 +464,8 @@ impl Dispatch {
             has_effect: self.query.root.has_effect(),
             is_repeatable: self.is_repeatable(),
             checkpoints: Arc::default(),
+            handovers: Arc::default(),
+            feigns_uneven_hosts: self.force_mirrors,
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,
             hindsight,

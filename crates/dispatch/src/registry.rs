@@ -51,6 +51,10 @@ impl QueryRegistry {
         OpenQuery { queries: self, record, outcome: None }
     }
 
+    pub(crate) fn open_count(&self) -> usize {
+        self.0.lock().open.len()
+    }
+
     pub fn records(&self) -> Vec<Arc<QueryRecord>> {
         let entries = self.0.lock();
         entries.open.values().chain(&entries.quick).chain(&entries.notable).cloned().collect()

@@ -34,9 +34,14 @@ pub struct Statistics {
     tables: Mutex<HashMap<Storages, Arc<Entry>>>,
 }
 
-/// It is locked while gathering, so that forty queries on a new table gather once.
-type Entry = tokio::sync::Mutex<Option<Known>>;
+#[derive(Default)]
+struct Entry {
+    known: Mutex<Option<Known>>,
+    /// Held while gathering for everybody, so that forty queries on a new table gather once. Nobody else waits for it.
+    gathering: tokio::sync::Mutex<()>,
+}
 
+#[derive(Clone)]
 struct Known {
     statistics: Arc<TableStatistics>,
     /// [`leader::Snapshot::rows_changed`] of the snapshot at which they were gathered.
@@ -88,22 +93,30 @@ impl Statistics {
             return self.gather(table, view).await;
         }
         // Rows of a partition are also its table's, and the other way round.
-        let own: HashSet<_> = storages.iter().collect();
+        let own: HashSet<_> = storages.iter().take_while(|_| !view.work.changed_rows.is_empty()).collect();
         let own_writes = view.work.changed_rows.iter().filter(|(written, _)| written.iter().any(|it| own.contains(it)));
         let own_rows: u64 = own_writes.map(|(_, rows)| rows).sum();
         let now = view.snapshot.rows_changed(&storages);
         let entry = self.entry(storages, &view.catalog);
-        let mut known = entry.lock().await;
         let is_every_segment_up = || (0..table.segments).all(|segment| view.leader.is_up(SegmentId(segment)));
-        let is_stale = known.as_ref().is_none_or(|known| known.is_stale(now, own_rows, is_every_segment_up));
-        if is_stale && let Some(statistics) = self.gather(table, view).await {
-            // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
-            if own_rows == 0 && view.is_fresh {
-                *known = Some(Known { statistics: statistics.clone(), gathered_at: now });
-            }
+        let known = || entry.known.lock().clone();
+        let fresh = || Some(known().filter(|known| !known.is_stale(now, own_rows, is_every_segment_up))?.statistics);
+        if let Some(statistics) = fresh() {
             return Some(statistics);
         }
-        known.as_ref().map(|known| known.statistics.clone()).filter(|statistics| !is_stale || statistics.rows > 0.0)
+        // Statistics that include uncommitted rows, or come from an old snapshot, are not cached for other queries.
+        let gathered = if own_rows == 0 && view.is_fresh {
+            let _gathering = entry.gathering.lock().await;
+            if let Some(statistics) = fresh() {
+                return Some(statistics);
+            }
+            self.gather(table, view).await.inspect(|statistics| {
+                *entry.known.lock() = Some(Known { statistics: statistics.clone(), gathered_at: now });
+            })
+        } else {
+            self.gather(table, view).await
+        };
+        gathered.or_else(|| Some(known()?.statistics).filter(|stale| stale.rows > 0.0))
     }
 
     /// Those of just the rows that `view` sees, however few have changed since they were last gathered.
@@ -112,7 +125,10 @@ impl Statistics {
         if view.is_fresh && view.work.changed_rows.is_empty() {
             let storages: Storages = table.storages().collect();
             let known = Known { statistics: statistics.clone(), gathered_at: view.snapshot.rows_changed(&storages) };
-            *self.entry(storages, &view.catalog).lock().await = Some(known);
+            let entry = self.entry(storages, &view.catalog);
+            // An earlier gathering must not replace these.
+            let _gathering = entry.gathering.lock().await;
+            *entry.known.lock() = Some(known);
         }
         Some(statistics)
     }
@@ -169,7 +185,8 @@ impl Statistics {
         let stamp = |segment, route| view.stamp(segment, route, view.next_statement());
         let ((first, route), others) = routes.split_first()?;
         let onward = others.iter().map(|(segment, route)| (route.address.clone(), stamp(*segment, route))).collect();
-        let describe = Describe { storages: table.storages().collect(), stamp: stamp(*first, route), onward };
+        let columns = table.columns.len();
+        let describe = Describe { storages: table.storages().collect(), stamp: stamp(*first, route), onward, columns };
         tokio::select! {
             () = view.leader.any_route_suspected(&all_routes) => None,
             description = self.network.call(&route.address, &describe) => description.ok(),

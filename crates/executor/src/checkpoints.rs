@@ -5,15 +5,38 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::time::Duration;
 
 use memory::SpillFile;
 use parking_lot::Mutex;
 use plan::ScanPosition;
 use plan::physical::{NodeId, Operator, Plan};
+use tokio::sync::watch;
 
 /// It belongs to one plan.
 #[derive(Default)]
-pub struct Checkpoints(Mutex<HashMap<NodeId, Kept>>);
+pub struct Checkpoints {
+    kept: Mutex<HashMap<NodeId, Kept>>,
+    /// Whether a round has probed a partitioned build side again. A report cannot say so, since its attempt may have failed.
+    pub has_reloaded: AtomicBool,
+    pub(crate) progress: watch::Sender<RoundProgress>,
+}
+
+/// How far a driving scan has come, as of a round that has been kept and is not the last.
+#[derive(Clone, Default)]
+pub struct RoundProgress {
+    /// For each segment.
+    pub scans: Vec<ScanProgress>,
+    /// How long the attempt took to reach the first round. Another would take about as long.
+    pub preparation: Duration,
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct ScanProgress {
+    pub rows_left: u64,
+    pub rows_per_second: u64,
+}
 
 #[derive(Clone, Default)]
 struct Kept {
@@ -26,17 +49,21 @@ struct Kept {
 impl Checkpoints {
     /// Makes a copy for the next attempt. The last one may still be winding down, and must not add a round to it.
     pub fn fork(&self) -> Arc<Self> {
-        Arc::new(Self(Mutex::new(self.0.lock().clone())))
+        Arc::new(Self { kept: Mutex::new(self.kept.lock().clone()), ..Self::default() })
+    }
+
+    pub fn watch_progress(&self) -> watch::Receiver<RoundProgress> {
+        self.progress.subscribe()
     }
 
     /// Counts the rounds that have been kept.
     pub fn rounds(&self) -> usize {
-        self.0.lock().values().map(|kept| kept.files.len()).sum()
+        self.kept.lock().values().map(|kept| kept.files.len()).sum()
     }
 
     /// Makes a plan leave out the work that has been kept.
     pub fn apply_to(&self, plan: &mut Plan) {
-        let all = self.0.lock();
+        let all = self.kept.lock();
         plan.root.visit_mut(&mut |node| {
             if let (Operator::Checkpoint(checkpoint), Some(kept)) = (&mut node.operator, all.get(&node.id)) {
                 checkpoint.is_complete = is_at_end(&kept.positions);
@@ -49,7 +76,7 @@ impl Checkpoints {
 
     /// Returns how many rounds this checkpoint now has.
     pub(crate) fn add_round(&self, node: NodeId, rows: SpillFile, positions: Vec<ScanPosition>) -> usize {
-        let mut all = self.0.lock();
+        let mut all = self.kept.lock();
         let kept = all.entry(node).or_default();
         assert!(kept.files.is_empty() || !is_at_end(&kept.positions), "a complete checkpoint gets no more rows");
         kept.files.push(rows);
@@ -59,7 +86,7 @@ impl Checkpoints {
 
     /// Returns `None` unless the checkpoint is complete.
     pub(crate) fn files(&self, node: NodeId) -> Option<Vec<SpillFile>> {
-        self.0.lock().get(&node).filter(|kept| is_at_end(&kept.positions)).map(|kept| kept.files.clone())
+        self.kept.lock().get(&node).filter(|kept| is_at_end(&kept.positions)).map(|kept| kept.files.clone())
     }
 }
 

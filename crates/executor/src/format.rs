@@ -26,6 +26,7 @@ model::formats! {
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
+        #[since(V4)] 30 => weights: Vec<u8>,
     }
 
     struct Tuning {

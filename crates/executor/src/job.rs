@@ -27,6 +27,8 @@ pub struct Job {
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
+    /// Each segment's share of the keys in [weightable motions](Plan::weightable_motions). Empty if the shares are equal.
+    pub weights: Vec<u8>,
 }
 
 #[derive(Clone, Copy, Debug)]

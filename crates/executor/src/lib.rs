@@ -20,7 +20,7 @@ mod stream;
 mod tables;
 mod worker;
 
-pub use checkpoints::Checkpoints;
+pub use checkpoints::{Checkpoints, RoundProgress, ScanProgress};
 pub use columnar::Encodings;
 pub use job::{Job, JobReport, LoadCounters, Role, Tuning};
 pub use operators::{aggregate, sort, window};

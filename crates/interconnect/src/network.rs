@@ -5,6 +5,7 @@
 use std::collections::{HashMap, HashSet};
 use std::io;
 use std::net::SocketAddr;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
 
@@ -36,6 +37,10 @@ const MAX_STALLED_PEERS: usize = 32;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(30);
 /// Connections that are [opened in bursts](is_opened_in_bursts) go sooner.
 const BURST_IDLE_TIMEOUT: Duration = Duration::from_secs(2);
+/// Those for plans and rows stay for this long instead if they are [kept warm](Network::keep_query_connections_warm) ...
+const WARM_IDLE_TIMEOUT: Duration = Duration::from_secs(300);
+/// ... but only so many of each class, the most recently used.
+const MAX_WARM_CONNECTIONS: usize = 256;
 
 /// A connection that this process dialled.
 #[derive(Clone)]
@@ -89,6 +94,7 @@ pub struct Network {
     pub(crate) failed_dials: FailedDials,
     /// Some of the peers to which a connection has stalled, since the list was last taken.
     stalled_peers: Mutex<HashSet<Address>>,
+    keeps_warm: AtomicBool,
     pub(crate) handlers: Handlers,
     pub(crate) mailboxes: Arc<Mailboxes>,
 }
@@ -107,6 +113,7 @@ impl Network {
             estranged,
             failed_dials,
             stalled_peers: Mutex::default(),
+            keeps_warm: AtomicBool::new(false),
             handlers,
             mailboxes,
         })
@@ -297,11 +304,20 @@ impl Network {
         links.iter().any(|link| link.is_sending())
     }
 
+    /// From now on, idle connections for plans and rows stay open for minutes. A dial takes over four round trips, and in a
+    /// cluster with relays a query would make four of them one after another.
+    pub fn keep_query_connections_warm(&self) {
+        self.keeps_warm.store(true, Relaxed);
+    }
+
     /// Only the dialler closes a connection, under the lock that hands it out, so no call or row is ever lost to this.
     pub(crate) fn close_idle_connections(&self, now: Instant) {
         let links_in_use = self.mailboxes.links_in_use();
         let carrying_rows: HashSet<_> = links_in_use.iter().map(Arc::as_ptr).collect();
         for (traffic_class, dials) in self.dials.lock().iter_mut() {
+            let is_for_queries = matches!(traffic_class, TrafficClass::Queries | TrafficClass::Rows);
+            let warm =
+                if is_for_queries && self.keeps_warm.load(Relaxed) { most_recent(dials) } else { HashSet::new() };
             dials.retain(|to, Dialled { dial, last_used, last_call, .. }| {
                 let Some(Ok(connection)) = dial.peek() else { return dial.peek().is_none() };
                 let link = &connection.link;
@@ -315,6 +331,9 @@ impl Network {
                     *last_used = now;
                 }
                 let idle_for = now.saturating_duration_since(*last_used);
+                if idle_for < WARM_IDLE_TIMEOUT && warm.contains(to) {
+                    return !link.is_closed();
+                }
                 let answer = last_call.take().filter(|(began, _)| began > last_used);
                 if idle_for >= IDLE_TIMEOUT || matches!(answer.and_then(|(_, it)| it.now_or_never()), Some(Ok(true))) {
                     link.close();
@@ -376,6 +395,12 @@ impl Network {
         });
         Ok(connection)
     }
+}
+
+fn most_recent(dials: &HashMap<Address, Dialled>) -> HashSet<Address> {
+    let mut by_use: Vec<_> = dials.iter().collect();
+    by_use.sort_unstable_by_key(|(_, dialled)| dialled.last_used);
+    by_use.into_iter().rev().take(MAX_WARM_CONNECTIONS).map(|(to, _)| to.clone()).collect()
 }
 
 /// A link lives as long as its reader.
@@ -443,6 +468,22 @@ mod tests {
             dialler.round().await;
             assert!(!dialler.is_open(traffic_class), "{traffic_class:?} is still open");
             dialler.call(traffic_class).await;
+        }
+    }
+
+    #[tokio::test]
+    async fn connections_that_are_kept_warm_close_only_after_minutes() {
+        for traffic_class in [TrafficClass::Queries, TrafficClass::Rows] {
+            let mut dialler = Dialler::new().await;
+            dialler.network.keep_query_connections_warm();
+            let began = Instant::now();
+            dialler.call(traffic_class).await;
+            let ended = Instant::now();
+            while dialler.is_open(traffic_class) {
+                assert!(dialler.now < ended + WARM_IDLE_TIMEOUT + IDLE_TIMEOUT, "{traffic_class:?} is still open");
+                dialler.round().await;
+            }
+            assert!(dialler.now >= began + WARM_IDLE_TIMEOUT, "{traffic_class:?} closed early");
         }
     }
 

@@ -38,6 +38,7 @@ model::formats! {
         4 => linked: Vec<CoordinatorId>,
         5 => degraded: Vec<CoordinatorId>,
         #[advisory(V3)] 6 => unfit: Vec<CoordinatorId>,
+        #[advisory(V4)] 30 => weights: Vec<(HostId, u8)>,
     }
 
     #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => lock_holders: Vec<(LeaseId, TxnId)> }
@@ -56,6 +57,7 @@ model::formats! {
         3 => segments: Vec<SegmentId>,
         4 => preference: ReadPreference,
         5 => txn: Option<TxnId>,
+        #[advisory(V4)] 30 => mirrors: Option<Vec<SegmentId>>,
     }
 
     #[since(V2)] call OpenSession { 0 => link: LinkId, 1 => lease: LeaseId, 2 => session: SessionEntry, 3 => role: Arc<Role> }

@@ -309,11 +309,37 @@ impl LeaderHandle {
         segments: &[SegmentId],
         preference: ReadPreference,
         txn: Option<TxnId>,
+        mirrors: Option<Vec<SegmentId>>,
     ) -> Result<Admitted> {
-        let ask =
-            |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
+        let ask = |link: &Link, lease| Admit {
+            link: link.id,
+            lease,
+            demand,
+            segments: segments.to_vec(),
+            preference,
+            txn,
+            mirrors: mirrors.clone(),
+        };
         let (routes, link, lease) = self.ask_for_lease(ask).await?;
         Ok(Admitted { routes, link, lease })
+    }
+
+    /// The weight of each route's host, by which it is to share the work after a redistribution. Empty if none is unusual.
+    pub fn weights(&self, routes: &[Route]) -> Vec<u8> {
+        let unusual = &self.news().weights;
+        let weight = |route: &Route| {
+            let position = unusual.binary_search_by_key(&route.host, |(host, _)| *host);
+            position.map_or(protocol::USUAL_WEIGHT, |position| unusual[position].1)
+        };
+        if unusual.is_empty() { Vec::new() } else { routes.iter().map(weight).collect() }
+    }
+
+    /// The hosts of a segment's primary and mirror, as this coordinator's log has them.
+    pub fn member_hosts(&self, segment: SegmentId) -> [Option<HostId>; 2] {
+        self.log.read(|state| {
+            let membership = state.membership(segment);
+            [membership.primary, membership.mirror].map(|member| Some(member?.place.host))
+        })
     }
 
     pub async fn permit_memory_retry(&self) -> Result<Lease> {

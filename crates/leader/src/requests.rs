@@ -173,8 +173,8 @@ requests! {
         server.leader.await_commit(commit).await
     }
 
-    /// Waits for a query's turn, and says which copies are to run it.
-    "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
+    /// Waits for a query's turn, and says which copies are to run it. `mirrors`, which are in order, overrule the balancer.
+    "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId>, mirrors: Option<Vec<SegmentId>> }
         -> Vec<Route> = |server, table| {
         let leader = &server.leader;
         let primaries = vec![false; segments.len()];
@@ -184,6 +184,7 @@ requests! {
         let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
         let prefers_mirror = match preference {
             ReadPreference::Primary => primaries,
+            _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),
             // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
             ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
             ReadPreference::LessBusy => leader.choose_mirrors(&segments, demand.work),

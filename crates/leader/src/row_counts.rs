@@ -4,7 +4,7 @@
 
 use std::collections::HashSet;
 
-use imbl::OrdMap;
+use imbl::{OrdMap, OrdSet};
 use model::catalog::Catalog;
 use model::{CommitNumber, StorageId};
 
@@ -20,6 +20,8 @@ pub(crate) struct RowCounts {
     pub through: CommitNumber,
     /// Each count, and the version in which it last rose.
     counts: OrdMap<StorageId, (u64, u64)>,
+    /// The same storages by that version, so that an update need not look at them all.
+    by_version: OrdSet<(u64, StorageId)>,
     entries_after_pruning: usize,
 }
 
@@ -40,16 +42,23 @@ impl RowCounts {
         self.through = self.through.max(commit);
         self.version += 1;
         for &(storage, rows) in changed {
-            self.counts.insert(storage, (self.of(storage).saturating_add(rows), self.version));
+            self.set(storage, self.of(storage).saturating_add(rows));
         }
+    }
+
+    fn set(&mut self, storage: StorageId, rows: u64) {
+        if let Some((_, rose_in)) = self.counts.insert(storage, (rows, self.version)) {
+            self.by_version.remove(&(rose_in, storage));
+        }
+        self.by_version.insert((self.version, storage));
     }
 
     pub fn since(&self, version: u64) -> RowCountUpdate {
         if version >= self.version {
             return RowCountUpdate::default();
         }
-        let risen = self.counts.iter().filter(|(_, (_, rose_in))| *rose_in > version);
-        let counts = risen.map(|(storage, (rows, _))| (*storage, *rows)).collect();
+        let risen = self.by_version.range((version + 1, StorageId(0))..);
+        let counts = risen.map(|(_, storage)| (*storage, self.of(*storage))).collect();
         RowCountUpdate { version: self.version, through: self.through, counts }
     }
 
@@ -57,7 +66,7 @@ impl RowCounts {
         self.version = self.version.max(update.version);
         self.through = self.through.max(update.through);
         for (storage, rows) in update.counts {
-            self.counts.insert(storage, (self.of(storage).max(rows), self.version));
+            self.set(storage, self.of(storage).max(rows));
         }
     }
 
@@ -66,6 +75,7 @@ impl RowCounts {
         if commit >= self.through && self.counts.len() > 2 * self.entries_after_pruning + SLACK {
             let live: HashSet<_> = catalog.tables().flat_map(|table| table.storages()).collect();
             self.counts = self.counts.clone().into_iter().filter(|(storage, _)| live.contains(storage)).collect();
+            self.by_version = self.counts.iter().map(|(storage, (_, rose_in))| (*rose_in, *storage)).collect();
             self.entries_after_pruning = self.counts.len();
         }
     }

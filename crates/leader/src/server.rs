@@ -53,6 +53,8 @@ pub(crate) struct News {
     pub degraded: Vec<CoordinatorId>,
     /// The coordinators that should leave their clients to the others.
     pub unfit: Vec<CoordinatorId>,
+    /// See [`Leader::host_weights`].
+    pub weights: Vec<(HostId, u8)>,
 }
 
 impl News {
@@ -234,6 +236,7 @@ impl Server {
             linked: coordinator_ids().filter(|id| self.table_of(*id).is_some()).collect(),
             degraded: coordinator_ids().filter(|id| leader.is_degraded(*id)).collect(),
             unfit: coordinator_ids().filter(|id| leader.is_unfit(*id)).collect(),
+            weights: leader.host_weights(),
         });
         *self.news.lock() = Some((Instant::now(), news.clone()));
         news

@@ -132,6 +132,8 @@ pub enum Rule {
     EmptinessProbes,
     /// Reads a segment's mirror when its primary's host is busier, or its primary does not answer.
     MirrorReads,
+    /// Has a segment's other copy go on with a long scan, if its host would finish clearly sooner.
+    ScanHandover,
 
     // Planning of joins, in `planner::join`.
     /// Orders three or more relations by dynamic programming, instead of greedily.
@@ -168,6 +170,8 @@ pub enum Rule {
     Replanning,
     /// Keeps the partial groups of a long query on the coordinator, round by round, so that a lost host costs little of its work.
     Checkpoints,
+    /// Runs a long query in a few rounds even if a join's build side is partitioned, by reading that again for each.
+    PartitionedJoinRounds,
     /// Drops rows with a NULL join key before they move.
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.
@@ -325,6 +329,8 @@ pub enum Rule {
     MotionCollectors,
     /// Sends a broadcast, a large redistribution, a filter, a table or a plan to one segment of each host, which passes it on.
     HostRouting,
+    /// Redistributes fewer keys to the segments of a busy host, where the rows are to meet no stored ones.
+    WeightedRedistribution,
     /// Lets senders send three times as much without asking for room, in a large cluster or a plan that moves many rows.
     LargeMotionAllowances,
 

@@ -1,5 +1,7 @@
 //! The operator that keeps a stage's output on the coordinator, so that losing a segment does not lose that work.
 
+use std::time::Duration;
+
 use model::MotionId;
 
 use crate::physical::NodeId;
@@ -25,14 +27,22 @@ pub struct Rounds {
     pub starts: Vec<ScanPosition>,
     /// The least time for which a round scans.
     pub least_millis: u32,
-    /// The motion by which the sites agree that all their build sides can be probed again.
+    /// The motion by which the sites agree that all their build sides are in memory.
     pub agreement: MotionId,
+    /// If some are not, they use this one to agree that the query is too short for rounds. Without it, there is one round.
+    pub brevity_agreement: Option<MotionId>,
     /// The motion by which the segments tell each other where they stopped ...
     pub exchange: MotionId,
     /// ... and the one by which the grid's head tells the coordinator.
     pub report: MotionId,
     /// A motion's id is used only once, so each round adds this to it. It exceeds every id in the plan.
     pub motion_stride: u16,
+}
+
+impl Rounds {
+    pub fn least_length(&self) -> Duration {
+        Duration::from_millis(self.least_millis.into())
+    }
 }
 
 /// How far a scan has got: the block that it will read next, and what it will read after that.

@@ -138,6 +138,7 @@ model::formats! {
         4 => exchange: MotionId,
         5 => report: MotionId,
         6 => motion_stride: u16,
+        #[since(V4)] 30 => brevity_agreement: Option<MotionId>,
     }
 
     struct Node {

@@ -69,6 +69,11 @@ impl Grid {
         Grid { segments, width: width.clamp(1, segments), head, host_size, is_by_host: false }
     }
 
+    /// Whether a cluster of so many segments relays its motions and plans.
+    pub fn is_large(segments: u16) -> bool {
+        segments > MAX_DIRECT
+    }
+
     /// The same segments with a column for each host, if there are several to a host. It serves only motions to all
     /// segments, and has neither hubs nor a tree.
     pub fn by_host(self) -> Option<Grid> {
@@ -265,7 +270,7 @@ impl Grid {
 
 /// About square, with whole hosts in each row if they are not too large, and the last row as full as it can be.
 fn best_width(segments: u16, host_size: u16) -> u16 {
-    if segments <= MAX_DIRECT {
+    if !Grid::is_large(segments) {
         return 1;
     }
     let side = segments.isqrt();

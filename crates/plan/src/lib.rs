@@ -18,6 +18,7 @@ pub mod partitions;
 pub mod physical;
 mod properties;
 mod rewrite;
+mod weighted;
 mod window;
 
 pub use checkpoint::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};

@@ -122,11 +122,13 @@ impl Placer<'_> {
     }
 
     fn rounds(&mut self, scan: NodeId) -> Result<Rounds> {
+        let may_reload = self.environment.rules().is_enabled(Rule::PartitionedJoinRounds);
         Ok(Rounds {
             scan,
             starts: vec![ScanPosition::START; self.environment.segments.into()],
             least_millis: self.options.round_millis,
             agreement: self.motions.take()?,
+            brevity_agreement: may_reload.then(|| self.motions.take()).transpose()?,
             exchange: self.motions.take()?,
             report: self.motions.take()?,
             motion_stride: 0,

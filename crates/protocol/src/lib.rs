@@ -24,6 +24,7 @@ mod ended;
 mod failure_detector;
 mod format;
 mod history_calls;
+mod host_weights;
 mod layout;
 mod lineage;
 mod membership;
@@ -44,6 +45,7 @@ mod write_gate;
 pub use dials::{CoordinatorReport, FailedDial, Peer};
 pub use failure_detector::{FAILING_DISK, FailureDetector, PROBE_SILENCE, Penalty, Restarts};
 pub use history_calls::{CloneStorages, Cloned, ReadPage, WritePage};
+pub use host_weights::USUAL_WEIGHT;
 pub use layout::{
     Availability, ClusterLayout, FatalLoss, Host, Plan, PlannedMove, Throttle, VersionedLayout, name_segments,
 };

@@ -15,6 +15,8 @@ use std::time::Duration;
 
 use model::{HostId, SegmentId};
 
+use crate::host_weights::HostWeights;
+
 /// The imbalance at which a share holds steady. It keeps reads on the primaries, whose files are in the page cache,
 /// until their host has about a fifth more load.
 const LEAN_TO_PRIMARY: f64 = 0.1;
@@ -43,6 +45,7 @@ pub struct ReadBalancer {
     /// For each class of queries and each host, how many more jobs the host has been given than the shares call for.
     excess_jobs: BTreeMap<(u32, HostId), f64>,
     queries_since_adjustment: u32,
+    weights: HostWeights,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,11 +61,10 @@ impl ReadBalancer {
     pub fn adjust(&mut self, loads: &BTreeMap<HostId, f64>, segments: impl Iterator<Item = (SegmentId, MemberHosts)>) {
         let queries = std::mem::take(&mut self.queries_since_adjustment).min(QUERIES_FOR_FULL_GAIN);
         let gain = GAIN * f64::from(queries) / f64::from(QUERIES_FOR_FULL_GAIN);
+        self.weights.adjust(loads, gain);
         let load_of = |host| loads.get(&host).copied().unwrap_or_default();
         let adjusted = segments.map(|(segment, hosts)| {
-            let at_primary = load_of(hosts.primary);
-            let at_mirror = load_of(hosts.mirror);
-            let imbalance = (at_primary - at_mirror) / (at_primary + at_mirror + NEGLIGIBLE_LOAD);
+            let imbalance = imbalance(load_of(hosts.primary), load_of(hosts.mirror));
             let old = self.shares.get(&segment).filter(|share| share.hosts.mirror == hosts.mirror);
             let fraction = old.map_or(LOWEST_SHARE, |share| share.fraction) + gain * (imbalance - LEAN_TO_PRIMARY);
             (segment, Share { hosts, fraction: fraction.clamp(LOWEST_SHARE, 1.0) })
@@ -71,6 +73,11 @@ impl ReadBalancer {
         if self.shares.values().all(|share| share.fraction <= 0.0) {
             self.excess_jobs.clear();
         }
+    }
+
+    /// The hosts whose weight is not [`crate::USUAL_WEIGHT`], in order.
+    pub fn weights(&self) -> Vec<(HostId, u8)> {
+        self.weights.unusual()
     }
 
     /// Returns, for each of a query's segments, whether its mirror should answer. `work` is the query's estimated
@@ -92,6 +99,11 @@ impl ReadBalancer {
         };
         segments.iter().map(choose).collect()
     }
+}
+
+/// From -1 to 1. It is positive if the first load is the greater.
+pub(crate) fn imbalance(load: f64, other: f64) -> f64 {
+    (load - other) / (load + other + NEGLIGIBLE_LOAD)
 }
 
 #[cfg(test)]

@@ -14,6 +14,8 @@ pub struct Describe {
     pub storages: Vec<StorageId>,
     pub stamp: SegmentStamp,
     pub onward: Vec<(Address, SegmentStamp)>,
+    /// How many columns the table has, and so how large a sketch may be. It is 0 from an earlier build.
+    pub columns: usize,
 }
 
 #[derive(Default)]

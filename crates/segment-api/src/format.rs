@@ -14,6 +14,7 @@ model::formats! {
         0 => storages: Vec<StorageId>,
         1 => stamp: SegmentStamp,
         2 => onward: Vec<(Address, SegmentStamp)>,
+        #[advisory(V4)] 3 => columns: usize,
     }
 
     struct Description { 0 => sketch: Sketch, 1 => slices: u16 }

@@ -21,8 +21,10 @@ use tokio::runtime::Handle;
 use crate::server::Server;
 use crate::{blocking, compaction, mirroring};
 
-/// Bounds the sketches of others that are in memory.
+/// Bounds the sketches of others that are in memory ...
 const SKETCHES_AT_ONCE: usize = 4;
+/// ... unless they have no more than this many columns together. Those of a narrow table all come in one round trip.
+const COLUMNS_AT_ONCE: usize = 512;
 /// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
 const ONWARD_TIMEOUT: Duration = Duration::from_secs(4);
 
@@ -71,7 +73,7 @@ async fn run_share(
 }
 
 pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description> {
-    let Describe { storages, stamp, onward } = call;
+    let Describe { storages, stamp, onward, columns } = call;
     let storages = &storages;
     let own = async {
         let tables = SegmentTables::at(&server, stamp).await?;
@@ -80,9 +82,10 @@ pub async fn describe(server: Arc<Server>, call: Describe) -> Result<Description
     };
     let network = server.peers.network();
     let ask = |(address, stamp): (Address, _)| async move {
-        network.call(&address, &Describe { storages: storages.clone(), stamp, onward: Vec::new() }).await.ok()
+        network.call(&address, &Describe { storages: storages.clone(), stamp, onward: Vec::new(), columns }).await.ok()
     };
-    let others = futures::stream::iter(onward).map(ask).buffer_unordered(SKETCHES_AT_ONCE);
+    let at_once = COLUMNS_AT_ONCE.checked_div(columns).unwrap_or(0).max(SKETCHES_AT_ONCE);
+    let others = futures::stream::iter(onward).map(ask).buffer_unordered(at_once);
     let (own, mut all) = tokio::join!(own, Description::of_all(others, ONWARD_TIMEOUT));
     all.sketch.merge(&own?);
     Ok(Description { slices: all.slices + 1, ..all })

@@ -378,6 +378,28 @@ SELECT grp, count(*), sum(long.id) FROM long JOIN dim ON long.id % 150 = dim.id 
 SET ledgerline.force_checkpoints = on;
 -- does not fire: checkpoints
 SELECT count(*), sum(id) FROM long WHERE random() < 2;
+SET ledgerline.force_checkpoints = on;
+SET ledgerline.force_spill = on;
+-- fires: partitioned_join_rounds
+SELECT count(*), sum(x.d * y.d + z.d) FROM fact x JOIN fact y ON x.k = y.id JOIN fact z ON x.sparse + y.d = z.id;
+SET ledgerline.force_checkpoints = on;
+SET ledgerline.force_spill = on;
+-- does not fire: partitioned_join_rounds
+SELECT count(*), sum(x.d * y.d) FROM fact x FULL JOIN fact y ON x.k = y.id;
+SET ledgerline.force_checkpoints = on;
+-- fires: scan_handover
+SELECT g, sum(id % 7) FROM long GROUP BY 1;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: scan_handover
+SELECT g, sum(id % 7) FROM long WHERE random() < 2 GROUP BY 1;
+SET ledgerline.force_mirrors = on;
+SET ledgerline.broadcast = off;
+-- fires: weighted_redistribution
+SELECT count(*), sum(x.d * y.d) FROM fact x JOIN fact y ON x.k = y.sparse;
+SET ledgerline.force_mirrors = on;
+SET ledgerline.broadcast = off;
+-- does not fire: weighted_redistribution
+SELECT count(*), sum(x.d * y.d) FROM fact x JOIN fact y ON x.k = y.id;
 SET ledgerline.broadcast = off;
 -- fires: null_key_filter
 SELECT max(x.id + y.k) FROM fact x JOIN fact y ON x.sparse = y.id;

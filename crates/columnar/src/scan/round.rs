@@ -4,7 +4,7 @@
 //! bar those that cannot have a wanted row.
 
 use std::sync::{Arc, OnceLock};
-use std::time::Instant;
+use std::time::{Duration, Instant};
 
 use model::{Result, SqlError};
 use plan::ScanPosition;
@@ -21,24 +21,40 @@ pub struct ScanRound {
     end: RoundEnd,
     began: Instant,
     stop: OnceLock<(ScanPosition, Instant)>,
+    /// The rows that were unread at the start.
+    rows: OnceLock<u64>,
+    /// The rows that were still unread when a cursor first got no morsel, and when that was.
+    rows_at_end: OnceLock<(u64, Instant)>,
 }
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum RoundEnd {
     WithTheTable,
     At(Instant),
+    /// Once it has read the first of so many equal parts of what is unread, unless at its pace it would read them all in time.
+    AfterPart {
+        parts: u16,
+        unless_done_by: Instant,
+    },
     /// For tests.
     AfterOneBlock,
 }
 
 impl ScanRound {
     pub fn new(start: ScanPosition, end: RoundEnd) -> Arc<Self> {
-        Arc::new(Self { start, end, began: Instant::now(), stop: OnceLock::new() })
+        let (stop, rows, rows_at_end) = Default::default();
+        Arc::new(Self { start, end, began: Instant::now(), stop, rows, rows_at_end })
     }
 
     /// Where and when the scan refused its cursors more rows, if it has.
     pub fn stop(&self) -> Option<(ScanPosition, Instant)> {
         self.stop.get().cloned()
+    }
+
+    /// Returns the rows that it got through, how long that took, and the rows that it left. `None` if it was dropped early.
+    pub fn progress(&self) -> Option<(u64, Duration, u64)> {
+        let &(left, ended) = self.rows_at_end.get()?;
+        Some((self.rows.get()?.saturating_sub(left), ended - self.began, left))
     }
 }
 
@@ -58,15 +74,21 @@ impl Scan {
         }
         let unread = start.unread();
         let queue = &mut *self.queue.lock();
-        queue.round = Some(round);
-        self.keep_stretches(queue, unread)
+        queue.round = Some(round.clone());
+        self.keep_stretches(queue, unread)?;
+        round.rows.get_or_init(|| queue.rows);
+        Ok(())
     }
 
     /// Returns the most blocks that the next morsel may have, or `None` if the round is over.
     pub(super) fn next_morsel_blocks(&self, queue: &mut Queue) -> Option<usize> {
-        let Some(round) = queue.round.as_ref().filter(|_| !queue.files.is_empty()) else { return Some(MORSEL_BLOCKS) };
-        assert!(self.top_n.get().is_none(), "a scan in rounds reads no file out of its turn");
+        let Some(round) = &queue.round else { return Some(MORSEL_BLOCKS) };
         let now = Instant::now();
+        if queue.files.is_empty() {
+            round.rows_at_end.get_or_init(|| (0, now));
+            return Some(MORSEL_BLOCKS);
+        }
+        assert!(self.top_n.get().is_none(), "a scan in rounds reads no file out of its turn");
         let (is_due, most_blocks) = match round.end {
             RoundEnd::WithTheTable => (false, MORSEL_BLOCKS),
             RoundEnd::At(deadline) => {
@@ -74,12 +96,22 @@ impl Scan {
                 let blocks_to_come = queue.round_blocks as f64 * (deadline - now).div_duration_f64(now - round.began);
                 (now >= deadline, (blocks_to_come as usize / MIN_MORSELS_TO_COME).clamp(1, MORSEL_BLOCKS))
             }
+            RoundEnd::AfterPart { parts, unless_done_by } => {
+                let all = round.rows.get().copied().unwrap_or(0);
+                let read = all.saturating_sub(queue.rows);
+                let part = all / u64::from(parts.max(1));
+                let seconds_to_go = (now - round.began).as_secs_f64() * queue.rows as f64 / read.max(1) as f64;
+                let is_slow = seconds_to_go >= (unless_done_by - now).as_secs_f64();
+                // A small rest is not worth a round.
+                (is_slow && read >= part && queue.rows > part / 2, MORSEL_BLOCKS)
+            }
             RoundEnd::AfterOneBlock => (true, 1),
         };
         if !is_due || queue.round_blocks == 0 {
             queue.round_blocks += most_blocks;
             return Some(most_blocks);
         }
+        round.rows_at_end.get_or_init(|| (queue.rows, now));
         round.stop.get_or_init(|| (ScanPosition::before(queue.unread(), self.listing()), now));
         None
     }

@@ -17,6 +17,7 @@ pub mod scatter;
 pub mod short_text;
 pub mod spool;
 pub mod tape;
+pub mod weights;
 
 use memory::Reservation;
 use model::Result;

@@ -97,6 +97,10 @@ impl PartitionStore {
         self.state.lock().rows == 0
     }
 
+    pub fn rows(&self) -> u64 {
+        self.state.lock().rows
+    }
+
     /// About what all the rows that were added would take as flat batches.
     pub fn flat_bytes(&self) -> u64 {
         self.state.lock().flat_bytes

@@ -9,9 +9,11 @@ use interconnect::Network;
 use memory::{Account, Broker, Interest};
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
+use plan::Grid;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, Role};
+use crate::rowset::weights::Weights;
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
@@ -91,7 +93,7 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
-        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning } = job;
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, weights } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {
@@ -115,9 +117,14 @@ impl Executor {
         let loading = crate::job::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
+        let weights = Weights::new(&weights).filter(|_| weights.len() == usize::from(plan.grid.segments()));
+        let weighted_motions = weights.map(|weights| (Arc::new(weights), plan.weightable_motions()));
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
         if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
+        }
+        if Grid::is_large(plan.grid.segments()) {
+            self.network.keep_query_connections_warm();
         }
         let sequences = routes.iter().find(|(site, _)| *site == Site::Coordinator).map(|(_, address)| {
             let client = SequenceClient {
@@ -140,6 +147,7 @@ impl Executor {
             unhurried_motions: phases::unhurried_motions(&plan.root),
             unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
+            weighted_motions,
             motions_by_host: plan.motions_by_host(),
             seen_keys: Mutex::default(),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
@@ -160,7 +168,7 @@ impl Executor {
         if phases::changes_rows(&plan.root) {
             local.memory.make_reads_urgent();
         }
-        let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
+        let run = Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
         let unwanted = async {

@@ -12,6 +12,7 @@ pub mod dispatch;
 pub mod executor;
 pub mod memory_need;
 pub mod observation;
+mod pacing;
 mod partitioned;
 pub mod phases;
 mod pipeline;

@@ -4,13 +4,13 @@
 //! time is up. The pipelines then drain as they do at the end of any phase. The segments tell each other where they stopped,
 //! and the coordinator keeps those positions with the round's rows. A query that is quick enough has just one round.
 //!
-//! Joins are not built again, so a round costs only the time in which the pipelines drain and workers fall idle. Each round
-//! is made long enough for that to be a small part of it. A build side that has been partitioned can be probed only once,
-//! so if any site has one, there is one round.
+//! Joins keep their build sides from round to round, in memory or in partitions. [`pacing`] makes the rounds long enough to
+//! be worth what each still costs.
 //!
 //! Invariant: all sites go through the same rounds, since they decide by the same reports.
 
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use columnar::{RoundEnd, ScanRound};
@@ -18,22 +18,18 @@ use futures::TryStreamExt;
 use futures::future::try_join;
 use interconnect::Leg;
 use memory::SpillFile;
+use model::version::FormatVersion;
 use model::{Batch, Layout, Result, Retry, Rule, Site, SqlError, Value};
 use plan::physical::{Gang, Node, NodeId, Operator};
 use plan::{BlockAddress, Checkpoint, MAX_STRETCHES, Rounds, ScanPosition, Stretch};
 
-use crate::checkpoints::{Checkpoints, is_at_end};
+use crate::checkpoints::{Checkpoints, RoundProgress, ScanProgress, is_at_end};
 use crate::operators::{join, motion};
 use crate::rowset::coalesce::coalesce;
+use crate::runtime::pacing;
 use crate::runtime::run::{Prepared, Run};
 use crate::stream::{self, Rows};
 
-/// A round scans for at least the time so far divided by this, so that a query of hours has only tens of them ...
-const ELAPSED_DIVISOR: u32 = 12;
-/// ... and for this many times as long as the last one took to drain, in which about half of the workers were idle ...
-const DRAIN_FACTOR: f64 = 40.0;
-/// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
-const MIN_ELAPSED_DIVISOR: u32 = 6;
 const MAX_ROUNDS: u16 = 200;
 const MAX_FORCED_ROUNDS: u16 = 5;
 /// A round of a detour may have this many rows, and one more for each microsecond that its job has run.
@@ -45,7 +41,31 @@ struct Report {
     position: ScanPosition,
     /// How long it would have the next round scan.
     next_length: Duration,
+    /// How many more rounds it can afford, if each reloads partitions.
+    parts: u16,
+    progress: ScanProgress,
 }
+
+#[derive(Clone, Copy, PartialEq)]
+enum Pace {
+    /// Every site has all of its build sides in memory.
+    ByClock,
+    /// Some build side is partitioned, and the query may be long.
+    InParts,
+    /// There is one round.
+    AtOnce,
+}
+
+/// The workers' time in a round that has just ended.
+#[derive(Clone, Copy)]
+struct RoundWork {
+    rounds_done: u16,
+    whole: Duration,
+    /// The part that went into reloading build sides.
+    reload: Duration,
+}
+
+type Builds = Vec<(NodeId, Arc<join::Built>)>;
 
 impl Run {
     /// Skips all that an earlier attempt has made needless. Every site calls this first.
@@ -68,25 +88,33 @@ impl Run {
             path.push(input);
         }
         assert_eq!(path[path.len() - 1].id, rounds.scan, "the driving scan is the only source of its phase");
-        let mut builds: Vec<(NodeId, Prepared)> =
-            path.iter().filter_map(|node| Some((node.id, self.prepared.lock().get(&node.id)?.clone()))).collect();
-        let is_reusable = builds.iter().all(|(_, it)| matches!(it, Prepared::Join(built) if built.is_reusable()));
+        let built = |node: &&Node| match self.prepared.lock().get(&node.id)? {
+            Prepared::Join(built) => Some((node.id, built.clone())),
+            _ => unreachable!("only joins are prepared among the operators that a driving scan streams through"),
+        };
+        let mut builds: Builds = path.iter().filter_map(built).collect();
         let has_joins = path.iter().any(|node| matches!(node.operator, Operator::Join(_)));
-        let is_reusable = !has_joins || join::is_true_everywhere(&self.local, rounds.agreement, is_reusable).await?;
-        let most_rounds = match (is_reusable, checkpoint.is_forced) {
-            (false, _) => 1,
-            (true, true) => MAX_FORCED_ROUNDS,
-            (true, false) => MAX_ROUNDS,
+        let pace = if has_joins { self.agree_on_pace(checkpoint, rounds, &builds).await? } else { Pace::ByClock };
+        let most_rounds = match (pace, checkpoint.is_forced) {
+            (Pace::AtOnce, _) => 1,
+            (_, true) => MAX_FORCED_ROUNDS,
+            (_, false) => MAX_ROUNDS,
         };
         let last_round = most_rounds.min(u16::MAX / rounds.motion_stride) - 1;
 
+        let preparation = self.began.elapsed();
         let mut positions = rounds.starts.clone();
-        let mut length = Duration::from_millis(rounds.least_millis.into());
+        let mut length = rounds.least_length();
+        let sizes = builds.iter().filter_map(|(_, built)| built.partitioned_size());
+        let reload_cost = sizes.fold(0.0, |sum, (rows, bytes)| sum + pacing::reload_cost(rows, bytes));
+        let mut parts = pacing::affordable_rounds(self.cost, reload_cost);
+        let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
         for round in 0..=last_round {
-            let end = match checkpoint.is_forced {
+            let end = match pace {
                 _ if round == last_round => RoundEnd::WithTheTable,
-                true => RoundEnd::AfterOneBlock,
-                false => RoundEnd::At(Instant::now() + length),
+                _ if checkpoint.is_forced => RoundEnd::AfterOneBlock,
+                Pace::InParts => pacing::end_of_part(parts, rounds.least_length(), self.began.elapsed(), waiting_joins),
+                _ => RoundEnd::At(Instant::now() + length),
             };
             let start = match self.local.here {
                 Site::Segment(segment) => positions[usize::from(segment.0)].clone(),
@@ -95,19 +123,31 @@ impl Run {
             let scan = ScanRound::new(start, end);
             *self.round.lock() = Some((rounds.scan, scan.clone()));
             self.local.streams.set_motion_offset(round * rounds.motion_stride);
-            self.prepared.lock().extend(builds.iter().cloned());
-            if round == last_round {
-                // A partitioned join frees its table early.
-                builds.clear();
-            }
+            // A partitioned join frees its table early, unless it is kept for another round.
+            let lent = if last_round == 0 { std::mem::take(&mut builds) } else { for_another_probe(&builds)? };
+            let reload_timers: Vec<_> = lent.iter().filter_map(|(_, built)| built.reload_nanos()).collect();
+            self.prepared.lock().extend(lent.into_iter().map(|(id, built)| (id, Prepared::Join(built))));
+            let worked_before = self.local.tasks.time_worked();
             let rows = self.run_round(node, checkpoint, width).await?;
-            let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width)).await?;
+            let work = RoundWork {
+                rounds_done: round + 1,
+                whole: self.local.tasks.time_worked() - worked_before,
+                reload: Duration::from_nanos(reload_timers.iter().map(|nanos| nanos.load(Relaxed)).sum()),
+            };
+            if pace == Pace::InParts && !checkpoint.is_forced {
+                tracing::info!(round, parts, reload_cost, cost = self.cost, whole = ?work.whole, reload = ?work.reload, progress = ?scan.progress(), ?preparation, elapsed = ?self.began.elapsed(), "ROUND");
+            }
+            let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width, work)).await?;
             positions = reports.iter().map(|report| report.position.clone()).collect();
             length = reports.iter().map(|report| report.next_length).max().unwrap_or(length);
+            parts = reports.iter().map(|report| report.parts).min().unwrap_or(1);
+            self.checkpoints.has_reloaded.fetch_or(pace == Pace::InParts && round > 0, Relaxed);
             self.keep(node, checkpoint, rows, positions.clone())?;
             if is_at_end(&positions) {
                 break;
             }
+            let scans = reports.iter().map(|report| report.progress).collect();
+            memory::charge_to_process(|| self.checkpoints.progress.send_replace(RoundProgress { scans, preparation }));
         }
         assert!(is_at_end(&positions), "the last round reads to the end of the table");
         *self.round.lock() = None;
@@ -117,6 +157,19 @@ impl Run {
             self.filters.lock().retain(|id, _| node.operator.runtime_filters().iter().all(|filter| filter.id != *id));
         }
         Ok(())
+    }
+
+    /// Every site calls this, and gets the same answer.
+    async fn agree_on_pace(&self, checkpoint: &Checkpoint, rounds: &Rounds, builds: &Builds) -> Result<Pace> {
+        let local = &self.local;
+        if join::is_true_everywhere(local, rounds.agreement, builds.iter().all(|(_, it)| it.is_reusable())).await? {
+            return Ok(Pace::ByClock);
+        }
+        let Some(agreement) = rounds.brevity_agreement else { return Ok(Pace::AtOnce) };
+        // A query that has been refused memory is held to one worker. It must free all that it can.
+        let is_short = self.most_workers == 1
+            || !checkpoint.is_forced && !pacing::may_be_long(rounds.least_length(), self.began.elapsed(), self.cost);
+        Ok(if join::is_true_everywhere(local, agreement, is_short).await? { Pace::AtOnce } else { Pace::InParts })
     }
 
     /// Runs the phase once. The coordinator returns the rows.
@@ -152,28 +205,38 @@ impl Run {
         FREE_DETOUR_ROWS + if checkpoint.is_forced { 0 } else { self.began.elapsed().as_micros() as u64 }
     }
 
-    fn report(&self, rounds: &Rounds, scan: &ScanRound, width: usize) -> Report {
+    fn report(&self, rounds: &Rounds, scan: &ScanRound, width: usize, work: RoundWork) -> Report {
         // A scan that was not stopped either read all of its rows, or was dropped because none of them can matter.
         let (position, stopped_at) = scan.stop().unwrap_or((ScanPosition::END, Instant::now()));
-        let least = Duration::from_millis(rounds.least_millis.into());
         let elapsed = self.began.elapsed();
         // A query that shares its threads with others drains slowly, but leaves none of them idle.
         let busy = Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum());
         let share_of_threads = (busy.div_duration_f64(elapsed) / width as f64).min(1.0);
-        let worth_the_drain = stopped_at.elapsed().mul_f64(DRAIN_FACTOR * share_of_threads);
-        let next_length = worth_the_drain.clamp(elapsed / ELAPSED_DIVISOR, elapsed / MIN_ELAPSED_DIVISOR).max(least);
-        Report { position, next_length }
+        let drain = stopped_at.elapsed().mul_f64(share_of_threads);
+        let (rows_read, scan_time, rows_left) = scan.progress().unwrap_or_default();
+        let reload = work.reload.as_secs_f64();
+        let work_done = self.local.tasks.time_worked().as_secs_f64() - f64::from(work.rounds_done - 1) * reload;
+        let work_left = (work.whole.as_secs_f64() - reload) * rows_left as f64 / rows_read.max(1) as f64;
+        let parts = pacing::affordable_rounds(work_done + work_left, reload).saturating_sub(work.rounds_done);
+        Report {
+            position,
+            next_length: pacing::next_length(rounds.least_length(), elapsed, drain),
+            // A segment that has read all of its rows cannot tell how much work is left.
+            parts: if rows_left == 0 { u16::MAX } else { parts },
+            progress: ScanProgress { rows_left, rows_per_second: (rows_read as f64 / scan_time.as_secs_f64()) as u64 },
+        }
     }
 
     /// Returns every segment's report, in the order of the segments. The coordinator's `own` is ignored.
     async fn exchange_reports(&self, node: &Node, rounds: &Rounds, own: Report) -> Result<Vec<Report>> {
         let local = &self.local;
+        let version = local.context.rules.version();
         let head = Site::Segment(local.grid.head());
         let to_coordinator = (rounds.report, Leg::First);
         let mut held = local.meter(node).memory.reservation();
         let all = if let Site::Segment(segment) = local.here {
             let may_jump = local.context.rules.is_enabled(Rule::SharedScans);
-            let own = vec![own.to_row(segment.0, if may_jump { MAX_STRETCHES } else { 0 })];
+            let own = vec![own.to_row(segment.0, version, if may_jump { MAX_STRETCHES } else { 0 })];
             let all = motion::all_gather(local, rounds.exchange, own, &mut held, |reports, _| Ok(reports)).await?;
             if local.here == head {
                 motion::send_rows(local, to_coordinator, &[Site::Coordinator], all.as_ref()).await?;
@@ -184,7 +247,7 @@ impl Run {
         };
         let mut reports = vec![None; local.grid.segments().into()];
         for row in all.iter().flat_map(|all| (0..all.rows()).map(|row| all.row(row))) {
-            let (segment, report) = Report::from_row(&row);
+            let (segment, report) = Report::from_row(&row, version);
             reports[segment] = Some(report);
         }
         reports.into_iter().collect::<Option<_>>().ok_or_else(|| SqlError::internal("a round lacks a segment's report"))
@@ -212,6 +275,14 @@ impl Run {
     }
 }
 
+fn for_another_probe(builds: &Builds) -> Result<Builds> {
+    let again = |(id, built): &(NodeId, Arc<join::Built>)| {
+        let built = built.for_another_probe()?.ok_or_else(|| SqlError::internal("a join cannot run in rounds"))?;
+        Ok((*id, Arc::new(built)))
+    };
+    builds.iter().map(again).collect()
+}
+
 pub fn read_checkpoint(checkpoints: &Checkpoints, node: &Node) -> Result<Rows> {
     let files = checkpoints.files(node.id).ok_or_else(|| SqlError::internal("a checkpoint is not complete"))?;
     let mut batches = files.into_iter().flat_map(|file| file.reader());
@@ -219,29 +290,47 @@ pub fn read_checkpoint(checkpoints: &Checkpoints, node: &Node) -> Result<Rows> {
 }
 
 impl Report {
+    /// The number of columns before those for stretches.
+    fn fixed_columns(version: FormatVersion) -> usize {
+        if version < FormatVersion::V4 { 5 } else { 8 }
+    }
+
     /// Every segment's row has the same number of columns for stretches. Those that it does not need are NULL.
-    fn to_row(&self, segment: u16, stretch_columns: usize) -> Batch {
+    fn to_row(&self, segment: u16, version: FormatVersion, stretch_columns: usize) -> Batch {
         let ScanPosition { file, block, listing, ref stretches } = self.position;
         assert!(stretches.len() <= stretch_columns, "a report has room for all that is unread");
-        let fixed = [segment.into(), file.into(), block.into(), listing.into(), self.next_length.as_millis() as i128];
+        let fixed = [
+            segment.into(),
+            file.into(),
+            block.into(),
+            listing.into(),
+            self.next_length.as_millis() as i128,
+            self.parts.into(),
+            self.progress.rows_left.into(),
+            self.progress.rows_per_second.into(),
+        ];
+        let fixed = &fixed[..Self::fixed_columns(version)];
         let pack = |&Stretch { start, end }: &Stretch| {
             [start.file, start.block, end.file, end.block].into_iter().fold(0, |all, part| all << 32 | i128::from(part))
         };
-        let mut values: Vec<_> = fixed.into_iter().chain(stretches.iter().map(pack)).map(Value::Int).collect();
+        let mut values: Vec<_> = fixed.iter().copied().chain(stretches.iter().map(pack)).map(Value::Int).collect();
         values.resize(fixed.len() + stretch_columns, Value::Null);
         Batch::from_rows(&vec![Layout::I128; values.len()], &[values])
     }
 
-    fn from_row(row: &[Value]) -> (usize, Report) {
-        let value = |column: usize| row[column].as_int().expect("only a stretch may be NULL");
+    fn from_row(row: &[Value], version: FormatVersion) -> (usize, Report) {
+        let (fixed, stretches) = row.split_at(Self::fixed_columns(version));
+        let value = |column: usize| fixed.get(column).map_or(0, |it| it.as_int().expect("only a stretch may be NULL"));
         let address = |bits: i128| BlockAddress { file: (bits >> 32) as u32, block: bits as u32 };
         let unpack = |bits: i128| Stretch { start: address(bits >> 64), end: address(bits) };
         let position = ScanPosition {
             file: value(1) as u32,
             block: value(2) as u32,
             listing: value(3) as u64,
-            stretches: row[5..].iter().filter_map(Value::as_int).map(unpack).collect(),
+            stretches: stretches.iter().filter_map(Value::as_int).map(unpack).collect(),
         };
-        (value(0) as usize, Report { position, next_length: Duration::from_millis(value(4) as u64) })
+        let next_length = Duration::from_millis(value(4) as u64);
+        let progress = ScanProgress { rows_left: value(6) as u64, rows_per_second: value(7) as u64 };
+        (value(0) as usize, Report { position, next_length, parts: value(5) as u16, progress })
     }
 }

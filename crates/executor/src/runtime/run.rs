@@ -76,13 +76,16 @@ pub struct Run {
     bypassed: Mutex<HashSet<MotionId>>,
     /// What runs in the place of each join that has [given up its packed table](crate::runtime::build_once).
     pub substitutes: Mutex<HashMap<NodeId, Arc<Node>>>,
-    most_workers: usize,
+    /// The planner's cost of the whole plan, for each segment.
+    pub cost: f64,
+    pub most_workers: usize,
     results: Option<mpsc::Sender<Batch>>,
 }
 
 impl Run {
     pub fn new(
         local: SiteContext,
+        total_cost: f64,
         most_workers: usize,
         results: Option<mpsc::Sender<Batch>>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
@@ -90,6 +93,7 @@ impl Run {
     ) -> Self {
         assert_eq!(results.is_some(), local.here == Site::Coordinator, "only the coordinator delivers results");
         Run {
+            cost: total_cost / f64::from(local.grid.segments()),
             local,
             client_data: Mutex::new(client_data),
             prepared: Mutex::default(),

@@ -14,6 +14,7 @@ use plan::physical::{Motion, Node, NodeId, NodeMetrics};
 
 use crate::job::Tuning;
 use crate::operator::Setup;
+use crate::rowset::weights::Weights;
 use crate::tables::Tables;
 use crate::worker::hot_keys::SeenKeys;
 use crate::worker::meter::Meter;
@@ -35,6 +36,8 @@ pub struct SiteContext {
     pub unhurried_scans: HashSet<NodeId>,
     /// The motions whose senders sort rows by partition as well as by receiver.
     pub partitioned_motions: HashSet<NodeId>,
+    /// The segments' weights and the motions that follow them, unless all are equal.
+    pub weighted_motions: Option<(Arc<Weights>, HashSet<NodeId>)>,
     /// See [`plan::physical::Plan::motions_by_host`].
     pub motions_by_host: BTreeSet<MotionId>,
     /// The hot keys that joins have seen, by the motion that exchanges them.
@@ -66,6 +69,12 @@ impl SiteContext {
     /// The grid through which a motion's rows go.
     pub fn grid_of(&self, motion: &Motion) -> Grid {
         self.grid.by_host().filter(|_| self.motions_by_host.contains(&motion.id)).unwrap_or(self.grid)
+    }
+
+    /// The weights by which the motion `node` divides its keys, unless it does so evenly.
+    pub fn weights_of(&self, node: &Node) -> Option<Arc<Weights>> {
+        let (weights, motions) = self.weighted_motions.as_ref()?;
+        motions.contains(&node.id).then(|| weights.clone())
     }
 
     /// The streams for one leg of a motion.

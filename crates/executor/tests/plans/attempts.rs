@@ -71,7 +71,8 @@ fn query(last: i64) -> Node {
         agreement: MotionId(3),
         exchange: MotionId(4),
         report: MotionId(5),
-        motion_stride: 6,
+        brevity_agreement: Some(MotionId(6)),
+        motion_stride: 7,
     };
     let join = join_on_first(JoinKind::Inner, shuffle(0, scan), shuffle(1, numbers(last)));
     let checkpoint = Checkpoint { rounds: Some(rounds), is_detour: false, is_complete: false, is_forced: false };

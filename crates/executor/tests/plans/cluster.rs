@@ -81,6 +81,7 @@ impl Cluster {
 
     pub fn job(&self, query: QueryId, plan: Plan, tuning: Tuning) -> Job {
         Job {
+            weights: Vec::new(),
             plan_bytes: 0,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             most_workers: usize::MAX,

@@ -25,6 +25,7 @@ mod roles;
 mod routines;
 mod sequences;
 mod spreading;
+mod storage_hints;
 mod table_copy;
 
 use std::collections::{BTreeSet, HashSet};

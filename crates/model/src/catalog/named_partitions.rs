@@ -11,6 +11,7 @@ use std::sync::Arc;
 
 use imbl::OrdMap;
 
+use super::storage_hints::StorageHints;
 use super::{Branch, Identity, OwnColumns, Partition};
 use crate::catalog::{Catalog, CheckConstraint, QualifiedName, Relation, Table, TableColumn, changed_meanwhile};
 use crate::codec::{Budget, DecodeError, Decoder, EncodeError, Encoder, Format, Sampler, Write};
@@ -118,7 +119,7 @@ impl Catalog {
 /// The second field has the columns that a partition was last given. A new table's partitions are named before they
 /// join its tree, so they cannot find their siblings there.
 #[derive(Clone, Debug, Default)]
-pub(super) struct Relations(OrdMap<ObjectId, Relation>, Arc<[TableColumn]>);
+pub(super) struct Relations(OrdMap<ObjectId, Relation>, Arc<[TableColumn]>, StorageHints);
 
 impl PartialEq for Relations {
     fn eq(&self, other: &Self) -> bool {
@@ -127,6 +128,10 @@ impl PartialEq for Relations {
 }
 
 impl Relations {
+    pub fn storage_hints(&self) -> &StorageHints {
+        &self.2
+    }
+
     /// Adds or replaces a relation, and sees to it that partitions share their table's columns.
     pub fn put(&mut self, relation: &Relation) {
         self.0.insert(relation.id(), relation.clone());
@@ -180,13 +185,13 @@ impl Format for Relations {
     }
 
     fn decode(decoder: &mut Decoder<'_>, budget: &mut Budget) -> Result<Self, DecodeError> {
-        let mut relations = Relations(OrdMap::decode(decoder, budget)?, Arc::default());
+        let mut relations = Relations(OrdMap::decode(decoder, budget)?, Arc::default(), StorageHints::default());
         let tables: Vec<_> = relations.values().filter_map(Relation::as_table).cloned().collect();
         tables.iter().for_each(|table| relations.share_columns(table));
         Ok(relations)
     }
 
     fn sample(sampler: &mut Sampler) -> Self {
-        Relations(OrdMap::sample(sampler), Arc::default())
+        Relations(OrdMap::sample(sampler), Arc::default(), StorageHints::default())
     }
 }

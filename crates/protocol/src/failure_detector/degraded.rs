@@ -37,6 +37,7 @@ impl DegradedHosts {
     pub fn review(&mut self, now: Duration, sightings: &Sightings) {
         let reports = reports_by_host(now, sightings);
         let links = Links::of(&reports);
+        let (slow_links, _) = links.count(LinkSpeed::Slow, |_| true);
         let earlier = std::mem::take(&mut self.contrast_since);
         let lasting_contrast = sightings.hosts.leaders_timeout_scale().stretch(FRESH);
         for (&host, its) in &reports {
@@ -44,7 +45,8 @@ impl DegradedHosts {
             let long_streak =
                 if is_known { SHARED_SLOW_STREAK } else { sightings.timeout_scale().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
-            let has_slow_network = links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
+            let has_slow_network =
+                slow_links > 0 && links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
             let has_slow_disk = its.iter().filter(|report| report.slow_streak > long_streak).count() >= 2;
             // One copy's trouble costs only that copy its role.
             let mut troubles: Vec<_> =

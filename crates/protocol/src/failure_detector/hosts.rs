@@ -126,9 +126,12 @@ impl Hosts {
             let is_likely_lost = self.was_silent_at_election(id) && self.have_most_answered;
             return is_likely_lost && silence >= self.timeout_scale.stretch(SUSPECT_SILENCE);
         }
+        if silence < LOST_SILENCE {
+            return false;
+        }
         // A host that was late and came back is likely to do so again.
         let own_timeout_scale = TimeoutScale::given(host.lateness.at(now));
         let limit = self.timeout_scale.stretch(LOST_SILENCE).max(own_timeout_scale.stretch(LOST_SILENCE));
-        silence >= if is_refusing { LOST_SILENCE } else { limit }
+        is_refusing || silence >= limit
     }
 }

@@ -37,6 +37,18 @@ struct Sighting {
     was_given_up: bool,
 }
 
+impl Sighting {
+    fn is_silent_for(&self, now: Duration, limit: Duration, scale: TimeoutScale) -> bool {
+        let silence = now.saturating_sub(self.heard_at);
+        silence >= limit && (self.is_refusing || silence >= scale.stretch(limit))
+    }
+
+    fn answer(&self, now: Duration, place: Place, scale: TimeoutScale) -> Option<(Member, &Report)> {
+        let report = self.report.as_ref().filter(|_| !self.is_silent_for(now, FRESH, scale))?;
+        Some((Member { place, incarnation: report.incarnation }, report))
+    }
+}
+
 #[derive(Debug, Default)]
 pub(super) struct Sightings {
     copies: BTreeMap<(SegmentId, Place), Sighting>,
@@ -80,8 +92,7 @@ impl Sightings {
 
     /// Whether a copy has been silent for `limit`, which is stretched unless its port is closed.
     pub fn is_silent_for(&self, now: Duration, segment: SegmentId, place: Place, limit: Duration) -> bool {
-        let limit = if self.is_refusing(segment, place) { limit } else { self.timeout_scale().stretch(limit) };
-        self.silence(now, segment, place) >= limit
+        self.copies.get(&(segment, place)).is_some_and(|it| it.is_silent_for(now, limit, self.timeout_scale()))
     }
 
     pub fn is_on_lost_host(&self, now: Duration, segment: SegmentId, place: Place) -> bool {
@@ -118,12 +129,11 @@ impl Sightings {
 
     /// The process that is answering at a place, if any is.
     pub fn answer_at(&self, now: Duration, segment: SegmentId, place: Place) -> Option<(Member, &Report)> {
-        let report = self.last_report(segment, place).filter(|_| !self.is_silent_for(now, segment, place, FRESH))?;
-        Some((Member { place, incarnation: report.incarnation }, report))
+        self.copies.get(&(segment, place))?.answer(now, place, self.timeout_scale())
     }
 
     pub fn answers(&self, now: Duration) -> impl Iterator<Item = (Member, &Report)> {
-        self.copies.keys().filter_map(move |(segment, place)| self.answer_at(now, *segment, *place))
+        self.copies.iter().filter_map(move |((_, place), sighting)| sighting.answer(now, *place, self.timeout_scale()))
     }
 
     /// The places at which a process is answering, each with how long it has done so without a break.
@@ -219,8 +229,8 @@ impl Sightings {
 
     /// Which host cannot reach which, on the word of copies that the leader has been hearing without a break.
     pub fn complaints(&self, now: Duration) -> impl Iterator<Item = (HostId, HostId)> {
-        let steady = self.copies.keys().filter(move |(segment, place)| self.steady_for(now, *segment, *place) >= FRESH);
-        let answers = steady.filter_map(move |(segment, place)| self.answer_at(now, *segment, *place));
+        let steady = self.copies.iter().filter(move |(_, sighting)| now.saturating_sub(sighting.steady_since) >= FRESH);
+        let answers = steady.filter_map(move |((_, place), it)| it.answer(now, *place, self.timeout_scale()));
         answers.flat_map(|(copy, report)| report.unreachable.iter().map(move |other| (copy.place.host, *other)))
     }
 }

@@ -383,7 +383,7 @@ impl ClusterState {
 
     /// The catalog after a commit, and the storages that it leaves without a table.
     fn catalog_after(&self, record: &CommitRecord) -> model::Result<(Catalog, Vec<StorageId>)> {
-        let mut known = storages_of(&self.catalog);
+        let mut created = BTreeSet::new();
         let new_tables = record.catalog.iter().filter_map(|change| match change {
             CatalogChange::Create(new, _) | CatalogChange::Replace { new, .. } => new.as_table(),
             _ => None,
@@ -392,23 +392,29 @@ impl ClusterState {
             if table.segments > self.layout.segment_count() {
                 return Err(SqlError::internal("a table cannot lie on more segments than the cluster has"));
             }
-            known.extend(table.storages());
+            created.extend(table.storages());
         }
         for change in &record.catalog {
             if let CatalogChange::Repartition(change) = change {
-                known.extend(change.partitions.iter().map(|partition| partition.storage));
+                created.extend(change.partitions.iter().map(|partition| partition.storage));
             }
         }
         let staged_page = self.timeline().and_then(|timeline| timeline.staged);
         let is_staged = |storage: &StorageId| self.staged_ids().contains(&storage.0) || staged_page == Some(*storage);
-        if !record.storages.iter().all(|storage| known.contains(storage) || is_staged(storage)) {
+        let older = record.storages.iter().copied().filter(|storage| !created.contains(storage) && !is_staged(storage));
+        if !self.catalog.missing_storages(older).is_empty() {
             return Err(changed_meanwhile());
         }
         let catalog = match self.version < FormatVersion::V3 {
             true => self.catalog.with_in_version_2(&record.catalog)?,
             false => self.catalog.with(&record.catalog)?,
         };
-        let dropped = if record.catalog.is_empty() { BTreeSet::new() } else { &known - &storages_of(&catalog) };
+        if catalog.shares_relations_with(&self.catalog) && created.is_empty() {
+            return Ok((catalog, Vec::new()));
+        }
+        let mut known = storages_of(&self.catalog);
+        known.extend(created);
+        let dropped = &known - &storages_of(&catalog);
         Ok((catalog, dropped.into_iter().collect()))
     }
 

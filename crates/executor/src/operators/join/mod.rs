@@ -37,6 +37,7 @@ mod sweep;
 mod table;
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use futures::TryStreamExt;
 use memory::Account;
@@ -91,6 +92,17 @@ impl Built {
         };
         let spilled = self.spilled.as_ref().map(again).transpose()?;
         Ok(Some(Built { spec: self.spec.clone(), memory: self.memory.clone(), table: self.table.clone(), spilled }))
+    }
+
+    /// The rows and bytes that each probe side makes it read back and index.
+    pub fn partitioned_size(&self) -> Option<(u64, u64)> {
+        let store = &self.spilled.as_ref()?.partitions.build.store;
+        Some((store.rows(), store.flat_bytes()))
+    }
+
+    /// Counts the nanoseconds that workers spend on that.
+    pub fn reload_nanos(&self) -> Option<Arc<AtomicU64>> {
+        Some(self.spilled.as_ref()?.partitions.reload_nanos.clone())
     }
 
     /// Whether the whole probe side will be stored in partitions before any of it is joined.

@@ -10,7 +10,9 @@
 //! Invariant: a split is tried only if the one before made the partition smaller, so every join ends.
 
 use std::iter::Peekable;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
+use std::time::Instant;
 
 use arrow::array::{AsArray, BooleanArray, BooleanBufferBuilder};
 use memory::{Account, Reservation, SpillFile, SpillWriter};
@@ -44,6 +46,8 @@ pub struct PartitionedJoin {
     parent_bytes: u64,
     /// The build side's partitions, if they are kept for more than one probe side.
     kept: OnceLock<Arc<KeptPartitions>>,
+    /// The time that has gone into reading the build side back and indexing it.
+    pub reload_nanos: Arc<AtomicU64>,
 }
 
 struct Partition {
@@ -58,7 +62,8 @@ impl PartitionedJoin {
     /// The probe side is empty at first.
     pub fn new(build: Arc<Partitions>, memory: &Account) -> Self {
         let probe = Partitions::new(build.count(), build.depth, memory);
-        Self { build, probe, next: Mutex::new(0), parent_bytes: u64::MAX, kept: OnceLock::new() }
+        let (next, kept, reload_nanos) = Default::default();
+        Self { build, probe, next, parent_bytes: u64::MAX, kept, reload_nanos }
     }
 
     /// The same build side, with an empty probe side. No partition of this one may have been joined.
@@ -99,7 +104,7 @@ impl PartitionedJoin {
 
     /// Joins partitions until none is left. Both sides must be complete.
     pub async fn join(&self, spec: &JoinSpec, memory: &Account, output: &Output) -> Result<()> {
-        let joiner = Joiner { spec, memory, output };
+        let joiner = Joiner { spec, memory, output, reload_nanos: &self.reload_nanos };
         // The partitions that this worker has split further, the smallest last.
         let mut splits: Vec<PartitionedJoin> = Vec::new();
         loop {
@@ -129,9 +134,18 @@ struct Joiner<'a> {
     spec: &'a JoinSpec,
     memory: &'a Account,
     output: &'a Output,
+    reload_nanos: &'a AtomicU64,
 }
 
 impl Joiner<'_> {
+    /// Does a step that would have to be done again for another probe side.
+    fn reloading<T>(&self, step: impl FnOnce() -> T) -> T {
+        let began = Instant::now();
+        let outcome = step();
+        self.reload_nanos.fetch_add(began.elapsed().as_nanos() as u64, Relaxed);
+        outcome
+    }
+
     /// Joins a partition, or returns the partitions that it was split into.
     async fn join(&self, partition: Partition) -> Result<Option<PartitionedJoin>> {
         let mut build = partition.build.batches().peekable();
@@ -157,7 +171,7 @@ impl Joiner<'_> {
                     return self.sweep(&partition, band).await.map(|()| None);
                 }
             }
-            let table = rows.into_table(self.spec, held)?;
+            let table = self.reloading(|| rows.into_table(self.spec, held))?;
             let mut prober = Prober::new(self.spec, &table, self.memory);
             let mut earlier_marks = earlier.as_ref().map(SpillFile::reader).into_iter().flatten();
             let mut marks = (!is_last && self.spec.tracks_probe_rows()).then(|| self.memory.spill()).transpose()?;
@@ -187,8 +201,8 @@ impl Joiner<'_> {
     ) -> Result<(BuildRows, Reservation)> {
         let mut rows = BuildRows::new(self.spec);
         let mut held = self.memory.reservation();
-        for batch in build {
-            rows.push(self.spec, compact(&batch?)?);
+        while let Some(batch) = self.reloading(|| build.next().map(|batch| compact(&batch?))) {
+            rows.push(self.spec, batch?);
             if held.should_yield() || !rows.try_reserve(self.spec, &mut held) {
                 let bytes = rows.table_bytes(self.spec);
                 held.require(bytes)?;
@@ -232,7 +246,7 @@ impl Joiner<'_> {
             let (rows, held) = self.load(&mut build).await?;
             let mut extent = Extent::default();
             rows.batches().iter().for_each(|batch| locator.include(batch, &mut extent));
-            let table = rows.into_table(self.spec, held)?;
+            let table = self.reloading(|| rows.into_table(self.spec, held))?;
             for stripe in 0..probe.stripes.len() {
                 if probe.stripes[stripe].extent.meets(&extent) {
                     self.probe_stripe(&table, &mut probe, stripe, false).await?;

@@ -13,11 +13,12 @@ use memory::packing::NarrowBatch;
 use model::distribution::segments_of;
 use model::{Batch, Result, SegmentId, SqlError};
 use plan::Grid;
-use plan::physical::{HotKeys, Routing};
+use plan::physical::{HotKeys, Node, Routing};
 
 use crate::rowset::columns::position;
 use crate::rowset::oversize;
 use crate::rowset::placement::{PARTITIONS, Placement, partition_of};
+use crate::rowset::weights::Weights;
 use crate::worker::hot_keys::{HotHashes, SeenKeys};
 use crate::worker::meter::Meter;
 use crate::worker::site::SiteContext;
@@ -35,6 +36,7 @@ pub enum Router {
 pub struct Destination {
     rule: Rule,
     segments: u16,
+    weights: Option<Arc<Weights>>,
     is_partitioned: bool,
     /// For a capped broadcast: how many more rows may go to all segments.
     rows_to_broadcast: Option<AtomicU64>,
@@ -117,7 +119,7 @@ impl Destination {
         input: &[ColumnId],
         local: &SiteContext,
         home: u16,
-        meter: Arc<Meter>,
+        node: &Node,
     ) -> Result<Option<Self>> {
         let context = &local.context;
         let segments = local.grid.segments();
@@ -151,7 +153,9 @@ impl Destination {
         };
         let rows_to_broadcast =
             if let Routing::CappedBroadcast { cap, .. } = *routing { Some(cap.into()) } else { None };
-        Ok(Some(Destination { rule, segments, is_partitioned: false, rows_to_broadcast, meter }))
+        let weights = local.weights_of(node).inspect(|_| context.rules.record(model::Rule::WeightedRedistribution));
+        let meter = local.meter(node);
+        Ok(Some(Destination { rule, segments, weights, is_partitioned: false, rows_to_broadcast, meter }))
     }
 
     /// Has a plain redistribution compute each row's partition too.
@@ -195,6 +199,7 @@ impl Destination {
                 let hashes = keys.hashes(batch)?;
                 self.meter.keys.add(&hashes);
                 let mut targets = segments_of(&hashes, self.segments);
+                self.weights.iter().for_each(|weights| weights.redirect(&hashes, &mut targets));
                 let hot = match hot {
                     Hot::Known(hot) => hot,
                     Hot::Seen(seen, rows) => &seen.observe(&hashes, *rows),

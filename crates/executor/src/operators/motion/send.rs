@@ -112,7 +112,7 @@ pub async fn send(
     let available = node.inputs[0].column_ids();
     let sent = if is_merged(motion) { (0..available.len()).collect() } else { positions(&node.columns, &available)? };
     let home = number(local.here);
-    let destination = Destination::new(&motion.routing, &available, local, home, local.meter(node))?;
+    let destination = Destination::new(&motion.routing, &available, local, home, node)?;
     let workers = match destination {
         Some(destination) => {
             let is_partitioned = local.partitioned_motions.contains(&node.id);
