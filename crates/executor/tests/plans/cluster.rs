@@ -83,6 +83,7 @@ impl Cluster {
         Job {
             weights: Vec::new(),
             plan_bytes: 0,
+            row_naming: None,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
             most_workers: usize::MAX,
             query,
