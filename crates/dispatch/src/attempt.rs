@@ -10,7 +10,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use admission::{Demand, EARLIEST_RECALL, Footprint, Recall};
-use executor::{Checkpoints, GetTimeSpent, Job, JobReport, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning};
+use executor::{
+    Checkpoints, GetTimeSpent, Job, JobReport, MemoryNeed, OBSERVED_SEGMENTS, Role, StageMirroring, Tuning,
+};
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
@@ -18,12 +20,13 @@ use memory::{Account, Reservation};
 use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, Operator, Plan};
-use planner::{NodeActuals, Planned};
+use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
 use crate::handover::{Copies, Handovers};
+use crate::kept_stages::KeptStages;
 use crate::query::has_routine;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
@@ -64,6 +67,8 @@ pub(crate) struct Attempt<'a> {
     pub is_repeatable: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
+    pub stages: Option<Arc<KeptStages>>,
+    pub has_kept_work: bool,
     pub handovers: Arc<Mutex<Handovers>>,
     /// For tests.
     pub feigns_uneven_hosts: bool,
@@ -177,6 +182,9 @@ impl Attempt<'_> {
         if self.checkpoints.has_reloaded.load(Relaxed) {
             self.context.rules.record(Rule::PartitionedJoinRounds);
         }
+        if outcome.as_ref().is_err_and(executor::is_stage_lost) {
+            self.stages.iter().for_each(|stages| stages.forget_all());
+        }
         let (reports, have_all_reported) = outcome?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
@@ -248,10 +256,10 @@ impl Attempt<'_> {
 
     /// The segments whose mirrors are to answer, if a handover has chosen them.
     fn chosen_mirrors(&self, plan: &Plan, segments: &[SegmentId]) -> Option<Vec<SegmentId>> {
-        if self.checkpoints.rounds() == 0 || !self.may_hand_over() {
+        if !self.has_kept_work || !self.may_hand_over() {
             return None;
         }
-        let mut is_forced = false;
+        let mut is_forced = self.stages.as_ref().is_some_and(|stages| stages.candidates.options.is_forced);
         plan.root.visit(&mut |node| is_forced |= matches!(&node.operator, Operator::Checkpoint(it) if it.is_forced));
         let mut handovers = self.handovers.lock();
         if is_forced {
@@ -266,7 +274,7 @@ impl Attempt<'_> {
         loop {
             rounds.changed().await.expect("the attempt keeps the sender");
             let copies_of = |(segment, route): (SegmentId, &Route)| {
-                let [primary, mirror] = self.view.leader.member_hosts(segment);
+                let [primary, mirror] = self.view.leader.members(segment).map(|place| Some(place?.host));
                 Copies { primary: primary.unwrap_or(route.host), mirror, is_on_mirror: route.is_to_mirror() }
             };
             let copies = participants.iter().map(copies_of).collect();
@@ -275,6 +283,26 @@ impl Attempt<'_> {
                 return;
             }
         }
+    }
+
+    fn stage_mirroring(&self, query: QueryId, plan: &Plan, participants: &Participants) -> Option<Arc<StageMirroring>> {
+        let stages = self.stages.as_ref()?;
+        let leader = &self.view.leader;
+        let addresses: Vec<_> = participants.routes.iter().map(|route| &route.address).collect();
+        let restored = stages.begin_attempt(query.attempt, plan, &addresses);
+        if !restored.is_empty() {
+            self.context.rules.record(Rule::StageMirroring);
+        }
+        let other_copy = |(segment, route): (SegmentId, &Route)| {
+            let members = leader.members(segment).into_iter().flatten();
+            members.map(|place| leader.address_of(place)).find(|address| *address != route.address)
+        };
+        // A stage is of no use unless every segment copies its share. Nor can a query that is short of memory spare any.
+        let other_copies: Option<_> = participants.iter().map(other_copy).collect();
+        let other_copies = other_copies.filter(|_| self.hindsight.refusals == 0).unwrap_or_default();
+        let MirroredStages { motions: candidates, options } = stages.candidates.clone();
+        let Checkpointing { round_millis: least_millis, is_forced } = options;
+        Some(Arc::new(StageMirroring { candidates, restored, other_copies, least_millis, is_forced }))
     }
 
     fn weights(&self, query: QueryId, plan: &Plan, routes: &[Route]) -> Vec<u8> {
@@ -307,6 +335,7 @@ impl Attempt<'_> {
         Job {
             query,
             tuning: self.tuning.for_plan(&plan),
+            stage_mirroring: self.stage_mirroring(query, &plan, participants),
             weights: self.weights(query, &plan, &participants.routes),
             plan,
             plan_bytes,

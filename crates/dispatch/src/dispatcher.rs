@@ -10,6 +10,7 @@ use model::config::ClusterConfig;
 
 use crate::cache_watch::CacheWatch;
 use crate::head::Heads;
+use crate::kept_stages::StageRegistry;
 use crate::registry::QueryRegistry;
 use crate::sequences::SequenceServer;
 use crate::statistics::Statistics;
@@ -28,6 +29,7 @@ pub struct Dispatcher {
     pub(crate) address: Address,
     pub(crate) sequences: Arc<SequenceServer>,
     pub(crate) cache_watch: Arc<CacheWatch>,
+    pub(crate) stages: Arc<StageRegistry>,
     pub(crate) heads: Heads,
     /// Lets one probe of a slow query run at a time.
     pub(crate) probe_turns: tokio::sync::Semaphore,
@@ -41,6 +43,7 @@ impl Dispatcher {
             statistics: Statistics::new(network.clone()),
             queries: QueryRegistry::default(),
             sequences: SequenceServer::start(&network),
+            stages: StageRegistry::start(&network),
             config,
             network,
             address,

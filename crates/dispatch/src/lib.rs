@@ -8,6 +8,7 @@
 //! | `attempt` | admits one plan, sends it to the sites and waits for them |
 //! | `probes` | looks for empty inputs beside a slow query, so that it can be run again without some joins |
 //! | `replanning` | watches a query's true sizes, so that it can be run again with a better plan |
+//! | `kept_stages` | knows which finished stages the segments have copied, for the next attempt |
 //! | `handover` | has the other copy of a lagging segment go on with its scan |
 //! | `replay`, `kept_pieces` | keeps a client's COPY data, so that a round of the load can be run again |
 //! | `rows`, `outlet` | hold the result, and carry it to the client |
@@ -32,6 +33,7 @@ mod format;
 mod handover;
 mod head;
 mod kept_pieces;
+mod kept_stages;
 mod on_demand;
 mod outlet;
 mod pending_checks;

@@ -12,7 +12,7 @@
 //! - A host lags, and [`crate::handover`] has chosen other copies to go on from its checkpoint.
 //! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
 //!
-//! A retry with the same plan leaves out the work that its [`Checkpoints`] have kept. All other stages start again.
+//! A retry with the same plan leaves out the work that its [`Checkpoints`] and [`KeptStages`] have kept. All other stages start again.
 //! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones took before any others.
 
 use std::collections::{HashMap, HashSet};
@@ -37,6 +37,7 @@ use crate::attempt::{Attempt, ClientData, Finished, Hindsight, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
+use crate::kept_stages::KeptStages;
 use crate::outlet::Resumption;
 use crate::probes::SmallerPlan;
 use crate::read_view::ReadView;
@@ -85,10 +86,18 @@ pub struct Dispatch {
 struct ChosenPlan {
     planned: Arc<Planned>,
     checkpoints: Arc<Checkpoints>,
+    stages: Option<Arc<KeptStages>>,
     handovers: Arc<Mutex<Handovers>>,
     /// The positions of the result's sort keys, or `None` if it is not to be resumed.
     sort_keys: Option<Vec<usize>>,
     _memory: Reservation,
+}
+
+impl ChosenPlan {
+    /// Counts the rounds and the stages that have been kept.
+    fn kept_work(&self) -> usize {
+        self.checkpoints.rounds() + self.stages.as_ref().map_or(0, |stages| stages.completed())
+    }
 }
 
 /// How the run of one plan ended, if it did not fail.
@@ -190,7 +199,7 @@ impl Dispatch {
         let mut hindsight = Hindsight::default();
         let mut latest = None;
         let progress = |latest: &Option<ChosenPlan>| {
-            delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.checkpoints.rounds() as u64)
+            delivery.rows_accepted() + latest.as_ref().map_or(0, |chosen| chosen.kept_work() as u64)
         };
         loop {
             let progress_before = progress(&latest);
@@ -275,8 +284,10 @@ impl Dispatch {
             matches!(delivery, Delivery::Stream(_)) && self.resumption != Resumption::Off && self.may_keep_work();
         let sort_keys =
             may_resume.then(|| resume::expose_sort_keys(&self.query.root, &mut planned.plan.root)).flatten();
+        let planned = Arc::new(planned);
         Ok(ChosenPlan {
-            planned: planned.into(),
+            stages: self.dispatcher.stages.open(self.record.id(), &planned),
+            planned,
             checkpoints: Arc::default(),
             handovers: Arc::default(),
             sort_keys,
@@ -365,7 +376,7 @@ impl Dispatch {
         hindsight: Hindsight,
         latest: &mut Option<ChosenPlan>,
     ) -> Result<Finished> {
-        latest.take_if(|chosen| !delivery.has_begun() && chosen.checkpoints.rounds() == 0);
+        latest.take_if(|chosen| !delivery.has_begun() && chosen.kept_work() == 0);
         // A client's data cannot be asked for twice.
         let may_probe =
             copy_files::load_of(&self.query).is_none() && self.context.rules.is_enabled(Rule::EmptinessProbes);
@@ -395,6 +406,8 @@ impl Dispatch {
                 let planned = chosen.planned.clone();
                 let attempt = Attempt {
                     checkpoints: chosen.checkpoints.clone(),
+                    stages: chosen.stages.clone(),
+                    has_kept_work: chosen.kept_work() > 0,
                     handovers: chosen.handovers.clone(),
                     ..self.attempt_of(&self.record, delivery, hindsight)
                 };
@@ -465,6 +478,8 @@ impl Dispatch {
             is_repeatable: self.is_repeatable(),
             checkpoints: Arc::default(),
             handovers: Arc::default(),
+            stages: None,
+            has_kept_work: false,
             feigns_uneven_hosts: self.force_mirrors,
             is_load: copy_files::load_of(&self.query).is_some(),
             is_probe: false,

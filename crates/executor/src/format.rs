@@ -15,7 +15,7 @@ use crate::runtime::dispatch::{Recipient, RunJob};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, ListJobs};
 use crate::runtime::sequences::UseSequence;
-use crate::{Job, MemoryNeed};
+use crate::{CopyStageRows, HoldStage, Job, MemoryNeed, StageCopied, StageMirroring, StageShare};
 
 model::formats! {
     struct Job {
@@ -27,8 +27,9 @@ model::formats! {
         5 => routes: Arc<[(Site, Address)]>,
         6 => context: expr::Context,
         7 => tuning: Tuning,
-        #[since(V4)] 30 => weights: Vec<u8>,
         #[since(V4)] 12 => row_naming: Option<Arc<RowNaming>>,
+        #[since(V4)] 30 => weights: Vec<u8>,
+        #[since(V4)] 31 => stage_mirroring: Option<Arc<StageMirroring>>,
     }
 
     struct RowNaming { 0 => tables: Vec<NamedTable>, 1 => is_tentative: bool, 2 => only_names: bool }
@@ -63,6 +64,26 @@ model::formats! {
     #[since(V4)] call IsDiskBound { 0 => query: QueryId }
     #[since(V2)] call UseSequence { 0 => query: QueryId, 1 => sequence: ObjectId, 2 => operation: SequenceOperation }
     call ListJobs { 0 => with_nodes: bool }
+
+    struct StageMirroring {
+        0 => candidates: Vec<NodeId>,
+        1 => restored: Vec<(NodeId, u32)>,
+        2 => other_copies: Vec<Address>,
+        3 => least_millis: u32,
+        4 => is_forced: bool,
+    }
+
+    struct StageShare { 0 => query: QueryId, 1 => motion: NodeId, 2 => segment: model::SegmentId }
+    #[since(V4)] call HoldStage { 0 => share: StageShare, 1 => holder: Address }
+    #[since(V4)] call StageCopied { 0 => share: StageShare, 1 => holders: Vec<Address> }
+
+    #[since(V4)] call CopyStageRows {
+        0 => share: StageShare,
+        1 => coordinator: Address,
+        2 => holder: Address,
+        3 => blocks: Vec<bytes::Bytes>,
+        4 => total: Option<u64>,
+    }
 
     struct JobProgress {
         0 => query: QueryId,

@@ -11,6 +11,7 @@ use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
 use crate::row_locks::RowNaming;
+use crate::runtime::stage_mirroring::StageMirroring;
 use crate::tables::Tables;
 
 /// What every site of a query is told.
@@ -30,6 +31,7 @@ pub struct Job {
     pub tuning: Tuning,
     /// Each segment's share of the keys in [weightable motions](Plan::weightable_motions). Empty if the shares are equal.
     pub weights: Vec<u8>,
+    pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
 }
 

@@ -334,11 +334,11 @@ impl LeaderHandle {
         if unusual.is_empty() { Vec::new() } else { routes.iter().map(weight).collect() }
     }
 
-    /// The hosts of a segment's primary and mirror, as this coordinator's log has them.
-    pub fn member_hosts(&self, segment: SegmentId) -> [Option<HostId>; 2] {
+    /// The places of a segment's primary and mirror, as this coordinator's log has them.
+    pub fn members(&self, segment: SegmentId) -> [Option<Place>; 2] {
         self.log.read(|state| {
             let membership = state.membership(segment);
-            [membership.primary, membership.mirror].map(|member| Some(member?.place.host))
+            [membership.primary, membership.mirror].map(|member| Some(member?.place))
         })
     }
 

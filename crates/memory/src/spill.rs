@@ -32,7 +32,7 @@ impl Account {
     }
 
     pub fn spill_queue(&self) -> Result<SpillQueue> {
-        Ok(SpillQueue { blocks: self.spill_blocks()?, unread: 0..0 })
+        Ok(SpillQueue { blocks: Arc::new(self.spill_blocks()?), unread: 0..0 })
     }
 
     pub fn spill_pages(&self, pages: u64) -> Result<SpillPages> {
@@ -241,9 +241,11 @@ impl SpillBlocks {
     }
 }
 
-/// Pieces of bytes that are read once, in the order in which they were written.
+/// Pieces of bytes that are read once, in the order in which they were written. A clone reads them again, and must not
+/// be written to.
+#[derive(Clone)]
 pub struct SpillQueue {
-    blocks: SpillBlocks,
+    blocks: Arc<SpillBlocks>,
     unread: Range<u64>,
 }
 

@@ -172,6 +172,8 @@ pub enum Rule {
     Checkpoints,
     /// Runs a long query in a few rounds even if a join's build side is partitioned, by reading that again for each.
     PartitionedJoinRounds,
+    /// Copies the rows that a long query's join or grouping sends on to both copies of each segment, so that a lost host does not lose that work.
+    StageMirroring,
     /// Drops rows with a NULL join key before they move.
     NullKeyFilter,
     /// Filters a scan by the keys that a join's build side turns out to have.

@@ -29,7 +29,7 @@ pub struct Rounds {
     pub least_millis: u32,
     /// The motion by which the sites agree that all their build sides are in memory.
     pub agreement: MotionId,
-    /// If some are not, they use this one to agree that the query is too short for rounds. Without it, there is one round.
+    /// If some are not, they use this one to agree that rounds are not worth their cost. Without it, there is one round.
     pub brevity_agreement: Option<MotionId>,
     /// The motion by which the segments tell each other where they stopped ...
     pub exchange: MotionId,

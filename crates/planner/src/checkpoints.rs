@@ -7,6 +7,8 @@
 //! - To run in rounds, its input must be *linear* in the driving scan: the rows for two parts of the table, taken together,
 //!   must do as the rows for the whole. And the build sides on the way must be deterministic.
 //!
+//! It also chooses the [`MirroredStages`], whose many rows the segments may keep instead. The first condition holds for those too.
+//!
 //! The caller sees to it that the query has no volatile function.
 
 use std::collections::{HashMap, HashSet};
@@ -14,7 +16,7 @@ use std::collections::{HashMap, HashSet};
 use model::{Result, Rule};
 use plan::logical::ScanColumn;
 use plan::physical::{Gang, HotKeys, JoinKind, Motion, Node, NodeId, Operator, Routing};
-use plan::{Checkpoint, Rounds, ScanPosition};
+use plan::{Checkpoint, Flow, Rounds, ScanPosition};
 
 use crate::Environment;
 use crate::environment::Checkpointing;
@@ -31,6 +33,17 @@ const KEPT_ROW_COST: f64 = 200.0;
 const MAX_OVERHEAD: f64 = 0.01;
 /// A checkpoint without rounds helps only if a failure may come after it, so it must not be nearly all of the plan's work.
 const MAX_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
+/// A stage is worth copying if it, with all beneath it, is at least this share of the plan's work.
+const MIN_MIRRORED_SHARE: f64 = 0.2;
+/// A join with so many build rows on a segment is likely to store its probe side, and do most of its work afterwards.
+const LARGE_BUILD_ROWS: f64 = 250_000.0;
+
+/// The redistributions whose rows the segments may copy, should the query prove long.
+#[derive(Clone, Debug)]
+pub struct MirroredStages {
+    pub motions: Vec<NodeId>,
+    pub options: Checkpointing,
+}
 
 /// `costs` has the cost of each motion and all beneath it.
 pub fn add(
@@ -39,26 +52,25 @@ pub fn add(
     costs: &HashMap<NodeId, f64>,
     motions: &mut MotionIds,
     environment: &Environment,
-) -> Result<()> {
-    let Some(options) = environment.options.checkpointing else { return Ok(()) };
+) -> Result<Option<MirroredStages>> {
+    let Some(options) = environment.options.checkpointing else { return Ok(None) };
     let least_cost = MIN_SHARE_OF_ROUND * 1e6 * f64::from(options.round_millis) * f64::from(environment.segments);
     if !environment.rules().is_enabled(Rule::Checkpoints) || total_cost < least_cost && !options.is_forced {
-        return Ok(());
+        return Ok(None);
     }
     let mut last_node = root.id;
     root.visit(&mut |node| last_node = last_node.max(node.id));
-    Placer { options, least_cost, total_cost, costs, motions, last_node, environment }.visit(
-        root,
-        Gang::Coordinator,
-        true,
-    )?;
+    let mirrored = Vec::new();
+    let mut placer = Placer { options, least_cost, total_cost, costs, motions, last_node, environment, mirrored };
+    placer.visit(root, Gang::Coordinator, true, true)?;
+    let mirrored = placer.mirrored;
     let motion_stride = motions.take()?.0;
     root.visit_mut(&mut |node| {
         if let Operator::Checkpoint(Checkpoint { rounds: Some(rounds), .. }) = &mut node.operator {
             rounds.motion_stride = motion_stride;
         }
     });
-    Ok(())
+    Ok((!mirrored.is_empty()).then_some(MirroredStages { motions: mirrored, options }))
 }
 
 struct Placer<'a> {
@@ -69,19 +81,22 @@ struct Placer<'a> {
     motions: &'a mut MotionIds,
     last_node: NodeId,
     environment: &'a Environment<'a>,
+    mirrored: Vec<NodeId>,
 }
 
 impl Placer<'_> {
-    /// `is_rest_deterministic` covers the nodes that are neither above `node` nor beneath it.
-    fn visit(&mut self, node: &mut Node, gang: Gang, is_rest_deterministic: bool) -> Result<()> {
+    /// `is_rest_deterministic` covers the nodes that are neither above `node` nor beneath it. `reaches_client` says whether
+    /// its rows stream all the way to the result.
+    fn visit(&mut self, node: &mut Node, gang: Gang, is_rest_deterministic: bool, reaches_client: bool) -> Result<()> {
         let gangs: Vec<_> = (0..node.inputs.len()).map(|position| node.operator.input_gang(position, gang)).collect();
         let varying: Vec<_> = match &node.inputs[..] {
             [_, _, ..] => (0..gangs.len()).filter(|&it| !is_deterministic(&node.inputs[it], gangs[it])).collect(),
             _ => Vec::new(),
         };
-        for (position, input) in node.inputs.iter_mut().enumerate() {
-            let are_siblings_deterministic = varying.iter().all(|other| *other == position);
-            self.visit(input, gangs[position], is_rest_deterministic && are_siblings_deterministic)?;
+        let is_deterministic_beside = |position| is_rest_deterministic && varying.iter().all(|it| *it == position);
+        for (position, &gang) in gangs.iter().enumerate() {
+            let reaches_client = reaches_client && is_streamed(node, position);
+            self.visit(&mut node.inputs[position], gang, is_deterministic_beside(position), reaches_client)?;
         }
         if matches!(node.operator, Operator::Aggregate { partial: false, .. })
             && carries_partial_groups(&node.inputs[0])
@@ -90,7 +105,37 @@ impl Placer<'_> {
         {
             self.consider(&mut node.inputs[0], gang)?;
         }
+        for (position, input) in node.inputs.iter().enumerate() {
+            if self.is_worth_mirroring(node, position, reaches_client)
+                && (is_deterministic_beside(position) || is_self_contained(input))
+                && may_be_kept(input)
+            {
+                self.mirrored.push(input.id);
+            }
+        }
         Ok(())
+    }
+
+    /// Whether this input of `node` redistributes the outcome of much work, and ends well before the query does.
+    fn is_worth_mirroring(&self, node: &Node, position: usize, reaches_client: bool) -> bool {
+        let input = &node.inputs[position];
+        let Operator::Motion(Motion { senders: Gang::All, routing: Routing::Redistribute { .. }, .. }) = input.operator
+        else {
+            return false;
+        };
+        let mut does_more_than_scan = false;
+        input.visit(&mut |below| does_more_than_scan |= below.operator.properties().flow != Flow::Streaming);
+        if !does_more_than_scan || !self.environment.rules().is_enabled(Rule::StageMirroring) {
+            return false;
+        }
+        if self.options.is_forced {
+            return !(reaches_client && is_streamed(node, position));
+        }
+        let is_large_join = matches!(node.operator, Operator::Join(_))
+            && node.inputs[1].estimated_rows >= LARGE_BUILD_ROWS * f64::from(self.environment.segments);
+        let share = self.costs.get(&input.id).map_or(0.0, |cost| cost / self.total_cost);
+        (is_large_join || !is_streamed(node, position))
+            && (MIN_MIRRORED_SHARE..=MAX_SHARE_WITHOUT_ROUNDS).contains(&share)
     }
 
     fn consider(&mut self, motion: &mut Node, receivers: Gang) -> Result<()> {
@@ -142,6 +187,10 @@ impl Placer<'_> {
         let below = std::mem::replace(node, above);
         node.inputs.push(below);
     }
+}
+
+fn is_streamed(node: &Node, position: usize) -> bool {
+    node.streamed_inputs().iter().any(|input| input.id == node.inputs[position].id)
 }
 
 fn carries_partial_groups(node: &Node) -> bool {

@@ -11,9 +11,13 @@ use plan::physical::{Gang, Join, Node, NodeId, Operator, Plan, Routing};
 
 use crate::path::Path;
 use crate::scalar::{columns_of, ids};
-use crate::{Environment, Trace, checkpoints, dataflow, empty_build, free_joins, runtime_filter};
+use crate::{Environment, MirroredStages, Trace, checkpoints, dataflow, empty_build, free_joins, runtime_filter};
 
-pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> Result<(Plan, Trace)> {
+pub fn finish(
+    path: &Path,
+    outputs: Vec<Column>,
+    environment: &Environment,
+) -> Result<(Plan, Trace, Option<MirroredStages>)> {
     let mut finisher = Finisher {
         grid: environment.grid(),
         nodes: 0,
@@ -28,8 +32,9 @@ pub fn finish(path: &Path, outputs: Vec<Column>, environment: &Environment) -> R
     runtime_filter::connect(&mut root, &mut finisher.motions, finisher.nodes, environment)?;
     finisher.fired.iter().for_each(|rule| environment.rules().record(rule));
     empty_build::mark(&mut root, &mut finisher.motions, environment.rules())?;
-    checkpoints::add(&mut root, finisher.cost, &finisher.motion_costs, &mut finisher.motions, environment)?;
-    Ok((Plan { root, grid: finisher.grid, cost: finisher.cost }, finisher.trace))
+    let stages =
+        checkpoints::add(&mut root, finisher.cost, &finisher.motion_costs, &mut finisher.motions, environment)?;
+    Ok((Plan { root, grid: finisher.grid, cost: finisher.cost }, finisher.trace, stages))
 }
 
 #[derive(Default)]

@@ -69,6 +69,7 @@ use plan::logical::{Logical, Query};
 use census::Census;
 
 pub use actuals::NodeActuals;
+pub use checkpoints::MirroredStages;
 pub use decorrelate::may_fail_needlessly;
 pub use emptiness::{Probe, Prober};
 pub use environment::{Checkpointing, Environment, Options};
@@ -123,9 +124,17 @@ pub fn plan_rewritten(query: Rewritten, environment: &Environment) -> Result<Pla
     }
     let census = Census::of(&root);
     let path = place::place(root, &outputs, &mut columns, environment, join::plan)?;
-    let (plan, trace) = finish::finish(&path, outputs, environment)?;
+    let (plan, trace, mirrored_stages) = finish::finish(&path, outputs, environment)?;
     validate::validate(&plan)?;
     census.check_placed(&plan.root)?;
     let rules = environment.rules();
-    Ok(Planned { plan, columns, fired: rules.fired(), disabled: rules.disabled(), trace, revisions: Vec::new() })
+    Ok(Planned {
+        plan,
+        columns,
+        fired: rules.fired(),
+        disabled: rules.disabled(),
+        trace,
+        mirrored_stages,
+        revisions: Vec::new(),
+    })
 }

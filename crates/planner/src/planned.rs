@@ -6,6 +6,7 @@ use model::RuleSet;
 use plan::Columns;
 use plan::physical::Plan;
 
+use crate::MirroredStages;
 use crate::feedback::Trace;
 
 pub struct Planned {
@@ -16,6 +17,7 @@ pub struct Planned {
     /// The rules that neither it nor its operators may use.
     pub disabled: RuleSet,
     pub trace: Trace,
+    pub mirrored_stages: Option<MirroredStages>,
     /// The earlier plans of the statement that were given up for this one, oldest first.
     pub revisions: Vec<Revision>,
 }

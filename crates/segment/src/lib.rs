@@ -48,7 +48,7 @@ use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
 
-use executor::{Executor, GetTimeSpent, IsDiskBound, ListJobs, ObserveJob, RunJob};
+use executor::{CopyStageRows, Executor, GetTimeSpent, IsDiskBound, ListJobs, ObserveJob, RunJob};
 use futures::TryFutureExt;
 use interconnect::{Credentials, Network};
 use memory::Broker;
@@ -105,6 +105,8 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     network.handle(move |GetProcessHealth| std::future::ready(Ok(health::of_copy(&watched, &store))));
     let watched = executor.clone();
     network.handle(move |call: ListJobs| std::future::ready(Ok(watched.jobs(call))));
+    let watched = executor.clone();
+    network.handle(move |call: CopyStageRows| watched.copy_stage_rows(call));
     let watched = executor.clone();
     network.handle(move |call: GetTimeSpent| std::future::ready(Ok(watched.time_spent(call))));
     let watched = executor.clone();

@@ -387,6 +387,12 @@ SET ledgerline.force_spill = on;
 -- does not fire: partitioned_join_rounds
 SELECT count(*), sum(x.d * y.d) FROM fact x FULL JOIN fact y ON x.k = y.id;
 SET ledgerline.force_checkpoints = on;
+-- fires: stage_mirroring
+SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY k ORDER BY low) AS r FROM fact JOIN dim ON d = dim.id) ranked;
+SET ledgerline.force_checkpoints = on;
+-- does not fire: stage_mirroring
+SELECT max(r) FROM (SELECT rank() OVER (PARTITION BY k ORDER BY d) AS r FROM fact) ranked;
+SET ledgerline.force_checkpoints = on;
 -- fires: scan_handover
 SELECT g, sum(id % 7) FROM long GROUP BY 1;
 SET ledgerline.force_checkpoints = on;

@@ -46,6 +46,10 @@ impl ScanRound {
         Arc::new(Self { start, end, began: Instant::now(), stop, rows, rows_at_end })
     }
 
+    pub fn is_whole_table(&self) -> bool {
+        self.start == ScanPosition::START && self.end == RoundEnd::WithTheTable
+    }
+
     /// Where and when the scan refused its cursors more rows, if it has.
     pub fn stop(&self) -> Option<(ScanPosition, Instant)> {
         self.stop.get().cloned()

@@ -19,7 +19,9 @@ use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
+use crate::runtime::stage_mirroring::Mirrorer;
 use crate::runtime::{partitioned, phases};
+use crate::stage_copies::{CopyStageRows, StageCopies};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
 
@@ -29,6 +31,7 @@ pub struct Executor {
     broker: Arc<Broker>,
     network: Arc<Network>,
     jobs: Jobs,
+    stage_copies: Arc<StageCopies>,
 }
 
 /// Admission promises a job's minimum to another as soon as the job ends, even if one of its threads is stuck.
@@ -42,7 +45,15 @@ impl Drop for Admitted {
 
 impl Executor {
     pub fn new(threads: usize, broker: Arc<Broker>, network: Arc<Network>) -> Arc<Executor> {
-        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default() })
+        let stage_copies = StageCopies::new(broker.clone(), network.clone());
+        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default(), stage_copies })
+    }
+
+    /// Keeps some rows for the segment's other copy.
+    pub fn copy_stage_rows(&self, rows: CopyStageRows) -> impl Future<Output = Result<()>> + use<> {
+        let copies = self.stage_copies.clone();
+        let written = tokio::task::spawn_blocking(move || copies.append(&rows, &tokio::runtime::Handle::current()));
+        async { written.await.map_err(interconnect::task_failed)? }
     }
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
@@ -93,6 +104,7 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
+        let mirrorer = Mirrorer::of(&job, &self.stage_copies);
         let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, weights, .. } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
@@ -168,7 +180,8 @@ impl Executor {
         if phases::changes_rows(&plan.root) {
             local.memory.make_reads_urgent();
         }
-        let run = Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints));
+        let run =
+            Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints, mirrorer));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
         let unwanted = async {

@@ -23,3 +23,4 @@ mod rounds;
 mod run;
 mod scan_hints;
 pub mod sequences;
+pub mod stage_mirroring;

@@ -15,18 +15,22 @@ const DRAIN_FACTOR: f64 = 40.0;
 /// ... but a slow drain never makes it longer than the time so far divided by this, which bounds what a failure costs.
 const MIN_ELAPSED_DIVISOR: u32 = 6;
 
-/// A query is long if it takes this many of the shortest rounds: half a minute, by default. No other reloads a build side.
+/// A query is long if it takes this many of the shortest rounds: half a minute, by default. No other pays to keep a join's work.
 const ROUNDS_IN_LONG_QUERY: u32 = 15;
 /// A query is taken to be short if its builds, and its estimate for each segment, are both below this part of a long one.
 const SURELY_SHORT_DIVISOR: u32 = 20;
-/// Reloading may add this fraction to a query's work.
-const MAX_OVERHEAD: f64 = 0.13;
+/// Reloading, or [copying stages](super::stage_mirroring), may add this fraction to a query's work.
+pub const MAX_OVERHEAD: f64 = 0.13;
+/// Fewer parts than this would save too little, since a failure also costs the build sides.
+pub const MIN_PARTS: u16 = 3;
 const MAX_PARTS: f64 = 12.0;
 /// What a row and a byte of a partitioned build side cost in each round, in the planner's nanoseconds.
-const RELOAD_PER_ROW: f64 = 4.0;
-const RELOAD_PER_BYTE: f64 = 0.3;
-/// A join takes about this fraction as long to go through its partitions as the pipeline beneath it took to fill them.
-const JOIN_TIME_PER_SCAN_TIME: f64 = 0.7;
+const RELOAD_PER_ROW: f64 = 20.0;
+const RELOAD_PER_BYTE: f64 = 1.0;
+/// A join takes about this many times as long to go through its partitions as the pipeline beneath it took to fill them.
+const JOIN_TIME_PER_SCAN_TIME: f64 = 2.0;
+/// A forecast is never more than the time so far divided by this, however little the estimates say has been done.
+const LEAST_SHARE_DONE: f64 = 0.2;
 
 /// How long the next round should scan. `drain` is the time that the last one's end left the workers idle for.
 pub fn next_length(least: Duration, elapsed: Duration, drain: Duration) -> Duration {
@@ -36,6 +40,12 @@ pub fn next_length(least: Duration, elapsed: Duration, drain: Duration) -> Durat
 /// Whether a query that has built its joins might prove long. If not, they may free their memory as they go.
 pub fn may_be_long(least: Duration, elapsed: Duration, cost: f64) -> bool {
     elapsed.max(Duration::from_nanos(cost as u64)) >= least * ROUNDS_IN_LONG_QUERY / SURELY_SHORT_DIVISOR
+}
+
+/// Whether a query that has done this share of its work is on its way to being long.
+pub fn will_be_long(least: Duration, elapsed: Duration, share_done: f64) -> bool {
+    let long = least * ROUNDS_IN_LONG_QUERY;
+    elapsed >= long || elapsed.div_f64(share_done.max(LEAST_SHARE_DONE)) >= long
 }
 
 pub fn reload_cost(rows: u64, bytes: u64) -> f64 {

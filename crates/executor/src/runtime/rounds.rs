@@ -105,9 +105,7 @@ impl Run {
         let preparation = self.began.elapsed();
         let mut positions = rounds.starts.clone();
         let mut length = rounds.least_length();
-        let sizes = builds.iter().filter_map(|(_, built)| built.partitioned_size());
-        let reload_cost = sizes.fold(0.0, |sum, (rows, bytes)| sum + pacing::reload_cost(rows, bytes));
-        let mut parts = pacing::affordable_rounds(self.cost, reload_cost);
+        let mut parts = self.affordable_rounds(&builds);
         let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
         for round in 0..=last_round {
             let end = match pace {
@@ -127,15 +125,15 @@ impl Run {
             let lent = if last_round == 0 { std::mem::take(&mut builds) } else { for_another_probe(&builds)? };
             let reload_timers: Vec<_> = lent.iter().filter_map(|(_, built)| built.reload_nanos()).collect();
             self.prepared.lock().extend(lent.into_iter().map(|(id, built)| (id, Prepared::Join(built))));
-            let worked_before = self.local.tasks.time_worked();
+            let worked_before = self.busy_time();
             let rows = self.run_round(node, checkpoint, width).await?;
             let work = RoundWork {
                 rounds_done: round + 1,
-                whole: self.local.tasks.time_worked() - worked_before,
+                whole: self.busy_time() - worked_before,
                 reload: Duration::from_nanos(reload_timers.iter().map(|nanos| nanos.load(Relaxed)).sum()),
             };
             if pace == Pace::InParts && !checkpoint.is_forced {
-                tracing::info!(round, parts, reload_cost, cost = self.cost, whole = ?work.whole, reload = ?work.reload, progress = ?scan.progress(), ?preparation, elapsed = ?self.began.elapsed(), "ROUND");
+                tracing::info!(round, parts, cost = self.cost, whole = ?work.whole, reload = ?work.reload, progress = ?scan.progress(), ?preparation, elapsed = ?self.began.elapsed(), "ROUND");
             }
             let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width, work)).await?;
             positions = reports.iter().map(|report| report.position.clone()).collect();
@@ -166,10 +164,25 @@ impl Run {
             return Ok(Pace::ByClock);
         }
         let Some(agreement) = rounds.brevity_agreement else { return Ok(Pace::AtOnce) };
+        let would_gain = local.here != Site::Coordinator
+            && self.affordable_rounds(builds) >= pacing::MIN_PARTS
+            && builds.iter().any(|(_, built)| !built.is_reusable())
+            && pacing::may_be_long(rounds.least_length(), self.began.elapsed(), self.cost);
         // A query that has been refused memory is held to one worker. It must free all that it can.
-        let is_short = self.most_workers == 1
-            || !checkpoint.is_forced && !pacing::may_be_long(rounds.least_length(), self.began.elapsed(), self.cost);
-        Ok(if join::is_true_everywhere(local, agreement, is_short).await? { Pace::AtOnce } else { Pace::InParts })
+        let wants_one = self.most_workers == 1 || !(would_gain || checkpoint.is_forced);
+        Ok(if join::is_true_everywhere(local, agreement, wants_one).await? { Pace::AtOnce } else { Pace::InParts })
+    }
+
+    /// Before any round has been timed, this goes by the planner's costs and the true sizes of the build sides.
+    fn affordable_rounds(&self, builds: &Builds) -> u16 {
+        let sizes = builds.iter().filter_map(|(_, built)| built.partitioned_size());
+        let reload_cost = sizes.fold(0.0, |sum, (rows, bytes)| sum + pacing::reload_cost(rows, bytes));
+        pacing::affordable_rounds(self.cost, reload_cost)
+    }
+
+    /// The time that the workers have spent in the operators, by the same clock as that of reloading.
+    fn busy_time(&self) -> Duration {
+        Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum())
     }
 
     /// Runs the phase once. The coordinator returns the rows.
@@ -210,12 +223,11 @@ impl Run {
         let (position, stopped_at) = scan.stop().unwrap_or((ScanPosition::END, Instant::now()));
         let elapsed = self.began.elapsed();
         // A query that shares its threads with others drains slowly, but leaves none of them idle.
-        let busy = Duration::from_nanos(self.local.metrics().iter().map(|node| node.busy_nanos).sum());
-        let share_of_threads = (busy.div_duration_f64(elapsed) / width as f64).min(1.0);
+        let share_of_threads = (self.busy_time().div_duration_f64(elapsed) / width as f64).min(1.0);
         let drain = stopped_at.elapsed().mul_f64(share_of_threads);
         let (rows_read, scan_time, rows_left) = scan.progress().unwrap_or_default();
         let reload = work.reload.as_secs_f64();
-        let work_done = self.local.tasks.time_worked().as_secs_f64() - f64::from(work.rounds_done - 1) * reload;
+        let work_done = self.busy_time().as_secs_f64() - f64::from(work.rounds_done - 1) * reload;
         let work_left = (work.whole.as_secs_f64() - reload) * rows_left as f64 / rows_read.max(1) as f64;
         let parts = pacing::affordable_rounds(work_done + work_left, reload).saturating_sub(work.rounds_done);
         Report {

@@ -27,6 +27,7 @@ use crate::operators::{aggregate, join, limit, motion, ranges, sort, window};
 use crate::rowset::coalesce::coalesce;
 use crate::rowset::spool::{Spool, SpoolWriter};
 use crate::runtime::phases::{self, Phase, Sink};
+use crate::runtime::stage_mirroring::Mirrorer;
 use crate::stream::{Messages, Rows};
 use crate::worker::site::SiteContext;
 use crate::worker::workers_for;
@@ -67,9 +68,11 @@ pub struct Run {
     pub began: Instant,
     /// Only the coordinator's has any rows.
     pub checkpoints: Arc<Checkpoints>,
+    /// Present if some stages may be copied, or restored from their copies.
+    pub mirrorer: Option<Mirrorer>,
     /// While a checkpoint is filled in rounds: its driving scan, and the part of the table that this is to read now.
     pub round: Mutex<Option<(NodeId, Arc<ScanRound>)>>,
-    /// The nodes beneath complete checkpoints, and beneath the probe sides of joins that have no build rows on any site.
+    /// The nodes beneath complete checkpoints and restored stages, and beneath the probe sides of joins that have no build rows on any site.
     /// They never run.
     skipped: Mutex<HashSet<NodeId>>,
     /// The standby motions that have turned out not to be needed. Their rows stay where they are.
@@ -90,6 +93,7 @@ impl Run {
         results: Option<mpsc::Sender<Batch>>,
         client_data: Option<mpsc::Receiver<Result<Batch>>>,
         checkpoints: Arc<Checkpoints>,
+        mirrorer: Option<Mirrorer>,
     ) -> Self {
         assert_eq!(results.is_some(), local.here == Site::Coordinator, "only the coordinator delivers results");
         Run {
@@ -103,6 +107,7 @@ impl Run {
             scans: Mutex::default(),
             began: Instant::now(),
             checkpoints,
+            mirrorer,
             round: Mutex::default(),
             skipped: Mutex::default(),
             bypassed: Mutex::default(),
@@ -124,6 +129,7 @@ impl Run {
 
     pub async fn run_plan(self: Arc<Self>, plan: Arc<Plan>) -> Result<()> {
         self.skip_complete_checkpoints(&plan.root);
+        self.skip_restored_stages(&plan.root);
         for phase in phases::of_plan(&plan.root) {
             self.run_phases(vec![phase]).await?;
             self.phases_done.fetch_add(1, Relaxed);
@@ -282,7 +288,10 @@ impl Run {
         if !self.local.grid.contains(motion.senders, self.local.here) {
             return feeders.await.map(drop);
         }
-        let workers = self.open(&node.inputs[0], motion.senders, width)?;
+        let workers = match self.open_restored(node, width)? {
+            Some(workers) => workers,
+            None => self.mirrored(node, self.open(&node.inputs[0], motion.senders, width)?),
+        };
         try_join(feeders, motion::send(&self.local, node, motion, receivers, workers)).await.map(drop)
     }
 

@@ -82,6 +82,7 @@ impl Cluster {
     pub fn job(&self, query: QueryId, plan: Plan, tuning: Tuning) -> Job {
         Job {
             weights: Vec::new(),
+            stage_mirroring: None,
             plan_bytes: 0,
             row_naming: None,
             minimum: ledgerline_executor::memory_need(&plan, 0, &tuning).minimum,
