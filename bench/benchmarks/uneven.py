@@ -220,6 +220,13 @@ class Bench:
     def run_cases(self, cases):
         if "even" in cases:
             self.alternate("even")
+        if self.args.host_cores:
+            with ExitStack() as limits:
+                for host, cores in zip(self.cores, self.args.host_cores):
+                    pin(pids := pids_on(self.cluster, host), os.sched_getaffinity(0))
+                    limits.enter_context(limited(pids, cores))
+                self.alternate("limited")
+            self.pin_hosts()
         if "half" in cases:
             with halved(pids_on(self.cluster, self.victim), self.cores[self.victim]):
                 self.alternate("half")
@@ -246,6 +253,7 @@ def main():
     parser.set_defaults(hosts="8", segments_per_host="4")
     parser.add_argument("--rows", default="240000000")
     parser.add_argument("--cases", default="even,half,dead")
+    parser.add_argument("--host-cores", type=float, nargs="+", help="one more case, in which each host may use so much of any cores")
     parser.add_argument("--switches", default="off,on")
     parser.add_argument("--backfill-rate", help="such as 2MiB, so that a small copy's backfill lasts for a whole run")
     parser.add_argument("--page-cache", type=float, metavar="SHARE", help="let each host cache only this share of its primaries' files; they must be on a disk")

@@ -44,6 +44,8 @@ QUERIES = {
         JOIN dim x ON x.id = f.a + i JOIN dim y ON y.id = f.b + i JOIN dim z ON z.id = f.c + i GROUP BY 1, 2, 3 ORDER BY 1, 2, 3""",
     "large_builds": """SELECT count(*), sum(x.amount + y.amount) FROM fact f
         JOIN fact x ON x.id = f.id * 7919 % {rows} JOIN fact y ON y.id = f.id * 104729 % {rows}""",
+    "many_probes": """SELECT count(*), sum(x.amount + y.amount) FROM fact f
+        JOIN fact x ON x.id = f.id * 7919 % ({rows} / 8) JOIN fact y ON y.id = f.id * 104729 % ({rows} / 8) WHERE x.id < {rows} / 8 AND y.id < {rows} / 8""",
     "export": "COPY (SELECT id, a, b, 'row ' || c FROM fact WHERE id <= {exported}) TO STDOUT",
     "sorted_export": "COPY (SELECT id, a, b, 'row ' || c FROM fact WHERE id <= {exported} ORDER BY amount) TO STDOUT",
 }

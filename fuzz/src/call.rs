@@ -20,6 +20,7 @@ const CALLS: &[fn(&[u8]) -> bool] = &[
     is_call_or_reply::<segment_api::Measure>,
     is_call_or_reply::<segment_api::GetProcessHealth>,
     is_call_or_reply::<executor::ObserveJob>,
+    is_call_or_reply::<executor::CopyStageRows>,
 ];
 
 pub fn run(input: &[u8]) -> bool {

@@ -97,6 +97,12 @@ impl StageRegistry {
     }
 }
 
+impl Stage {
+    fn holders_of(&self, segment: SegmentId) -> impl Iterator<Item = &Address> {
+        self.holders.get(&segment).into_iter().flatten().filter(|holder| !self.gone.contains(*holder))
+    }
+}
+
 impl State {
     fn stage_of(&mut self, StageShare { query, motion, .. }: StageShare) -> Option<&mut Stage> {
         let key = (motion, query.attempt);
@@ -117,20 +123,20 @@ impl KeptStages {
         self.state.lock().completed.len()
     }
 
-    /// Returns the motions that an attempt can restore, each with the attempt that copied it, and lets the others go.
+    /// Returns the motions that an attempt can restore, each with the attempt that copied it, and lets go of those that none can.
     /// `plan` has had its checkpoints applied, and `addresses` are those of the copies that will run it.
     pub fn begin_attempt(&self, attempt: u32, plan: &Plan, addresses: &[&Address]) -> Vec<(NodeId, u32)> {
         let partly_kept = streamed_into_kept_rounds(plan);
         let mut state = self.state.lock();
         state.attempt = Some(attempt);
+        let segments = || (0..).map(SegmentId).zip(addresses);
+        // This attempt may be bound for a process that has just died, and the next for its other copy.
         state.stages.retain(|(motion, _), stage| {
-            let holds = |(segment, address): (u16, &&Address)| {
-                stage.holders.get(&SegmentId(segment)).is_some_and(|holders| holders.contains(address))
-                    && !stage.gone.contains(*address)
-            };
-            !partly_kept.contains(motion) && (0..).zip(addresses).all(holds)
+            !partly_kept.contains(motion) && segments().all(|(segment, _)| stage.holders_of(segment).next().is_some())
         });
-        state.stages.keys().copied().collect()
+        let is_at_hand =
+            |stage: &Stage| segments().all(|(segment, address)| stage.holders_of(segment).any(|it| it == *address));
+        state.stages.iter().filter(|(_, stage)| is_at_hand(stage)).map(|(key, _)| *key).collect()
     }
 
     pub fn forget_all(&self) {
@@ -146,12 +152,14 @@ impl KeptStages {
         if stage.holders.len() < usize::from(plan.grid.segments()) {
             return false;
         }
-        // The stages beneath it are no longer needed.
+        // Its earlier copies and the stages beneath it are no longer needed.
+        state.stages.retain(|(motion, attempt), _| *motion != share.motion || *attempt >= share.query.attempt);
         plan.root.visit(&mut |node| {
             if node.id == share.motion {
                 node.inputs[0].visit(&mut |below| state.stages.retain(|(motion, _), _| *motion != below.id));
             }
         });
+        tracing::info!(query_id = share.query.number(), attempt = share.query.attempt + 1, "a stage has been copied");
         state.completed.insert(share.motion) && self.candidates.options.is_forced
     }
 }

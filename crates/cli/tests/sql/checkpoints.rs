@@ -1,6 +1,6 @@
 //! Which plans may run in rounds, and that rounds which stop inside a file read each row once.
 
-use testbed::{Cluster, Session};
+use testbed::{Cluster, Session, eventually};
 
 use crate::LEDGERLINE;
 
@@ -61,4 +61,40 @@ async fn a_query_with_far_more_groups_than_expected_gives_up_its_checkpoint() {
     assert_eq!(session.value(&format!("SELECT count(*) FROM ({groups}) g")).await, "300000");
     assert!(runs_in_rounds(&session, groups).await);
     assert!(!runs_in_rounds(&session, &format!("ANALYZE {groups}")).await);
+}
+
+#[tokio::test]
+async fn a_later_attempt_sends_a_copied_stage_again_without_running_it_and_the_copies_end_with_the_query() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    for table in ["a", "b", "c"] {
+        let rows = "SELECT n, n * 7 % 3000 AS k, 'row ' || n % 11 AS tag FROM generate_series(1, 3000) n";
+        session.run(&format!("CREATE TABLE {table} AS {rows} DISTRIBUTED BY (n)")).await;
+    }
+    // The second join's key comes of both other tables, so it must be the second.
+    let joined = "FROM a LEFT JOIN b ON b.n = a.k LEFT JOIN c ON c.n = (a.n + b.k) % 3000";
+    let totals = format!("SELECT count(c.n), sum(a.n * b.k + c.k), max(a.tag || b.tag || c.tag) {joined}");
+    let ranks =
+        format!("SELECT sum(r * n) FROM (SELECT a.n, rank() OVER (PARTITION BY c.k ORDER BY a.n) r {joined}) s");
+    let scans_of_a = "SELECT count(*) FROM gp_stat_query_nodes WHERE operator LIKE '%Scan on a%' AND rows > 0
+                      AND query_id = (SELECT max(query_id) FROM gp_stat_queries WHERE query LIKE 'DECLARE%')";
+    for sql in [totals, ranks] {
+        // A held cursor waits for every segment's report.
+        let run = async || {
+            session.run(&format!("DECLARE held CURSOR WITH HOLD FOR {sql}")).await;
+            let rows = session.rows("FETCH ALL FROM held").await;
+            session.run("CLOSE held; RESET ALL").await;
+            (rows, session.value(scans_of_a).await)
+        };
+        let (expected, scans) = run().await;
+        assert_eq!(scans, "1", "{sql}");
+        for settings in ["", "SET ledgerline.force_mirrors = on; SET ledgerline.grid_width = 2"] {
+            session.run("SET ledgerline.force_checkpoints = on; SET ledgerline.force_spill = on").await;
+            session.run("SET ledgerline.disabled_rules = 'partitioned_join_rounds, broadcast_join'").await;
+            session.run(settings).await;
+            assert_eq!(run().await, (expected.clone(), "0".to_owned()), "{settings}; {sql}");
+        }
+    }
+    let spilled = "SELECT sum(spill_bytes) FROM gp_segment_configuration";
+    eventually("the copies are deleted", async || (session.value(spilled).await == "0").then_some(())).await;
 }

@@ -7,6 +7,10 @@
 use std::time::{Duration, Instant};
 
 use columnar::RoundEnd;
+use plan::Flow;
+use plan::physical::{NodeMetrics, Operator, Plan};
+
+use crate::runtime::progress::rows_of;
 
 /// A round scans for at least the time so far divided by this, so that a query of hours has only tens of them ...
 const ELAPSED_DIVISOR: u32 = 12;
@@ -29,6 +33,9 @@ const RELOAD_PER_ROW: f64 = 20.0;
 const RELOAD_PER_BYTE: f64 = 1.0;
 /// A join takes about this many times as long to go through its partitions as the pipeline beneath it took to fill them.
 const JOIN_TIME_PER_SCAN_TIME: f64 = 2.0;
+/// The work for a row that a motion sends, and for one that a large join, grouping or sort outputs. For a scan's it is 1.
+const MOVED_ROW_WEIGHT: f64 = 2.0;
+const STORED_ROW_WEIGHT: f64 = 5.0;
 /// A forecast is never more than the time so far divided by this, however little the estimates say has been done.
 const LEAST_SHARE_DONE: f64 = 0.2;
 
@@ -40,6 +47,23 @@ pub fn next_length(least: Duration, elapsed: Duration, drain: Duration) -> Durat
 /// Whether a query that has built its joins might prove long. If not, they may free their memory as they go.
 pub fn may_be_long(least: Duration, elapsed: Duration, cost: f64) -> bool {
     elapsed.max(Duration::from_nanos(cost as u64)) >= least * ROUNDS_IN_LONG_QUERY / SURELY_SHORT_DIVISOR
+}
+
+/// Estimates how much of its work a segment has done, from the rows that its nodes have output.
+pub fn share_done(plan: &Plan, metrics: &[NodeMetrics]) -> f64 {
+    let mut done = 0.0;
+    let mut all = 0.0;
+    plan.root.visit(&mut |node| {
+        let weight = match &node.operator {
+            Operator::Motion(_) => MOVED_ROW_WEIGHT,
+            operator if operator.properties().flow == Flow::Streaming => 1.0,
+            _ => STORED_ROW_WEIGHT,
+        };
+        let rows = rows_of(node, metrics) as f64;
+        done += weight * rows;
+        all += weight * rows.max(node.estimated_rows / f64::from(plan.grid.segments()));
+    });
+    done / all
 }
 
 /// Whether a query that has done this share of its work is on its way to being long.

@@ -115,7 +115,7 @@ fn spilled_bytes(nodes: &[NodeMetrics]) -> u64 {
 }
 
 /// `nodes` are in order.
-fn rows_of(node: &Node, nodes: &[NodeMetrics]) -> u64 {
+pub fn rows_of(node: &Node, nodes: &[NodeMetrics]) -> u64 {
     nodes.binary_search_by_key(&node.id, |metrics| metrics.node).map_or(0, |position| nodes[position].rows)
 }
 

@@ -132,9 +132,6 @@ impl Run {
                 whole: self.busy_time() - worked_before,
                 reload: Duration::from_nanos(reload_timers.iter().map(|nanos| nanos.load(Relaxed)).sum()),
             };
-            if pace == Pace::InParts && !checkpoint.is_forced {
-                tracing::info!(round, parts, cost = self.cost, whole = ?work.whole, reload = ?work.reload, progress = ?scan.progress(), ?preparation, elapsed = ?self.began.elapsed(), "ROUND");
-            }
             let reports = self.exchange_reports(node, rounds, self.report(rounds, &scan, width, work)).await?;
             positions = reports.iter().map(|report| report.position.clone()).collect();
             length = reports.iter().map(|report| report.next_length).max().unwrap_or(length);

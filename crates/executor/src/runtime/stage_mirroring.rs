@@ -18,7 +18,7 @@ use memory::{OVERSIZE_BYTES, Reservation, charge_to_process};
 use model::call::Address;
 use model::{Batch, QueryId, Result, Rule, Site, SqlError};
 use parking_lot::Mutex;
-use plan::physical::{Node, NodeId};
+use plan::physical::{Node, NodeId, Plan};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
@@ -61,8 +61,7 @@ pub struct Mirrorer {
     copies: Arc<StageCopies>,
     routes: Arc<[(Site, Address)]>,
     runtime: Handle,
-    /// The rows that the planner expects of all nodes together, on one segment.
-    expected_rows: f64,
+    plan: Arc<Plan>,
     bytes_left: AtomicU64,
 }
 
@@ -70,12 +69,17 @@ impl Mirrorer {
     pub fn of(job: &Job, copies: &Arc<StageCopies>) -> Option<Mirrorer> {
         let order = job.stage_mirroring.clone()?;
         let segments = f64::from(job.plan.grid.segments());
-        let mut expected_rows = 0.0;
-        job.plan.root.visit(&mut |node| expected_rows += node.estimated_rows / segments);
         let affordable = (pacing::MAX_OVERHEAD * job.plan.cost / segments / COST_PER_BYTE) as u64;
         let bytes_left = AtomicU64::new(if order.is_forced { u64::MAX } else { affordable });
         let routes = job.routes.clone();
-        Some(Mirrorer { order, copies: copies.clone(), routes, runtime: Handle::current(), expected_rows, bytes_left })
+        Some(Mirrorer {
+            order,
+            copies: copies.clone(),
+            routes,
+            runtime: Handle::current(),
+            plan: job.plan.clone(),
+            bytes_left,
+        })
     }
 
     fn address_of(&self, site: Site) -> Option<Address> {
@@ -204,8 +208,7 @@ impl Copying {
     fn is_worthwhile(&self, bytes_per_row: f64) -> bool {
         *self.is_on.lock().get_or_insert_with(|| {
             let mirrorer = self.mirrorer();
-            let rows_so_far: u64 = self.run.local.metrics().iter().map(|node| node.rows).sum();
-            let share_done = rows_so_far as f64 / mirrorer.expected_rows;
+            let share_done = pacing::share_done(&mirrorer.plan, &self.run.local.metrics());
             let least = Duration::from_millis(mirrorer.order.least_millis.into());
             pacing::will_be_long(least, self.run.began.elapsed(), share_done)
                 && bytes_per_row * self.expected_rows <= mirrorer.bytes_left.load(SeqCst) as f64
