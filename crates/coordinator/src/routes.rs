@@ -87,6 +87,10 @@ impl Leader {
         self.heartbeats.balancer.lock().choose_mirrors(segments, work)
     }
 
+    pub fn note_admission(&self) {
+        self.heartbeats.balancer.lock().note_admission();
+    }
+
     /// The hosts that are to get more or less than their share of the work after a redistribution.
     pub fn host_weights(&self) -> Vec<(HostId, u8)> {
         self.heartbeats.balancer.lock().weights()

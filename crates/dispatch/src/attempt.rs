@@ -17,7 +17,7 @@ use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
-use model::{Batch, QueryId, Result, Rule, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, QueryId, Result, Rule, RuleSet, SegmentId, Site, SqlError, StatementNumber};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
@@ -179,9 +179,6 @@ impl Attempt<'_> {
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
         let outcome = self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await;
-        if self.checkpoints.has_reloaded.load(Relaxed) {
-            self.context.rules.record(Rule::PartitionedJoinRounds);
-        }
         if outcome.as_ref().is_err_and(executor::is_stage_lost) {
             self.stages.iter().for_each(|stages| stages.forget_all());
         }
@@ -250,6 +247,16 @@ impl Attempt<'_> {
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
     }
 
+    /// The rules that have served this plan's attempts. Those that were given up have sent no reports to say so.
+    fn fired_in_any_attempt(&self) -> RuleSet {
+        let rules = [
+            (Rule::PartitionedJoinRounds, self.checkpoints.has_reloaded.load(Relaxed)),
+            (Rule::ScanHandover, self.handovers.lock().mirrors().is_some()),
+            (Rule::StageMirroring, self.stages.as_ref().is_some_and(|stages| stages.completed() > 0)),
+        ];
+        rules.into_iter().filter_map(|(rule, has_fired)| has_fired.then_some(rule)).collect()
+    }
+
     fn may_hand_over(&self) -> bool {
         self.read_preference != ReadPreference::Primary && self.context.rules.is_enabled(Rule::ScanHandover)
     }
@@ -265,7 +272,7 @@ impl Attempt<'_> {
         if is_forced {
             handovers.force(segments);
         }
-        handovers.mirrors().inspect(|_| self.context.rules.record(Rule::ScanHandover))
+        handovers.mirrors()
     }
 
     /// Resolves when a round has shown that other copies should go on with the scan.
@@ -290,9 +297,6 @@ impl Attempt<'_> {
         let leader = &self.view.leader;
         let addresses: Vec<_> = participants.routes.iter().map(|route| &route.address).collect();
         let restored = stages.begin_attempt(query.attempt, plan, &addresses);
-        if !restored.is_empty() {
-            self.context.rules.record(Rule::StageMirroring);
-        }
         let other_copy = |(segment, route): (SegmentId, &Route)| {
             let members = leader.members(segment).into_iter().flatten();
             members.map(|place| leader.address_of(place)).find(|address| *address != route.address)
@@ -407,7 +411,8 @@ impl Attempt<'_> {
             .dispatcher
             .executor
             .run(job, Role::Coordinator { results, client_data, checkpoints: self.checkpoints.clone() });
-        let (report, ()) = tokio::try_join!(executed, delivered)?;
+        let (mut report, ()) = tokio::try_join!(executed, delivered)?;
+        report.fired = report.fired.union(self.fired_in_any_attempt());
         self.record.add_report(query, Site::Coordinator, &report);
         Ok(report)
     }

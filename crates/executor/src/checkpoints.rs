@@ -5,7 +5,7 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use memory::SpillFile;
@@ -18,7 +18,7 @@ use tokio::sync::watch;
 #[derive(Default)]
 pub struct Checkpoints {
     kept: Mutex<HashMap<NodeId, Kept>>,
-    /// Whether a round has probed a partitioned build side again. A report cannot say so, since its attempt may have failed.
+    /// Whether a round has probed a partitioned build side again.
     pub has_reloaded: AtomicBool,
     pub(crate) progress: watch::Sender<RoundProgress>,
 }
@@ -49,7 +49,8 @@ struct Kept {
 impl Checkpoints {
     /// Makes a copy for the next attempt. The last one may still be winding down, and must not add a round to it.
     pub fn fork(&self) -> Arc<Self> {
-        Arc::new(Self { kept: Mutex::new(self.kept.lock().clone()), ..Self::default() })
+        let has_reloaded = self.has_reloaded.load(Relaxed).into();
+        Arc::new(Self { kept: Mutex::new(self.kept.lock().clone()), has_reloaded, ..Self::default() })
     }
 
     pub fn watch_progress(&self) -> watch::Receiver<RoundProgress> {

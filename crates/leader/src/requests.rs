@@ -189,6 +189,7 @@ requests! {
         find_routes(server, table, &segments, preference, txn, &primaries).await?;
         let blocks_others = txn.is_some_and(|txn| leader.blocks_others(txn));
         let ticket = server.admission.admit(Demand { blocks_others, ..demand }).await?;
+        leader.note_admission();
         let prefers_mirror = match preference {
             ReadPreference::Primary => primaries,
             _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),

@@ -46,6 +46,8 @@ pub struct ReadBalancer {
     excess_jobs: BTreeMap<(u32, HostId), f64>,
     queries_since_adjustment: u32,
     weights: HostWeights,
+    /// Weights also act through the queries that must stay on the primaries.
+    admissions_since_adjustment: u32,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -59,9 +61,11 @@ impl ReadBalancer {
     ///
     /// A host's load is the mean number of query tasks that are running or ready to run there.
     pub fn adjust(&mut self, loads: &BTreeMap<HostId, f64>, segments: impl Iterator<Item = (SegmentId, MemberHosts)>) {
-        let queries = std::mem::take(&mut self.queries_since_adjustment).min(QUERIES_FOR_FULL_GAIN);
-        let gain = GAIN * f64::from(queries) / f64::from(QUERIES_FOR_FULL_GAIN);
-        self.weights.adjust(loads, gain);
+        let gain_after = |queries: &mut u32| {
+            GAIN * f64::from(std::mem::take(queries).min(QUERIES_FOR_FULL_GAIN)) / f64::from(QUERIES_FOR_FULL_GAIN)
+        };
+        self.weights.adjust(loads, gain_after(&mut self.admissions_since_adjustment));
+        let gain = gain_after(&mut self.queries_since_adjustment);
         let load_of = |host| loads.get(&host).copied().unwrap_or_default();
         let adjusted = segments.map(|(segment, hosts)| {
             let imbalance = imbalance(load_of(hosts.primary), load_of(hosts.mirror));
@@ -73,6 +77,10 @@ impl ReadBalancer {
         if self.shares.values().all(|share| share.fraction <= 0.0) {
             self.excess_jobs.clear();
         }
+    }
+
+    pub fn note_admission(&mut self) {
+        self.admissions_since_adjustment = self.admissions_since_adjustment.saturating_add(1);
     }
 
     /// The hosts whose weight is not [`crate::USUAL_WEIGHT`], in order.
@@ -160,6 +168,17 @@ mod tests {
             assert!(efficiency > 0.92, "{efficiency} at {hosts} hosts");
             assert!(on_mirrors < 0.2, "{on_mirrors} at {hosts} hosts");
         }
+    }
+
+    #[test]
+    fn weights_follow_the_load_though_no_query_may_read_a_mirror() {
+        let loads = BTreeMap::from([(HostId(0), 50.0), (HostId(1), 1.0)]);
+        let mut balancer = ReadBalancer::default();
+        for _ in 0..100 {
+            balancer.note_admission();
+            balancer.adjust(&loads, std::iter::empty());
+        }
+        assert!(matches!(balancer.weights()[..], [(_, ..100), (_, 101..)]), "{:?}", balancer.weights());
     }
 
     #[test]

@@ -16,7 +16,7 @@ use interconnect::without_large_dictionaries;
 use memory::packing::{self, Compression};
 use memory::{OVERSIZE_BYTES, Reservation, charge_to_process};
 use model::call::Address;
-use model::{Batch, QueryId, Result, Rule, Site, SqlError};
+use model::{Batch, QueryId, Result, Site, SqlError};
 use parking_lot::Mutex;
 use plan::physical::{Node, NodeId, Plan};
 use tokio::runtime::Handle;
@@ -269,7 +269,6 @@ impl Copier {
         (self.stage.workers_left.fetch_sub(1, SeqCst) == 1).then_some(())?;
         self.send(Some(self.stage.blocks.load(SeqCst))).await?;
         self.await_last_message().await?;
-        self.stage.run.local.context.rules.record(Rule::StageMirroring);
         let CopyStageRows { share, coordinator, holder, .. } = self.stage.local_call.clone();
         let news = StageCopied { share, holders: vec![holder, self.stage.other_copy.clone()] };
         let Mirrorer { copies, runtime, .. } = self.stage.mirrorer();
