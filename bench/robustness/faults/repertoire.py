@@ -104,7 +104,7 @@ def deck(has_relays=False, has_racks=False):
         "hang_load_folder": [["every call", "reads"], WORKLOADS],
         "hang_logs": [WORKLOADS],
         "fail_again_after_a_minute": [WORKLOADS],
-        "fail_in_long_join": [WHOSE, ["killed", "paused", "cut off"]],
+        "fail_in_long_join": [["rounds", "stage"], WHOSE, ["killed", "paused", "cut off"]],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
@@ -529,8 +529,8 @@ class Fault:
                 self.await_everyone()
             session.execute("COMMIT")
 
-    def fail_in_long_join(self, whose: str, how: str) -> None:
-        """A host fails once a join with partitioned build sides has kept some rounds. Its session is on another host."""
+    def fail_in_long_join(self, kept: str, whose: str, how: str) -> None:
+        """A host fails once a join with partitioned build sides has kept some rounds, or a stage. Its session is on another host."""
         victim = self.host(whose)
         home = self.random.choice([it["host"] for it in self.processes if it["role"] == "standby" and it["host"] != victim])
         connect = lambda: psycopg.connect(self.rig.dsn, host=address(home), port=PORT, autocommit=True)
@@ -540,10 +540,12 @@ class Fault:
             session.execute(f"SET statement_timeout = '{3 * PROMISED_RECOVERY}s'")
             for switch in ("checkpoints", "spill", "mirrors"):
                 session.execute(f"SET ledgerline.force_{switch} = on")
-            # A forced checkpoint begins a second attempt when it has kept two rounds.
-            has_kept_rounds = f"SELECT FROM gp_stat_queries WHERE pid = {session.info.backend_pid} AND attempt > 1 AND query_end IS NULL"
+            if kept == "stage":
+                session.execute("SET ledgerline.disabled_rules = 'partitioned_join_rounds, broadcast_join'")
+            # It is forced to begin a second attempt when it has kept two rounds, or a stage.
+            has_kept_work = f"SELECT FROM gp_stat_queries WHERE pid = {session.info.backend_pid} AND attempt > 1 AND query_end IS NULL"
             answer = background.submit(lambda: session.execute(LONG_JOIN).fetchone())
-            wait_for(lambda: answer.done() or observer.execute(has_kept_rounds).rowcount, PROMISED_RECOVERY)
+            wait_for(lambda: answer.done() or observer.execute(has_kept_work).rowcount, PROMISED_RECOVERY)
             time.sleep(self.random.uniform(0, 1))
             self.line["missed"] = answer.done()
             self.lose_hosts([victim], how)

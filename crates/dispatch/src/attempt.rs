@@ -17,7 +17,7 @@ use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
-use model::{Batch, QueryId, Result, Rule, RuleSet, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, QueryId, Result, Retry, Rule, RuleSet, SegmentId, Site, SqlError, SqlState, StatementNumber};
 use parking_lot::Mutex;
 use plan::physical::{NodeId, Operator, Plan};
 use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
@@ -179,10 +179,7 @@ impl Attempt<'_> {
         let mut spool = Spool::new(self.memory.clone());
         let root = self.run_root(own_job, need, client_data, &mut spool).boxed();
         let outcome = self.wait(query, &planned.plan, root, &mut calls, &participants, admitted.as_ref()).await;
-        if outcome.as_ref().is_err_and(executor::is_stage_lost) {
-            self.stages.iter().for_each(|stages| stages.forget_all());
-        }
-        let (reports, have_all_reported) = outcome?;
+        let (reports, have_all_reported) = outcome.map_err(|error| self.blame_copied_stages(error))?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
             let grace = MAX_GRACE.min(began.elapsed() / GRACE_DIVISOR);
@@ -245,6 +242,18 @@ impl Attempt<'_> {
         let admitted = leader.admit(demand, segments, self.read_preference, *txn, mirrors).await?;
         leader.check_is_kept(snapshot)?;
         Ok(Promise { need: memory, admitted: Some(admitted), _permit: None })
+    }
+
+    /// Sees to it that the next attempt does without the copies of stages, if those may have caused the error.
+    fn blame_copied_stages(&self, error: SqlError) -> SqlError {
+        match &self.stages {
+            Some(stages) if executor::is_stage_lost(&error) => stages.forget_all(),
+            Some(stages) if error.state == SqlState::DISK_FULL && stages.takes_disk() => {
+                return error.retry(Retry::WithoutCheckpoints);
+            }
+            _ => {}
+        }
+        error
     }
 
     /// The rules that have served this plan's attempts. Those that were given up have sent no reports to say so.

@@ -139,6 +139,11 @@ impl KeptStages {
         state.stages.iter().filter(|(_, stage)| is_at_hand(stage)).map(|(key, _)| *key).collect()
     }
 
+    /// Whether any process has a copy, or a part of one.
+    pub fn takes_disk(&self) -> bool {
+        !self.state.lock().stages.is_empty()
+    }
+
     pub fn forget_all(&self) {
         self.state.lock().stages.clear();
     }

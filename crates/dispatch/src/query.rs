@@ -10,7 +10,8 @@
 //! - It is slow, and [`crate::probes`] have shown that some of its joins are not needed. It is planned without them.
 //! - Its estimates were far off, and [`crate::replanning`] has found a much cheaper plan with the true sizes.
 //! - A host lags, and [`crate::handover`] has chosen other copies to go on from its checkpoint.
-//! - A checkpoint was to keep far more rows than expected. The query is planned without checkpoints.
+//! - A checkpoint was to keep far more rows than expected, or the copies of its stages may have filled a disk. The query is
+//!   planned without either.
 //!
 //! A retry with the same plan leaves out the work that its [`Checkpoints`] and [`KeptStages`] have kept. All other stages start again.
 //! Whatever the reason, [`crate::sequences`] gives an attempt the values that the earlier ones took before any others.
