@@ -34,7 +34,7 @@ const MAX_OVERHEAD: f64 = 0.01;
 /// A checkpoint without rounds helps only if a failure may come after it, so it must not be nearly all of the plan's work.
 const MAX_SHARE_WITHOUT_ROUNDS: f64 = 0.9;
 /// A stage is worth copying if it, with all beneath it, is at least this share of the plan's work.
-const MIN_MIRRORED_SHARE: f64 = 0.2;
+const MIN_MIRRORED_SHARE: f64 = 0.35;
 /// A join with so many build rows on a segment is likely to store its probe side, and do most of its work afterwards.
 const LARGE_BUILD_ROWS: f64 = 250_000.0;
 
