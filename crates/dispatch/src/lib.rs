@@ -29,6 +29,7 @@ mod copy_files;
 mod copy_values;
 mod disk_waits;
 mod dispatcher;
+mod folder_filters;
 mod format;
 mod handover;
 mod head;

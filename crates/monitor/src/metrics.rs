@@ -22,6 +22,8 @@ use model::{ByteSize, CoordinatorId, HostId, ObjectId, Result, SegmentId, Site, 
 use segment_api::{GetProcessHealth, Measure, ProcessHealth, SliceSize};
 
 use crate::ListQueries;
+use crate::coordinators::OtherCoordinators;
+use crate::logbook::Logbook;
 use crate::sessions::SessionRegistry;
 
 const TIMEOUT: Duration = Duration::from_secs(1);
@@ -69,6 +71,8 @@ impl TableSize {
 pub struct Monitor {
     pub sessions: SessionRegistry,
     pub dispatcher: Arc<Dispatcher>,
+    pub logbook: Arc<Logbook>,
+    pub(crate) others: OtherCoordinators,
     pub(crate) network: Arc<Network>,
     pub(crate) locator: Arc<Locator>,
     /// For signals that are sent from the executor's threads.
@@ -84,10 +88,14 @@ impl Monitor {
         network: Arc<Network>,
         locator: Arc<Locator>,
         broker: Arc<Broker>,
+        logbook: &std::path::Path,
     ) -> Arc<Monitor> {
+        let others = OtherCoordinators { network: network.clone(), locator: locator.clone() };
         let monitor = Arc::new(Monitor {
             sessions: SessionRegistry::default(),
             dispatcher,
+            logbook: Logbook::start(logbook, others.clone()),
+            others,
             network,
             locator,
             runtime: tokio::runtime::Handle::current(),
@@ -164,15 +172,16 @@ impl Monitor {
         }
     }
 
-    /// The sizes of all tables, and of the named partitions that hold rows, as the view sees them.
+    /// The sizes of the tables of all databases, and of the named partitions that hold rows, as the view sees them.
     pub async fn measure(&self, view: &ReadView) -> Result<HashMap<ObjectId, TableSize>> {
-        let storages: Vec<_> = view.catalog.tables().flat_map(|table| table.storages()).collect();
+        let catalog = view.catalog.of_all_databases();
+        let storages: Vec<_> = catalog.tables().flat_map(|table| table.storages()).collect();
         let slices = (0..view.leader.segments()).map(|segment| self.measure_on(SegmentId(segment), view, &storages));
         let mut slices = futures::stream::iter(slices.collect::<Vec<_>>()).buffer_unordered(CONCURRENT_MEASUREMENTS);
         let mut sizes = HashMap::<_, TableSize>::new();
         while let Some((segment, slices)) = slices.try_next().await? {
             let mut slices = slices.into_iter();
-            for table in view.catalog.tables() {
+            for table in catalog.tables() {
                 let own: Vec<_> = slices.by_ref().take(table.storages().len()).collect();
                 if segment.0 < table.segments {
                     let whole = own.iter().copied().fold(SliceSize::default(), SliceSize::plus);

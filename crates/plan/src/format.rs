@@ -14,14 +14,14 @@ use crate::physical::{
     NodeMetrics, NodeObservation, Operator, PartitionTopN, PiecewiseWindow, Plan, Prefilter, RangePartition, Ranges,
     Replaces, Routing, RuntimeFilter, RuntimeFilterId, Scan, ScanSample, TableBroadcast, TableFallback, TableRef,
 };
-use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, WindowCall, WindowFunction};
+use crate::window::{Frame, FrameBound, FrameExclusion, FrameUnits, OfValues, WindowCall, WindowFunction};
 use crate::{
     BlockAddress, Checkpoint, CopyOptions, CopyOrigin, Grid, LoadFile, RejectPolicy, Rounds, ScanPosition, Stretch,
     Window,
 };
 
 model::formats! {
-    enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary }
+    enum CopyFormat { 0 => Text, 1 => Csv, 2 => Binary, #[since(V4)] 3 => Json }
 
     struct CopyOptions {
         0 => format: CopyFormat,
@@ -36,6 +36,8 @@ model::formats! {
         9 => force_null: Vec<usize>,
         #[since(V2)] 10 => fills_missing_fields: bool,
         #[since(V2)] 11 => encoding: Option<Encoding>,
+        #[since(V4)] 12 => matches_header: bool,
+        #[since(V4)] 13 => column_names: Vec<String>; names_encoding
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }
@@ -95,6 +97,7 @@ model::formats! {
         1 => SegmentId,
         2 => RowId,
         #[since(V2)] 140 => PartitionId,
+        #[since(V4)] 147 => Tid,
     }
 
 
@@ -358,7 +361,10 @@ model::formats! {
         9 => LastValue(0 => expr: Expr),
         10 => NthValue(0 => value: Expr, 1 => position: Expr),
         11 => Aggregate(0 => aggregate: Aggregate),
+        #[since(V4)] 12 => OfValues(0 => function: OfValues, 1 => value: Expr),
     }
+
+    enum OfValues { 0 => Nth { 0 => n: u32, 1 => from_end: bool }, 1 => CountDistinct, 2 => Median }
 
     struct Frame {
         0 => units: FrameUnits,

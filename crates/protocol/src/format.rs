@@ -280,7 +280,7 @@ model::formats! {
 
     enum RestorePurpose { 0 => Follow { 0 => salt: u64 }, 1 => Rollback { 0 => lost: Vec<SegmentId> } }
     struct Promotion { 0 => source: RestoreSource, 1 => has_fenced: bool, 2 => is_lossless: bool }
-    struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName }
+    struct TableChoice { 0 => name: QualifiedName, 1 => new_name: QualifiedName, 2 => database: String }
     struct RestoreProgress { 0 => pass: u16, 1 => files_done: Vec<u32>, 2 => shown: u64 }
     struct FinishedRestore { 0 => source: RestoreSource, 1 => run: u64 }
 

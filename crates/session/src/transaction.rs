@@ -10,7 +10,7 @@ use std::sync::{Arc, Weak};
 use dispatch::{ReadView, Storages, Work};
 use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
-use model::catalog::{CatalogChange, Premise, Relation, Table};
+use model::catalog::{CatalogChange, Premise, Relation, TEMPLATE, Table};
 use model::version::{self, FormatVersion};
 use model::{LockMode, Lockable, ObjectId, PastReads, Result, SqlError, SqlState, TxnId};
 use sql::{Isolation, Parsed, TransactionMode};
@@ -35,6 +35,8 @@ pub(crate) struct Savepoint {
 
 pub(crate) struct Transaction {
     pub leader: LeaderHandle,
+    /// That of its session. One without a session sees them all.
+    database: Option<ObjectId>,
     /// Begun by BEGIN. Otherwise it ends with its query string, or at the next Sync.
     pub is_explicit: bool,
     /// Whether a query string has taken a lock or opened a cursor, for which it must not commit before its end.
@@ -71,12 +73,18 @@ pub(crate) struct Transaction {
 }
 
 impl Transaction {
-    pub(crate) fn begin(leader: LeaderHandle, settings: &Settings, memory: &Account, started: i64) -> Self {
-        let repeatable = settings.text("default_transaction_isolation") == "repeatable read";
+    pub(crate) fn begin(
+        leader: LeaderHandle,
+        database: ObjectId,
+        settings: &Settings,
+        memory: &Account,
+        started: i64,
+    ) -> Self {
         Self {
-            isolation: if repeatable { Isolation::RepeatableRead } else { Isolation::ReadCommitted },
+            isolation: Isolation::named(settings.text("default_transaction_isolation")),
             read_only: settings.is_on("default_transaction_read_only"),
             started,
+            database: Some(database),
             ..Self::without_session(leader, memory)
         }
     }
@@ -84,6 +92,7 @@ impl Transaction {
     pub(crate) fn without_session(leader: LeaderHandle, memory: &Account) -> Self {
         Self {
             leader,
+            database: None,
             is_explicit: false,
             must_last: false,
             has_failed: false,
@@ -140,7 +149,7 @@ impl Transaction {
             let message = "SET TRANSACTION SNAPSHOT must be called before any query";
             return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, message));
         }
-        if self.isolation != Isolation::RepeatableRead {
+        if self.isolation == Isolation::ReadCommitted {
             let message = "a snapshot-importing transaction must have isolation level SERIALIZABLE or REPEATABLE READ";
             return Err(SqlError::new(SqlState::FEATURE_NOT_SUPPORTED, message));
         }
@@ -234,7 +243,7 @@ impl Transaction {
         let view = self.view().await?;
         if !statement.is_lock_table() {
             self.has_read = true;
-            if self.isolation == Isolation::RepeatableRead {
+            if self.isolation != Isolation::ReadCommitted {
                 self.snapshot.get_or_insert_with(|| view.snapshot.releasable());
             }
         }
@@ -260,12 +269,22 @@ impl Transaction {
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
-        let committed = match fixed {
+        let mut committed = match fixed {
             Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
         let older = fixed.filter(|fixed| fixed.commit < latest.commit());
-        let drift = older.map(|fixed| Arc::new(latest.drift_since(fixed.catalog.clone())));
+        let mut drift = older.map(|fixed| latest.drift_since(fixed.catalog.clone()));
+        if let Some(database) = self.database {
+            if database != TEMPLATE && latest.catalog().database(database).is_none() {
+                return Err(SqlError::new(
+                    SqlState::ADMIN_SHUTDOWN,
+                    "terminating connection because its database was dropped",
+                ));
+            }
+            committed = committed.within(database);
+            drift = drift.map(|drift| drift.within(database));
+        }
         let pinned = fixed.and_then(ReleasableSnapshot::snapshot);
         let released = fixed.filter(|_| pinned.is_none());
         if released.is_some() && self.has_locked_or_written() {
@@ -287,7 +306,7 @@ impl Transaction {
             later: None,
             catalog,
             catalog_memory,
-            drift,
+            drift: drift.map(Arc::new),
             work: work.clone(),
             txn: self.id(),
             statements: self.statements.clone(),

@@ -7,6 +7,7 @@
 
 use std::sync::Arc;
 
+use model::{Position, SqlError, SqlState};
 use plan::{FrameExclusion, FrameUnits};
 
 use crate::command::Name;
@@ -33,6 +34,35 @@ pub(crate) struct Expr {
     pub kind: ExprKind,
 }
 
+impl Expr {
+    pub fn at(position: Position, kind: ExprKind) -> Self {
+        Self { identity: Identity::at(position), kind }
+    }
+
+    /// Points an error from binding this expression at it, if the fault lies in how it is written.
+    pub fn blame(&self, error: SqlError) -> SqlError {
+        if !error.state.is_caused_by_data() {
+            let is_of_text = matches!(&error.state.as_str()[..2], "42" | "3F" | "0A");
+            let is_of_rights = error.state == SqlState::INSUFFICIENT_PRIVILEGE;
+            return if is_of_text && !is_of_rights { error.at(self.identity.position()) } else { error };
+        }
+        let operands = match &self.kind {
+            ExprKind::Cast(operand, _) => vec![&**operand],
+            ExprKind::Infix(left, _, right) => vec![&**left, &**right],
+            ExprKind::Between { low, high, .. } => vec![&**low, &**high],
+            ExprKind::InList { items, .. } => items.iter().collect(),
+            ExprKind::Call(call) => call.args.iter().collect(),
+            _ => Vec::new(),
+        };
+        let is_quoted = |operand: &&Expr| match &operand.kind {
+            ExprKind::Literal(Literal::Text(text)) => error.message.contains(&format!("\"{text}\"")),
+            _ => false,
+        };
+        let position = operands.into_iter().find(is_quoted).map(|literal| literal.identity.position());
+        error.at(position.unwrap_or_default())
+    }
+}
+
 impl From<ExprKind> for Expr {
     fn from(kind: ExprKind) -> Self {
         Self { identity: Identity::new(), kind }
@@ -49,7 +79,7 @@ pub(crate) enum ExprKind {
     /// The word DEFAULT.
     Default,
     Cast(Box<Expr>, Box<TypeName>),
-    /// The collation is one that compares bytes, as all text is compared. It may know the cases of more letters.
+    TryCast(Box<Expr>, Box<TypeName>),
     Collate(Box<Expr>, String),
     Prefix(String, Box<Expr>),
     Infix(Box<Expr>, String, Box<Expr>),
@@ -172,6 +202,7 @@ pub(crate) struct Call {
     pub order_by: Vec<OrderKey>,
     pub within_group: Vec<OrderKey>,
     pub filter: Option<Expr>,
+    pub ignores_nulls: bool,
     pub over: Option<Over>,
 }
 
@@ -280,13 +311,16 @@ impl Ordering {
 pub(crate) struct Select {
     pub identity: Identity,
     pub distinct: Option<Distinct>,
-    pub outputs: Vec<Output>,
+    pub outputs: Arc<Vec<Output>>,
     pub from: Vec<FromItem>,
     pub condition: Option<Expr>,
     pub group_by: Vec<GroupingItem>,
     /// GROUP BY DISTINCT.
     pub distinct_sets: bool,
+    /// GROUP BY ALL, which leaves `group_by` empty.
+    pub groups_by_all: bool,
     pub having: Option<Expr>,
+    pub qualify: Option<Expr>,
     pub windows: Vec<(String, Window)>,
     /// FOR UPDATE, FOR SHARE or the like.
     pub locks_rows: bool,
@@ -302,6 +336,8 @@ pub(crate) enum Distinct {
 pub(crate) struct Output {
     pub expr: Expr,
     pub alias: Option<String>,
+    /// The columns that a `*` leaves out.
+    pub excluded: Vec<Name>,
 }
 
 #[derive(PartialEq)]
@@ -380,6 +416,7 @@ pub(crate) struct Join {
     pub right: FromItem,
     pub preserved: Preserved,
     pub constraint: JoinConstraint,
+    pub is_as_of: bool,
 }
 
 /// The sides of a join whose rows are kept even if they match nothing.
@@ -404,6 +441,8 @@ pub(crate) enum JoinConstraint {
 pub(crate) struct Write {
     pub with: Option<With>,
     pub table: Name,
+    /// Where the table is named.
+    pub position: Position,
     pub only: bool,
     pub alias: Option<Alias>,
     pub action: WriteAction,
@@ -466,9 +505,19 @@ pub(crate) struct Merge {
 
 #[derive(PartialEq)]
 pub(crate) struct When {
-    pub is_matched: bool,
+    pub rows: MergeRows,
     pub condition: Option<Expr>,
     pub action: MergeAction,
+}
+
+/// The rows that a WHEN clause is about.
+#[derive(Clone, Copy, PartialEq)]
+pub(crate) enum MergeRows {
+    Matched,
+    /// NOT MATCHED.
+    OnlyInSource,
+    /// NOT MATCHED BY SOURCE.
+    OnlyInTarget,
 }
 
 #[derive(PartialEq)]

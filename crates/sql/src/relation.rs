@@ -1,6 +1,6 @@
 //! Which relation a name means, and the plan that reads it.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use expr::system::Heading;
@@ -8,6 +8,7 @@ use expr::{Column, ColumnId, Expr};
 use model::catalog::{
     Distribution, Partitioning, Privileges, QualifiedName, Relation, Table, TableColumn, View, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result, RoleId, SqlError, SqlState, StorageId, Type, Value};
 use plan::logical::{Logical, Scan, ScanColumn, SystemScan};
 
@@ -25,6 +26,10 @@ pub(crate) struct Usage {
     pub has_hidden_rows: bool,
     /// Each relation that a FOR UPDATE around it would reach, and the role by whose right it is read.
     pub relations: Vec<(ObjectId, RoleId)>,
+    /// Those of them that have policies, each with a column of its scan.
+    pub guarded_scans: Vec<(Guarded, Column)>,
+    /// The columns in scope that their reader has not been granted, with their relations.
+    pub forbidden: HashMap<ColumnId, ObjectId>,
 }
 
 pub(crate) fn no_such_relation(name: &[String]) -> SqlError {
@@ -53,6 +58,24 @@ pub(crate) fn have_types_of(fields: &[Field], view: &View) -> bool {
     fields.iter().zip(&view.columns).all(|(field, own)| field.column.ty.oid() == own.ty.oid())
 }
 
+/// A table whose policies bind the role by whose right it is used.
+#[derive(Clone, Copy)]
+pub(crate) struct Guarded {
+    pub table: ObjectId,
+    pub role: RoleId,
+}
+
+/// The scan that a FROM item is, beneath any policies. A view with a barrier may give one of another relation.
+pub(crate) fn scan_of(item: &mut Logical) -> Option<&mut Scan> {
+    fn first_scan(node: &mut Logical) -> Option<&mut Scan> {
+        match node {
+            Logical::Scan(scan) => Some(scan),
+            other => first_scan(other.inputs_mut().into_iter().next()?),
+        }
+    }
+    if matches!(item, Logical::Scan(_) | Logical::Barrier { .. }) { first_scan(item) } else { None }
+}
+
 impl Binder<'_> {
     /// A name's schema, if it has one, and its last part.
     pub fn split_name(&self, name: &[String]) -> Result<(Option<String>, String)> {
@@ -75,8 +98,8 @@ impl Binder<'_> {
     /// What a name could mean, in the order in which to try.
     pub fn candidates(&self, name: &[String]) -> Result<impl Iterator<Item = QualifiedName> + use<>> {
         let (schema, name) = self.split_name(name)?;
-        // The names in a view were looked up when it was made, with the rights of whoever made it.
-        if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty()) {
+        // The names in a view or a policy were looked up when it was made, with the rights of whoever made it.
+        if let Some(schema) = schema.as_ref().filter(|_| self.views.is_empty() && self.policies.is_empty()) {
             self.require_on_schema(self.user(), schema, Privileges::USAGE)?;
         }
         let schemas = schema.map(|schema| vec![schema]).unwrap_or_else(|| {
@@ -161,17 +184,19 @@ impl Binder<'_> {
             Field { name: name.to_owned(), column }
         };
         let fields: Vec<_> = heading.columns.iter().map(field).collect();
-        let columns = fields.iter().map(|field| field.column).zip(0..).collect();
+        let version = heading.is_catalog().then(|| self.field("xmin".to_owned(), Type::Xid));
+        let columns = fields.iter().chain(&version).map(|field| field.column).zip(0..).collect();
         let scan = SystemScan { relation: heading.id, name: heading.name.to_owned(), columns };
         let name = vec![heading.schema.to_owned(), heading.name.to_owned()];
         let own_id = self.field("tableoid".to_owned(), Type::Oid);
         let plan = Logical::SystemScan(scan)
             .extend(vec![(own_id.column, Expr::Literal(Value::Int(heading.id.0.into()), Type::Oid))]);
-        (plan, Source { name, hidden: vec![own_id], ..Source::anonymous(fields) })
+        let hidden = [own_id].into_iter().chain(version).collect();
+        (plan, Source { name, hidden, ..Source::anonymous(fields) })
     }
 
     fn read_stored(&mut self, relation: &Relation, alias: Option<&str>) -> Result<(Logical, Source)> {
-        self.require_on_rows(relation.id(), Privileges::SELECT);
+        self.require_on_columns(relation.id(), Privileges::SELECT, &[]);
         self.usage.relations.push((relation.id(), self.reader()));
         let (plan, mut source) = match relation {
             Relation::Table(table) if let Some(external) = &table.external => {
@@ -189,16 +214,21 @@ impl Binder<'_> {
                     self.denial = self.environment.as_of().and_then(|past| past.check_is_kept(&table).err());
                 }
                 let (scan, source) = self.scan(&table, alias);
-                (Logical::Scan(scan), source)
+                (self.visible_rows(scan, table.id)?, source)
             }
             Relation::Sequence(sequence) => self.read_sequence(sequence.id)?,
             Relation::View(view) => {
                 self.relied_on.push(view.id);
-                let (plan, fields) = self.expand_view(view)?;
+                let (mut plan, fields) = self.expand_view(view)?;
+                if self.catalog.access(view.id).is_some_and(|access| access.is_barrier) {
+                    self.columns.has_hidden_rows |= !self.catalog.owns(self.user(), view.id);
+                    plan = Logical::Barrier { input: Box::new(plan) };
+                }
                 let renamed = |(field, column): (Field, &TableColumn)| Field { name: column.name.clone(), ..field };
                 (plan, Source::anonymous(fields.into_iter().zip(&view.columns).map(renamed).collect()))
             }
         };
+        self.forbid_ungranted(relation.id(), &relation.own_columns(), &source);
         let attributes = relation.attributes();
         let numbered = source.fields.iter().zip(attributes.iter());
         self.columns.origins.extend(numbered.map(|(field, column)| (field.column.id, (relation.id(), column.number))));
@@ -222,10 +252,15 @@ impl Binder<'_> {
         columns.push((segment_id, ScanColumn::SegmentId));
         let table_oid = self.columns.add(format!("{alias}.tableoid"), Type::Oid);
         columns.push((table_oid, ScanColumn::PartitionId));
-        let hidden = vec![
+        let mut hidden = vec![
             Field { name: SEGMENT_ID.to_owned(), column: segment_id },
             Field { name: "tableoid".to_owned(), column: table_oid },
         ];
+        if version::allows(FormatVersion::V4) && fields.iter().all(|field| field.name != "ctid") {
+            let tid = self.columns.add(format!("{alias}.ctid"), Type::Tid);
+            columns.push((tid, ScanColumn::Tid));
+            hidden.push(Field { name: "ctid".to_owned(), column: tid });
+        }
         let name = vec![table.name.schema.clone(), table.name.name.clone()];
         (
             Scan { table: table.clone(), alias, columns, recent: None },
@@ -245,7 +280,7 @@ impl Binder<'_> {
         for &(relation, role) in named {
             let is_scanned = tables.contains(&relation);
             if is_scanned || matches!(self.catalog.get(relation), Some(Relation::View(_))) {
-                self.require_on_rows_of(role, relation, Privileges::UPDATE);
+                self.require_on_columns_of(role, relation, Privileges::UPDATE, &[]);
             }
             if is_scanned {
                 self.lock(relation, LockMode::Modify);
@@ -257,8 +292,10 @@ impl Binder<'_> {
     /// Binds what an outer FOR UPDATE does not reach: a subquery in an expression, a WITH query or a function's body.
     pub fn beyond_row_locks<T>(&mut self, bind: impl FnOnce(&mut Self) -> Result<T>) -> Result<T> {
         let earlier = self.usage.relations.len();
+        let earlier_guarded = self.usage.guarded_scans.len();
         let bound = bind(self);
         self.usage.relations.truncate(earlier);
+        self.usage.guarded_scans.truncate(earlier_guarded);
         bound
     }
 

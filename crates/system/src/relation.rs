@@ -1,5 +1,7 @@
 //! How a relation is declared, and how its rows become batches.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
+
 use expr::system::{Batches, Heading, Pending, Request};
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, Value};
@@ -13,7 +15,7 @@ pub struct Relation<State> {
 /// Declares a [`Relation`]: its name and oid, the items that its rows stand for, and each column's type and formula.
 ///
 /// The items are an iterator, whose making may `.await` and use `?`. The pattern is given a reference
-/// to each. A formula gives any [`crate::IntoValue`]. A second parameter is given the scan's [`Request`].
+/// to each. After `try`, the items are results, and the first error fails the scan. A formula gives any [`crate::IntoValue`]. A second parameter is given the scan's [`Request`].
 ///
 /// ```
 /// # use ledgerline_system::{Relation, Snapshot, relation};
@@ -26,7 +28,10 @@ pub struct Relation<State> {
 /// ```
 #[macro_export]
 macro_rules! relation {
-    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| for $item:pat in $items:expr => {
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| for $item:pat in $items:expr => $columns:tt) => {
+        $crate::relation!($schema.$name($oid), |$state $(, $request)?| try for $item in IntoIterator::into_iter($items).map(Ok) => $columns)
+    };
+    ($schema:ident.$name:ident($oid:literal), |$state:pat_param $(, $request:ident)?| try for $item:pat in $items:expr => {
         $($column:ident: $ty:ident$(($of:expr))? = $formula:expr,)+
     }) => {{
         #[allow(non_camel_case_types)]
@@ -63,16 +68,32 @@ macro_rules! relation {
 pub fn batches<'a, Item>(
     columns: &'static [(&'static str, model::Type)],
     request: &'a Request,
-    items: impl IntoIterator<Item = Item, IntoIter: Send + 'a>,
+    items: impl IntoIterator<Item = model::Result<Item>, IntoIter: Send + 'a>,
     formula: impl Fn(&Item, usize) -> Value + Send + 'a,
 ) -> Batches<'a> {
-    let layouts: Vec<_> = request.columns.iter().map(|&position| columns[position].1.layout()).collect();
+    let layouts: Vec<_> = request
+        .columns
+        .iter()
+        .map(|&position| columns.get(position).map_or(model::Type::Xid, |column| column.1).layout())
+        .collect();
+    // Tools watch `xmin` to learn that a definition has changed, so it is a digest of the row.
+    let formula = move |item: &Item, position: usize| {
+        if position < columns.len() {
+            return formula(item, position);
+        }
+        let row: Vec<Value> = (0..columns.len()).map(|position| formula(item, position)).collect();
+        Value::Int((BuildHasherDefault::<DefaultHasher>::default().hash_one(row) >> 33).into())
+    };
     let mut items = items.into_iter().fuse();
     Box::new(std::iter::from_fn(move || {
         let mut rows = Vec::new();
         let mut bytes = 0;
         let mut has_seen_any = false;
         for item in items.by_ref().take(BATCH_ROWS) {
+            let item = match item {
+                Ok(item) => item,
+                Err(error) => return Some(Err(error)),
+            };
             has_seen_any = true;
             if request.allowed.iter().all(|(position, values)| values.contains(&formula(&item, *position))) {
                 let row: Vec<Value> = request.columns.iter().map(|&position| formula(&item, position)).collect();
@@ -83,7 +104,7 @@ pub fn batches<'a, Item>(
                 break;
             }
         }
-        has_seen_any.then(|| Batch::from_rows(&layouts, &rows))
+        has_seen_any.then(|| Ok(Batch::from_rows(&layouts, &rows)))
     }))
 }
 

@@ -26,6 +26,7 @@ mod sample;
 mod selection;
 mod sharing;
 mod stripe;
+mod tids;
 mod top_n;
 mod totals;
 
@@ -36,6 +37,7 @@ use std::sync::{Arc, OnceLock};
 use expr::{Column, ColumnId, Context};
 use memory::{Account, Reservation};
 use model::catalog::TableColumn;
+use model::tid::Tid;
 use model::{ColumnNumber, ObjectId, Result, Rule, Rules, SegmentId, SqlError, Type, Value};
 use parking_lot::Mutex;
 use plan::Stretch;
@@ -111,6 +113,7 @@ enum ColumnOrigin {
     Stored(ColumnNumber, Value),
     Constant(Value),
     RowId,
+    Tid(SegmentId),
     PartitionId(Vec<(usize, ObjectId)>),
 }
 
@@ -121,6 +124,7 @@ enum Origin<'a> {
     File(usize),
     Constant(&'a Value),
     RowId,
+    Tid(SegmentId),
     PartitionId(&'a [(usize, ObjectId)]),
 }
 
@@ -167,6 +171,7 @@ impl Scan {
             ScanColumn::Stored(stored) => (column.ty, ColumnOrigin::Stored(stored.number, stored.missing.clone())),
             ScanColumn::SegmentId => (column.ty, ColumnOrigin::Constant(Value::Int(request.segment.0.into()))),
             ScanColumn::RowId => (column.ty, ColumnOrigin::RowId),
+            ScanColumn::Tid => (column.ty, ColumnOrigin::Tid(request.segment)),
             ScanColumn::PartitionId => (column.ty, ColumnOrigin::PartitionId(request.partitions.clone())),
         };
         let ids: Vec<ColumnId> = columns.iter().map(|column| column.id).collect();
@@ -246,6 +251,9 @@ impl Scan {
         };
         if self.filters.is_empty() {
             return Ok(Some(queued));
+        }
+        if self.has_no_wanted_tid(file) {
+            return Ok(None);
         }
         let columns = file.summary.columns.get()?;
         let stored = self.positions_among(&columns)?;
@@ -403,6 +411,7 @@ impl Scan {
             (Some(position), _) => Origin::File(position),
             (None, ColumnOrigin::Stored(_, value) | ColumnOrigin::Constant(value)) => Origin::Constant(value),
             (None, ColumnOrigin::RowId) => Origin::RowId,
+            (None, ColumnOrigin::Tid(segment)) => Origin::Tid(*segment),
             (None, ColumnOrigin::PartitionId(partitions)) => Origin::PartitionId(partitions),
         }
     }
@@ -428,6 +437,7 @@ impl Scan {
         match self.origin(stored, column) {
             Origin::File(position) => file_zone(position),
             Origin::Constant(value) => Zone::of_constant(value, rows),
+            Origin::Tid(_) => tids::zone_between(Tid::BOUNDS),
             Origin::RowId | Origin::PartitionId(_) => Zone::UNKNOWN,
         }
     }

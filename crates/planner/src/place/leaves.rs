@@ -9,9 +9,9 @@ use itertools::Itertools;
 use model::catalog::{Distribution, Partitioning, Table};
 use model::distribution::{hash_values, segment_of};
 use model::{ColumnNumber, Result, Rule, SegmentId, Type, Value};
-use plan::CopyOrigin;
 use plan::logical::{CopyIn, Logical, Scan, ScanColumn, Series, SystemScan};
 use plan::physical::{self, Operator, TableRef};
+use plan::{CopyOrigin, LoadFile};
 
 use super::Planner;
 use super::fetch::{ADDRESS_BYTES, Stored};
@@ -174,7 +174,7 @@ impl Planner<'_> {
                     let segments = self.cluster.segments.min(rows);
                     ColumnProfile { distinct: segments, domain: segments, ..unknown }
                 }
-                ScanColumn::RowId => unknown,
+                ScanColumn::RowId | ScanColumn::Tid => unknown,
                 ScanColumn::PartitionId => {
                     let partitions = (scan.table.storages().len() as f64).clamp(1.0, rows.max(1.0));
                     ColumnProfile { distinct: partitions, domain: partitions, ..unknown }
@@ -211,6 +211,10 @@ impl Planner<'_> {
         };
         let narrow_segments = self.environment.narrow_segments(&scan.table);
         Ok(match &scan.table.distribution {
+            // Each copy has files of its own, so `ctid` is that of the first, unless another is asked for.
+            Distribution::Replicated if has(ScanColumn::Tid) => {
+                if holders == Sites::Spread { Sites::One(SegmentId(0)) } else { holders }.into()
+            }
             // The copies differ in `gp_segment_id`. A delete, which also reads row ids, wants them all.
             Distribution::Replicated if has(ScanColumn::SegmentId) && !has(ScanColumn::RowId) => {
                 if holders == Sites::Spread { self.cluster.worker } else { holders }.into()
@@ -302,6 +306,10 @@ impl Planner<'_> {
         }
         let columns = [("first line", Type::Int8), ("data", Type::Bytea), ("file", Type::Text)];
         let columns = columns.into_iter().chain(copy.line.map(|_| ("first row", Type::Int8)));
+        let has_values_in_path = |file: &LoadFile| file.version.name.contains('=');
+        let may_use_folders = matches!(&source, Operator::SplitFiles { files, options }
+            if !options.column_names.is_empty() && files.iter().any(has_values_in_path));
+        let columns = columns.chain(may_use_folders.then_some(("uses folders", Type::Bool)));
         let columns: Vec<_> = columns.map(|(name, ty)| self.columns.add(name, ty)).collect();
         let data = Path::new(source, Vec::new(), sites.into(), rows, 0.0);
         let pieces = self.round_robin(Path { columns: columns.clone(), ..data }, profile.width());

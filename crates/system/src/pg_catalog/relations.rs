@@ -31,7 +31,6 @@ pub const MODULE: Module<Snapshot> = Module {
         PG_TABLES,
         PG_VIEWS,
         PG_MATVIEWS,
-        PG_STAT_USER_TABLES,
         GP_DISTRIBUTION_POLICY,
     ],
     functions: &[],
@@ -99,8 +98,9 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         relhasrules: Bool = is_view(relation) || relation.is_materialized_view() && index.is_none(),
         relhastriggers: Bool = index.is_none() && snapshot.has_triggers(relation.id()),
         relhassubclass: Bool = index.is_none() && has_partitions(snapshot, relation),
-        relrowsecurity: Bool = false,
-        relforcerowsecurity: Bool = false,
+        relrowsecurity: Bool = index.is_none() && has_row_security(snapshot, relation),
+        relforcerowsecurity: Bool =
+            index.is_none() && snapshot.catalog.row_security(relation.id()).is_some_and(|it| it.is_forced),
         relispopulated: Bool = index.is_some() || is_populated(relation),
         relreplident: InternalChar = if relation.is_table_or_partition() && index.is_none() { 'd' } else { 'n' },
         relispartition: Bool = relation.as_partition().is_some(),
@@ -111,10 +111,28 @@ pub const PG_CLASS: System = relation!(pg_catalog.pg_class(1259), |snapshot|
         // `pg_dump` spells a key by itself, and takes only its index's options from the server.
         reloptions: TEXT_ARRAY = index
             .filter(|index| super::constraints::is_hint(relation, index))
-            .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"])),
+            .map(|_| crate::array(model::Type::TEXT_ARRAY, ["enforced=false"]))
+            .or_else(|| view_options(snapshot, relation)),
         relpartbound: NodeTree = partition_bound(snapshot, relation),
     }
 );
+
+fn has_row_security(snapshot: &Snapshot, table: &Relation) -> bool {
+    snapshot.catalog.row_security(table.id()).is_some_and(|security| security.is_enabled)
+}
+
+fn view_options(snapshot: &Snapshot, view: &Relation) -> Option<Value> {
+    let access = snapshot.catalog.access(view.id()).filter(|access| access.is_barrier || access.is_invoker)?;
+    let options =
+        [access.is_barrier.then_some("security_barrier=true"), access.is_invoker.then_some("security_invoker=true")];
+    Some(array(Type::TEXT_ARRAY, options.into_iter().flatten()))
+}
+
+fn column_acl(snapshot: &Snapshot, relation: &Relation, name: &str) -> Option<Value> {
+    let access = snapshot.catalog.access(relation.id()).filter(|access| !access.columns.is_empty())?;
+    let grants = access.column_grants(relation.columns().iter().find(|column| column.name == name)?.number)?;
+    Some(array(Type::ACL, grants.items(access.owner, snapshot.catalog.roles())))
+}
 
 fn is_populated(relation: &Relation) -> bool {
     relation.as_table().and_then(|table| table.materialized.as_ref()).is_none_or(|view| view.is_populated)
@@ -162,9 +180,21 @@ fn is_dropped(column: &TableColumn) -> bool {
     column.ty == Type::Unknown
 }
 
+/// Those of the relations, and then the columns of each index, with its table.
+fn all_attributes(snapshot: &Snapshot) -> impl Iterator<Item = (&Relation, Option<&Index>, Cow<'_, TableColumn>)> {
+    let of_indexes = snapshot.indexes().flat_map(|(table, index)| {
+        let indexed = index.columns.iter().filter_map(|number| table.columns().iter().find(|it| it.number == *number));
+        (1..).map(ColumnNumber).zip(indexed).map(move |(number, column)| {
+            let own = TableColumn { number, not_null: false, default: None, missing: NULL, ..column.clone() };
+            (table, Some(index), Cow::Owned(own))
+        })
+    });
+    snapshot.relations().flat_map(attributes).map(|(relation, column)| (relation, None, column)).chain(of_indexes)
+}
+
 const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
-    for (relation, column) in snapshot.relations().flat_map(attributes) => {
-        attrelid: Oid = relation.id(),
+    for (relation, index, column) in all_attributes(snapshot) => {
+        attrelid: Oid = index.map_or(relation.id(), |index| index.id),
         attname: Name = &column.name,
         atttypid: Oid = if is_dropped(column) { NO_OID } else { column.ty.oid() },
         attstattarget: Int4 = if is_dropped(column) { 0 } else { -1 },
@@ -180,7 +210,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attnotnull: Bool = column.not_null,
         atthasdef: Bool = column.default.is_some(),
         atthasmissing: Bool = !column.missing.is_null(),
-        attidentity: InternalChar = match identity_of(relation, column) {
+        attidentity: InternalChar = match identity_of(relation, column).filter(|_| index.is_none()) {
             Some((_, Identity::Always)) => "a",
             Some((_, Identity::ByDefault)) => "d",
             None => "",
@@ -190,7 +220,7 @@ const PG_ATTRIBUTE: System = relation!(pg_catalog.pg_attribute(1249), |snapshot|
         attislocal: Bool = relation.as_partition().is_none(),
         attinhcount: Int4 = i32::from(relation.as_partition().is_some()),
         attcollation: Oid = Traits::of(column.ty).collation,
-        attacl: ACL = NULL,
+        attacl: ACL = column_acl(snapshot, relation, &column.name),
         attoptions: TEXT_ARRAY = NULL,
         attfdwoptions: TEXT_ARRAY = NULL,
         attmissingval: AnyArray = missing_value(column),
@@ -261,6 +291,11 @@ fn dependencies(snapshot: &Snapshot, relation: &Relation) -> Vec<(Address, Addre
         let others = check.condition.relations().filter(|id| *id != relation.id());
         found.extend(others.map(|id| (address, class(id), 'n')));
     }
+    for policy in snapshot.catalog.policies_of(relation.id()) {
+        let address = (super::policies::PG_POLICY.heading.id, Some(policy.id), 0);
+        found.push((address, own, 'a'));
+        found.extend(policy.definitions().flat_map(|it| it.relations()).map(|id| (address, class(id), 'n')));
+    }
     let log = relation.as_table().and_then(|table| table.external.as_ref()?.log());
     found.extend(log.filter(|log| snapshot.catalog.get(*log).is_some()).map(|log| (own, class(log), 'n')));
     let caller = if relation.query().is_some() { rule } else { own };
@@ -315,7 +350,7 @@ const PG_TABLES: System = relation!(pg_catalog.pg_tables(12033), |snapshot|
         hasindexes: Bool = !table.indexes().is_empty(),
         hasrules: Bool = false,
         hastriggers: Bool = snapshot.has_triggers(table.id()),
-        rowsecurity: Bool = false,
+        rowsecurity: Bool = has_row_security(snapshot, table),
     }
 );
 
@@ -337,35 +372,6 @@ const PG_MATVIEWS: System = relation!(pg_catalog.pg_matviews(12038), |snapshot|
         hasindexes: Bool = !view.indexes().is_empty(),
         ispopulated: Bool = is_populated(view),
         definition: Text = view_definition(snapshot, view, false),
-    }
-);
-
-/// Tools join to it to learn a table's size. Nothing else is counted.
-const PG_STAT_USER_TABLES: System = relation!(pg_catalog.pg_stat_user_tables(12157), |snapshot|
-    for table in snapshot.catalog.tables() => {
-        relid: Oid = table.id,
-        schemaname: Name = &table.name.schema,
-        relname: Name = &table.name.name,
-        seq_scan: Int8 = NULL,
-        seq_tup_read: Int8 = NULL,
-        idx_scan: Int8 = NULL,
-        idx_tup_fetch: Int8 = NULL,
-        n_tup_ins: Int8 = NULL,
-        n_tup_upd: Int8 = NULL,
-        n_tup_del: Int8 = NULL,
-        n_tup_hot_upd: Int8 = NULL,
-        n_live_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.rows),
-        n_dead_tup: Int8 = snapshot.extent(table.id).map(|extent| extent.deleted_rows),
-        n_mod_since_analyze: Int8 = NULL,
-        n_ins_since_vacuum: Int8 = NULL,
-        last_vacuum: TimestampTz = NULL,
-        last_autovacuum: TimestampTz = NULL,
-        last_analyze: TimestampTz = NULL,
-        last_autoanalyze: TimestampTz = NULL,
-        vacuum_count: Int8 = NULL,
-        autovacuum_count: Int8 = NULL,
-        analyze_count: Int8 = NULL,
-        autoanalyze_count: Int8 = NULL,
     }
 );
 
