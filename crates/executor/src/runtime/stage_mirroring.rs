@@ -30,10 +30,10 @@ use crate::stage_copies::{CopyStageRows, StageCopied, StageCopies, StageShare, s
 use crate::stream::{self, Rows};
 use crate::worker::workers_for;
 
-/// What a packed byte costs to write, send and write again, in the planner's nanoseconds.
-const COST_PER_BYTE: f64 = 8.0;
+/// What a byte costs to pack, write, send with TLS and write again, in the planner's nanoseconds.
+const COST_PER_BYTE: f64 = 14.0;
 /// A worker sends this much at a time, and fills the next message while one is on its way.
-const MESSAGE_BYTES: usize = 1 << 20;
+const MESSAGE_BYTES: usize = 256 << 10;
 /// A worker may wait for the other copy for this long in all ...
 const FREE_WAIT: Duration = Duration::from_secs(2);
 /// ... and for its job's time divided by this.
