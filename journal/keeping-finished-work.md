@@ -5,7 +5,7 @@ at 32 s answered at 92, and an export failed with 40001. The aims were that a re
 80% of a long query makes it at most 1.3 times as long, and that a query which meets no failure pays under 3%.
 
 Results now go on, and aggregates over a large scan meet the aims. **Joins of large tables with each other do not**, and an export
-repeats its query from the start.
+repeats its query from the start. [Later work](keeping-long-joins.md) took up those joins.
 
 ## A result that is streaming
 

@@ -46,8 +46,8 @@ QUERIES = {
         JOIN fact x ON x.id = f.id * 7919 % {rows} JOIN fact y ON y.id = f.id * 104729 % {rows}""",
     "many_probes": """SELECT count(*), sum(x.amount + y.amount) FROM fact f
         JOIN fact x ON x.id = f.id * 7919 % ({rows} / 8) JOIN fact y ON y.id = f.id * 104729 % ({rows} / 8) WHERE x.id < {rows} / 8 AND y.id < {rows} / 8""",
-    "many_groups": """SELECT count(*), max(total) FROM (SELECT sum(x.amount + y.amount) AS total FROM fact f
-        JOIN fact x ON x.id = f.id * 7919 % {rows} JOIN fact y ON y.id = f.id * 104729 % {rows} GROUP BY (f.id / 2)::text) g""",
+    "join_and_text": """SELECT count(*), max(upper(x.amount::text || '-' || y.amount::text) || 'x') FROM fact f
+        JOIN fact x ON x.id = f.id * 7919 % {rows} JOIN fact y ON y.id = f.id * 104729 % {rows}""",
     "export": "COPY (SELECT id, a, b, 'row ' || c FROM fact WHERE id <= {exported}) TO STDOUT",
     "sorted_export": "COPY (SELECT id, a, b, 'row ' || c FROM fact WHERE id <= {exported} ORDER BY amount) TO STDOUT",
 }

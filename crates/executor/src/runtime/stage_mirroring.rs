@@ -31,7 +31,7 @@ use crate::stream::{self, Rows};
 use crate::worker::workers_for;
 
 /// What a byte costs to pack, write, send with TLS and write again, in the planner's nanoseconds.
-const COST_PER_BYTE: f64 = 14.0;
+const COST_PER_BYTE: f64 = 10.0;
 /// A worker sends this much at a time, and fills the next message while one is on its way.
 const MESSAGE_BYTES: usize = 256 << 10;
 /// A worker may wait for the other copy for this long in all ...
