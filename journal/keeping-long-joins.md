@@ -41,7 +41,7 @@ Four hosts of one segment, with TLS. Each copy had a tenth of a core, so the sur
 | --- | --- | --- | --- | --- | --- |
 | `many_probes`: 120 million rows, and twice 15 | rounds | 38.8, 42.9 s | 1.31 | **1.31** | |
 | `large_builds`: three times 90 million | a stage | 57.9, 78.7 s | 1.62 | **2.02** | 1.44 |
-| `join_and_text`: three times 70 million, and then an expression | a stage | 61.4, 63.4 s | | **1.50** | @95 |
+| `join_and_text`: three times 70 million, and then an expression | a stage | 61.4, 63.4 s | | **1.50** | 1.70 |
 
 In `large_builds` the stage ended at 82%, so the first two kills came before it. **Its cost is not shown to be under 15%.** Without quotas, it took 18 to 38% more processor time in five pairs of runs, 21% in the median, and 11% in one pair on loopback.
 In a profile, about 12% is packing, copying, encryption and wake-ups, for 4.6 bytes a row. The rest is the join itself running slower, which may be the busy machine's shared caches. `join_and_text` took 10% more.

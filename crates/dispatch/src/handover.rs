@@ -21,7 +21,9 @@ const MIN_GAIN_FROM_DISK: f64 = 0.3;
 /// It must also save this many times what starting again costs ...
 const RESTART_FACTOR: u32 = 2;
 /// ... and this long.
-const MIN_SAVING: Duration = Duration::from_millis(500);
+const MIN_SAVING: Duration = Duration::from_secs(5);
+/// Over a shorter time, even hosts often seem to differ by twice.
+const MIN_OBSERVATION: Duration = Duration::from_secs(4);
 
 /// The hosts of a segment's copies, and which of them is reading.
 #[derive(Clone, Copy, PartialEq)]
@@ -66,6 +68,9 @@ impl Handovers {
 
     /// Returns whether the attempt should be given up for one that reads [`Handovers::mirrors`].
     pub fn consider(&mut self, progress: &RoundProgress, mut copies: Vec<Copies>, is_cache_short: bool) -> bool {
+        if progress.observed < MIN_OBSERVATION {
+            return false;
+        }
         // If the leader did not grant the last wish, it would not grant the same again.
         if self.count >= MAX_HANDOVERS || self.mirrors.as_ref().is_some_and(|wish| *wish != mirrors_of(&copies)) {
             return false;
@@ -146,9 +151,14 @@ mod tests {
             let rows_per_second = if copies.primary == HostId(0) { percent } else { 100 };
             ScanProgress { rows_left: 6000, rows_per_second }
         };
-        let progress =
-            RoundProgress { scans: copies.iter().map(scan).collect(), preparation: Duration::from_secs(build_seconds) };
+        let progress = RoundProgress {
+            scans: copies.iter().map(scan).collect(),
+            preparation: Duration::from_secs(build_seconds),
+            observed: MIN_OBSERVATION,
+        };
         let mut handovers = Handovers::default();
+        let glimpse = RoundProgress { observed: MIN_OBSERVATION / 2, ..progress.clone() };
+        assert!(!handovers.consider(&glimpse, copies.clone(), is_cache_short), "a moment's speeds move nothing");
         let is_worthwhile = handovers.consider(&progress, copies.clone(), is_cache_short);
         assert!(!handovers.consider(&progress, copies, is_cache_short), "a wish that was not granted is not repeated");
         assert_eq!(is_worthwhile, handovers.mirrors().is_some());

@@ -30,6 +30,8 @@ pub struct RoundProgress {
     pub scans: Vec<ScanProgress>,
     /// How long the attempt took to reach the first round. Another would take about as long.
     pub preparation: Duration,
+    /// How long its rounds have taken. The speeds are means over that time.
+    pub observed: Duration,
 }
 
 #[derive(Clone, Copy, Default)]

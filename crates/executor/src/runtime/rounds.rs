@@ -60,6 +60,8 @@ enum Pace {
 #[derive(Clone, Copy)]
 struct RoundWork {
     rounds_done: u16,
+    /// The scan's mean pace in all of those.
+    rows_per_second: u64,
     whole: Duration,
     /// The part that went into reloading build sides.
     reload: Duration,
@@ -107,6 +109,8 @@ impl Run {
         let mut length = rounds.least_length();
         let mut parts = self.affordable_rounds(&builds);
         let waiting_joins = builds.iter().filter(|(_, built)| built.stores_probe_side()).count();
+        let mut rows_scanned = 0;
+        let mut time_scanning = Duration::ZERO;
         for round in 0..=last_round {
             let end = match pace {
                 _ if round == last_round => RoundEnd::WithTheTable,
@@ -127,7 +131,11 @@ impl Run {
             self.prepared.lock().extend(lent.into_iter().map(|(id, built)| (id, Prepared::Join(built))));
             let worked_before = self.busy_time();
             let rows = self.run_round(node, checkpoint, width).await?;
+            let (rows_read, scan_time, _) = scan.progress().unwrap_or_default();
+            rows_scanned += rows_read;
+            time_scanning += scan_time;
             let work = RoundWork {
+                rows_per_second: (rows_scanned as f64 / time_scanning.as_secs_f64()) as u64,
                 rounds_done: round + 1,
                 whole: self.busy_time() - worked_before,
                 reload: Duration::from_nanos(reload_timers.iter().map(|nanos| nanos.load(Relaxed)).sum()),
@@ -142,7 +150,8 @@ impl Run {
                 break;
             }
             let scans = reports.iter().map(|report| report.progress).collect();
-            memory::charge_to_process(|| self.checkpoints.progress.send_replace(RoundProgress { scans, preparation }));
+            let progress = RoundProgress { scans, preparation, observed: self.began.elapsed() - preparation };
+            memory::charge_to_process(|| self.checkpoints.progress.send_replace(progress));
         }
         assert!(is_at_end(&positions), "the last round reads to the end of the table");
         *self.round.lock() = None;
@@ -222,7 +231,7 @@ impl Run {
         // A query that shares its threads with others drains slowly, but leaves none of them idle.
         let share_of_threads = (self.busy_time().div_duration_f64(elapsed) / width as f64).min(1.0);
         let drain = stopped_at.elapsed().mul_f64(share_of_threads);
-        let (rows_read, scan_time, rows_left) = scan.progress().unwrap_or_default();
+        let (rows_read, _, rows_left) = scan.progress().unwrap_or_default();
         let reload = work.reload.as_secs_f64();
         let work_done = self.busy_time().as_secs_f64() - f64::from(work.rounds_done - 1) * reload;
         let work_left = (work.whole.as_secs_f64() - reload) * rows_left as f64 / rows_read.max(1) as f64;
@@ -232,7 +241,7 @@ impl Run {
             next_length: pacing::next_length(rounds.least_length(), elapsed, drain),
             // A segment that has read all of its rows cannot tell how much work is left.
             parts: if rows_left == 0 { u16::MAX } else { parts },
-            progress: ScanProgress { rows_left, rows_per_second: (rows_read as f64 / scan_time.as_secs_f64()) as u64 },
+            progress: ScanProgress { rows_left, rows_per_second: work.rows_per_second },
         }
     }
 
