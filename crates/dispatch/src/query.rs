@@ -25,7 +25,7 @@ use expr::Expr;
 use expr::system::FunctionId;
 use leader::ReadPreference;
 use memory::{Account, Reservation};
-use model::catalog::Table;
+use model::catalog::{ServiceTerms, Table};
 use model::statistics::TableStatistics;
 use model::{Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use parking_lot::Mutex;
@@ -34,7 +34,7 @@ use planner::{Feedback, Planned, Rewritten};
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 
-use crate::attempt::{Attempt, ClientData, Finished, Hindsight, is_recall};
+use crate::attempt::{Attempt, ClientData, Finished, Hindsight, MAX_REFUSALS, is_recall};
 use crate::copy_files;
 use crate::dispatcher::Dispatcher;
 use crate::handover::Handovers;
@@ -58,8 +58,6 @@ pub(crate) const RETRY_FOR: Duration = Duration::from_secs(60);
 const LONG_ATTEMPT: Duration = Duration::from_secs(20);
 /// A statement may itself be what makes its long attempts fail, so only this many earn it another minute.
 const MAX_LONG_ATTEMPTS: u32 = 5;
-/// A query that has been refused memory so often has had its last chance.
-const MAX_REFUSALS: u32 = 2;
 const FIRST_PAUSE: Duration = Duration::from_millis(20);
 pub(crate) const MAX_PAUSE: Duration = Duration::from_secs(1);
 
@@ -72,6 +70,10 @@ pub struct Dispatch {
     pub context: expr::Context,
     pub options: planner::Options,
     pub tuning: Tuning,
+    /// Its tenant and its limits. Each attempt fills in the rest.
+    pub terms: ServiceTerms,
+    /// Whether admission goes by the work that such queries have taken, or else by estimates alone.
+    pub is_measured: bool,
     /// For tests: whether to read every mirror that may answer, and to give the segments unequal weights.
     pub force_mirrors: bool,
     pub resumption: Resumption,
@@ -478,6 +480,8 @@ impl Dispatch {
             view: &self.view,
             context: &self.context,
             tuning: self.tuning,
+            terms: self.terms,
+            measured: self.is_measured.then_some(&self.query.root),
             read_preference: self.read_preference(),
             memory: &self.memory,
             record,
@@ -489,7 +493,7 @@ impl Dispatch {
             stages: None,
             has_kept_work: false,
             feigns_uneven_hosts: self.force_mirrors,
-            is_load: copy_files::load_of(&self.query).is_some(),
+            is_load: copy_files::load_of(&self.query).is_some() && inserts(&self.query.root),
             is_probe: false,
             hindsight,
             watcher: None,
@@ -502,6 +506,12 @@ fn scanned_tables<'a>(plan: &'a Logical, tables: &mut HashMap<model::ObjectId, &
         tables.insert(scan.table.id, &scan.table);
     }
     plan.inputs().into_iter().for_each(|input| scanned_tables(input, tables));
+}
+
+fn inserts(root: &Logical) -> bool {
+    let mut found = false;
+    root.visit(&mut |node| found |= matches!(node, Logical::Insert { .. }));
+    found
 }
 
 pub(crate) fn is_of_cluster(error: &SqlError) -> bool {

@@ -81,6 +81,7 @@ impl Cluster {
 
     pub fn job(&self, query: QueryId, plan: Plan, tuning: Tuning) -> Job {
         Job {
+            terms: None,
             weights: Vec::new(),
             stage_mirroring: None,
             plan_bytes: 0,
