@@ -12,11 +12,13 @@
 | Both copies run the stage at once | Both need every build side, and every motion gains senders. Not built. |
 | Between two [rounds](keeping-finished-work.md), start another attempt with other copies | Chosen. It is the path that a failure takes already, and each block is read once. |
 
-Each segment reports its pace and the rows that it has left. The coordinator moves scans off the host that would finish last, if that saves 15% and twice what the joins took to build. When the page cache is short it must save 30%.
+Each segment reports its pace and the rows that it has left. The coordinator moves scans off the host that would finish last, if that saves 15%, five seconds, and twice what the joins took to build. When the page cache is short it must save 30%.
 
     bench/robustness/lost_work.py --only '^scan' --rows 24000000 --times 60 --segments-per-host 3 --host-cores 0.5 0.5 0.5 0.25 --repeats 1 --faults ''
 
 That took 12.4 s without checkpoints and **8.1 s** with handovers, in one run, for the same processor time. All the quotas together would allow 7.3 s. It serves only queries that run in rounds.
+That run went by the last round's speeds, and moved for half a second's saving. On a busy machine with even hosts, a test's query of 7 s then handed over three times. So speeds are now means over at least four seconds,
+and the query above would be too short to gain. **It was not measured again.**
 The two copies take turns, and never read at once. Beneath a redistribution, the slow receiver holds all scans back alike, so little should move.
 
 ## Weights
