@@ -13,7 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
 use crate::row_locks::RowNaming;
-use crate::runtime::stage_mirroring::StageMirroring;
+use crate::stage_copies::StageMirroring;
 use crate::tables::Tables;
 
 /// A query that does less work than this on each site is short in any workload.

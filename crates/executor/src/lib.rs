@@ -33,6 +33,5 @@ pub use runtime::memory_need::{MemoryNeed, memory_need, packed_table_bytes};
 pub use runtime::observation::{GetTimeSpent, IsDiskBound, OBSERVED_SEGMENTS, ObserveJob};
 pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use runtime::sequences::UseSequence;
-pub use runtime::stage_mirroring::StageMirroring;
-pub use stage_copies::{CopyStageRows, HoldStage, StageCopied, StageShare, is_stage_lost};
+pub use stage_copies::{CopyStageRows, HoldStage, StageCopied, StageMirroring, StageShare, is_stage_lost};
 pub use tables::{NewFile, Tables};

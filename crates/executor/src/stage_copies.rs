@@ -20,6 +20,21 @@ use tokio::runtime::Handle;
 
 const LOST: &str = "the copy of a finished stage has been lost";
 
+/// What a job is told about the copies of its stages.
+#[derive(Clone, Debug)]
+pub struct StageMirroring {
+    /// The motions whose rows may be copied.
+    pub candidates: Vec<NodeId>,
+    /// The motions that are to send copied rows, each with the attempt that copied them.
+    pub restored: Vec<(NodeId, u32)>,
+    /// For each segment, the copy that is not running the job.
+    pub other_copies: Vec<Address>,
+    /// As in [`plan::Rounds`]. It sets the scale by which a query is long.
+    pub least_millis: u32,
+    /// For tests: every candidate is copied.
+    pub is_forced: bool,
+}
+
 /// What one segment sent through one motion, in one attempt.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct StageShare {

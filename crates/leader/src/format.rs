@@ -38,6 +38,7 @@ model::formats! {
         4 => linked: Vec<CoordinatorId>,
         5 => degraded: Vec<CoordinatorId>,
         #[advisory(V3)] 6 => unfit: Vec<CoordinatorId>,
+        #[skippable(V4)] 9 => backlogged: Vec<SegmentId>,
         #[advisory(V4)] 30 => weights: Vec<(HostId, u8)>,
     }
 

@@ -26,7 +26,7 @@ use crate::job::Job;
 use crate::rowset::coalesce::coalesce;
 use crate::runtime::pacing;
 use crate::runtime::run::Run;
-use crate::stage_copies::{CopyStageRows, StageCopied, StageCopies, StageShare, stage_lost};
+use crate::stage_copies::{CopyStageRows, StageCopied, StageCopies, StageMirroring, StageShare, stage_lost};
 use crate::stream::{self, Rows};
 use crate::worker::workers_for;
 
@@ -40,22 +40,7 @@ const FREE_WAIT: Duration = Duration::from_secs(2);
 const WAIT_DIVISOR: u32 = 10;
 const FORCED_WAIT: Duration = Duration::from_secs(60);
 
-/// What a job is told about the copies of its stages.
-#[derive(Clone, Debug)]
-pub struct StageMirroring {
-    /// The motions whose rows may be copied.
-    pub candidates: Vec<NodeId>,
-    /// The motions that are to send copied rows, each with the attempt that copied them.
-    pub restored: Vec<(NodeId, u32)>,
-    /// For each segment, the copy that is not running the job.
-    pub other_copies: Vec<Address>,
-    /// As in [`plan::Rounds`]. It sets the scale by which a query is long.
-    pub least_millis: u32,
-    /// For tests: every candidate is copied.
-    pub is_forced: bool,
-}
-
-/// One job's side of that, on one site.
+/// What one job needs on one site, to copy its stages and to restore them.
 pub struct Mirrorer {
     order: Arc<StageMirroring>,
     copies: Arc<StageCopies>,
