@@ -18,7 +18,7 @@ use memory::{OVERSIZE_BYTES, Reservation, charge_to_process};
 use model::call::Address;
 use model::{Batch, QueryId, Result, Site, SqlError};
 use parking_lot::Mutex;
-use plan::physical::{Node, NodeId, Plan};
+use plan::physical::{Node, Plan};
 use tokio::runtime::Handle;
 use tokio::task::JoinHandle;
 
