@@ -10,6 +10,20 @@ groups 33 million and joins 24 million, which comes to 1.6 s without its scans. 
 
 Eight queries are too few to show what else such tools write. So [31 further questions](../bench/benchmarks/long_queries.sql) were put to the same models, and timed beside DuckDB. Those showed plans that did work which nobody needed.
 
+## The result
+
+Three alternating runs of 5ab37403 and 68f6c50a on a quiet VM, with 20 million rows, 40 clients and the writer (`--seed 173 --draw 9173`). The later commit has other work too.
+The runs were of two to four decks, and took 6 to 18 s, which is too short to publish. Every answer was DuckDB's.
+
+| Queries an hour | Before | After | Medians | Short p95, s, before | after |
+| --- | --- | --- | ---: | --- | --- |
+| `marts` | 43,409; 40,925; 41,191 | 55,310; 54,903; 53,237 | 1.33 | .13 .21 .22 | .10 .14 .13 |
+| `marts_aside` | 63,284; 56,230; 58,970 | 72,119; 66,487; 74,920 | 1.22 | 1.65 1.96 1.72 | 1.10 1.25 1.09 |
+| `skewed` | 178,890; 166,976; 182,630 | 164,303; 173,281; 206,153 | 0.97 | .18 .20 .17 | .18 .16 .16 |
+| `reconciliation_aside` | 164,924; 160,538; 165,282 | 173,302; 161,100; 188,533 | 1.05 | .23 .27 .24 | .19 .20 .22 |
+
+The last two are within the noise. Against [DuckDB's earlier runs](runs/long-columns.md) these are 1.7, 1.3, 1.4 and 1.6 times, and the goal was 3. On `marts` the writer's p95 went from .18, .17 and .20 s to .18, .30 and .24.
+
 ## Each change
 
 Processor milliseconds on the segments, for 10 million lines, on a machine that was loaded several times over. Differences under a fifth mean little. Every answer was DuckDB's.
@@ -25,6 +39,10 @@ Processor milliseconds on the segments, for 10 million lines, on a machine that 
 | `bands` | 981 | 478 | 2,696 | `outer_join_reassociation` |
 | `twice` | 292 | 38 | 517 | `cte_duplication` of a UNION ALL |
 | `customer_mart`, of `marts` | 6,550 | 4,275 | 6,221 | `packed_identifiers`, and the estimates |
+| `bought_together`, of `bazaar` | 1,271 | 743 | 596 | Small groups are not ranked |
+
+On the quiet VM, with 20 million lines, `unused` went from 14,166 to 3,855, and all 31 cases together from 104 s to 41, in one unchecked run each. `packed_identifiers` alone had taken about a third from `unused`, and the rest is `unread_join_reduction`'s.
+By its switch there, `packed_identifiers` takes `customer_mart` from 21,407 to 17,578, `cohorts` from 1,007 to 879, and `key_checks` from 1,216 to 1,066.
 
 **A left join that nothing reads** can only repeat rows. It is dropped if its shape shows that it cannot, or if only DISTINCT, `min` and `max` lie above it. Otherwise the rows decide.
 A small side is built, and is not probed if no key repeats. A large one is grouped, and only its repeated keys are broadcast, so the facts do not move to it.
@@ -38,8 +56,8 @@ The three sources of `customer_mart` are estimated at 2,960,128 rows, not 1,341,
 Right estimates made two cases slower, because wrong ones had been lucky.
 
 - `by_email` went from 247 to 1,897. One customer's key reached the scan of orders by a run-time filter, but the join above that scan was now planned for all orders, and built all their totals.
-  `magic_sets` tells that join's search of the few keys.
-- `dedup` went from 778 to 1,388. A union's key was taken to have only its largest input's values, so a top-N was tried that dropped nothing. A key that is unique in each of several tables is now taken to be unique in their union.
+  `magic_sets` tells that join's search of the few keys, and it takes 258.
+- `dedup` went from 778 to 1,388. A union's key was taken to have only its largest input's values, so a top-N was tried that dropped nothing. A key that is unique in each of several tables is now taken to be unique in their union, and it takes 755.
 
 **A range on a text**, such as `a.sku < b.sku` within an order, ranked all the build side's texts to choose among two or three pairs. It no longer does if no key has over 16 rows.
 
@@ -54,6 +72,7 @@ Right estimates made two cases slower, because wrong ones had been lucky.
 | The build, with both made at once | 234 s | 261 s |
 
 It is on, as it costs the build little and leaves no kernel to depend on a forgotten `#[inline]`, but no gain is claimed. The 5 to 10% that was seen before came with profile-guided optimisation, which a plain build cannot have.
+Beside another build, 68f6c50a took 331 s; it was not timed alone.
 Fat LTO and a single code unit were not tried again.
 
 **The allocator's settings.** Page faults and purges are about a tenth of `customer_mart`. A deck of `marts` took 620,000 to 830,000 faults. I guessed that jemalloc was refusing to cut small blocks from large freed ones, but
