@@ -26,7 +26,6 @@ use crate::{blocking, compaction, mirroring};
 const SKETCHES_AT_ONCE: usize = 4;
 /// Less than the coordinator's own, so that one slow segment does not cost it the statistics of several.
 const ONWARD_TIMEOUT: Duration = Duration::from_secs(4);
-const PRESSURE_CHECK_INTERVAL: Duration = Duration::from_millis(20);
 
 pub async fn run_job(
     server: Arc<Server>,
@@ -55,6 +54,7 @@ async fn run_share(
     stamp: SegmentStamp,
 ) -> Result<JobReport> {
     let naming = job.row_naming.clone();
+    let terms = job.terms;
     let is_tentative = naming.as_ref().is_some_and(|naming| naming.is_tentative);
     let tables = Arc::new(SegmentTables { is_tentative, ..SegmentTables::at(server, stamp.clone()).await? });
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
@@ -72,7 +72,7 @@ async fn run_share(
             if only_names && !is_tentative {
                 statement.check_deleted_rows_are_live()?;
             }
-            row_names(&statement, &naming, &broker)
+            row_names(&statement, &naming, &broker, terms)
         })
         .await?;
         if only_names {
@@ -84,9 +84,6 @@ async fn run_share(
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
         if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
             mirroring::mirror_work(server, stamp.epoch, own.txn).await;
-        }
-        while server.store.holds_writers_back() {
-            tokio::time::sleep(PRESSURE_CHECK_INTERVAL).await;
         }
     }
     Ok(JobReport { wrote, ..report })

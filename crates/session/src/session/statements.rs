@@ -108,6 +108,8 @@ impl Session {
             context,
             options: self.settings.planner_options(),
             tuning: self.settings.tuning(),
+            terms: self.service_terms(),
+            is_measured: self.settings.is_on("ledgerline.measured_work"),
             resumption: self.settings.resumption(),
             sequence_user: SequenceUser {
                 role: self.current_role(),
@@ -130,6 +132,7 @@ impl Session {
         let origin = QueryOrigin {
             pid: self.handle.pid,
             role: self.handle.role,
+            group: Some(self.service_terms().tenant.group),
             user: self.settings.login().user_name().to_owned(),
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),
@@ -304,6 +307,10 @@ impl Session {
         };
         let mut written = Written::default();
         written.add(&finished, count);
+        if tentative_at.is_some() && !written.has_unnamed_rows {
+            let add = |target| crate::row_naming::add_unchanged_rows(target, &mut written, &self.context);
+            self.memory.guarded(|| targets.iter().try_for_each(add))?;
+        }
         match tentative_at {
             Some(snapshot) if !Box::pin(self.lock_rows(&mut written, &snapshot, locking)).await? => return Ok(None),
             Some(_) => {}

@@ -14,6 +14,7 @@ mod logbook;
 mod moves;
 pub(crate) mod pg_settings;
 mod queries;
+mod resource_groups;
 mod sessions;
 mod sizes;
 mod snapshots;
@@ -50,6 +51,8 @@ pub(crate) struct Live {
     /// `None` after a savepoint.
     pub exports: Option<Weak<Exports>>,
     pub dispatcher: Arc<Dispatcher>,
+    /// The session's.
+    pub memory: memory::Account,
 }
 
 pub(crate) const MODULES: &[Module<Live>] = &[
@@ -61,6 +64,7 @@ pub(crate) const MODULES: &[Module<Live>] = &[
     SIZES,
     LAYOUT,
     advisory_functions::MODULE,
+    resource_groups::MODULE,
     snapshots::MODULE,
     statistics::MODULE,
     history::MODULE,
