@@ -6,25 +6,30 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use admission::{Demand, EARLIEST_RECALL, Footprint, Recall};
 use executor::{
-    Checkpoints, GetTimeSpent, Job, JobReport, MIN_SHORT_WORK, MemoryNeed, OBSERVED_SEGMENTS, Role, Tuning,
+    Checkpoints, GetTimeSpent, Job, JobReport, MIN_SHORT_WORK, MemoryNeed, OBSERVED_SEGMENTS, Role, StageMirroring,
+    Tuning,
 };
 use futures::future::join_all;
 use futures::{FutureExt, Stream, StreamExt, TryStreamExt};
 use leader::{Admitted, Lease, ReadPreference, Route};
 use memory::{Account, Reservation};
 use model::catalog::ServiceTerms;
-use model::{Batch, QueryId, Result, Retry, Rule, SegmentId, Site, SqlError, StatementNumber};
+use model::{Batch, QueryId, Result, Retry, Rule, RuleSet, SegmentId, Site, SqlError, SqlState, StatementNumber};
+use parking_lot::Mutex;
 use plan::logical::Logical;
 use plan::physical::{NodeId, Operator, Plan};
-use planner::{NodeActuals, Planned};
+use planner::{Checkpointing, MirroredStages, NodeActuals, Planned};
 use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
+use crate::handover::{Copies, Handovers};
+use crate::kept_stages::KeptStages;
 use crate::query::has_routine;
 use crate::read_view::ReadView;
 use crate::replanning::Started;
@@ -71,6 +76,11 @@ pub(crate) struct Attempt<'a> {
     pub is_repeatable: bool,
     /// What earlier attempts with the same plan have kept. This one adds to it.
     pub checkpoints: Arc<Checkpoints>,
+    pub stages: Option<Arc<KeptStages>>,
+    pub has_kept_work: bool,
+    pub handovers: Arc<Mutex<Handovers>>,
+    /// For tests.
+    pub feigns_uneven_hosts: bool,
     pub is_load: bool,
     pub is_probe: bool,
     pub hindsight: Hindsight,
@@ -183,7 +193,7 @@ impl Attempt<'_> {
             self.hindsight.refusals < 2 || admitted.is_some() && need.minimum < self.view.leader.largest_minimum();
         let (reports, have_all_reported) = outcome.map_err(|error| match error.retry {
             Retry::WithMoreMemory if !could_have_more => error.retry(Retry::Never),
-            _ => error,
+            _ => self.blame_copied_stages(error),
         })?;
         if !have_all_reported {
             // The last reports are just behind the last rows. Any segment that is still at work after this is stopped.
@@ -261,7 +271,8 @@ impl Attempt<'_> {
             is_patient: self.hindsight.refusals == MAX_REFUSALS,
             ..Demand::default()
         };
-        let admitted = leader.admit(demand, segments, self.read_preference, *txn).await?;
+        let mirrors = self.chosen_mirrors(&planned.plan, segments);
+        let admitted = leader.admit(demand, segments, self.read_preference, *txn, mirrors).await?;
         leader.check_is_kept(snapshot)?;
         // A load's work follows from its input, which no estimate knows.
         let reporter = shape.filter(|_| !is_load).map(|shape| admitted.work_reporter(shape, work));
@@ -275,6 +286,92 @@ impl Attempt<'_> {
         let is_typical = !self.is_probe && self.hindsight.least_work.is_zero() && self.checkpoints.rounds() == 0;
         let query = self.measured.filter(|_| is_typical && !is_look_up)?;
         Some(admission::shape(query, self.terms.tenant.role, estimate))
+    }
+
+    /// Sees to it that the next attempt does without the copies of stages, if those may have caused the error.
+    fn blame_copied_stages(&self, error: SqlError) -> SqlError {
+        match &self.stages {
+            Some(stages) if executor::is_stage_lost(&error) => stages.forget_all(),
+            Some(stages) if error.state == SqlState::DISK_FULL && stages.takes_disk() => {
+                return error.retry(Retry::WithoutCheckpoints);
+            }
+            _ => {}
+        }
+        error
+    }
+
+    /// The rules that have served this plan's attempts. Those that were given up have sent no reports to say so.
+    fn fired_in_any_attempt(&self) -> RuleSet {
+        let rules = [
+            (Rule::PartitionedJoinRounds, self.checkpoints.has_reloaded.load(Relaxed)),
+            (Rule::ScanHandover, self.handovers.lock().mirrors().is_some()),
+            (Rule::StageMirroring, self.stages.as_ref().is_some_and(|stages| stages.completed() > 0)),
+        ];
+        rules.into_iter().filter_map(|(rule, has_fired)| has_fired.then_some(rule)).collect()
+    }
+
+    fn may_hand_over(&self) -> bool {
+        self.read_preference != ReadPreference::Primary && self.context.rules.is_enabled(Rule::ScanHandover)
+    }
+
+    /// The segments whose mirrors are to answer, if a handover has chosen them.
+    fn chosen_mirrors(&self, plan: &Plan, segments: &[SegmentId]) -> Option<Vec<SegmentId>> {
+        if !self.has_kept_work || !self.may_hand_over() {
+            return None;
+        }
+        let mut is_forced = self.stages.as_ref().is_some_and(|stages| stages.candidates.options.is_forced);
+        plan.root.visit(&mut |node| is_forced |= matches!(&node.operator, Operator::Checkpoint(it) if it.is_forced));
+        let mut handovers = self.handovers.lock();
+        if is_forced {
+            handovers.force(segments);
+        }
+        handovers.mirrors()
+    }
+
+    /// Resolves when a round has shown that other copies should go on with the scan.
+    async fn handover_due(&self, participants: &Participants) {
+        let mut rounds = self.checkpoints.watch_progress();
+        loop {
+            rounds.changed().await.expect("the attempt keeps the sender");
+            let copies_of = |(segment, route): (SegmentId, &Route)| {
+                let [primary, mirror] = self.view.leader.members(segment).map(|place| Some(place?.host));
+                Copies { primary: primary.unwrap_or(route.host), mirror, is_on_mirror: route.is_to_mirror() }
+            };
+            let copies = participants.iter().map(copies_of).collect();
+            let progress = rounds.borrow_and_update().clone();
+            if self.handovers.lock().consider(&progress, copies, self.dispatcher.cache_watch.is_still_short()) {
+                return;
+            }
+        }
+    }
+
+    fn stage_mirroring(&self, query: QueryId, plan: &Plan, participants: &Participants) -> Option<Arc<StageMirroring>> {
+        let stages = self.stages.as_ref()?;
+        let leader = &self.view.leader;
+        let addresses: Vec<_> = participants.routes.iter().map(|route| &route.address).collect();
+        let restored = stages.begin_attempt(query.attempt, plan, &addresses);
+        let other_copy = |(segment, route): (SegmentId, &Route)| {
+            let members = leader.members(segment).into_iter().flatten();
+            members.map(|place| leader.address_of(place)).find(|address| *address != route.address)
+        };
+        // A stage is of no use unless every segment copies its share. Nor can a query that is short of memory spare any.
+        let other_copies: Option<_> = participants.iter().map(other_copy).collect();
+        let other_copies = other_copies.filter(|_| self.hindsight.refusals == 0).unwrap_or_default();
+        let MirroredStages { motions: candidates, options } = stages.candidates.clone();
+        let Checkpointing { round_millis: least_millis, is_forced } = options;
+        Some(Arc::new(StageMirroring { candidates, restored, other_copies, least_millis, is_forced }))
+    }
+
+    fn weights(&self, query: QueryId, plan: &Plan, routes: &[Route]) -> Vec<u8> {
+        if routes.len() != usize::from(plan.grid.segments())
+            || !self.context.rules.is_enabled(Rule::WeightedRedistribution)
+        {
+            return Vec::new();
+        }
+        if self.feigns_uneven_hosts {
+            return [0, 50, 200].into_iter().cycle().skip(query.attempt as usize).take(routes.len()).collect();
+        }
+        self.view.leader.weights(routes)
     }
 
     fn expected_work(&self, plan: &Plan, segments: usize) -> Duration {
@@ -298,6 +395,8 @@ impl Attempt<'_> {
             query,
             tuning: self.tuning.for_plan(&plan),
             terms: Some(ServiceTerms { short_work, is_write: executor::is_write(&plan), ..self.terms }),
+            stage_mirroring: self.stage_mirroring(query, &plan, participants),
+            weights: self.weights(query, &plan, &participants.routes),
             plan,
             plan_bytes,
             row_naming: self.view.row_naming.clone(),
@@ -370,7 +469,8 @@ impl Attempt<'_> {
             .dispatcher
             .executor
             .run(job, Role::Coordinator { results, client_data, checkpoints: self.checkpoints.clone() });
-        let (report, ()) = tokio::try_join!(executed, delivered)?;
+        let (mut report, ()) = tokio::try_join!(executed, delivered)?;
+        report.fired = report.fired.union(self.fired_in_any_attempt());
         self.record.add_report(query, Site::Coordinator, &report);
         Ok(report)
     }
@@ -396,6 +496,7 @@ impl Attempt<'_> {
         let suspected =
             tokio::time::timeout(LITTLE_TO_LOSE, self.view.leader.any_route_suspected(&participants.routes));
         let mut suspected = pin!(suspected.fuse());
+        let mut handover_due = Box::pin(self.handover_due(participants).fuse());
         let needs_all_reports = !matches!(self.delivery, Delivery::Stream(_));
         let mut reports = Vec::new();
         let mut is_root_done = false;
@@ -424,6 +525,9 @@ impl Attempt<'_> {
                         Some(segment) => participants.loss_of(segment),
                         None => SqlError::interrupted("the leading coordinator was lost"),
                     });
+                },
+                () = &mut handover_due, if self.may_hand_over() => if !is_root_done && !self.delivery.has_begun() {
+                    return Err(SqlError::interrupted("other copies can finish the scan sooner"));
                 },
                 outcome = &mut stopped => outcome?,
             }

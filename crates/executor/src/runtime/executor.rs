@@ -10,15 +10,19 @@ use memory::{Account, Broker, Interest};
 use model::catalog::ServiceTerms;
 use model::{QueryId, Result, Rule, Site};
 use parking_lot::Mutex;
+use plan::Grid;
 use plan::physical::{NodeId, NodeObservation, Plan};
 
 use crate::job::{Job, JobReport, MIN_SHORT_WORK, Role, is_write};
+use crate::rowset::weights::Weights;
 use crate::runtime::memory_need::{LARGE_ALLOWANCE_FACTOR, PLAN_COPIES, has_large_allowances};
 use crate::runtime::observation::{GetTimeSpent, IsDiskBound, ObserveJob};
 use crate::runtime::progress::{JobProgress, Jobs, ListJobs};
 use crate::runtime::run::{Run, results_closed};
 use crate::runtime::sequences::SequenceClient;
+use crate::runtime::stage_mirroring::Mirrorer;
 use crate::runtime::{partitioned, phases};
+use crate::stage_copies::{CopyStageRows, StageCopies};
 use crate::worker::scheduler::Scheduler;
 use crate::worker::site::SiteContext;
 
@@ -28,6 +32,7 @@ pub struct Executor {
     broker: Arc<Broker>,
     network: Arc<Network>,
     jobs: Jobs,
+    stage_copies: Arc<StageCopies>,
 }
 
 /// Admission promises a job's minimum to another as soon as the job ends, even if one of its threads is stuck.
@@ -41,7 +46,15 @@ impl Drop for Admitted {
 
 impl Executor {
     pub fn new(threads: usize, broker: Arc<Broker>, network: Arc<Network>) -> Arc<Executor> {
-        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default() })
+        let stage_copies = StageCopies::new(broker.clone(), network.clone());
+        Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default(), stage_copies })
+    }
+
+    /// Keeps some rows for the segment's other copy.
+    pub fn copy_stage_rows(&self, rows: CopyStageRows) -> impl Future<Output = Result<()>> + use<> {
+        let copies = self.stage_copies.clone();
+        let written = tokio::task::spawn_blocking(move || copies.append(&rows, &tokio::runtime::Handle::current()));
+        async { written.await.map_err(interconnect::task_failed)? }
     }
 
     pub fn jobs(&self, question: ListJobs) -> Vec<JobProgress> {
@@ -93,7 +106,8 @@ impl Executor {
 
     /// Runs this site's share of a job. Dropping the future cancels it, promptly, and frees all that it held.
     pub async fn run(&self, job: Job, role: Role) -> Result<JobReport> {
-        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, terms, .. } = job;
+        let mirrorer = Mirrorer::of(&job, &self.stage_copies);
+        let Job { query, plan, plan_bytes, minimum, most_workers, routes, context, tuning, terms, weights, .. } = job;
         let checkpoints =
             if let Role::Coordinator { checkpoints, .. } = &role { checkpoints.clone() } else { Arc::default() };
         let (here, tables, load_folder, results, client_data) = match role {
@@ -123,9 +137,14 @@ impl Executor {
         let loading = crate::job::loading(&plan.root);
         let buffer_bytes = tuning.motion_buffer_bytes;
         let partitioned_motions = partitioned::motions(&plan, &rules, &tuning);
+        let weights = Weights::new(&weights).filter(|_| weights.len() == usize::from(plan.grid.segments()));
+        let weighted_motions = weights.map(|weights| (Arc::new(weights), plan.weightable_motions()));
         let mut allowance = interconnect::allowance(buffer_bytes, plan.grid.most_senders());
         if has_large_allowances(&plan) && rules.try_fire(Rule::LargeMotionAllowances) {
             allowance *= LARGE_ALLOWANCE_FACTOR;
+        }
+        if Grid::is_large(plan.grid.segments()) {
+            self.network.keep_query_connections_warm();
         }
         let sequences = routes.iter().find(|(site, _)| *site == Site::Coordinator).map(|(_, address)| {
             let client = SequenceClient {
@@ -148,6 +167,7 @@ impl Executor {
             unhurried_motions: phases::unhurried_motions(&plan.root),
             unhurried_scans: phases::unhurried_scans(&plan.root),
             partitioned_motions,
+            weighted_motions,
             motions_by_host: plan.motions_by_host(),
             seen_keys: Mutex::default(),
             streams: self.network.streams(query, here, routes.to_vec(), buffer_bytes, allowance, memory.clone()),
@@ -162,7 +182,8 @@ impl Executor {
             exported: Arc::default(),
             query,
         };
-        let run = Arc::new(Run::new(local, most_workers, results.clone(), client_data, checkpoints));
+        let run =
+            Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints, mirrorer));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
         let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
         let unwanted = async {
