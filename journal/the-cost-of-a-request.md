@@ -41,7 +41,7 @@ A second run with the same `--draw` flatters the writer, whose rows are by then 
 
 ## Measured
 
-`cold.py BINARY scattered 100000000 --seed 191`, with an optimised build of bfbdd00a, 40 clients, the writer, and a new draw for each run. The VM's load average was 150 to 300, so the rates are floors.
+`cold.py BINARY scattered 100000000 --seed 191`, with an optimised build of bfbdd00a, 40 clients, the writer, and a new draw for each run. The VM's load average was 150 to 300, so the rates are floors. All 2,800 answers were checked, and none was wrong or failed.
 
 | Disk | Cached | Queries an hour | Of the disk's limit | MB a query | Short p95, s | The writer's p95, s |
 | --- | --- | ---: | ---: | ---: | ---: | ---: |
