@@ -33,6 +33,8 @@ const INLINE_BYTES_A_STATEMENT: usize = 4 << 20;
 
 const COPY_BYTES: usize = 1 << 20;
 
+type RowsByFile = Vec<(VisibleFile, Arc<RowSet>)>;
+
 /// What a statement's new files are.
 #[derive(Default)]
 enum Purpose {
@@ -285,7 +287,7 @@ impl Statement {
     }
 
     /// The committed rows that it has deleted so far, by file. `None` if it has made a patch, which takes a whole file.
-    pub fn old_rows(&self, storage: StorageId) -> Result<Option<Vec<(VisibleFile, Arc<RowSet>)>>> {
+    pub fn old_rows(&self, storage: StorageId) -> Result<Option<RowsByFile>> {
         let Some(TableWrites { mut deleted, .. }) = self.writes_unless_patched(storage) else { return Ok(None) };
         let txn = self.own()?.txn;
         deleted.retain(|file, _| file.txn != txn);
@@ -295,7 +297,7 @@ impl Statement {
     }
 
     /// The same for the rows that it has stored.
-    pub fn new_rows(&self, storage: StorageId) -> Option<Vec<(VisibleFile, Arc<RowSet>)>> {
+    pub fn new_rows(&self, storage: StorageId) -> Option<RowsByFile> {
         let added = self.writes_unless_patched(storage)?.added;
         Some(added.iter().map(|file| (self.view(file), RowSet::new(all_rows(file.summary.rows)))).collect())
     }
