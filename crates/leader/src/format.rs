@@ -39,6 +39,7 @@ model::formats! {
         5 => degraded: Vec<CoordinatorId>,
         #[advisory(V3)] 6 => unfit: Vec<CoordinatorId>,
         #[skippable(V4)] 9 => backlogged: Vec<SegmentId>,
+        #[advisory(V4)] 30 => weights: Vec<(HostId, u8)>,
     }
 
     #[since(V2)] call OpenLink { 0 => attestation: Attestation, 1 => sessions: Vec<(LeaseId, SessionEntry)>, #[advisory(V3)] 2 => lock_holders: Vec<(LeaseId, TxnId)> }
@@ -66,6 +67,7 @@ model::formats! {
         3 => segments: Vec<SegmentId>,
         4 => preference: ReadPreference,
         5 => txn: Option<TxnId>,
+        6 => mirrors: Option<Vec<SegmentId>>,
     }
 
     #[since(V4)] call ReportWork { 0 => link: LinkId, 1 => shape: u64, 2 => estimate: Duration, 3 => work: Duration }

@@ -326,6 +326,7 @@ impl LeaderHandle {
         segments: &[SegmentId],
         preference: ReadPreference,
         txn: Option<TxnId>,
+        mirrors: Option<Vec<SegmentId>>,
     ) -> Result<Admitted> {
         if model::version::allows(model::version::FormatVersion::V4) {
             let ask = |link: &Link, lease| AdmitWithGrant {
@@ -335,6 +336,7 @@ impl LeaderHandle {
                 segments: segments.to_vec(),
                 preference,
                 txn,
+                mirrors: mirrors.clone(),
             };
             let ((routes, grant), link, lease) = self.ask_for_lease(ask).await?;
             return Ok(Admitted { routes, grant: Some(grant), link, lease });
@@ -343,6 +345,24 @@ impl LeaderHandle {
             |link: &Link, lease| Admit { link: link.id, lease, demand, segments: segments.to_vec(), preference, txn };
         let (routes, link, lease) = self.ask_for_lease(ask).await?;
         Ok(Admitted { routes, grant: None, link, lease })
+    }
+
+    /// The weight of each route's host, by which it is to share the work after a redistribution. Empty if none is unusual.
+    pub fn weights(&self, routes: &[Route]) -> Vec<u8> {
+        let unusual = &self.news().weights;
+        let weight = |route: &Route| {
+            let position = unusual.binary_search_by_key(&route.host, |(host, _)| *host);
+            position.map_or(protocol::USUAL_WEIGHT, |position| unusual[position].1)
+        };
+        if unusual.is_empty() { Vec::new() } else { routes.iter().map(weight).collect() }
+    }
+
+    /// The places of a segment's primary and mirror, as this coordinator's log has them.
+    pub fn members(&self, segment: SegmentId) -> [Option<Place>; 2] {
+        self.log.read(|state| {
+            let membership = state.membership(segment);
+            [membership.primary, membership.mirror].map(|member| Some(member?.place))
+        })
     }
 
     pub async fn permit_memory_retry(&self) -> Result<Lease> {

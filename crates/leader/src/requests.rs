@@ -183,13 +183,13 @@ requests! {
     /// Waits for a query's turn, and says which copies are to run it.
     "leader.admit": Admit { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
         -> Vec<Route> = |server, table| {
-        Ok(admit(server, table, lease, demand, &segments, preference, txn).await?.0)
+        Ok(admit(server, table, lease, demand, &segments, (preference, None), txn).await?.0)
     }
 
-    /// The same from cluster version 4.
-    "leader.admit_with_grant": AdmitWithGrant { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId> }
+    /// The same from cluster version 4. `mirrors`, which are in order, overrule the balancer.
+    "leader.admit_with_grant": AdmitWithGrant { lease: LeaseId, demand: Demand, segments: Vec<SegmentId>, preference: ReadPreference, txn: Option<TxnId>, mirrors: Option<Vec<SegmentId>> }
         -> (Vec<Route>, WorkGrant) = |server, table| {
-        admit(server, table, lease, demand, &segments, preference, txn).await
+        admit(server, table, lease, demand, &segments, (preference, mirrors), txn).await
     }
 
     /// Tells admission how much work a query did.
@@ -383,7 +383,7 @@ async fn admit(
     lease: LeaseId,
     demand: Demand,
     segments: &[SegmentId],
-    preference: ReadPreference,
+    (preference, mirrors): (ReadPreference, Option<Vec<SegmentId>>),
     txn: Option<TxnId>,
 ) -> Result<(Vec<Route>, WorkGrant)> {
     let leader = &server.leader;
@@ -395,8 +395,10 @@ async fn admit(
         demand.concurrency = server.log.read(|state| state.catalog().roles().concurrency_of(demand.tenant?));
     };
     let (ticket, grant) = server.admission.admit(demand, refresh).await?;
+    leader.note_admission();
     let prefers_mirror = match preference {
         ReadPreference::Primary => primaries,
+        _ if let Some(mirrors) = mirrors => segments.iter().map(|it| mirrors.binary_search(it).is_ok()).collect(),
         // A second copy would be read from its disk, and would crowd the first copies on its host out of the cache.
         ReadPreference::LessBusy if demand.footprint.is_some() => primaries,
         ReadPreference::LessBusy => leader.choose_mirrors(segments, demand.work),
