@@ -1,22 +1,42 @@
-//! An INSERT of many rows shares its work between threads, and still stores them in order.
+//! An INSERT of many rows shares its work between threads, and still stores each row once, in the order of arrival.
 
-use testbed::Cluster;
+use testbed::{Cluster, Session};
 
 use crate::LEDGERLINE;
 
 #[tokio::test]
-async fn rows_keep_their_order_across_blocks_and_files() {
+async fn assistants_lose_double_and_reorder_no_row() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
     let session = cluster.connect().await;
-    session.run("SET ledgerline.file_rows = 20000").await;
+    // Nothing is committed, so no compaction gives a row another `ctid`.
+    session.run("BEGIN; SET ledgerline.file_rows = 20000").await;
+    rows_keep_their_order_across_blocks_and_files(&session).await;
+    a_late_error_leaves_no_row_in_any_partition(&session).await;
+}
+
+async fn rows_keep_their_order_across_blocks_and_files(session: &Session) {
     session.run("CREATE TABLE t (place integer, n integer, note text) DISTRIBUTED BY (place)").await;
     let note = "repeat('x', CASE WHEN n / 10000 = 6 THEN 200 ELSE n % 3 END)";
     // With RETURNING, the segments' sorted rows are merged before they reach the one that stores them.
     let rows = format!("SELECT 0, n, {note} FROM generate_series(1, 120000) n ORDER BY n");
     session.run(&format!("INSERT INTO t {rows} RETURNING n")).await;
-    let file_and_row = "split_part(ctid::text, ',', 4), split_part(ctid::text, ',', 2)::bigint";
-    let stored = format!("(SELECT *, row_number() OVER (ORDER BY {file_and_row}) AS position FROM t) stored");
+    let part = |number| format!("split_part(rtrim(ctid::text, ')'), ',', {number})::bigint");
+    let (file, row) = (part(4), part(2));
+    let stored = format!("(SELECT *, row_number() OVER (ORDER BY {file}, {row}) AS position FROM t) stored");
     let in_place = format!("SELECT count(*) FROM {stored} WHERE n = position AND note = {note}");
     assert_eq!(session.value(&in_place).await, "120000");
     assert_eq!(session.value("SELECT count(*) FROM t").await, "120000");
+}
+
+async fn a_late_error_leaves_no_row_in_any_partition(session: &Session) {
+    let months = "START (date '2025-01-01') END (date '2025-07-01') EVERY (interval '1 month')";
+    let table = "CREATE TABLE p (n integer, day date) DISTRIBUTED BY (n)";
+    session.run(&format!("{table} PARTITION BY RANGE (day) ({months}); SAVEPOINT empty")).await;
+    let day = "date '2025-01-01' + n % 181 + n / 400000 * 1000";
+    let insert = |rows| format!("INSERT INTO p SELECT n, {day} FROM generate_series(1, {rows}) n");
+    assert!(session.error(&insert(400_000)).await.starts_with("23514"));
+    session.run("ROLLBACK TO empty").await;
+    session.run(&insert(399_999)).await;
+    let counts = format!("SELECT count(*), count(DISTINCT n) FILTER (WHERE day = {day}) FROM p");
+    assert_eq!(session.rows(&counts).await, ["399999|399999"]);
 }
