@@ -263,7 +263,7 @@ impl<'a> Planner<'a> {
         {
             let width = Profile::unknown(&path.columns, path.rows).width();
             self.gather(path, self.cluster.worker, width)
-        } else if exprs.into_iter().any(Expr::is_volatile) {
+        } else if exprs.into_iter().any(|expr| needs_one_copy(expr, &path)) {
             self.pin(path)
         } else {
             path
@@ -324,6 +324,14 @@ impl<'a> Planner<'a> {
         keys.truncate(if suffices { 1 } else { crate::locus::MAX_KEYS });
         keys
     }
+}
+
+/// A check, such as a policy's, is volatile only so that it keeps its place. It comes out the same in every copy, so each
+/// can make it while it finds its own rows to change.
+fn needs_one_copy(expr: &Expr, path: &Path) -> bool {
+    let mut varies = path.resident_row_ids.is_empty();
+    expr.visit(&mut |part| varies |= part.volatile_function().is_some_and(|name| name != "(fail)"));
+    varies && expr.is_volatile()
 }
 
 /// The first conjuncts of a volatile predicate that a scan can test, if there are any, and the rest.
