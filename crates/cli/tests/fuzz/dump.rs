@@ -19,6 +19,13 @@ pub fn form(seed: u64) -> Form {
     Form::ALL[((seed + seed / 4) % 4) as usize]
 }
 
+/// What to run before the dump. PostgreSQL must run it too, since the round goes on to compare these tables.
+pub fn thinning(form: Form, tables: &[Table]) -> Vec<String> {
+    let large = tables.iter().map(|table| &table.relation).filter(|relation| relation.rows > MAX_INSERTED_ROWS);
+    let names = large.map(|relation| relation.sql.as_str()).chain(["most"]).filter(|_| form == Form::Inserts);
+    names.map(|name| format!("DELETE FROM {name} WHERE id % 32 <> 0")).collect()
+}
+
 /// Panics if the copy differs. `history` gets the statements that were run first.
 pub async fn assert_round_trips(
     original: &Cluster,
@@ -38,11 +45,6 @@ pub async fn assert_round_trips(
         let Some(Reply::Columns(columns)) = described.first() else { panic!("{query}\ngave {described:?}") };
         let names: Vec<_> = (0..columns.len()).map(|position| format!("c{position}")).collect();
         statements.push(format!("CREATE VIEW v{number} ({}) AS {query}", names.join(", ")));
-    }
-    if form == Form::Inserts {
-        let large = tables.iter().map(|table| &table.relation).filter(|relation| relation.rows > MAX_INSERTED_ROWS);
-        let names = large.map(|relation| relation.sql.as_str()).chain(["most"]);
-        statements.extend(names.map(|name| format!("DELETE FROM {name} WHERE id % 32 <> 0")));
     }
     for sql in statements {
         must(&mut wire, &sql).await;

@@ -308,6 +308,11 @@ impl Round {
     async fn try_dump(&mut self, cluster: &Cluster, tally: &mut Tally) {
         let schema = format!("round_{}", self.seed);
         let form = dump::form(self.seed);
+        must(&mut self.reference, "SET statement_timeout = 0").await;
+        for sql in dump::thinning(form, &self.tables) {
+            self.on_both(&sql).await;
+            self.history.push(sql);
+        }
         let round_trip =
             dump::assert_round_trips(cluster, &schema, form, &self.tables, &self.viewed, &mut self.history);
         match AssertUnwindSafe(round_trip).catch_unwind().await {
