@@ -4,9 +4,6 @@
 //! that the session is ready and idle. A *pause* keeps idle clients from becoming busy. A *dismissed* client is sent
 //! 57P01 as soon as it is idle.
 //!
-//! A client that ends each transaction only once it has an answer on another connection waits for every pause, so no pause
-//! can outlast it. It shows by ending its transaction just after the pause, time after time. A drain then ceases to wait for it.
-//!
 //! Invariant: no client becomes busy after its dismissal, or during a pause without a [pass](Clients::let_pass), and no
 //! busy client is interrupted.
 
@@ -19,15 +16,6 @@ use parking_lot::Mutex;
 use tokio::sync::Notify;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
-
-/// A transaction has waited for a pause if its client was silent for this long before the pause ended ...
-const SILENCE: Duration = Duration::from_millis(700);
-/// ... and it ended within this long after.
-pub(crate) const PROMPTLY: Duration = Duration::from_millis(400);
-/// A client is not waited for once its transactions have waited for so many pauses in a row, of those that found one open.
-const MAX_PAUSES_AWAITED: u32 = 2;
-/// That is forgotten when there has been no pause for this long.
-const PAUSES_REMEMBERED: Duration = Duration::from_secs(60);
 
 /// The clients whose sessions are on this coordinator.
 #[derive(Default)]
@@ -45,7 +33,6 @@ struct State {
     paused_until: Option<Instant>,
     /// The holders of advisory locks whose clients may begin one transaction in spite of a pause.
     passes: Vec<TxnId>,
-    last_pause_ended: Option<Instant>,
 }
 
 struct Client {
@@ -55,46 +42,6 @@ struct Client {
     /// The holder of the advisory locks that it had when it last became idle.
     lock_holder: Option<TxnId>,
     dismissal: CancellationToken,
-    last_message_at: Instant,
-    /// When the last pause ended, if that found it silent in the transaction that it is still in.
-    released_at: Option<Instant>,
-    pauses_awaited: u32,
-}
-
-impl State {
-    fn note_end_of_pause(&mut self) {
-        let now = Instant::now();
-        let is_first = !self.has_paused_lately();
-        self.last_pause_ended = Some(now);
-        for client in self.clients.values_mut() {
-            if is_first || client.released_at.is_some() {
-                client.pauses_awaited = 0;
-            }
-            client.released_at = client.is_silent_in_transaction().then_some(now);
-        }
-    }
-
-    fn has_paused_lately(&self) -> bool {
-        self.last_pause_ended.is_some_and(|at| at.elapsed() < PAUSES_REMEMBERED)
-    }
-
-    fn is_given_up(&self, client: &Client) -> bool {
-        let waits_again = client.released_at.is_none() && client.is_silent_in_transaction();
-        client.pauses_awaited >= MAX_PAUSES_AWAITED && waits_again && self.has_paused_lately()
-    }
-}
-
-impl Client {
-    fn is_silent_in_transaction(&self) -> bool {
-        self.busy_since.is_some() && self.last_message_at.elapsed() >= SILENCE
-    }
-
-    fn end_transaction(&mut self) {
-        self.busy_since = None;
-        if let Some(at) = self.released_at.take() {
-            self.pauses_awaited = if at.elapsed() < PROMPTLY { self.pauses_awaited + 1 } else { 0 };
-        }
-    }
 }
 
 impl Clients {
@@ -104,15 +51,8 @@ impl Clients {
         let mut state = self.state.lock();
         state.last_id += 1;
         let id = state.last_id;
-        let client = Client {
-            entry,
-            busy_since: Some(Instant::now()),
-            lock_holder: None,
-            dismissal: dismissal.clone(),
-            last_message_at: Instant::now(),
-            released_at: None,
-            pauses_awaited: 0,
-        };
+        let client =
+            Client { entry, busy_since: Some(Instant::now()), lock_holder: None, dismissal: dismissal.clone() };
         state.clients.insert(id, client);
         ClientLease { clients: self.clone(), id, is_busy: true, dismissal }
     }
@@ -124,10 +64,9 @@ impl Clients {
         meant.inspect(|client| client.dismissal.cancel()).count()
     }
 
-    /// When the oldest transaction began that is open and is waited for.
+    /// When the oldest transaction that is open began.
     pub fn busy_since(&self) -> Option<Instant> {
-        let state = self.state.lock();
-        state.clients.values().filter(|client| !state.is_given_up(client)).filter_map(|client| client.busy_since).min()
+        self.state.lock().clients.values().filter_map(|client| client.busy_since).min()
     }
 
     /// Lets the idle clients of these holders begin one transaction each in spite of a pause. Earlier passes lapse.
@@ -140,11 +79,7 @@ impl Clients {
 
     /// Pauses the clients for so long from now, whatever was asked before.
     pub fn pause_for(&self, duration: Duration) {
-        let mut state = self.state.lock();
-        if duration.is_zero() && state.paused_until.is_some_and(|until| until > Instant::now()) {
-            state.note_end_of_pause();
-        }
-        state.paused_until = Instant::now().checked_add(duration);
+        self.state.lock().paused_until = Instant::now().checked_add(duration);
         self.pause_ended.notify_waiters();
     }
 
@@ -167,9 +102,7 @@ impl Drop for Pause<'_> {
         if self.ends_sessions {
             self.clients.dismiss(|_| true);
         }
-        let mut state = self.clients.state.lock();
-        state.is_paused = false;
-        state.note_end_of_pause();
+        self.clients.state.lock().is_paused = false;
         self.clients.pause_ended.notify_waiters();
     }
 }
@@ -208,7 +141,6 @@ impl ClientLease {
                 None => pause_ended.await,
             }
         }
-        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.last_message_at = Instant::now());
         Ok(())
     }
 
@@ -223,7 +155,7 @@ impl ClientLease {
     /// Called once the client has been told that no transaction is open.
     pub fn become_idle(&mut self) {
         self.is_busy = false;
-        self.clients.state.lock().clients.entry(self.id).and_modify(Client::end_transaction);
+        self.clients.state.lock().clients.entry(self.id).and_modify(|client| client.busy_since = None);
     }
 
     /// Returns the error with which to end the session, once it is dismissed. Never returns for a busy client.
@@ -263,28 +195,6 @@ mod tests {
         assert_eq!(lease.dismissed().now_or_never(), None);
         lease.become_idle();
         assert_eq!(lease.become_busy().now_or_never(), Some(Err(dismissed())));
-    }
-
-    #[test]
-    fn a_client_is_given_up_only_if_its_transactions_keep_ending_just_after_the_pauses() {
-        for (are_prompt, is_given_up) in [([true, true], true), ([true, false], false), ([false, true], false)] {
-            let clients = Arc::new(Clients::default());
-            let mut lease = clients.register(CoordinatorId(0));
-            let change = |change: &dyn Fn(&mut Client)| clients.state.lock().clients.values_mut().for_each(change);
-            let keep_silent = || change(&|client| client.last_message_at -= SILENCE);
-            for is_prompt in are_prompt {
-                let pause = clients.pause();
-                keep_silent();
-                assert!(clients.busy_since().is_some());
-                drop(pause);
-                let shift = |at| if is_prompt { at + PAUSES_REMEMBERED } else { at - PROMPTLY };
-                change(&|client| client.released_at = client.released_at.map(shift));
-                lease.become_idle();
-                assert_eq!(lease.become_busy().now_or_never(), Some(Ok(())));
-            }
-            keep_silent();
-            assert_eq!(clients.busy_since().is_none(), is_given_up);
-        }
     }
 
     #[test]

@@ -7,8 +7,6 @@
 //! - A change of leader fails open writes, so a leader on that host needs a moment at which no session anywhere is in a
 //!   transaction. It pauses new transactions while the open ones finish, hands over, and then ends its own sessions. A pause
 //!   that runs out costs only that wait. Later ones may last longer, so that a load of long queries is outlasted in the end.
-//! - If the transactions that outlasted a pause end just after it, they were waiting for it, and a longer one would not help. Short
-//!   ones then follow, which [show the clients](crate::clients) that always do so. The handover rolls back their transactions.
 //! - A pause lets a session go on while another waits or polls for its advisory lock, since that one's transaction could not end otherwise.
 //! - Advisory locks [pass to the successor](crate::succession).
 
@@ -24,15 +22,12 @@ use model::{CoordinatorId, HostId, Result, SqlError, SqlState, TxnId};
 use protocol::{ClusterState, Command};
 use tokio::time::{Instant, sleep, timeout};
 
-use crate::clients::PROMPTLY;
 use crate::{Coordinator, Leader};
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 const QUIET_CHECK_INTERVAL: Duration = Duration::from_millis(5);
 /// A pause may last this long, or half as long as the handover has been due if that is longer.
 const FIRST_PAUSE_LIMIT: Duration = Duration::from_secs(5);
-/// The limit after a pause for which the open transactions were waiting.
-const SHORT_PAUSE_LIMIT: Duration = Duration::from_millis(900);
 /// Every client waits out a pause, so none is longer than this until longer transactions have been seen to end.
 const LONG_PAUSE: Duration = Duration::from_secs(30);
 /// A transaction of this age may be polling for a lock. Sessions that merely try each other's locks must not keep each other going.
@@ -107,7 +102,6 @@ struct TransactionAges {
     oldest_ended: Duration,
     /// For how long the handover must have been due before a polled lock earns another pause.
     next_try_for_pollers: Duration,
-    was_last_pause_awaited: bool,
 }
 
 impl TransactionAges {
@@ -288,11 +282,7 @@ impl Leader {
     }
 
     async fn try_quiet_handover(&self, due_for: Duration, ages: &mut TransactionAges) {
-        let pause_limit = if std::mem::take(&mut ages.was_last_pause_awaited) {
-            SHORT_PAUSE_LIMIT
-        } else {
-            ages.pause_limit(due_for)
-        };
+        let pause_limit = ages.pause_limit(due_for);
         let mut oldest = self.oldest_transaction(None).await.unwrap_or_default();
         ages.note(oldest);
         // A transaction that has already lasted as long as the pause could is unlikely to end within it, unless it polls
@@ -314,14 +304,9 @@ impl Leader {
             if is_in_vain || !self.is_on_draining_host(self.log.peers.me) {
                 drop(pause);
                 ages.forget_open();
-                let paused = began.elapsed();
                 self.oldest_transaction(None).await;
                 // The transactions that were held back get their turn before the next attempt.
-                sleep(PROMPTLY).await;
-                ages.was_last_pause_awaited = self.oldest_transaction(None).await < Some(paused);
-                if !ages.was_last_pause_awaited {
-                    sleep(paused.saturating_sub(PROMPTLY)).await;
-                }
+                sleep(began.elapsed()).await;
                 return;
             }
             sleep(QUIET_CHECK_INTERVAL).await;

@@ -24,5 +24,5 @@ with rig.Cluster(segments_per_host=1) as cluster:
     pair[1].execute("CREATE TABLE t (n int)")
     pair[1].execute("BEGIN; INSERT INTO t VALUES (1)")
     threading.Thread(target=hand_over, daemon=True).start()
-    drained = cluster.command("drain", "--host", leader, "--timeout", "150")
+    drained = cluster.command("drain", "--host", leader, "--timeout", "15")
     rig.verdict(drained.returncode != 0, f"the drain exited with {drained.returncode}: {drained.stderr.strip()[-120:]}")
