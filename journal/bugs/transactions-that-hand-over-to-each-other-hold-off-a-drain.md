@@ -9,6 +9,9 @@
 **Why it stays.** Only passing open transactions to the next leader would mend it, with their locks, gates and unprepared work. The commit protocol rests on a transaction ending with its term (argument 4).
 Giving up a pause as soon as all open transactions are idle would spare the others, but then no drain would outlast clients that think between statements. Stop such a client, and the drain ends.
 Rolling such a transaction back when a pause runs out would end the drain, but a drain promises to fail no statement that has begun. Answering the held BEGIN without starting its transaction
-does not help either, since this client waits for a write in it. Neither was built.
+does not help either, since this client waits for a write in it.
+
+**What failed.** `ed811e27` ceased to wait for a connection whose transactions had twice in a row lain idle through a pause and ended within 0.4 s after it. The reproduction's drain then ended in 12 s.
+But that connection got 40001, and the evidence was only timing: a client that thinks for about a second between statements could meet it by chance. It was undone.
 
 **Test.** The reproduction.
