@@ -20,11 +20,13 @@ use plan::physical::{Operator, Plan, Scan};
 use crate::{Demand, Lane, PLACES, Queue, Tally};
 
 /// It takes the place of [`PLACES`] for a query that reads from the disk.
-const PLACES_FROM_DISK: usize = 3;
+const PLACES_FROM_DISK: usize = 5;
 /// No companion starts while so many long queries are running.
 const MAX_PLACES: usize = 16;
 /// A companion has at least this share of its footprint in common with the first.
 const MIN_SHARE: f64 = 0.5;
+/// A footprint leaves out filters that come from joins, so the work must be alike too.
+const MAX_WORK_RATIO: u32 = 4;
 
 /// Roughly what a query's largest scan reads.
 #[derive(Clone, Copy, Debug)]
@@ -87,6 +89,7 @@ impl Footprint {
             (Some(own), Some(other)) if own.column == other.column => {
                 length(own.first.max(other.first), own.last.min(other.last)) / length(own.first, own.last).max(1.0)
             }
+            (None, Some(_)) => 0.0,
             _ => 1.0,
         };
         of_columns * of_rows
@@ -138,6 +141,7 @@ impl<T> Queue<T> {
                 && self.is_within_concurrency(demand)
                 && self.leaves_some_memory(demand, tally)
                 && (self.is_memory_bound(&first) || !self.is_memory_bound(demand))
+                && demand.work <= first.work.saturating_mul(MAX_WORK_RATIO)
                 && !would_spill(demand.memory.wanted)
                 && demand.footprint.is_some_and(|footprint| footprint.share_in(&common) >= MIN_SHARE)
                 && self.has_memory(Lane::Long, left_free + demand.memory.minimum, tally)
@@ -169,6 +173,8 @@ mod tests {
         queue.join(reading(2, 0b11, 0, 1), "other table");
         queue.join(reading(1, 0b1100, 0, 1), "other columns");
         queue.join(reading(1, 0b11, 100, 1), "other days");
+        let all_days = Footprint { table: 1, columns: 0b11, period: None };
+        queue.join(Demand { footprint: Some(all_days), ..demand(1, 1000) }, "all days");
         queue.join(reading(1, 0b111, 20, 1), "companion");
         assert_eq!(started(&mut queue, now), ["first", "companion"]);
         queue.join(reading(1, 0b11, 0, 1), "late");

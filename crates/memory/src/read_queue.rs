@@ -26,7 +26,9 @@ use parking_lot::{Condvar, Mutex, MutexGuard};
 
 use crate::disk_waits::{Waiting, wait_for_disk};
 use crate::page_cache::PAGE_BYTES;
-use crate::{Account, FairQueue, FileRange, Flow, Global, Service, charge_to_process, disk_traffic, preemption};
+use crate::{
+    Account, FairQueue, FileRange, Flow, Global, Service, charge_to_process, disk_traffic, preemption, request_cost,
+};
 
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
@@ -314,6 +316,10 @@ impl Queue {
         }
     }
 
+    fn is_shared(&self, serial: u64) -> bool {
+        self.under_way.iter().any(|request| request.serial == serial && request.waiting.len() > 1)
+    }
+
     /// `took` is `None` if the bytes were cached already, which says nothing of the disk.
     fn end(&mut self, serial: u64, took: Option<Duration>) -> Request {
         if let Some(took) = took {
@@ -395,11 +401,20 @@ fn serve() {
         rouse_a_thread(queue);
         let start = Instant::now();
         let was_cached = range.is_cached();
+        let gaps = range.cold_gaps();
         range.load();
         if !was_cached {
             disk_traffic::note_read();
         }
-        let request = QUEUE.lock().end(serial, (!was_cached).then(|| start.elapsed()));
+        let took = (!was_cached).then(|| start.elapsed());
+        if took >= Some(CONGESTED) {
+            request_cost::note_congestion();
+        }
+        // While the request is under way, nobody takes its gaps to be cached.
+        if !gaps.is_empty() && !QUEUE.lock().is_shared(serial) {
+            gaps.iter().for_each(FileRange::evict);
+        }
+        let request = QUEUE.lock().end(serial, took);
         BUSY_THREADS.fetch_sub(1, Relaxed);
         request.waiting.iter().for_each(|progress| progress.end_one());
     }
@@ -530,6 +545,17 @@ mod tests {
         let pieces: Vec<_> = cut_into_requests(&range).map(|piece| piece.bytes).collect();
         assert_eq!((pieces.len(), pieces[0].start, pieces[2].end), (3, 0, 1200 << 10));
         assert!(pieces.windows(2).all(|pair| pair[0].end == pair[1].start && pair[1].start % *PAGE_BYTES == 0));
+    }
+
+    #[test]
+    fn a_gap_stays_cached_only_if_some_of_it_was() {
+        const PART: u64 = 64 << 10;
+        let Some(whole) = cold_file(5 * PART) else { return };
+        let parts = [0, 1, 2, 3, 4].map(|number| whole.with_bytes(number * PART..(number + 1) * PART));
+        whole.with_bytes(3 * PART..3 * PART + 1).load();
+        let request = whole.with_gaps(&[parts[1].bytes.clone(), parts[3].bytes.clone()]);
+        Account::standalone(0).read_ahead(&[request]).wait().unwrap();
+        assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, PART, PART]);
     }
 
     #[test]

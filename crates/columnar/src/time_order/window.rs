@@ -7,6 +7,8 @@
 //! Invariant: every row that is pushed comes out once, whatever the trials and the broker say.
 
 use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
 
 use arrow::array::{Array, ArrayRef};
 use arrow::compute::interleave;
@@ -15,7 +17,7 @@ use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::{Batch, ColumnNumber, Layout, Result, Type};
 
 use super::time_column;
-use crate::borrowing::borrow_spare;
+use crate::borrowing::{borrow_spare, is_plentiful};
 use crate::encoding::{LARGE_BLOCK_BYTES, encode_integers, fill_nulls};
 use crate::waiting::Waiting;
 use crate::write_options::WriteOptions;
@@ -31,9 +33,13 @@ const ROW_BITS: u32 = 20;
 const SORT_ROW_BYTES: usize = 40;
 /// The order within so few blocks helps no scan.
 const MIN_BLOCKS: usize = 3;
-const WINDOWS_PER_TRIAL: usize = 8;
+const WINDOWS_PER_TRIAL: usize = 16;
 /// Sorting must narrow the zones of time so many times more than it widens those of any other column.
 const MIN_GAIN: f64 = 2.0;
+/// Rows that come in the order of a key are cheaper to store, join and group as they are. They are sorted only if that narrows
+/// the zones of time so many times, or about as much as a small window allows.
+const MIN_GAIN_OVER_A_KEY: f64 = 8.0;
+const BLOCKS_PER_POSSIBLE_GAIN: usize = 6;
 /// No column's zones may widen by more than this.
 const MAX_HARM: f64 = 4.0;
 /// Nor may the bits that the rows take grow by more than this, as their runs are broken up.
@@ -46,7 +52,7 @@ const MAX_TIED_ROWS: usize = 4 * BATCH_ROWS;
 /// So many integer columns are tried for breaking ties, and weighed for what that saves.
 const MAX_TIE_BREAKERS: usize = 12;
 
-pub struct TimeSorter {
+pub(crate) struct TimeSorter {
     /// `None` if rows pass through as they come.
     time: Option<usize>,
     is_forced: bool,
@@ -56,19 +62,40 @@ pub struct TimeSorter {
     windows_until_trial: usize,
     /// After a trial that failed, so many rows pass through.
     rows_to_pass: usize,
-    ready: VecDeque<Ready>,
+    ready: VecDeque<SortedRows>,
     memory: Account,
     reservation: Reservation,
 }
 
-enum Ready {
-    AsItCame(Batch),
-    /// The rest of a window, by the batch and the row within it. The last is the next.
-    Sorted {
-        batches: Vec<Batch>,
-        places: Vec<(u32, u32)>,
-        rows_per_batch: usize,
-    },
+pub(crate) enum SortedRows {
+    AsTheyCame(Batch),
+    /// Those at these places in a window's order.
+    Of(Arc<SortedWindow>, Range<usize>),
+}
+
+pub(crate) struct SortedWindow {
+    batches: Vec<Batch>,
+    /// For each row in the order of arrival, its batch and its place there.
+    arrived: Vec<(u32, u32)>,
+    order: Vec<u32>,
+    _reservation: Reservation,
+}
+
+impl SortedRows {
+    pub fn gather(self) -> Result<Batch> {
+        let (window, part) = match self {
+            SortedRows::AsTheyCame(batch) => return Ok(batch),
+            SortedRows::Of(window, part) => (window, part),
+        };
+        let places = window.order[part].iter().map(|&row| window.arrived[row as usize]);
+        let places: Vec<_> = places.map(|(batch, row)| (batch as usize, row as usize)).collect();
+        let column = |column: usize| {
+            let parts: Vec<&dyn Array> = window.batches.iter().map(|batch| &**batch.column(column)).collect();
+            Ok(interleave(&parts, &places)?)
+        };
+        let columns = (0..window.batches[0].columns().len()).map(column).collect::<Result<_>>()?;
+        Ok(Batch::new(columns, places.len()))
+    }
 }
 
 impl TimeSorter {
@@ -86,18 +113,31 @@ impl TimeSorter {
         }
     }
 
-    /// [`TimeSorter::pop`] must be called until it gives nothing, before the next batch is pushed.
+    /// Whether a batch may be pushed. A window may begin while the last one is still being popped.
+    pub fn has_room(&self) -> bool {
+        let may_overlap = || self.held_bytes() < SMALL_WINDOW_BYTES && is_plentiful(&self.memory, WINDOW_BYTES);
+        match self.ready.front().zip(self.ready.back()) {
+            Some((SortedRows::Of(first, _), SortedRows::Of(last, _))) => Arc::ptr_eq(first, last) && may_overlap(),
+            Some(_) => false,
+            None => true,
+        }
+    }
+
+    fn held_bytes(&self) -> usize {
+        self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES
+    }
+
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         // Flattening a batch of codes into long strings could take any amount of memory.
         let is_held = self.time.is_some() && self.rows_to_pass == 0 && batch.flat_bytes() <= 8 * BATCH_BYTES;
         if !is_held || batch.rows() > BATCH_ROWS {
             self.rows_to_pass = self.rows_to_pass.saturating_sub(batch.rows());
             self.flush();
-            self.ready.push_back(Ready::AsItCame(batch.clone()));
+            self.ready.push_back(SortedRows::AsTheyCame(batch.clone()));
             return Ok(());
         }
         self.waiting.push(batch.flatten()?, 0)?;
-        let held = self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES;
+        let held = self.held_bytes();
         let is_lent = match held <= SMALL_WINDOW_BYTES {
             true => !self.reservation.should_yield() && self.reservation.try_resize(held),
             false => borrow_spare(&self.memory, &mut self.reservation, held),
@@ -118,35 +158,25 @@ impl TimeSorter {
             Window { batches: &batches, time, block_rows: (LARGE_BLOCK_BYTES / row_bytes).clamp(1, BATCH_ROWS) };
         let is_large = self.is_forced || rows >= MIN_BLOCKS * window.block_rows;
         let Some(order) = is_large.then(|| self.order_of(&window)).flatten() else {
-            self.ready.extend(batches.into_iter().map(Ready::AsItCame));
+            self.ready.extend(batches.into_iter().map(SortedRows::AsTheyCame));
             return;
         };
         let rows_of = |(number, batch): (u32, &Batch)| (0..batch.rows() as u32).zip(std::iter::repeat(number));
         let arrived: Vec<_> = (0..).zip(&batches).flat_map(rows_of).map(|(row, batch)| (batch, row)).collect();
-        let places = order.iter().rev().map(|&row| arrived[row as usize]).collect();
         let rows_per_batch = (BATCH_BYTES / row_bytes).clamp(1, BATCH_ROWS);
-        self.ready.push_back(Ready::Sorted { batches, places, rows_per_batch });
+        let _reservation = std::mem::replace(&mut self.reservation, self.memory.reservation());
+        let window = Arc::new(SortedWindow { batches, arrived, order, _reservation });
+        let part = |start: usize| SortedRows::Of(window.clone(), start..rows.min(start + rows_per_batch));
+        self.ready.extend((0..rows).step_by(rows_per_batch).map(part));
     }
 
     /// The next of the rows that are ready.
-    pub fn pop(&mut self) -> Result<Option<Batch>> {
-        let (batches, mut places, rows_per_batch) = match self.ready.pop_front() {
-            Some(Ready::Sorted { batches, places, rows_per_batch }) => (batches, places, rows_per_batch),
-            Some(Ready::AsItCame(batch)) => return Ok(Some(batch)),
-            None if self.waiting.rows == 0 => return self.reservation.require(0).map(|()| None),
-            None => return Ok(None),
-        };
-        let next = places.drain(places.len().saturating_sub(rows_per_batch)..).rev();
-        let next: Vec<_> = next.map(|(batch, row)| (batch as usize, row as usize)).collect();
-        let column = |column: usize| {
-            let parts: Vec<&dyn Array> = batches.iter().map(|batch| &**batch.column(column)).collect();
-            Ok(interleave(&parts, &next)?)
-        };
-        let columns = (0..batches[0].columns().len()).map(column).collect::<Result<_>>()?;
-        if !places.is_empty() {
-            self.ready.push_front(Ready::Sorted { batches, places, rows_per_batch });
+    pub fn pop(&mut self) -> Result<Option<SortedRows>> {
+        let next = self.ready.pop_front();
+        if self.ready.is_empty() && self.waiting.rows == 0 {
+            self.reservation.require(0)?;
         }
-        Ok(Some(Batch::new(columns, next.len())))
+        Ok(next)
     }
 
     /// The numbers of a window's rows in the order in which to write them, unless they are best left as they are.
@@ -223,6 +253,8 @@ impl Window<'_> {
         if most_harm < 1.0 {
             return false;
         }
+        let possible_gain = (order.len() / self.block_rows / BLOCKS_PER_POSSIBLE_GAIN) as f64;
+        let outweighs_a_key = gain >= MIN_GAIN_OVER_A_KEY.min(possible_gain);
         let mut bits_before = 0.0;
         let mut bits_after = 0.0;
         for column in 0..self.columns().len() {
@@ -233,7 +265,7 @@ impl Window<'_> {
             if 2 * nulls > before.len() {
                 continue;
             }
-            if depth(&after) > most_harm * depth(&before) {
+            if depth(&after) > most_harm * depth(&before) || !outweighs_a_key && mostly_ascends(&before) {
                 return false;
             }
             bits_before += bits_as_runs(&before);
@@ -241,6 +273,13 @@ impl Window<'_> {
         }
         bits_after <= MAX_GROWTH * bits_before
     }
+}
+
+/// Whether they rise often, and seldom fall.
+fn mostly_ascends(keys: &[i64]) -> bool {
+    let pairs = || keys.iter().zip(&keys[1..]);
+    let rises = pairs().filter(|(a, b)| a < b).count();
+    32 * rises >= keys.len() && rises >= 8 * pairs().filter(|(a, b)| a > b).count()
 }
 
 /// About what some keys take if each run of them is stored once.
@@ -268,6 +307,23 @@ fn sort(times: &[i64], ties: Option<&[i64]>) -> Vec<u32> {
             *word |= key.abs_diff(min).unbounded_shr(lost_bits).unbounded_shl(ROW_BITS + free_bits);
         }
     }
-    words.sort_unstable();
+    radix_sort(&mut words, ROW_BITS + free_bits);
     words.iter().map(|word| (word % (1 << ROW_BITS)) as u32).collect()
+}
+
+/// A stable sort by the bits from `lowest_bit` up, one digit at a time.
+fn radix_sort(words: &mut Vec<u64>, lowest_bit: u32) {
+    const DIGIT_BITS: usize = 11;
+    let mut sorted = vec![0; words.len()];
+    for shift in (lowest_bit..u64::BITS).step_by(DIGIT_BITS) {
+        let digit = |word: u64| (word >> shift) as usize % (1 << DIGIT_BITS);
+        let mut places = [0u32; 1 << DIGIT_BITS];
+        words.iter().for_each(|&word| places[digit(word)] += 1);
+        places.iter_mut().fold(0, |start, place| start + std::mem::replace(place, start));
+        for &word in words.iter() {
+            sorted[places[digit(word)] as usize] = word;
+            places[digit(word)] += 1;
+        }
+        std::mem::swap(words, &mut sorted);
+    }
 }
