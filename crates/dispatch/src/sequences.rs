@@ -6,14 +6,14 @@
 //! Invariant: of the attempts that were given a value, only the last can show or store it. A query that calls `nextval` is never
 //! resumed, keeps no checkpoint, and is not run again once it has had an effect or its client has seen a row.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeMap, HashMap, VecDeque};
 use std::sync::Arc;
 
 use executor::UseSequence;
 use interconnect::Network;
 use leader::{CounterOperation, LeaderHandle, SequenceCaller, SequenceRef};
-use model::catalog::{CatalogChange, Position, Privileges, Run, Sequence, SequenceOperation};
-use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState};
+use model::catalog::{CatalogChange, Counter, Position, Privileges, Run, Sequence, SequenceOperation};
+use model::{ObjectId, QueryId, Result, RoleId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio_util::sync::CancellationToken;
 
@@ -47,6 +47,8 @@ pub struct SequenceUser {
 pub struct OwnSequences {
     caller: tokio::sync::watch::Sender<SequenceCaller>,
     defined: Mutex<HashMap<ObjectId, Arc<Sequence>>>,
+    /// Where it has set the counters of those, which the committed catalog may not say until it commits.
+    unsaved: Mutex<BTreeMap<Counter, (TxnId, Position)>>,
     /// Held from moving a counter until its value is remembered. Sites ask at once, and the leader's replies can
     /// overtake each other, which would leave `currval` with a value that was not the last.
     turn: tokio::sync::Mutex<()>,
@@ -379,7 +381,7 @@ impl Served {
         let mut callers = self.user.own.caller.subscribe();
         loop {
             let caller = *callers.borrow_and_update();
-            let counted = self.view.leader.use_sequence(self.user.own.name_of(sequence.id), operation, caller);
+            let counted = self.user.own.count(&self.view.leader, self.user.own.name_of(sequence.id), operation, caller);
             // A request from before its transaction began would wait for that transaction's own ALTER SEQUENCE.
             let may_repeat = caller.txn.is_none() && matches!(operation, CounterOperation::Advance(_));
             let has_begun = async { callers.wait_for(|caller| caller.txn.is_some()).await.is_ok() };
@@ -400,7 +402,33 @@ impl OwnSequences {
             _ => None,
         });
         *self.defined.lock() = defined.map(|sequence| (sequence.id, sequence.clone())).collect();
+        self.unsaved.lock().retain(|_, (txn, _)| Some(*txn) == caller.txn);
         self.caller.send_replace(caller);
+    }
+
+    /// The changes that show this transaction's `setval` in the committed catalog.
+    pub fn unsaved_positions(&self, txn: Option<TxnId>) -> Vec<CatalogChange> {
+        let unsaved = self.unsaved.lock();
+        let own = unsaved.iter().filter(|(_, (setter, _))| Some(*setter) == txn);
+        own.map(|(counter, (_, position))| CatalogChange::SetCounter(*counter, Some(*position))).collect()
+    }
+
+    async fn count(
+        &self,
+        leader: &LeaderHandle,
+        sequence: SequenceRef,
+        operation: CounterOperation,
+        caller: SequenceCaller,
+    ) -> Result<(Vec<Run>, Position)> {
+        let counted = leader.use_sequence(sequence.clone(), operation, caller).await?;
+        if let (SequenceRef::Own(own), Some(txn)) = (sequence, caller.txn) {
+            match operation {
+                CounterOperation::Set(position) => _ = self.unsaved.lock().insert(own.counter(), (txn, position)),
+                CounterOperation::Advance(_) => _ = self.unsaved.lock().remove(&own.counter()),
+                CounterOperation::Read => {}
+            }
+        }
+        Ok(counted)
     }
 
     fn name_of(&self, id: ObjectId) -> SequenceRef {
@@ -414,7 +442,7 @@ impl OwnSequences {
         let caller = *self.caller.borrow();
         let (_, position) = leader.use_sequence(self.name_of(new.id), CounterOperation::Read, caller).await?;
         new.options.check_bounds("RESTART", position.last_value)?;
-        leader.use_sequence(SequenceRef::Own(new.clone()), CounterOperation::Set(position), caller).await?;
+        self.count(leader, SequenceRef::Own(new.clone()), CounterOperation::Set(position), caller).await?;
         self.defined.lock().insert(new.id, new.clone());
         Ok(())
     }

@@ -294,7 +294,7 @@ requests! {
         if table.transaction(txn).is_err() {
             return Ok(Err(transaction_lost()));
         }
-        let outcome = transaction.commit(changes).await;
+        let outcome = transaction.commit(server.counters.save_with(txn, changes)).await;
         if let Ok(commit) = outcome {
             let mut row_counts = server.row_counts.lock();
             row_counts.add(commit, &changed_rows);

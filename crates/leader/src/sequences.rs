@@ -4,6 +4,9 @@
 //! transaction of its own. It *reserves* as many values again as it has given out in its term, so that a load needs few
 //! commits. A new leader counts on from the committed position, and what was left of the reserve is skipped.
 //!
+//! A counter whose definition has not committed is of use to one transaction only, and is lost with that. So where it is
+//! set to is *unsaved* until that transaction commits, and `setval` needs no commit of its own.
+//!
 //! Invariant: no value is given out twice, unless the sequence cycles or is set back. For that, a sequence's commits
 //! are made one after another, by a task that its caller cannot cancel.
 
@@ -13,6 +16,7 @@ use std::time::Duration;
 
 use coordinator::{Changes, Leader, LocalLog};
 use model::catalog::{Catalog, CatalogChange, Counter, Position, Run, Sequence, SequenceOptions};
+use model::version::{self, FormatVersion};
 use model::{ObjectId, Result, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use protocol::TxnStatus;
@@ -54,6 +58,7 @@ pub(crate) struct Counters {
     counts: Mutex<HashMap<ObjectId, Arc<tokio::sync::Mutex<Generations>>>>,
     /// The counters whose definitions had not committed when they were used, each with the transaction that made it.
     provisional: Mutex<BTreeMap<Counter, TxnId>>,
+    unsaved: Mutex<BTreeMap<TxnId, BTreeMap<Counter, Position>>>,
 }
 
 /// Who uses a sequence, and so may have to wait for another's ALTER SEQUENCE.
@@ -97,7 +102,17 @@ impl SequenceRef {
 
 impl Counters {
     pub fn new(leader: Arc<Leader>, log: LocalLog) -> Counters {
-        Counters { leader, log, counts: Mutex::default(), provisional: Mutex::default() }
+        Counters { leader, log, counts: Mutex::default(), provisional: Mutex::default(), unsaved: Mutex::default() }
+    }
+
+    /// Puts a transaction's unsaved positions before the changes that it commits, which may drop their sequences.
+    pub fn save_with(&self, txn: TxnId, mut changes: Changes) -> Changes {
+        if let Some(unsaved) = self.unsaved.lock().remove(&txn).filter(|_| !changes.catalog.is_empty()) {
+            let saves =
+                unsaved.into_iter().map(|(counter, position)| CatalogChange::SetCounter(counter, Some(position)));
+            changes.catalog.splice(..0, saves);
+        }
+        changes
     }
 
     pub async fn run(
@@ -121,7 +136,7 @@ impl Counters {
             return Err(link_lost());
         }
         let counters = self.clone();
-        let task = tokio::spawn(async move { counters.count(&mut counts, &sequence, operation).await });
+        let task = tokio::spawn(async move { counters.count(&mut counts, &sequence, operation, txn).await });
         task.await.unwrap_or_else(|_| Err(SqlError::interrupted("the coordinator is stopping")))
     }
 
@@ -130,13 +145,18 @@ impl Counters {
         counts: &mut Generations,
         sequence: &SequenceRef,
         operation: CounterOperation,
+        txn: Option<TxnId>,
     ) -> Result<(Vec<Run>, Position)> {
         // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.
         self.leader.latest_commit(self.log.attest()).await?;
         let catalog = &self.log.read(|state| state.catalog().clone());
         let sequence = sequence.definition(catalog)?;
         let options = sequence.options;
-        let fresh = || Count { position: catalog.position(sequence), reserved: 0, options, given: 0 };
+        let counter = sequence.counter();
+        let sole_user = txn.filter(|_| version::allows(FormatVersion::V4) && !is_defined(catalog, counter));
+        let unsaved = sole_user.and_then(|txn| self.unsaved.lock().get(&txn)?.get(&counter).copied());
+        let position = unsaved.unwrap_or_else(|| catalog.position(sequence));
+        let fresh = || Count { position, reserved: 0, options, given: 0 };
         let count = counts.entry(sequence.generation).or_insert_with(fresh);
         // On a follower, the position moves though this leader gives out nothing.
         if count.given == 0 {
@@ -150,7 +170,13 @@ impl Counters {
             CounterOperation::Read => {}
             CounterOperation::Set(position) => {
                 count.reserved = 0;
-                self.commit_position(sequence, position, catalog).await?;
+                if let Some(txn) = sole_user {
+                    let mut unsaved = self.unsaved.lock();
+                    unsaved.retain(|txn, _| !self.has_ended(*txn));
+                    unsaved.entry(txn).or_default().insert(counter, position);
+                } else {
+                    self.commit_position(sequence, position, catalog).await?;
+                }
                 count.position = position;
             }
             CounterOperation::Advance(wanted) => {
@@ -159,6 +185,9 @@ impl Counters {
                     let mut end = count.position;
                     options.advance(&mut end, reserved);
                     self.commit_position(sequence, end, catalog).await?;
+                    if let Some(txn) = sole_user {
+                        self.unsaved.lock().entry(txn).and_modify(|unsaved| _ = unsaved.remove(&counter));
+                    }
                     count.reserved = reserved;
                 }
                 count.reserved -= wanted;
@@ -182,14 +211,15 @@ impl Counters {
 
     /// The changes that remove the counters whose definitions were rolled back in this term.
     fn abandoned_counters(&self) -> Vec<CatalogChange> {
-        let has_ended = |txn| self.leader.status(txn) != Some(TxnStatus::InProgress);
-        let ended = take_ended(&mut self.provisional.lock(), has_ended);
+        let ended = take_ended(&mut self.provisional.lock(), |txn| self.has_ended(txn));
         // It is read after their ends, and so has whatever they committed.
         let catalog = self.log.read(|state| state.catalog().clone());
-        let is_unused =
-            |counter: &Counter| catalog.sequence(counter.sequence).is_none_or(|it| it.counter() != *counter);
-        let unused = ended.into_iter().filter(is_unused);
+        let unused = ended.into_iter().filter(|counter| !is_defined(&catalog, *counter));
         unused.map(|counter| CatalogChange::SetCounter(counter, None)).collect()
+    }
+
+    fn has_ended(&self, txn: TxnId) -> bool {
+        self.leader.status(txn) != Some(TxnStatus::InProgress)
     }
 
     async fn commit_position(&self, sequence: &Sequence, position: Position, catalog: &Catalog) -> Result<()> {
@@ -204,6 +234,10 @@ impl Counters {
             outcome => outcome.map(drop),
         }
     }
+}
+
+fn is_defined(catalog: &Catalog, counter: Counter) -> bool {
+    catalog.sequence(counter.sequence).is_some_and(|sequence| sequence.counter() == counter)
 }
 
 /// The changes that remove some of the counters which have no sequence, and which this term has not used.

@@ -7,7 +7,7 @@ use std::collections::BTreeSet;
 use std::sync::atomic::AtomicU32;
 use std::sync::{Arc, Weak};
 
-use dispatch::{ReadView, Storages, Work};
+use dispatch::{OwnSequences, ReadView, Storages, Work};
 use leader::{Changes, LeaderHandle, LockState, ReleasableSnapshot, Snapshot};
 use memory::{Account, Reservation};
 use model::catalog::{CatalogChange, Premise, Relation, TEMPLATE, Table};
@@ -69,6 +69,7 @@ pub(crate) struct Transaction {
     /// Begun at the first lock or write; a transaction that only reads is unknown to the cluster.
     writer: Option<leader::Transaction>,
     statements: Arc<AtomicU32>,
+    sequences: Weak<OwnSequences>,
     memory: Account,
 }
 
@@ -76,6 +77,7 @@ impl Transaction {
     pub(crate) fn begin(
         leader: LeaderHandle,
         database: ObjectId,
+        sequences: &Arc<OwnSequences>,
         settings: &Settings,
         memory: &Account,
         started: i64,
@@ -85,6 +87,7 @@ impl Transaction {
             read_only: settings.is_on("default_transaction_read_only"),
             started,
             database: Some(database),
+            sequences: Arc::downgrade(sequences),
             ..Self::without_session(leader, memory)
         }
     }
@@ -113,6 +116,7 @@ impl Transaction {
             exports: Arc::default(),
             writer: None,
             statements: Arc::default(),
+            sequences: Weak::new(),
             memory: memory.clone(),
         }
     }
@@ -273,6 +277,10 @@ impl Transaction {
             Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),
             None => latest.catalog().clone(),
         };
+        let unsaved = self.sequences.upgrade().map(|sequences| sequences.unsaved_positions(self.id()));
+        if let Some(unsaved) = unsaved.filter(|unsaved| !unsaved.is_empty()) {
+            committed = committed.with(&unsaved)?;
+        }
         let older = fixed.filter(|fixed| fixed.commit < latest.commit());
         let mut drift = older.map(|fixed| latest.drift_since(fixed.catalog.clone()));
         if let Some(database) = self.database {

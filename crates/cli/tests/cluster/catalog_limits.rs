@@ -79,6 +79,31 @@ fn entry_sizes(cluster: &Cluster) -> BTreeMap<u64, usize> {
 }
 
 #[tokio::test]
+async fn setval_of_a_new_or_altered_sequence_is_saved_by_its_transactions_one_commit() {
+    const CALLS: u64 = 300;
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    session.run("CREATE SEQUENCE altered; CREATE SEQUENCE spared").await;
+    session.run("SELECT setval('altered', 10), setval('spared', 10)").await;
+    session.run("BEGIN; ALTER SEQUENCE spared RESTART; SELECT setval('spared', 5); ROLLBACK").await;
+    session.run("BEGIN; CREATE TABLE t (n serial); CREATE SEQUENCE drawn; ALTER SEQUENCE altered INCREMENT 5").await;
+    session.run(&format!("SELECT setval('t_n_seq', n) FROM generate_series(1, {CALLS}) n")).await;
+    session.run("SAVEPOINT s; SELECT setval('drawn', 70); ROLLBACK TO s").await;
+    assert_eq!(session.value("SELECT nextval('drawn')").await, "71");
+    assert_eq!(session.value("SELECT last_value FROM t_n_seq").await, "300");
+    assert_eq!(session.value("SELECT last_value FROM pg_sequences WHERE sequencename = 't_n_seq'").await, "300");
+    session.run("COMMIT").await;
+    cluster.await_health().await.all().kill();
+    cluster.down().await;
+    let entries = *entry_sizes(&cluster).last_key_value().unwrap().0;
+    assert!(entries < CALLS, "{entries} entries");
+
+    cluster.up().await;
+    let next = "SELECT nextval('t_n_seq'), nextval('altered'), nextval('spared'), nextval('drawn') > 71";
+    assert_eq!(cluster.connect().await.value(next).await, "301|15|11|t");
+}
+
+#[tokio::test]
 async fn the_counters_of_sequences_that_were_rolled_back_are_not_left_for_the_next_term() {
     const SEQUENCES: usize = 200;
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;

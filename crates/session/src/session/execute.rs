@@ -385,6 +385,7 @@ impl Session {
             self.transaction = Some(Transaction::begin(
                 leader,
                 self.database_id,
+                &self.own_sequences,
                 &self.settings,
                 &self.memory,
                 self.context.transaction_start,
