@@ -230,7 +230,7 @@ impl Transaction {
     /// Rows are locked so that what was read stays true. From an old snapshot, it may be false already, which only a
     /// simple query can find out.
     pub(crate) fn check_may_lock_rows(&self, is_simple: impl Fn() -> bool) -> Result<()> {
-        if self.read_only {
+        if self.read_only || self.leader.is_read_only() {
             let message = "cannot execute SELECT FOR UPDATE in a read-only transaction";
             return Err(SqlError::new(SqlState::READ_ONLY_SQL_TRANSACTION, message));
         }

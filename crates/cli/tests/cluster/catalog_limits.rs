@@ -93,14 +93,19 @@ async fn setval_of_a_new_or_altered_sequence_is_saved_by_its_transactions_one_co
     assert_eq!(session.value("SELECT last_value FROM t_n_seq").await, "300");
     assert_eq!(session.value("SELECT last_value FROM pg_sequences WHERE sequencename = 't_n_seq'").await, "300");
     session.run("COMMIT").await;
+    // This one takes no lock.
+    session.run("BEGIN; CREATE SEQUENCE alone").await;
+    session.run(&format!("DECLARE c CURSOR FOR SELECT setval('alone', n) FROM generate_series(1, {CALLS}) n")).await;
+    session.run("FETCH ALL FROM c; COMMIT").await;
     cluster.await_health().await.all().kill();
     cluster.down().await;
     let entries = *entry_sizes(&cluster).last_key_value().unwrap().0;
     assert!(entries < CALLS, "{entries} entries");
 
     cluster.up().await;
-    let next = "SELECT nextval('t_n_seq'), nextval('altered'), nextval('spared'), nextval('drawn') > 71";
-    assert_eq!(cluster.connect().await.value(next).await, "301|15|11|t");
+    let next =
+        "SELECT nextval('t_n_seq'), nextval('altered'), nextval('spared'), nextval('drawn') > 71, nextval('alone')";
+    assert_eq!(cluster.connect().await.value(next).await, "301|15|11|t|301");
 }
 
 #[tokio::test]

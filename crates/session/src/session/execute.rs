@@ -274,6 +274,9 @@ impl Session {
                 }
             }
             let needs_locks = self.check_writable(&bound.statement, &view)? || !bound.locks.is_empty();
+            if view.txn.is_none() && !view.work.catalog.is_empty() {
+                Box::pin(self.begin_for_setval(&bound.statement, &mut view)).await?;
+            }
             if called.as_ref().is_some_and(|called| called.is_final && called.locks != bound.locks) {
                 return Err(SqlError::unsupported("a function that changes what the names of its caller mean"));
             }

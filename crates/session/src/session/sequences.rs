@@ -2,9 +2,11 @@
 
 use std::sync::Arc;
 
+use dispatch::ReadView;
 use leader::SequenceCaller;
 use model::Result;
 use model::catalog::Sequence;
+use sql::Statement;
 
 use super::Session;
 
@@ -24,6 +26,17 @@ impl Session {
         if Arc::strong_count(&self.own_sequences) > 1 {
             self.update_own_sequences();
         }
+    }
+
+    /// The leader can leave the `setval` of a new sequence to its transaction's commit only if it knows that transaction.
+    pub(super) async fn begin_for_setval(&mut self, statement: &Statement, view: &mut ReadView) -> Result<()> {
+        let (Statement::Query(query) | Statement::Declare { query, .. }) = statement else { return Ok(()) };
+        let mut sets_sequence = false;
+        query.root.visit(&mut |node| sets_sequence |= node.exprs().into_iter().any(|expr| expr.sets_sequence()));
+        if sets_sequence {
+            view.txn = Some(self.open_transaction().writer().await?.id());
+        }
+        Ok(())
     }
 
     /// Call before a statement gives these sequences new counters, which are to go on from the old ones.

@@ -44,6 +44,7 @@ async fn a_smaller_follower_takes_every_kind_of_change_through_kills_pruning_and
     for write in ["DELETE FROM events", "CREATE TABLE t (n int)", "SELECT nextval('books.payment_id_seq')"] {
         assert!(reader.error(write).await.starts_with("25006"), "{write}");
     }
+    assert!(reader.error("SELECT * FROM events FOR UPDATE").await.starts_with("25006"));
     assert_eq!(reader.rows("SELECT pg_is_in_recovery(); SHOW in_hot_standby").await, ["t", "on"]);
     fails_with(&follower, &["restore", "--cancel"], "promote").await;
 
