@@ -13,6 +13,7 @@ use tokio::sync::mpsc;
 
 use crate::checkpoints::Checkpoints;
 use crate::row_locks::RowNaming;
+use crate::stage_copies::StageMirroring;
 use crate::tables::Tables;
 
 /// A query that does less work than this on each site is short in any workload.
@@ -33,6 +34,9 @@ pub struct Job {
     pub routes: Arc<[(Site, Address)]>,
     pub context: expr::Context,
     pub tuning: Tuning,
+    /// Each segment's share of the keys in [weightable motions](Plan::weightable_motions). Empty if the shares are equal.
+    pub weights: Vec<u8>,
+    pub stage_mirroring: Option<Arc<StageMirroring>>,
     pub row_naming: Option<Arc<RowNaming>>,
     /// `None` below cluster version 4.
     pub terms: Option<ServiceTerms>,

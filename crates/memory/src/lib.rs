@@ -20,7 +20,7 @@
 //! Work that may be unwound for want of memory may also be stopped by a cancel, or made to wait: see `preemption`.
 //!
 //! Spill files are the lowest layer that uses the disk, so what all its users share is here too: `page_cache`, `read_queue`,
-//! `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
+//! `request_cost`, `disk_waits`, `disk_traffic` and `disk_watch`. `folder_watch` does the like of the last for the load folder.
 //!
 //! Roles share a process by the terms in `service`: its workers and its disk through a `fair_queue` each, and its memory through `shares`.
 
@@ -53,6 +53,7 @@ mod paging;
 mod preemption;
 mod read_queue;
 mod refusal;
+mod request_cost;
 mod service;
 mod shares;
 mod spill;
@@ -81,6 +82,7 @@ pub use preemption::{
 };
 pub use read_queue::{PendingReads, REQUEST_BYTES, disk_backlog, is_ready_to_read};
 pub use refusal::{refusable, sharing_state};
+pub use request_cost::{is_disk_congested, request_cost_bytes};
 pub use service::Service;
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use spill_quota::KEPT_FOR_LOGS_BYTES;

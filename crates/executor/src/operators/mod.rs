@@ -1,7 +1,9 @@
 //! The operators of a physical plan. None of them knows about phases, or opens its own inputs: the runtime does that.
 
 pub mod aggregate;
+mod appender;
 mod by_parts;
+mod change;
 pub mod export;
 pub(crate) mod fetch;
 pub(crate) mod join;

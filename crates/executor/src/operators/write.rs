@@ -12,23 +12,25 @@ use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use arrow::array::AsArray;
 use arrow::buffer::BooleanBuffer;
 use arrow::datatypes::Int64Type;
-use columnar::{FileWriter, TimeSorter, WriteOptions};
+use columnar::WriteOptions;
 use expr::Evaluator;
-use futures::TryStreamExt;
-use memory::{Account, Reservation};
-use model::{Batch, ColumnNumber, Result, SegmentId, SqlError, StorageId, Type};
+use memory::Reservation;
+use model::{Batch, Result, SegmentId, SqlError, StorageId};
 use plan::logical::Check;
 use plan::physical::{Node, Operator};
 use roaring::RoaringBitmap;
 
+use crate::Tables;
 use crate::operator::Setup;
+use crate::operators::appender::Task;
+use crate::operators::change::{Change, run_change};
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
-use crate::rowset::columns::{position, positions};
-use crate::stream::{self, Rows};
+use crate::rowset::columns::position;
+use crate::stream::Rows;
+use crate::worker::scheduler::Spawner;
 use crate::worker::site::SiteContext;
-use crate::{NewFile, Tables};
 
 #[derive(Clone)]
 pub struct Target {
@@ -47,41 +49,13 @@ impl Target {
     }
 }
 
-/// The memory guard may unwind either method, so they reach the store only through [`Tables`].
-pub(super) trait Change: Send + 'static {
-    /// Returns the rows that were changed.
-    fn apply(&mut self, batch: Batch) -> Result<Batch>;
-    /// Does a bounded part of what is left once the input has ended, and returns whether that was all.
-    fn finish(&mut self) -> Result<bool>;
-}
-
-fn run_change(node: &Node, change: impl Change, input: Vec<Rows>) -> Result<Vec<Rows>> {
-    let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
-    // An async lock, so that a worker that waits its turn leaves its thread to other queries.
-    let shared = Arc::new(tokio::sync::Mutex::new((change, input.len())));
-    let worker = |mut rows: Rows| {
-        let shared = shared.clone();
-        let outputs = outputs.clone();
-        stream::generate(|output| async move {
-            while let Some(batch) = rows.try_next().await? {
-                let changed = {
-                    let (change, _) = &mut *shared.lock().await;
-                    memory::refusable(|| change.apply(batch))?
-                };
-                output.emit(changed.project(&outputs)).await;
-            }
-            let (change, workers_left) = &mut *shared.lock().await;
-            *workers_left -= 1;
-            while *workers_left == 0 && !memory::refusable(|| change.finish())? {
-                output.still_working().await;
-            }
-            Ok(())
-        })
-    };
-    Ok(input.into_iter().map(worker).collect())
-}
-
-pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) -> Result<Vec<Rows>> {
+pub fn insert(
+    node: &Node,
+    mut target: Target,
+    setup: &Setup,
+    spawner: Option<&Spawner>,
+    input: Vec<Rows>,
+) -> Result<Vec<Rows>> {
     let Operator::Insert { table, values, checks, replaces } = &node.operator else {
         return Err(SqlError::internal("not an insert"));
     };
@@ -103,7 +77,12 @@ pub fn insert(node: &Node, mut target: Target, setup: &Setup, input: Vec<Rows>) 
             Box::new(TableWriter::new(target, table, columns, setup)?)
         }
     };
-    run_change(node, Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink }, input)
+    run_change(
+        node,
+        Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink },
+        spawner.filter(|_| replaces.is_none()),
+        input,
+    )
 }
 
 struct Insertion {
@@ -123,63 +102,16 @@ impl Change for Insertion {
         self.sink.apply(batch.project(&self.stored)).map(|_| batch)
     }
 
+    fn has_room(&self) -> bool {
+        self.sink.has_room()
+    }
+
+    fn next_task(&mut self) -> Result<Option<Task>> {
+        self.sink.next_task()
+    }
+
     fn finish(&mut self) -> Result<bool> {
         self.sink.finish()
-    }
-}
-
-/// Adds rows to one storage, in as many files as they fill.
-pub struct Appender {
-    target: Target,
-    storage: StorageId,
-    columns: Vec<(ColumnNumber, Type)>,
-    memory: Account,
-    sorter: TimeSorter,
-    file: Option<FileWriter<Box<dyn NewFile>>>,
-}
-
-impl Appender {
-    pub fn new(target: Target, storage: StorageId, columns: Vec<(ColumnNumber, Type)>, memory: &Account) -> Self {
-        let sorter = TimeSorter::new(&columns, &target.options, memory);
-        Self { target, storage, columns, memory: memory.clone(), sorter, file: None }
-    }
-
-    pub fn write(&mut self, batch: &Batch) -> Result<()> {
-        self.sorter.push(batch)?;
-        self.write_sorted()
-    }
-
-    pub fn finish(&mut self) -> Result<()> {
-        self.sorter.flush();
-        self.write_sorted()?;
-        self.finish_file()
-    }
-
-    fn write_sorted(&mut self) -> Result<()> {
-        while let Some(batch) = self.sorter.pop()? {
-            self.write_to_file(&batch)?;
-        }
-        Ok(())
-    }
-
-    fn write_to_file(&mut self, batch: &Batch) -> Result<()> {
-        let file = match &mut self.file {
-            Some(file) => file,
-            None => {
-                let new = self.target.tables.create_file(self.storage)?;
-                let writer = FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?;
-                self.file.insert(writer.full_at(self.target.file_rows))
-            }
-        };
-        file.write(batch)?;
-        if file.is_full() { self.finish_file() } else { Ok(()) }
-    }
-
-    fn finish_file(&mut self) -> Result<()> {
-        let Some(writer) = self.file.take() else { return Ok(()) };
-        let (file, summary) = writer.finish()?;
-        self.target.wrote.store(true, Relaxed);
-        file.finish(summary)
     }
 }
 
@@ -196,7 +128,7 @@ pub fn delete(node: &Node, target: Target, setup: &Setup, input: Vec<Rows>) -> R
         held: setup.memory.reservation(),
     };
     deletion.recall_earlier_deletes()?;
-    run_change(node, deletion, input)
+    run_change(node, deletion, None, input)
 }
 
 /// Holds at most two bytes for each deleted row, and at most one bit for each row of the table.

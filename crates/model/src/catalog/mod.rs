@@ -28,6 +28,7 @@ mod roles;
 mod routines;
 mod sequences;
 mod spreading;
+mod storage_hints;
 mod table_copy;
 mod translation;
 
