@@ -91,6 +91,9 @@ And a plan that the answering hosts cannot hold now counts on the silent ones to
 `faults --growth --only cut_host --faults 6 --clusters 1` gave the refusal at its sixth fault. With the change it did not get that far, at a load average of over 200. A retirement took 272 s where 240 are allowed,
 and for 112 s of that one primary waited for a gap between writers, some of which stayed open for 40 s. A mirror can take open transactions over, so a switchover off a retiring host need not wait for ever. That is not built.
 
+The writers of 40 s were [calling `setval`](sequences.md#setval-of-a-new-sequence). But the others had medians of 1 to 3 s, and a drain began only if none was older than 2 s.
+A forced switchover would break the promise that it costs no write. So a drain now doubles after 20 s of waiting and again after 40 s, and still takes at most a fifth of the time.
+
 ## Writers that overlap
 
 A move began under an exclusive lock, and gave up on that after 2 s. Loads that overlap held it off for ever. Waiting longer would stop every feed for the length of a load.

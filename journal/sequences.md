@@ -19,3 +19,12 @@ by as much again as it has given out. A failover then skips at most what had bee
 Numbering 20 million rows on 6 segments of one machine made their load take 2.0 s in place of 0.9 s.
 
 Left as it is: the counter of a sequence whose creation was rolled back stays in the catalog until the next leader first reserves values.
+
+## `setval` of a new sequence
+
+The fault checks kept failing on a `FETCH 300` that passed 40 s, and the busy machine got the blame. One run's record gave a median of 88 ms a row for `setval`, and 9 ms for `nextval`: each `setval` was a commit.
+
+That is needed if others can draw from the sequence. But this one was made in the same transaction, so nobody else can see it, and it is lost with that transaction.
+The leader now keeps such a position in memory, and puts it first among the transaction's own changes. The session lays it over its views, for `pg_sequences` and CLONE.
+
+The first attempt changed nothing in the fault checks. CREATE SEQUENCE takes no lock, so the leader did not know the transaction. A query that calls `setval` after DDL now begins it.
