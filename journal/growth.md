@@ -92,7 +92,9 @@ And a plan that the answering hosts cannot hold now counts on the silent ones to
 and for 112 s of that one primary waited for a gap between writers, some of which stayed open for 40 s. A mirror can take open transactions over, so a switchover off a retiring host need not wait for ever. That is not built.
 
 The writers of 40 s were [calling `setval`](sequences.md#setval-of-a-new-sequence). But the others had medians of 1 to 3 s, and a drain began only if none was older than 2 s.
-A forced switchover would break the promise that it costs no write. So a drain now doubles after 20 s of waiting and again after 40 s, and still takes at most a fifth of the time.
+A forced switchover would break the promise that it costs no write. Commit 7f7841f6 doubled a drain after 20 s of waiting and again after 40 s.
+That lets writers of 6 s through in a unit test. But beside 15 writers that queue for rows, `rebalance` gave up after 200 s both without it and, at a load average of over 400, with it.
+It made writers wait longer for no gain that was seen, and was removed. It is worth trying on a quiet machine.
 
 ## Writers that overlap
 

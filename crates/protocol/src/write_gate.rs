@@ -6,7 +6,7 @@
 //!
 //! Writers that always overlap would keep a gate open for ever. So a switchover that has waited starts a *drain*: for a
 //! moment, transactions that have yet to lock or write anything wait, while those under way finish. A drain that runs
-//! out of time costs only that wait, and is tried again later, in the end for longer.
+//! out of time costs only that wait, and is tried again later.
 //!
 //! Only the primary that sorted a table knows where each row went. A transaction with an older snapshot may yet come to
 //! delete one, so the gate also stays open until no such snapshot is left. Background sorts rest meanwhile, or where long
@@ -22,14 +22,10 @@ use roaring::RoaringBitmap;
 
 /// How long a switchover waits for a gap between writers before it makes one.
 const DRAIN_AFTER: Duration = Duration::from_secs(5);
-/// The longest that a switchover's first drains hold up a new transaction.
-const FIRST_DRAIN: Duration = Duration::from_secs(2);
-/// That doubles each time that the switchover has waited so long, since a drain must outlast the writers.
-const DRAIN_DOUBLES_AFTER: Duration = Duration::from_secs(20);
-/// A drain stays shorter than a failover may be.
-const MAX_DRAIN_DOUBLINGS: u64 = 2;
-/// From the start of one drain to the start of the next is so many times its length.
-const DRAIN_SPACING: u32 = 5;
+/// The longest that a drain holds up a new transaction.
+const MAX_DRAIN: Duration = Duration::from_secs(2);
+/// From the start of one drain to the start of the next.
+const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
 /// While a switchover waits, background sorts first rest for so long. Then they work for as long, and rest twice as long
 /// as the last time, in turn. So a rest outlasts the load's queries in the end, however long they are.
 const SORTING_REST: Duration = Duration::from_secs(600);
@@ -55,7 +51,6 @@ struct Writer {
 #[derive(Debug)]
 struct Drain {
     began: Duration,
-    length: Duration,
     /// The segments whose gates it has yet to close.
     segments: BTreeSet<SegmentId>,
 }
@@ -63,7 +58,7 @@ struct Drain {
 impl WriteGate {
     /// Whether a transaction that has yet to lock anything should wait for a drain. One that is inside is waited for.
     pub fn holds_back(&self, now: Duration, txn: TxnId) -> bool {
-        let is_under_way = |drain: &Drain| now < drain.began + drain.length && !drain.segments.is_empty();
+        let is_under_way = |drain: &Drain| now < drain.began + MAX_DRAIN && !drain.segments.is_empty();
         self.drain.as_ref().is_some_and(is_under_way) && !self.writers.contains_key(&txn)
     }
 
@@ -126,11 +121,10 @@ impl WriteGate {
             }
             return true;
         };
-        let length = FIRST_DRAIN * (1 << MAX_DRAIN_DOUBLINGS.min(waited.as_secs() / DRAIN_DOUBLES_AFTER.as_secs()));
         // A transaction that has already outlasted a drain is unlikely to end within the next.
-        if waited >= DRAIN_AFTER && now < oldest + length {
-            self.drain.take_if(|drain| now >= drain.began + drain.length * DRAIN_SPACING);
-            let drain = self.drain.get_or_insert(Drain { began: now, length, segments: BTreeSet::new() });
+        if waited >= DRAIN_AFTER && now < oldest + MAX_DRAIN {
+            self.drain.take_if(|drain| now >= drain.began + DRAIN_INTERVAL);
+            let drain = self.drain.get_or_insert(Drain { began: now, segments: BTreeSet::new() });
             drain.segments.insert(segment);
         }
         false
@@ -209,35 +203,8 @@ mod tests {
         assert!(!gate.try_close(START, SEGMENT, DRAIN_AFTER));
         assert!(gate.holds_back(START, NEWCOMER));
         assert!(!gate.holds_back(START, TXN));
-        assert!(!gate.holds_back(FIRST_DRAIN, NEWCOMER));
-        assert!(!gate.try_close(FIRST_DRAIN * DRAIN_SPACING, SEGMENT, DRAIN_AFTER));
-        assert!(!gate.holds_back(FIRST_DRAIN * DRAIN_SPACING, NEWCOMER));
-    }
-
-    #[test]
-    fn overlapping_writers_of_six_seconds_hold_off_a_switchover_for_under_a_minute() {
-        let mut gate = WriteGate::default();
-        let is_closed = (6..72).any(|second| {
-            let now = Duration::from_secs(second);
-            let txn = TxnId { sequence: second, ..TXN };
-            gate.leave(TxnId { sequence: second - 6, ..TXN });
-            if !gate.holds_back(now, txn) {
-                assert!(gate.try_enter(now, txn, SEGMENT));
-            }
-            second >= 12 && gate.try_close(now, SEGMENT, Duration::from_secs(second - 12))
-        });
-        assert!(is_closed);
-    }
-
-    #[test]
-    fn drains_hold_writers_up_for_at_most_eight_seconds_in_forty() {
-        let mut gate = WriteGate::default();
-        for second in 0..200 {
-            let now = Duration::from_secs(second);
-            gate.leave(TXN);
-            assert!(gate.try_enter(now, TXN, SEGMENT));
-            assert!(!gate.try_close(now, SEGMENT, SORTING_REST + now));
-            assert_eq!(gate.holds_back(now, NEWCOMER), second % 40 < 8);
-        }
+        assert!(!gate.holds_back(MAX_DRAIN, NEWCOMER));
+        assert!(!gate.try_close(DRAIN_INTERVAL, SEGMENT, DRAIN_AFTER));
+        assert!(!gate.holds_back(DRAIN_INTERVAL, NEWCOMER));
     }
 }
