@@ -28,3 +28,5 @@ That is needed if others can draw from the sequence. But this one was made in th
 The leader now keeps such a position in memory, and puts it first among the transaction's own changes. The session lays it over its views, for `pg_sequences` and CLONE.
 
 The first attempt changed nothing in the fault checks. CREATE SEQUENCE takes no lock, so the leader did not know the transaction. A query that calls `setval` after DDL now begins it.
+
+In one run of an unoptimised build at a load average of 300, the FETCH took 0.5 s with a new sequence, and 42 s with a committed one, which still needs a commit for each call.
