@@ -4,7 +4,7 @@ Cause: its last chance waits only 30 s for more than half of the pool (crates/di
 """
 
 import time
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import rig
 
@@ -22,10 +22,7 @@ with ThreadPoolExecutor() as pool, rig.Cluster("--segment-memory", "96MiB", host
     while not admin.execute(is_running).rowcount and not ended.done():
         time.sleep(0.1)
     outcome = pool.submit(rig.attempt, cluster.connect(), QUERY)
-    has_waited = "SELECT FROM gp_stat_queries WHERE attempt > 3 AND state = 'queued' AND queued_ms > 35000"
-    deadline = time.monotonic() + 150
-    while not admin.execute(has_waited).rowcount and not outcome.done() and time.monotonic() < deadline:
-        time.sleep(0.1)
+    wait([outcome], 150)
     neighbour.cancel()
     beside = outcome.result()
     alone = rig.attempt(admin, QUERY)
