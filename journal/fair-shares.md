@@ -67,3 +67,8 @@ In the one trace, the writer's longest wait in admission was 1 s. Its UPDATE nee
 | on | 11,910 | 21, 10, 26 |
 
 The goal of five times is not met. The fair queue, the width and the shares of borrowed memory were not timed apart.
+
+## Ranking by role starved large queries
+
+One start in four ignored roles, but only for a query whose memory was free at that moment. In the queue's unit test, a query of 60% of the pool, whose role had one endless query,
+was still waiting after 1,000 starts by two roles whose queries overlapped. All now wait for the oldest once 64 in a row have passed it, so at most one start in 65 is out of rank for that. Its cost was not timed.

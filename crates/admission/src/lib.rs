@@ -55,7 +55,7 @@ use early::Reason;
 use recall::Stays;
 pub use recall::{EARLIEST_RECALL, Recall, proves_misjudged};
 pub use sharing::Footprint;
-use tenants::{RoleTally, Sessions};
+use tenants::{RecentStarts, RoleTally, Sessions};
 use workload::Workload;
 pub use workload::shape;
 
@@ -177,6 +177,7 @@ struct Queue<T> {
     just_started: Option<Demand>,
     /// How many queries each lane has started in their turns.
     starts: [u64; 3],
+    recent_starts: RecentStarts,
     sessions: Sessions,
     workload: Workload,
 }
@@ -237,6 +238,7 @@ impl<T> Queue<T> {
             forced_for: None,
             just_started: None,
             starts: [0; 3],
+            recent_starts: RecentStarts::default(),
             sessions: Sessions::default(),
             workload: Workload::default(),
         }
@@ -335,6 +337,9 @@ impl<T> Queue<T> {
         let (demand, waiter) = self.waiting.remove(&place)?;
         let lane = self.lane(&demand);
         self.starts[lane as usize] += u64::from(early.is_none());
+        if lane == Lane::Long && early.is_none() {
+            self.recent_starts.add(place);
+        }
         self.sessions.add(&demand, 1);
         self.running.insert(place, Running { demand, lane, since: now, recall: None, early });
         assert!(
@@ -392,6 +397,9 @@ impl<T> Queue<T> {
         let mut near = due.iter().copied().take_while(|(place, _)| place - oldest <= MAX_PASSED);
         if let Some((place, _)) = near.find(|(_, demand)| demand.blocks_others) {
             return Some(place);
+        }
+        if lane == Lane::Long && self.is_starving(oldest, tally) {
+            return Some(oldest);
         }
         let best_rank = due.iter().map(|(_, demand)| self.rank(demand, tally)).min()?;
         due.retain(|(_, demand)| self.rank(demand, tally) == best_rank);

@@ -4,7 +4,7 @@
 //! its memory back without losing its work, so each role also leaves some free for whoever comes next. And a role's first
 //! query in a lane may use memory that the other lanes have to spare.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use model::RoleId;
 
@@ -15,6 +15,8 @@ use crate::{Demand, Lane, Queue, Tally};
 const APPETITE: usize = 3;
 /// One start in so many pays no heed to roles, so that a role with one endless query is not shut out by a crowd of others.
 const UNRANKED_EVERY: u64 = 4;
+/// That helps only a query whose memory happens to be free. So all wait for one that so many in a row have passed.
+const MAX_OVERTAKINGS: usize = 64;
 
 /// The sums over one role's running queries.
 #[derive(Clone, Copy, Default)]
@@ -46,6 +48,21 @@ impl Sessions {
     }
 }
 
+/// The places of the long queries that last started in their turns.
+#[derive(Default)]
+pub(crate) struct RecentStarts(VecDeque<u64>);
+
+impl RecentStarts {
+    pub fn add(&mut self, place: u64) {
+        self.0.push_front(place);
+        self.0.truncate(MAX_OVERTAKINGS);
+    }
+
+    pub fn have_all_passed(&self, place: u64) -> bool {
+        self.0.len() == MAX_OVERTAKINGS && self.0.iter().all(|started| *started > place)
+    }
+}
+
 impl Tally {
     pub(crate) fn role(&self, demand: &Demand) -> RoleTally {
         self.roles.get(&demand.tenant().role).copied().unwrap_or_default()
@@ -63,6 +80,12 @@ impl<T> Queue<T> {
         let of_share = tally.shares.get(&tenant.share()).map_or(0, |running| running[lane]);
         // Numbers that are not negative have the order of their bits.
         ((of_share as f64 / tenant.relative_weight()).to_bits(), tally.role(demand).running[lane])
+    }
+
+    /// Other roles do not wait for one that its own role's queries keep from its memory.
+    pub(crate) fn is_starving(&self, place: u64, tally: &Tally) -> bool {
+        let (demand, _) = &self.waiting[&place];
+        self.recent_starts.have_all_passed(place) && self.fits_beside(tally.role(demand).long, demand, tally)
     }
 
     /// A session counts once, or its statements could wait for its own cursors. Nor is one held back for whose locks others
@@ -120,6 +143,7 @@ impl<T> Queue<T> {
 
 #[cfg(test)]
 mod tests {
+    use std::hash::{DefaultHasher, Hasher};
     use std::time::{Duration, Instant};
 
     use model::catalog::Tenant;
@@ -167,6 +191,62 @@ mod tests {
             started(&mut queue, now).contains(&"second")
         };
         assert!((30..100).any(&mut has_started));
+    }
+
+    #[test]
+    fn a_large_query_of_a_role_with_an_endless_one_is_not_starved_by_roles_that_overlap() {
+        let mut queue = queue_of(&[(of_role(0, 1, 1000), "endless")]);
+        let now = Instant::now();
+        let mut places = [1, 2].map(|role| queue.join(of_role(role, 20, 1000), "other"));
+        started(&mut queue, now);
+        queue.join(of_role(0, 60, 1000), "large");
+        let mut has_started = |turn: usize| {
+            let next = queue.join(of_role(turn as u32 % 2 + 1, 20, 1000), "other");
+            queue.leave(std::mem::replace(&mut places[turn % 2], next));
+            started(&mut queue, now).contains(&"large")
+        };
+        assert!((0..1000).any(&mut has_started));
+    }
+
+    #[test]
+    fn no_mix_of_queries_has_memory_promised_twice_or_leaves_any_waiting() {
+        for seed in 0..50 {
+            let mut hasher = DefaultHasher::new();
+            let mut below = |bound: usize| {
+                hasher.write_u64(seed);
+                hasher.finish() as usize % bound
+            };
+            let mut queue = queue_of(&[]);
+            let mut now = Instant::now();
+            for step in 0..400 {
+                if step < 150 && below(3) > 0 {
+                    let role = below(5) as u32;
+                    let most = [4, 12, 75][below(3)];
+                    let kind = below(8);
+                    let demand = Demand {
+                        tenant: Some(Tenant { role: RoleId(role), group: RoleId(10 + role / 2), weight: 100 }),
+                        concurrency: (role < 2).then_some(2),
+                        session: below(20) as i32,
+                        shape: Some(below(10) as u64),
+                        is_load: kind == 0,
+                        is_write: kind < 2,
+                        is_memory_retry: kind == 2,
+                        ..demand(1 + below(most), [1, 100, 60_000][below(3)])
+                    };
+                    queue.join(demand, "query");
+                } else if let Some((&place, running)) = queue.running.iter().nth(below(queue.running.len().max(1))) {
+                    let Demand { shape, work, .. } = running.demand;
+                    queue.leave(place);
+                    queue.learn(shape.unwrap(), work, Duration::from_millis(1 << below(16)));
+                }
+                now += Duration::from_millis(1 << below(14));
+                started(&mut queue, now);
+                let promised: usize = queue.running.values().map(|running| running.demand.memory.minimum).sum();
+                assert!(promised <= queue.pool && (promised > 0 || queue.waiting.is_empty()), "seed {seed}");
+                assert!(queue.sessions.0.get(&RoleId(10)).is_none_or(|sessions| sessions.len() <= 2), "seed {seed}");
+            }
+            assert!(queue.waiting.is_empty() && queue.sessions.0.is_empty(), "seed {seed}");
+        }
     }
 
     #[test]
