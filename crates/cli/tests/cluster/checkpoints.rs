@@ -25,6 +25,9 @@ async fn lose_a_host_halfway(settings: &str, query: &str, expected: &[&str], fai
     session.run(&format!("SET ledgerline.file_rows = 500; CREATE TABLE t AS {rows} DISTRIBUTED BY (n)")).await;
     session.run("CREATE TABLE d AS SELECT n AS k, n % 2 AS parity FROM generate_series(0, 999) n").await;
     session.run(&format!("SET ledgerline.round_milliseconds = 5; {settings}")).await;
+    // On a busy machine a handover would begin another attempt, perhaps without the host that is to fail.
+    let disabled = session.value("SHOW ledgerline.disabled_rules").await;
+    session.run(&format!("SET ledgerline.disabled_rules = 'scan_handover, {disabled}'")).await;
     let observer = cluster.connect().await;
     let host = cluster.status().await.on_host("h3");
 
