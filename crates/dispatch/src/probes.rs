@@ -20,7 +20,6 @@ use tokio::sync::Semaphore;
 use crate::attempt::{Attempt, Hindsight};
 use crate::query::Dispatch;
 use crate::rows::Delivery;
-use crate::status::QueryRecord;
 
 /// A query is first probed after this long ...
 const MIN_TIMEOUT: Duration = Duration::from_secs(2);
@@ -124,7 +123,7 @@ impl Dispatch {
 
     /// Runs a probe. It has an id of its own, and is admitted after every query that can start.
     async fn is_empty(&self, options: planner::Options, query: &Rewritten) -> Result<bool> {
-        let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        let record = self.record.for_part(self.view.leader.next_query_id());
         let (planned, _plan_memory) = self.plan_in(&self.context, options, Some(query), &Feedback::default()).await?;
         let attempt = Attempt { is_probe: true, ..self.attempt_of(&record, &Delivery::Keep, Hindsight::default()) };
         let finished = attempt.run(planned.into(), None).await?;

@@ -128,7 +128,7 @@ pub fn fields(query: &Query) -> Fields {
 impl Dispatch {
     /// A copy that can be run too, since it has a record of its own.
     pub(crate) fn as_new_query(&self) -> Dispatch {
-        let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        let record = self.record.for_part(self.view.leader.next_query_id());
         Dispatch { record, ..self.clone() }
     }
 

@@ -23,7 +23,6 @@ use crate::attempt::{Attempt, Hindsight};
 use crate::copy_files;
 use crate::query::Dispatch;
 use crate::rows::Delivery;
-use crate::status::QueryRecord;
 
 /// A query is long if it is expected to take this many nanoseconds of processor time ...
 const LONG_QUERY_NANOS: f64 = 200e6;
@@ -170,7 +169,7 @@ impl Dispatch {
             return None;
         }
         let running = Running { options, rewritten, history: &history, planned: Arc::new(planned) };
-        let record = QueryRecord::new(self.view.leader.next_query_id(), self.record.status().origin);
+        let record = self.record.for_part(self.view.leader.next_query_id());
         let tuning = Tuning { reports_observations: true, ..self.tuning };
         let attempt = Attempt { tuning, ..self.attempt_of(&record, &Delivery::Discard, Hindsight::default()) };
         let began = Instant::now();

@@ -66,6 +66,8 @@ pub struct QueryRecord {
     status: Mutex<QueryStatus>,
     /// A few of the segments that run its latest attempt.
     sampled_segments: Mutex<Vec<Address>>,
+    /// It may read rows that its session's role may not, so that role is not shown its counts.
+    has_owners_rights: bool,
 }
 
 /// The status of one query at one moment.
@@ -185,7 +187,7 @@ impl QueryStatus {
 }
 
 impl QueryRecord {
-    pub fn new(id: QueryId, origin: QueryOrigin) -> Arc<QueryRecord> {
+    pub fn new(id: QueryId, origin: QueryOrigin, has_owners_rights: bool) -> Arc<QueryRecord> {
         let status = QueryStatus {
             id,
             origin,
@@ -201,7 +203,12 @@ impl QueryRecord {
             elapsed: Duration::ZERO,
             queued: Duration::ZERO,
         };
-        Arc::new(QueryRecord { status: Mutex::new(status), sampled_segments: Mutex::default() })
+        Arc::new(QueryRecord { status: Mutex::new(status), sampled_segments: Mutex::default(), has_owners_rights })
+    }
+
+    /// The record of another query, which does a part of this one's work.
+    pub(crate) fn for_part(&self, id: QueryId) -> Arc<QueryRecord> {
+        QueryRecord::new(id, self.status().origin, self.has_owners_rights)
     }
 
     pub(crate) fn sampled_segments(&self) -> Vec<Address> {
@@ -222,7 +229,8 @@ impl QueryRecord {
 
     /// The query has been planned, and is about to wait for admission.
     pub(crate) fn queue(&self, planned: &Planned, segments: usize) {
-        let outline = planner::outline(planned);
+        let mut outline = planner::outline(planned);
+        outline.iter_mut().for_each(|node| node.hides_counts |= self.has_owners_rights);
         let stages = Stages::of(&planned.plan.root, &outline, planned.plan.grid, self.id().attempt);
         let mut file_bytes = 0;
         planned.plan.root.visit(&mut |node| {

@@ -37,7 +37,22 @@ async fn the_history_and_the_audit_say_who_did_what_and_outlast_their_coordinato
     cluster.up().await;
     cluster.await_health().await;
     assert_all_is_there("h0").await;
+    a_change_that_cannot_be_audited_commits_with_a_warning(&cluster).await;
     cluster.assert_nothing_panicked();
+}
+
+async fn a_change_that_cannot_be_audited_commits_with_a_warning(cluster: &Cluster) {
+    let book = cluster.dir().join("h0/coordinator-0/logbook/changes");
+    testbed::eventually("a file in the place of the book's folder", async || {
+        let _ = std::fs::remove_dir_all(&book);
+        std::fs::write(&book, "").ok()
+    })
+    .await;
+    let mut psql = tokio::process::Command::new("psql");
+    let said =
+        psql.args([&cluster.dsn_at("h0", "ledgerline"), "-Xc", "CREATE SCHEMA unaudited"]).output().await.unwrap();
+    assert!(said.status.success(), "{said:?}");
+    assert!(String::from_utf8_lossy(&said.stderr).contains("may be missing from the audit"), "{said:?}");
 }
 
 async fn changes_are_audited_if_they_commit(admin: &Session) {
@@ -81,6 +96,12 @@ async fn a_role_sees_only_its_own(cluster: &Cluster, admin: &Session) {
                  UNION SELECT userid::regrole::text FROM pg_stat_statements ORDER BY 1";
     assert_eq!(ann.rows(users).await, ["ann"]);
     assert!(ann.error("SELECT pg_stat_statements_reset()").await.starts_with("42501"));
+    let definer = "CREATE PROCEDURE add_up() SECURITY DEFINER LANGUAGE sql AS 'SELECT sum(n) FROM loads'";
+    admin.run(definer).await;
+    ann.run("CALL add_up()").await;
+    let plans = "SELECT count(*) FROM gp_query_history WHERE query = 'CALL add_up()' AND plan ~ 'Scan on loads'";
+    assert_eq!(admin.value(plans).await, "1");
+    assert_eq!(ann.value(plans).await, "0", "a function's owner may read rows that its caller may not count");
     admin.run("GRANT pg_read_all_stats TO ann").await;
     assert_eq!(ann.rows(users).await, ["?", "ann", "ledgerline"]);
 }

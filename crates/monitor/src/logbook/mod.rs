@@ -12,11 +12,12 @@ mod entry;
 mod reading;
 
 use std::path::{Path, PathBuf};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, SystemTime};
 
 use model::version::{self, FormatVersion};
-use model::{Result, SqlError};
+use model::{CoordinatorId, Result, SqlError};
 use parking_lot::{Mutex, MutexGuard};
 use tokio::sync::Notify;
 
@@ -48,8 +49,9 @@ struct OpenBook {
     turn: Arc<tokio::sync::Mutex<()>>,
     queue: Mutex<Queue>,
     has_full_frame: Notify,
-    /// The chunk that this process appends to, and its length. Held for the whole of a write, so that frames stay in order.
-    own: tokio::sync::Mutex<Option<(ChunkId, u64)>>,
+    losses: AtomicU64,
+    /// The chunk that this process appends to, and its length.
+    own: Mutex<Option<(ChunkId, u64)>>,
 }
 
 #[derive(Default)]
@@ -68,7 +70,8 @@ impl Logbook {
             turn: Arc::default(),
             queue: Mutex::default(),
             has_full_frame: Notify::new(),
-            own: tokio::sync::Mutex::default(),
+            losses: AtomicU64::new(0),
+            own: Mutex::default(),
         };
         let books = Book::ALL.map(open).map(Arc::new);
         let logbook = Arc::new(Logbook {
@@ -90,6 +93,27 @@ impl OpenBook {
     /// It blocks. The first call checks every file.
     fn chunks(&self) -> MutexGuard<'_, Chunks> {
         self.chunks.get_or_init(|| Mutex::new(Chunks::open(self.folder.clone(), BOOK_BYTES))).lock()
+    }
+
+    fn write_queued(&self, chunks: &mut Chunks, writer: CoordinatorId) -> Result<()> {
+        let Queue { frames, lost } = std::mem::take(&mut *self.queue.lock());
+        if lost > 0 {
+            self.losses.fetch_add(1, Relaxed);
+            tracing::warn!(lost, folder = %self.folder.display(), "entries came faster than the disk took them");
+        }
+        if frames.is_empty() {
+            return Ok(());
+        }
+        let mut own = self.own.lock();
+        // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
+        let has_room = |&(id, length): &(ChunkId, u64)| {
+            chunks.length_of(id) == length && length < CHUNK_BYTES && id.age() < CHUNK_LIFETIME
+        };
+        let (id, length) = own.take().filter(has_room).unwrap_or_else(|| (chunks.new_id(writer), 0));
+        let bytes = frames.iter().map(|entries| chunks::frame(entries)).collect::<Vec<_>>().concat();
+        chunks.append(id, length, &bytes).inspect_err(|_| _ = self.losses.fetch_add(1, Relaxed))?;
+        *own = Some((id, length + bytes.len() as u64));
+        Ok(())
     }
 
     async fn with_chunks<T: Send + 'static>(
@@ -134,31 +158,16 @@ impl Logbook {
         })
     }
 
-    /// Writes what is queued to this coordinator's disk.
+    /// How many times this process has lost entries of a book. Whoever writes takes everybody's entries from the queue,
+    /// so a flush may succeed only because another's write has failed.
+    pub fn losses(&self, book: Book) -> u64 {
+        self.book(book).losses.load(Relaxed)
+    }
+
+    /// Writes what is queued to this coordinator's disk. A caller that is cancelled takes no entries with it.
     async fn write_queued(&self, book: Book) -> Result<()> {
-        let book = self.book(book);
-        let mut own = book.own.lock().await;
-        let Queue { frames, lost } = std::mem::take(&mut *book.queue.lock());
-        if lost > 0 {
-            tracing::warn!(lost, folder = %book.folder.display(), "entries came faster than the disk took them");
-        }
-        if frames.is_empty() {
-            return Ok(());
-        }
-        let writer = self.others.locator.coordinator().id();
-        let last = own.take();
-        let write = move |chunks: &mut Chunks| {
-            // Others may have more of a chunk than damage has left here, so one that was cut short is not written again.
-            let has_room = |&(id, length): &(ChunkId, u64)| {
-                chunks.length_of(id) == length && length < CHUNK_BYTES && id.age() < CHUNK_LIFETIME
-            };
-            let (id, length) = last.filter(has_room).unwrap_or_else(|| (chunks.new_id(writer), 0));
-            let bytes = frames.iter().map(|entries| chunks::frame(entries)).collect::<Vec<_>>().concat();
-            chunks.append(id, length, &bytes)?;
-            Ok((id, length + bytes.len() as u64))
-        };
-        *own = Some(book.with_chunks(write).await?);
-        Ok(())
+        let (open, writer) = (self.book(book).clone(), self.others.locator.coordinator().id());
+        self.book(book).with_chunks(move |chunks| open.write_queued(chunks, writer)).await
     }
 }
 

@@ -88,6 +88,7 @@ impl Session {
 
     async fn record_changes(&mut self, key: u64) -> Result<()> {
         let monitor = self.warehouse.monitor.clone();
+        let losses = monitor.logbook.losses(Book::Changes);
         for (position, change) in std::mem::take(&mut self.audited).into_iter().enumerate() {
             let action = Action { outcome: Outcome::OfCommit { key, is_first: position == 0 }, ..change.action };
             let is_filling_up = monitor.logbook.record(Book::Changes, self.actor(), Event::Audit(action));
@@ -95,7 +96,11 @@ impl Session {
                 monitor.logbook.flush(Book::Changes).await?;
             }
         }
-        monitor.logbook.flush(Book::Changes).await
+        monitor.logbook.flush(Book::Changes).await?;
+        if monitor.logbook.losses(Book::Changes) != losses {
+            return Err(std::io::Error::other("the coordinator's disk did not take some entries").into());
+        }
+        Ok(())
     }
 }
 

@@ -137,7 +137,7 @@ impl Session {
             application_name: activity.application_name.clone(),
             text: activity.text.clone(),
         };
-        let record = QueryRecord::new(id, origin);
+        let record = QueryRecord::new(id, origin, self.routines.scope.has_owners_rights);
         if let Some(recording) = &mut self.recording {
             recording.add_query(Some(record.clone()));
         }

@@ -25,9 +25,10 @@ pub fn without_passwords(sql: &str) -> &str {
 
 /// Whether a statement speaks of a secret anywhere, even within a name or a function's body, or has a URL that may carry one.
 pub(super) fn may_hold_secret(sql: &str) -> bool {
-    const WORDS: [&str; 8] = ["password", "passwd", "secret", "credential", "token", "access_key", "api_key", "crypt"];
+    const WORDS: &str =
+        "password passwd pwd passphrase secret credential token access_key api_key apikey private_key crypt";
     let sql = sql.to_ascii_lowercase();
-    WORDS.iter().any(|word| sql.contains(word))
+    WORDS.split(' ').any(|word| sql.contains(word))
         || sql.split_once("://").is_some_and(|(_, rest)| rest.contains(['@', '?']))
 }
 

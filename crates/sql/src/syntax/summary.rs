@@ -17,7 +17,8 @@ pub(super) fn summarize(text: &Text) -> Summary {
         Some((last, others)) if last.is_semicolon() => others,
         _ => &text.tokens,
     };
-    let is_guarded = may_hold_secret(&text.sql);
+    // The constants of an EXECUTE are parameters, of a statement whose words are elsewhere.
+    let is_guarded = may_hold_secret(&text.sql) || tokens.iter().any(|token| token.kind == TokenKind::Execute);
     // A setting's value may be a bare word.
     let is_assignment = |token: &Token| matches!(token.kind, TokenKind::To | TokenKind::Ascii61);
     let tokens = match tokens.iter().position(is_assignment) {
@@ -90,6 +91,8 @@ mod tests {
             "CALL set_Password('a', 'hunter2')",
             "SET app.api_token = 'hunter2'",
             "SET app.secret = hunter2",
+            "EXPLAIN EXECUTE add_login('a', 'hunter2')",
+            "INSERT INTO source VALUES ('Uid=a;Pwd=hunter2')",
             "COPY t FROM 's3://key:hunter2@lake/a.csv'",
             "COPY t FROM 'https://lake/a.csv?X-Amz-Signature=hunter2'",
         ] {
