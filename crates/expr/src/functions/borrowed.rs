@@ -18,8 +18,6 @@ pub const FUNCTIONS: &[Overload] = &[
 ];
 
 fn try_cast(r: Row) -> Result<Cell> {
-    // `convert` takes only those pairs of types that have a cast.
-    crate::coerce(Expr::null(r.ty(0)), r.call.ty, crate::Coercion::Explicit)?;
     if r.is_null(0) {
         return Ok(Cell::Null);
     }

@@ -16,6 +16,10 @@ const MAX_PLACES_KEPT: i128 = 22;
 /// with one argument. SQL's special syntax goes by PostgreSQL's function names (`extract`, `substring`, `btrim`,
 /// `timezone`, `like_escape`). `nullif`, `greatest`, `least`, `now` and `current_date` are functions too.
 pub fn call(name: &str, args: Vec<Expr>) -> Result<Expr> {
+    if let ("(try_cast)", [value, wanted]) = (name, &args[..]) {
+        // A pair of types that has no cast is a mistake, and not a bad value.
+        coerce(Expr::null(value.ty()), wanted.ty(), Coercion::Explicit)?;
+    }
     let args = match (name, &args[..]) {
         // Converting the result back from an instant would move a time that the clocks skip.
         ("nullif", [a, b]) if (a.ty(), b.ty()) == (Type::Timestamp, Type::TimestampTz) => {

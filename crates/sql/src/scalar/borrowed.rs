@@ -29,8 +29,6 @@ impl Binder<'_> {
         let value = resolve_unknown(self.scalar(operand)?)?;
         let is_plain = |ty: Type| !ty.has_records() && !matches!(ty.element().unwrap_or(ty), Type::Reg(_));
         refuse(!is_plain(value.ty()) || !is_plain(target.ty), "TRY_CAST of a row or of an object's name")?;
-        // A pair of types that has no cast is a mistake, and not a bad value.
-        expr::coerce(Expr::null(value.ty()), target.ty, Coercion::Explicit)?;
         round_time(expr::call("(try_cast)", vec![value, Expr::null(target.ty)])?, target.second_digits)
     }
 
