@@ -49,6 +49,8 @@ async fn writers_wait_only_for_their_own_rows_and_then_see_the_new_ones() {
         assert_eq!(first.value(&format!("SELECT count(*), sum(n) FROM {table}")).await, "99|9", "{table}");
     }
     keys_are_locked_by_value(&first, &second).await;
+    a_key_has_one_lock_however_it_is_stored(&first, &second).await;
+    a_large_merge_never_goes_on_without_locks(&first, &second).await;
     waits_are_shown_and_can_end(&first, &second).await;
     an_old_snapshot_fails_only_for_a_row_that_has_changed(&first, &second).await;
 }
@@ -107,6 +109,44 @@ async fn keys_are_locked_by_value(first: &Session, second: &Session) {
     first.run("BEGIN; INSERT INTO t VALUES (10001, 0)").await;
     second.run("INSERT INTO t SELECT 10000 + i, 0 FROM generate_series(1, 6000) i").await;
     assert_fails(first, "COMMIT", "23505").await;
+}
+
+async fn a_key_has_one_lock_however_it_is_stored(first: &Session, second: &Session) {
+    first.run("CREATE TABLE sale (id int PRIMARY KEY, day int) PARTITION BY LIST (day)").await;
+    first.run("CREATE TABLE sale_1 PARTITION OF sale FOR VALUES IN (1)").await;
+    let in_a_new_partition = "CREATE TABLE sale_2 PARTITION OF sale FOR VALUES IN (2);
+        INSERT INTO sale VALUES (4, 2) ON CONFLICT DO NOTHING";
+    for (own, other) in [
+        ("INSERT INTO sale VALUES (1, 1)", "INSERT INTO sale_1 VALUES (1, 1)"),
+        ("INSERT INTO sale_1 VALUES (2, 1)", "INSERT INTO sale VALUES (2, 1)"),
+        ("UPDATE sale SET id = 3 WHERE id = 1", "INSERT INTO sale VALUES (3, 1)"),
+        (in_a_new_partition, "INSERT INTO sale VALUES (4, 1)"),
+    ] {
+        first.run(&format!("BEGIN; {own}")).await;
+        tokio::join!(assert_fails(second, other, "23505"), once_awaited(first, "COMMIT"));
+    }
+    assert_eq!(first.rows("SELECT * FROM sale ORDER BY id").await, ["2|1", "3|1", "4|2"]);
+
+    first.run("CREATE TABLE hinted (id int UNIQUE NOT ENFORCED) DISTRIBUTED RANDOMLY").await;
+    let if_new = "INSERT INTO hinted VALUES (1) ON CONFLICT DO NOTHING";
+    first.run(&format!("BEGIN; {if_new}")).await;
+    tokio::join!(second.run(if_new), once_awaited(first, "COMMIT"));
+    assert_eq!(first.rows("TABLE hinted").await, ["1"]);
+}
+
+async fn a_large_merge_never_goes_on_without_locks(small: &Session, large: &Session) {
+    let touch = "UPDATE keyless SET n = n + 1 WHERE id = 50";
+    let many = "MERGE INTO keyless USING generate_series(1001, 7000) i ON id = i \
+                WHEN NOT MATCHED THEN INSERT VALUES (i, 0); COMMIT";
+    small.run(&format!("BEGIN; {}", merge("keyless", 1001))).await;
+    large.run(&format!("BEGIN; {touch}")).await;
+    let close_the_cycle = async {
+        once_awaited(small, "SELECT").await;
+        assert_fails(small, touch, "40P01").await;
+        small.run("ROLLBACK").await;
+    };
+    tokio::join!(large.run(many), close_the_cycle);
+    assert_eq!(small.value("SELECT count(*), count(DISTINCT id) FROM keyless WHERE id > 1000").await, "6000|6000");
 }
 
 async fn waits_are_shown_and_can_end(first: &Session, second: &Session) {

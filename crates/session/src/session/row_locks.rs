@@ -78,6 +78,14 @@ fn is_repeatable(bound: &Bound) -> bool {
     }
 }
 
+fn merges_new_rows(statement: &Statement) -> bool {
+    match statement {
+        Statement::Explain { statement, analyze: true, .. } => merges_new_rows(statement),
+        Statement::Write(write) => write.targets.iter().any(|target| target.matched_by.is_some()),
+        _ => false,
+    }
+}
+
 fn escalated<T: From<ObjectId>>(locks: &[(ObjectId, LockMode)]) -> Vec<(T, LockMode)> {
     locks.iter().map(|&(object, mode)| (object.into(), mode.escalated())).collect()
 }
@@ -132,7 +140,9 @@ impl Session {
         let (tables, others): (Vec<_>, Vec<_>) =
             locks.iter().partition(|(object, mode)| mode.needs_row_locks() && root_of(*object).is_some());
         let transaction = self.open_transaction();
-        if bound.locks_rows || !tables.iter().any(|(table, _)| transaction.holds(*table, LockMode::needs_row_locks)) {
+        let shares_one = tables.iter().any(|(table, _)| transaction.holds(*table, LockMode::needs_row_locks));
+        // Without locks, only a row that two have deleted would be noticed, and not one that was read or found missing.
+        if bound.locks_rows || merges_new_rows(&bound.statement) || !shares_one {
             return self.take_locks(&escalated(locks)).await;
         }
         let before = transaction.locks();
