@@ -165,6 +165,17 @@ impl Expr {
         })
     }
 
+    /// Whether evaluating it tells nothing of a row, even if it was written to: it can neither fail nor have an effect.
+    pub fn is_leakproof(&self) -> bool {
+        let may_leak = |node: &Expr| match node {
+            Expr::Call { name, args, ty } => {
+                resolved(name, args).is_none_or(|overload| !(overload.is_leakproof)(args, *ty))
+            }
+            _ => false,
+        };
+        !self.can_fail() && !self.is_volatile() && !self.any_node(may_leak)
+    }
+
     /// Whether it is sure to be NULL when all the columns for which `is_null` holds are.
     pub fn is_null_when(&self, is_null: &dyn Fn(ColumnId) -> bool) -> bool {
         let null = |expr: &Expr| expr.is_null_when(is_null);

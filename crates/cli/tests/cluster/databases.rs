@@ -81,12 +81,14 @@ async fn each_database_has_its_own_objects_through_a_dump_a_restore_and_a_drop()
 
 async fn nothing_of_one_shows_in_the_other(first: &Session, sales: &Session) {
     let view = sales.value("SELECT 'total'::regclass::oid").await;
+    let table = sales.value("SELECT 'pay'::regclass::oid").await;
     let sequence = sales.value("SELECT 'pay_id_seq'::regclass::oid").await;
     sales.run("CREATE SCHEMA east; COMMENT ON SCHEMA east IS 'east'; CREATE TEMP TABLE east (n int)").await;
     sales.run("ALTER DEFAULT PRIVILEGES GRANT SELECT ON TABLES TO bob; CREATE TABLE gone AS SELECT 1 AS n").await;
     sales.run("DROP TABLE gone").await;
     for trace in [
         &format!("pg_class WHERE oid = {view} OR pg_get_viewdef({view}) IS NOT NULL"),
+        &format!("pg_database WHERE pg_relation_size({table}) IS NOT NULL"),
         "pg_namespace WHERE nspname = 'east' OR nspname LIKE 'pg_temp%'",
         "pg_description WHERE description = 'east'",
         "pg_proc WHERE proowner = 'ann'::regrole",

@@ -160,6 +160,14 @@ const PROBES: [&str; 26] = [
     "count(*) FROM (WITH c AS (SELECT # AS n FROM @) SELECT FROM c WHERE n = 2 UNION ALL SELECT FROM c WHERE n = 3) u",
 ];
 
+/// Each fails for a hidden row alone, in a function that the planner otherwise takes to be infallible.
+const CONTRIVED: [&str; 4] = [
+    r"note LIKE 'secre\'",
+    r"'ab' ILIKE CASE note WHEN 'secret' THEN 'a\' END",
+    "date_part(CASE note WHEN 'secret' THEN note END, now()) = 1",
+    "date_part('year', CASE note WHEN 'secret' THEN time '01:00' END) = 1",
+];
+
 #[tokio::test]
 async fn nothing_that_can_fail_is_computed_for_a_hidden_row() {
     let cluster = Cluster::start(LEDGERLINE, 2, 1).await;
@@ -171,6 +179,16 @@ async fn nothing_that_can_fail_is_computed_for_a_hidden_row() {
         for probe in PROBES {
             let sql = format!("SELECT {}", probe.replace('@', &format!("{relation} t")).replace('#', value));
             failed.extend(ann.try_rows(&sql).await.is_err().then_some(sql));
+        }
+    }
+    for (relation, _) in relations {
+        for condition in CONTRIVED {
+            for sql in [
+                format!("SELECT count(*) FROM {relation} WHERE {condition}"),
+                format!("SELECT {condition} FROM {relation} t JOIN shown s ON s.id = t.kind"),
+            ] {
+                failed.extend(ann.try_rows(&sql).await.is_err().then_some(sql));
+            }
         }
     }
     assert!(failed.is_empty(), "{}", failed.join("\n"));

@@ -79,7 +79,7 @@ impl Filter {
                     filters.push(Filter {
                         zone_test,
                         columns: inputs.iter().map(|id| position(columns, *id)).collect::<Result<_>>()?,
-                        movable: !condition.can_fail() && !condition.is_volatile(),
+                        movable: condition.is_leakproof(),
                         test: RowTest::Expression(Evaluator::new(&condition, &inputs, context)?),
                         verdicts: Mutex::default(),
                     });

@@ -35,7 +35,8 @@ pub const FUNCTIONS: &[Overload] = &[
         .infallible_if(has_room),
     function("/", &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(&r.numeric(0), &r.numeric(1))?))
         .kernel(divide_all)
-        .infallible_if(divides_by_one_or_more),
+        .infallible_if(divides_by_one_or_more)
+        .not_leakproof(),
     function(MEAN, &[Numeric, Numeric], Numeric, |r| ok(numeric::divide(&r.numeric(0), &r.numeric(1))?))
         .kernel(means)
         .means(Meaning::Average)

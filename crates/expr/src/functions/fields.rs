@@ -25,32 +25,53 @@ pub const FUNCTIONS: &[Overload] = &[
         .refined(field_type)
         .kernel(extract_all)
         .infallible_if(is_finite_field)
+        .leakproof_if(has_field)
         .means(CalendarField),
-    function("extract", &[Text, Time], Numeric, extract).refined(field_type).infallible().means(DurationField),
+    function("extract", &[Text, Time], Numeric, extract)
+        .refined(field_type)
+        .infallible()
+        .leakproof_if(has_field)
+        .means(DurationField),
     function("extract", &[Text, Timestamp], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
         .infallible_if(is_finite_field)
+        .leakproof_if(has_field)
         .means(CalendarField),
     function("extract", &[Text, TimestampTz], Numeric, extract)
         .stable()
         .refined(field_type)
         .kernel(extract_all)
         .infallible_if(is_finite_field)
+        .leakproof_if(has_field)
         .means(CalendarField),
     function("extract", &[Text, Interval], Numeric, extract)
         .refined(field_type)
         .kernel(extract_all)
         .infallible()
+        .leakproof_if(has_field)
         .means(DurationField),
-    function("date_part", &[Text, Date], Float8, date_part).kernel(date_part_all).infallible().means(CalendarField),
-    function("date_part", &[Text, Time], Float8, date_part).infallible().means(DurationField),
+    // The date may be too late for a timestamp.
+    function("date_part", &[Text, Date], Float8, date_part)
+        .kernel(date_part_all)
+        .infallible()
+        .not_leakproof()
+        .means(CalendarField),
+    function("date_part", &[Text, Time], Float8, date_part).infallible().leakproof_if(has_field).means(DurationField),
     function("date_part", &[Text, Timestamp], Float8, date_part)
         .kernel(date_part_all)
         .infallible()
+        .leakproof_if(has_field)
         .means(CalendarField),
-    function("date_part", &[Text, TimestampTz], Float8, date_part).stable().infallible().means(CalendarField),
-    function("date_part", &[Text, Interval], Float8, date_part).infallible().means(DurationField),
+    function("date_part", &[Text, TimestampTz], Float8, date_part)
+        .stable()
+        .infallible()
+        .leakproof_if(has_field)
+        .means(CalendarField),
+    function("date_part", &[Text, Interval], Float8, date_part)
+        .infallible()
+        .leakproof_if(has_field)
+        .means(DurationField),
     function("date_trunc", &[Text, Timestamp], Timestamp, |r| truncate(r, &Zone::Utc))
         .kernel(truncate_all)
         .means(PeriodStart),
@@ -89,6 +110,17 @@ fn grows(unit: Unit) -> bool {
 /// Whether even an infinite date has a finite value of the field, or none.
 fn is_finite_field(args: &[Expr], _: Type) -> bool {
     matches!(&args[0], Expr::Literal(Value::Text(name), _) if Unit::named(name).is_some_and(|unit| !grows(unit)))
+}
+
+/// Whether the unit is a constant, and one that the value's type has.
+fn has_field(args: &[Expr], _: Type) -> bool {
+    let Expr::Literal(Value::Text(name), _) = &args[0] else { return false };
+    Unit::named(name).is_some_and(|unit| match args[1].ty() {
+        Interval => matches!(unit, Unit::Day) || unit.months().is_some() || time_field(unit, 0).is_some(),
+        Time => time_field(unit, 0).is_some(),
+        Date => date_field(unit, 0).is_some(),
+        ty => timestamp_field(unit, 0, (ty == TimestampTz).then_some(0)).is_some(),
+    })
 }
 
 fn field_type(args: &[Expr]) -> Option<Type> {

@@ -10,12 +10,13 @@ use arrow::array::{Array, ArrayRef, AsArray, BooleanArray, StringArray};
 use arrow::buffer::BooleanBuffer;
 use hashbrown::hash_map::{Entry, HashMap};
 use memchr::memmem::{self, Finder};
-use model::Result;
 use model::Type::{Bool, Char, Text};
+use model::{Result, Type};
 
 use super::call::{Call, Row};
-use super::string::check_work;
+use super::string::{check_work, short_constant};
 use super::{Meaning, Overload, function, ok};
+use crate::Expr;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
 use crate::vector::loops::either_null;
@@ -25,27 +26,35 @@ pub const FUNCTIONS: &[Overload] = &[
         .sees_padding()
         .kernel(|c, a| like_all(c, a, false))
         .infallible()
+        .leakproof_if(has_sound_pattern)
         .means(Meaning::Like),
     function("!~~", &[Text, Text], Bool, |r| ok(!like(r, false)?))
         .sees_padding()
         .kernel(|c, a| negated(like_all(c, a, false)))
         .infallible()
+        .leakproof_if(has_sound_pattern)
         .means(Meaning::Mismatch),
     function("~~*", &[Text, Text], Bool, |r| ok(like(r, true)?))
         .sees_padding()
         .kernel(|c, a| like_all(c, a, true))
         .infallible()
+        .leakproof_if(has_sound_pattern)
         .means(Meaning::Like),
     function("!~~*", &[Text, Text], Bool, |r| ok(!like(r, true)?))
         .sees_padding()
         .kernel(|c, a| negated(like_all(c, a, true)))
         .infallible()
+        .leakproof_if(has_sound_pattern)
         .means(Meaning::Mismatch),
     function("like_escape", &[Text, Text], Text, with_backslashes),
     // What every match of a pattern starts with.
     function("(fixed_prefix)", &[Text], Text, |r| ok(r.text(0).split(['%', '_', '\\']).next())).infallible(),
     function("(successor)", &[Text], Text, |r| ok(successor(r.text(0)))).infallible(),
 ];
+
+fn has_sound_pattern(args: &[Expr], _: Type) -> bool {
+    short_constant(&args[1]).is_some_and(|pattern| !pattern.ends_with('\\'))
+}
 
 /// A text that is after all those that start with this one, if there is any.
 fn successor(prefix: &str) -> Option<String> {

@@ -199,6 +199,8 @@ pub(crate) struct Overload {
     /// Whether its result is the same wherever an array's subscripts start.
     pub ignores_subscripts: bool,
     pub is_infallible: Proof,
+    /// Some calls count as infallible since only absurd arguments fail them. This says that not even those can.
+    pub is_leakproof: Proof,
     pub meaning: Option<Meaning>,
 }
 
@@ -227,6 +229,7 @@ const fn overload(names: &'static str, parameters: &'static [Type], returns: Typ
         keeps_lower_bound: false,
         ignores_subscripts: false,
         is_infallible: |_, _| false,
+        is_leakproof: |_, _| true,
         meaning: None,
     }
 }
@@ -287,6 +290,14 @@ impl Overload {
 
     const fn infallible_if(self, is_infallible: Proof) -> Self {
         Self { is_infallible, ..self }
+    }
+
+    const fn leakproof_if(self, is_leakproof: Proof) -> Self {
+        Self { is_leakproof, ..self }
+    }
+
+    const fn not_leakproof(self) -> Self {
+        self.leakproof_if(|_, _| false)
     }
 
     const fn means(self, meaning: Meaning) -> Self {

@@ -26,8 +26,14 @@ use crate::vector::loops::array_of;
 pub const FUNCTIONS: &[Overload] = &[
     writer("|| textcat", &[Text, Text], Text, |r, out| write_all([r.text(0), r.text(1)], out))
         .kernel(concatenate_all)
-        .infallible(),
-    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out)).stable().variadic().sees_nulls().infallible(),
+        .infallible()
+        .not_leakproof(),
+    writer("concat", &[ANY], Text, |r, out| join(r, 0, "", out))
+        .stable()
+        .variadic()
+        .sees_nulls()
+        .infallible()
+        .not_leakproof(),
     writer(
         "concat_ws",
         &[Text, ANY],
@@ -86,9 +92,16 @@ pub const FUNCTIONS: &[Overload] = &[
         .kernel(|call, args| {
             (args.len() == 1).then(|| excerpts(&call.views(args), args, |text| text.trim_matches(' ')))?
         })
-        .infallible(),
-    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?))).optional(1).infallible(),
-    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?))).optional(1).infallible(),
+        .infallible()
+        .leakproof_if(has_short_set),
+    function("ltrim", &[Text, Text], Text, |r| ok(r.text(0).trim_start_matches(trimmed(r)?)))
+        .optional(1)
+        .infallible()
+        .leakproof_if(has_short_set),
+    function("rtrim", &[Text, Text], Text, |r| ok(r.text(0).trim_end_matches(trimmed(r)?)))
+        .optional(1)
+        .infallible()
+        .leakproof_if(has_short_set),
     function("lpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok(fill + text))).optional(1),
     function("rpad", &[Text, Int4, Text], Text, |r| padding(r).and_then(|(text, fill)| ok([text, &fill].concat())))
         .optional(1),
@@ -350,6 +363,19 @@ pub fn check_work(a: &str, b: &str) -> Result<()> {
     } else {
         Ok(())
     }
+}
+
+/// A text that [`check_work`] allows beside any value.
+pub fn short_constant(expr: &Expr) -> Option<&str> {
+    const MAX_BYTES: usize = 64;
+    match expr {
+        Expr::Literal(Value::Text(text), _) if text.len() <= MAX_BYTES => Some(text.as_str()),
+        _ => None,
+    }
+}
+
+fn has_short_set(args: &[Expr], _: model::Type) -> bool {
+    args.get(1).is_none_or(|set| short_constant(set).is_some())
 }
 
 /// It is called for each character of another text.

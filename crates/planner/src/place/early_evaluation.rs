@@ -170,8 +170,7 @@ impl Text {
         let may_move = is_short
             && !columns.is_empty()
             && columns.is_subset(&self.names)
-            && !expr.can_fail()
-            && !expr.is_volatile()
+            && expr.is_leakproof()
             && !expr.needs_coordinator()
             && (!self.is_null_extended || expr.is_null_when(&|_| true));
         let mut early = may_move.then(|| expr.clone())?;

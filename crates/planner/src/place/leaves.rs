@@ -92,7 +92,7 @@ impl Planner<'_> {
         // Those that can fail go last and in the query's order, as an earlier one may be their guard.
         let rank = |filter: &Expr| {
             let work = size(filter) as f64 + profile.width_of(filter.columns());
-            if filter.can_fail() { u64::MAX } else { (work / (1.001 - profile.selectivity(filter))) as u64 }
+            if filter.is_leakproof() { (work / (1.001 - profile.selectivity(filter))) as u64 } else { u64::MAX }
         };
         if filters.len() > 1 && !filters.is_sorted_by_key(rank) && self.rules().try_fire(Rule::FilterReordering) {
             filters.sort_by_cached_key(rank);

@@ -16,16 +16,12 @@ use plan::logical::Logical;
 
 use crate::scalar::{ColumnSet, ids};
 
-pub fn is_leakproof(expr: &Expr) -> bool {
-    !expr.can_fail() && !expr.is_volatile()
-}
-
-/// The outputs of a plan that stand for no expression which is not.
+/// The outputs of a plan that stand for no expression which is not leakproof.
 pub fn leakproof_outputs(node: &Logical) -> ColumnSet {
     let of_inputs: ColumnSet = node.inputs().into_iter().flat_map(leakproof_outputs).collect();
     match node {
         Logical::Project { exprs, .. } => {
-            let safe = exprs.iter().filter(|(_, expr)| is_leakproof(expr) && expr.columns().is_subset(&of_inputs));
+            let safe = exprs.iter().filter(|(_, expr)| expr.is_leakproof() && expr.columns().is_subset(&of_inputs));
             safe.map(|(column, _)| column.id).collect()
         }
         Logical::UnionAll { columns, inputs } => {
@@ -50,7 +46,7 @@ pub fn remove(root: &mut Logical, rules: &Rules) {
 }
 
 fn remove_beneath(above: Above, node: &mut Logical, rules: &Rules) {
-    let all_are_leakproof = || node.exprs().into_iter().all(is_leakproof) && !node.properties().can_fail;
+    let all_are_leakproof = || node.exprs().into_iter().all(Expr::is_leakproof) && !node.properties().can_fail;
     let own = match node {
         Logical::Aggregate { .. } => Above::Nothing,
         // A projection is evaluated early only as part of a condition.

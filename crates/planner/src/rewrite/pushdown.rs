@@ -11,7 +11,7 @@ use itertools::Itertools;
 use model::{Rule, Rules, Value};
 use plan::logical::{CteId, JoinKind, Logical};
 
-use super::barriers::{is_leakproof, leakproof_outputs};
+use super::barriers::leakproof_outputs;
 use super::implied::{carried_across, restricted_to};
 use super::{map_inputs, writes};
 use crate::scalar::{
@@ -134,7 +134,7 @@ impl Pushdown<'_> {
         // An output that could fail would be computed for hidden rows too, as part of the predicate.
         let safe = if let Logical::Barrier { input } = &node { Some(leakproof_outputs(input)) } else { None };
         let may_pass = |predicate: &Expr| match &safe {
-            Some(safe) => is_leakproof(predicate) && predicate.columns().is_subset(safe),
+            Some(safe) => predicate.is_leakproof() && predicate.columns().is_subset(safe),
             None => !(has_groups && tells_equal_values_apart(predicate)),
         };
         hand_down_if(may_pass, &mut predicates, &passable, &mut below, self.rules());

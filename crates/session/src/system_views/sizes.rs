@@ -60,9 +60,10 @@ fn measure(live: &Live) -> Pending<'_, ()> {
 fn relation_size(live: &Live, args: Args) -> Result<Value> {
     // As in PostgreSQL, the bytes of a partitioned table are its partitions', so that a sum counts them once.
     let id = args.object(0);
-    let is_partitioned =
-        live.watcher.view.catalog.root_table(id).is_some_and(|it| it.id == id && it.partitioning.is_declared());
-    match live.watcher.sizes.get().and_then(|sizes| sizes.get(&id)).filter(|_| !is_partitioned) {
+    // The sizes are those of every database's tables, and the catalog has only this one's.
+    let has_files =
+        live.watcher.view.catalog.root_table(id).is_some_and(|it| it.id != id || !it.partitioning.is_declared());
+    match live.watcher.sizes.get().and_then(|sizes| sizes.get(&id)).filter(|_| has_files) {
         Some(size) => Ok(size.total.bytes.into_value()),
         None => Ok(zero_if_exists(live, id)),
     }
