@@ -74,9 +74,10 @@ def trial(cluster, name, clients, attempt):
     faults += [f"a panic: {panic}" for panic in cluster.panics()[panics:][:1]]
     faults += ["over a cap"] * any((peak or 0) > process["memory_cap_bytes"] for process, peak in peaks)
     deadline = time.monotonic() + 10
-    while open_spill_files(processes) and time.monotonic() < deadline:
+    # A process tries its spill disk now and then, so a second look could find that file.
+    while (left := open_spill_files(processes)) and time.monotonic() < deadline:
         time.sleep(0.1)
-    faults += ["spill files were left"] * bool(open_spill_files(processes))
+    faults += ["spill files were left"] * bool(left)
     primary, mirror, coordinator = (max(peak or 0 for p, peak in peaks if p["role"] == role) >> 20 for role in ("primary", "mirror", "coordinator"))
     endings = ", ".join(f"{count} {ending}" for ending, count in Counter(ending for ending, _ in outcomes).most_common(3))
     print(f"{name:18} x{clients:<3} {seconds:5.1f} s  primary {primary:4} MiB  mirror {mirror:4} MiB  coordinator {coordinator:4} MiB  neighbour {slowest:4.1f} s  {endings}", end="")

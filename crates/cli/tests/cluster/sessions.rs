@@ -365,6 +365,8 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
             .await;
         sleep(Duration::from_millis(100)).await;
     }
+    let _first = start_load(&doomed).await;
+    eventually("a load of another kind passes them", async || (count("running").await == loads).then_some(())).await;
     let (_session, mut last) = start_load(&other).await;
     eventually("it waits for another coordinator's loads", async || (count("queued").await == 2).then_some(())).await;
     sleep(Duration::from_millis(500)).await;

@@ -329,8 +329,10 @@ impl Writer {
     fn cast(&mut self, operand: &Expr, target: &ast::TypeName) -> Result<()> {
         match operand {
             _ if target.name == "record" && matches!(&operand.kind, ExprKind::Star(_)) => self.node(operand),
-            // The constant has this type already.
-            _ if self.is_constant(operand) && target.modifiers.is_empty() => self.node(operand),
+            // The constant has this type already. A qualified name is a domain's, which may imply modifiers.
+            _ if self.is_constant(operand) && target.modifiers.is_empty() && !target.name.contains('.') => {
+                self.node(operand)
+            }
             _ => self.cast_to(operand, &spell_type_name(target)),
         }
     }

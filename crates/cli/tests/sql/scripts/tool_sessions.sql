@@ -29,7 +29,7 @@ SELECT count(*), current_setting('transaction_isolation') FROM spans;
 DELETE FROM spans;
 ROLLBACK;
 SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ WRITE;
-SELECT count(*), current_setting('transaction_isolation') FROM spans;
+SHOW transaction_isolation; SELECT count(*), current_setting('transaction_isolation') FROM spans;
 -- expect: 0A000
 DELETE FROM spans;
 RESET default_transaction_isolation;
@@ -52,11 +52,16 @@ SELECT to_regclass('draft') IS NULL, to_regclass('drafts') IS NULL, to_regclass(
 
 SELECT 'a'::information_schema.sql_identifier::text, 'b'::information_schema.character_data::text, 'YES'::information_schema.yes_or_no::text,
     3::information_schema.cardinal_number + 1, '2027-01-01 00:00:00.126Z'::information_schema.time_stamp::text;
-SELECT '{int4,NULL,"character varying",25}'::regtype[]::text, ARRAY[23, 16]::oid[]::regtype[]::text[], '{spans}'::regclass[]::text;
+SELECT '{int4,NULL,"character varying",25}'::regtype[]::text, ARRAY[23, 16]::oid[]::regtype[]::text[], ARRAY['spans'::regclass]::text;
+BEGIN; SELECT '{spans}'::regclass[]::text;
+COMMIT;
+-- expect: 0A000
+CREATE VIEW listed AS SELECT '{spans}'::regclass[]::text;
 SELECT attname FROM pg_attribute WHERE attrelid = 'spans'::regclass AND attnum > 0 AND atttypid = ANY ('{interval,text}'::regtype[]);
 SELECT '{nothing}'::regtype[];
 CREATE FUNCTION pair(int, text) RETURNS int LANGUAGE sql AS 'SELECT 1';
-SELECT proargtypes::regtype[]::text, (proargtypes::regtype[])[0]::text FROM pg_proc WHERE oid = 'pair'::regproc;
+BEGIN; SELECT proargtypes::regtype[]::text, (proargtypes::regtype[])[0]::text FROM pg_proc WHERE oid = 'pair'::regproc;
+COMMIT;
 
 CREATE UNIQUE INDEX by_span ON spans (span, n);
 SELECT attname, attnum, atttypid::int FROM pg_attribute WHERE attrelid = 'by_span'::regclass ORDER BY attnum;
