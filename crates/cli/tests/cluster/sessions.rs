@@ -335,46 +335,36 @@ async fn a_coordinators_queries_are_listed_from_the_moment_that_it_is_back() {
 
 #[tokio::test]
 async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a_dead_one() {
-    let (cluster, _, folder) = crate::loading::cluster_with_folder(3, 1).await;
-    crate::loading::write(&folder, "one", "1\n");
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let status = cluster.status().await;
     let [leader, doomed, other] = coordinators(&status);
     let observer = cluster.connect_at(&leader).await;
-    observer.run("CREATE EXTERNAL TABLE one (n int) LOCATION ('one') FORMAT 'text'").await;
-    // A load of files keeps its memory until it ends.
-    let start_endless_load = async |host: &str| {
+    observer.run("CREATE RESOURCE GROUP three WITH (CONCURRENCY = 3)").await;
+    observer.run("CREATE ROLE analyst RESOURCE GROUP three").await;
+    observer.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n; GRANT SELECT ON t TO analyst").await;
+    let start = async |host: &str, seconds: u32| {
         let session = cluster.connect_at(host).await;
-        let load = "COPY (SELECT n FROM one, pg_sleep(600)) TO 'never'";
-        tokio::spawn(async move { session.try_rows(load).await });
-    };
-    let start_load = async |host: &str| {
-        let session = cluster.connect_at(host).await;
-        let mut load = Box::pin(session.copy_in::<_, bytes::Bytes>("COPY t (id) FROM STDIN").await.unwrap());
-        futures::SinkExt::send(&mut load, "1\n".repeat(1 << 20).into()).await.unwrap();
-        (session, load)
+        session.run("SET SESSION AUTHORIZATION analyst").await;
+        let query = format!("SELECT sum(n) FROM t WHERE pg_sleep({seconds} * n)::text = ''");
+        tokio::spawn(async move { session.query_one(&query, &[]).await.map(|row| row.get::<_, i64>(0)) })
     };
     let count = async |state: &str| -> usize {
-        let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'COPY%' AND state = '{state}'");
+        let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'SELECT sum%' AND state = '{state}'");
         observer.value(&sql).await.parse().unwrap()
     };
-    let mut loads = 0;
-    while count("queued").await == 0 {
-        start_endless_load(&doomed).await;
-        loads += 1;
-        eventually("it is listed", async || (count("queued").await + count("running").await == loads).then_some(()))
-            .await;
-        sleep(Duration::from_millis(100)).await;
+    for _ in 0..4 {
+        start(&doomed, 600).await;
     }
-    let _first = start_load(&doomed).await;
-    eventually("a load of another kind passes them", async || (count("running").await == loads).then_some(())).await;
-    let (_session, mut last) = start_load(&other).await;
-    eventually("it waits for another coordinator's loads", async || (count("queued").await == 2).then_some(())).await;
+    let counts = async || (count("running").await, count("queued").await);
+    eventually("the group is full", async || (counts().await == (3, 1)).then_some(())).await;
+    let last = start(&other, 0).await;
+    eventually("it waits for another coordinator's queries", async || (counts().await == (3, 2)).then_some(())).await;
     sleep(Duration::from_millis(500)).await;
-    assert_eq!(count("queued").await, 2);
+    assert_eq!(counts().await, (3, 2));
 
     status.on_host(&doomed).kill();
-    let finished = tokio::time::timeout(Duration::from_secs(60), last.as_mut().finish()).await;
-    assert_eq!(finished.unwrap().unwrap(), 1 << 20);
+    let finished = tokio::time::timeout(Duration::from_secs(60), last).await;
+    assert_eq!(finished.unwrap().unwrap().unwrap(), 5050);
 }
 
 #[tokio::test]

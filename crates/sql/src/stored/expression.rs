@@ -93,6 +93,7 @@ pub(super) fn spell_type_name(ast::TypeName { name, modifiers, is_array, .. }: &
                 _ => format!("interval{}", listed(digits)),
             }
         }
+        _ if name.starts_with("information_schema.") => name.clone(),
         _ => format!("{}{limits}", quote_identifier(name)),
     };
     if *is_array { spelling + "[]" } else { spelling }
