@@ -342,22 +342,23 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
     observer.run("CREATE RESOURCE GROUP three WITH (CONCURRENCY = 3)").await;
     observer.run("CREATE ROLE analyst RESOURCE GROUP three").await;
     observer.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n; GRANT SELECT ON t TO analyst").await;
-    let start = async |host: &str, seconds: u32| {
-        let session = cluster.connect_at(host).await;
-        session.run("SET SESSION AUTHORIZATION analyst").await;
+    let start = |session: Session, seconds: u32| {
         let query = format!("SELECT sum(n) FROM t WHERE pg_sleep({seconds} * n)::text = ''");
-        tokio::spawn(async move { session.query_one(&query, &[]).await.map(|row| row.get::<_, i64>(0)) })
+        tokio::spawn(async move {
+            session.run("SET SESSION AUTHORIZATION analyst").await;
+            session.query_one(&query, &[]).await.map(|row| row.get::<_, i64>(0))
+        })
     };
     let count = async |state: &str| -> usize {
         let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'SELECT sum%' AND state = '{state}'");
         observer.value(&sql).await.parse().unwrap()
     };
     for _ in 0..4 {
-        start(&doomed, 600).await;
+        start(cluster.connect_at(&doomed).await, 600);
     }
     let counts = async || (count("running").await, count("queued").await);
     eventually("the group is full", async || (counts().await == (3, 1)).then_some(())).await;
-    let last = start(&other, 0).await;
+    let last = start(cluster.connect_at(&other).await, 0);
     eventually("it waits for another coordinator's queries", async || (counts().await == (3, 2)).then_some(())).await;
     sleep(Duration::from_millis(500)).await;
     assert_eq!(counts().await, (3, 2));

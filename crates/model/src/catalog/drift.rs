@@ -32,7 +32,7 @@ impl DroppedAccess {
         let is_gone = |object| after.access(object).is_none();
         let is_temporary = |object| before.get(object).is_some_and(|relation| relation.name().is_temporary());
         let replaced = changes.iter().filter_map(|change| match change {
-            ReplaceAccess { object, new, .. } => Some((*object, new)),
+            ReplaceAccess { object, new, .. } => Some((*object, &**new)),
             _ => None,
         });
         let replaced = replaced.filter(|(object, _)| before.access(*object).is_some());

@@ -261,7 +261,7 @@ crate::formats! {
         4 => Drop(0 => object_id: ObjectId),
         5 => CreateRole(0 => role: Arc<Role>),
         6 => ReplaceRole { 0 => old: Arc<Role>, 1 => new: Arc<Role> },
-        7 => ReplaceAccess { 0 => object: ObjectId, 1 => old: Access, 2 => new: Access },
+        7 => ReplaceAccess { 0 => object: ObjectId, 1 => old: Box<Access>, 2 => new: Box<Access> },
         8 => ReplaceDefaultGrants { 0 => scope: DefaultScope, 1 => old: Grants, 2 => new: Grants },
         9 => DropRole(0 => role_id: RoleId),
         10 => Comment(0 => subject: Subject, 1 => value: Option<Arc<str>>),

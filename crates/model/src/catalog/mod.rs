@@ -371,10 +371,11 @@ pub enum CatalogChange {
         old: Arc<Role>,
         new: Arc<Role>,
     },
+    /// Boxed, since this would double the size of every change.
     ReplaceAccess {
         object: ObjectId,
-        old: Access,
-        new: Access,
+        old: Box<Access>,
+        new: Box<Access>,
     },
     ReplaceDefaultGrants {
         scope: DefaultScope,
@@ -402,6 +403,12 @@ pub enum CatalogChange {
         new: Arc<Database>,
     },
     DropDatabase(ObjectId),
+}
+
+impl CatalogChange {
+    pub fn replace_access(object: ObjectId, old: Access, new: Access) -> Self {
+        Self::ReplaceAccess { object, old: Box::new(old), new: Box::new(new) }
+    }
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -608,7 +615,7 @@ impl Catalog {
             CatalogChange::Repartition(change) => self.repartition(change),
             CatalogChange::CreateRole(role) => self.roles.insert(role),
             CatalogChange::ReplaceRole { old, new } if self.roles.remove(old.id)? == *old => self.roles.insert(new),
-            CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(old) => {
+            CatalogChange::ReplaceAccess { object, old, new } if self.access(*object) == Some(&**old) => {
                 self.set_access(*object, new)?;
                 if !old.policies().is_empty() {
                     self.forget_orphaned_comments(*object);

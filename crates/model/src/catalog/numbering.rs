@@ -38,7 +38,12 @@ impl Newest {
             CatalogChange::ReplaceResourceGroup { new: Some(group), .. } => self.role = self.role.max(group.id),
             _ => {}
         }
-        if let CatalogChange::Create(_, access) | CatalogChange::ReplaceAccess { new: access, .. } = change {
+        let access = match change {
+            CatalogChange::Create(_, access) => Some(access),
+            CatalogChange::ReplaceAccess { new, .. } => Some(&**new),
+            _ => None,
+        };
+        if let Some(access) = access {
             self.object = access.policies().iter().map(|policy| policy.id).fold(self.object, Ord::max);
         }
     }

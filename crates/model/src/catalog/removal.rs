@@ -107,7 +107,7 @@ impl Catalog {
             casualties.extend(old.policies().iter().filter_map(casualty));
             if casualties.len() > earlier {
                 let new = old.with_row_security(|security| security.policies.retain(|it| lacks(it).is_none()));
-                changes.push(CatalogChange::ReplaceAccess { object: table, old: old.clone(), new });
+                changes.push(CatalogChange::replace_access(table, old.clone(), new));
             }
         }
     }

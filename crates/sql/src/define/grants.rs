@@ -213,7 +213,7 @@ impl Definer<'_> {
     pub(super) fn replace_access(&mut self, object: ObjectId, edit: impl FnOnce(&Access) -> Access) -> Result<()> {
         let old = self.catalog.access(object).cloned().ok_or_else(|| SqlError::internal("an object has no owner"))?;
         let new = edit(&old);
-        if new == old { Ok(()) } else { self.change(CatalogChange::ReplaceAccess { object, old, new }) }
+        if new == old { Ok(()) } else { self.change(CatalogChange::replace_access(object, old, new)) }
     }
 
     fn alter_default_privileges(

@@ -158,7 +158,7 @@ impl Definer<'_> {
             }
             // Even one that changes nothing conflicts with a grant that is made meanwhile, by an old number.
             if new != *old || ids.contains(&object) {
-                self.change(CatalogChange::ReplaceAccess { object, old: old.clone(), new })?;
+                self.change(CatalogChange::replace_access(object, old.clone(), new))?;
             }
         }
         Ok(())
