@@ -335,37 +335,43 @@ async fn a_coordinators_queries_are_listed_from_the_moment_that_it_is_back() {
 
 #[tokio::test]
 async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a_dead_one() {
-    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let (cluster, _, folder) = crate::loading::cluster_with_folder(3, 1).await;
+    crate::loading::write(&folder, "one", "1\n");
     let status = cluster.status().await;
     let [leader, doomed, other] = coordinators(&status);
     let observer = cluster.connect_at(&leader).await;
-    observer.run("CREATE RESOURCE GROUP three WITH (CONCURRENCY = 3)").await;
-    observer.run("CREATE ROLE analyst RESOURCE GROUP three").await;
-    observer.run("CREATE TABLE t AS SELECT generate_series(1, 100) AS n; GRANT SELECT ON t TO analyst").await;
-    let start = |session: Session, seconds: u32| {
-        let query = format!("SELECT sum(n) FROM t WHERE pg_sleep({seconds} * n)::text = ''");
-        tokio::spawn(async move {
-            session.run("SET SESSION AUTHORIZATION analyst").await;
-            session.query_one(&query, &[]).await.map(|row| row.get::<_, i64>(0))
-        })
+    observer.run("CREATE EXTERNAL TABLE one (n int) LOCATION ('one') FORMAT 'text'").await;
+    // A load of files keeps its memory until it ends. All have one shape, since a load of another would be let past.
+    let start_load = |session: Session, seconds: u32| {
+        let load = format!("INSERT INTO t (id) SELECT n FROM one, pg_sleep({seconds})");
+        tokio::spawn(async move { session.execute(&load, &[]).await })
     };
     let count = async |state: &str| -> usize {
-        let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'SELECT sum%' AND state = '{state}'");
+        let sql = format!("SELECT count(*) FROM gp_stat_queries WHERE query LIKE 'INSERT%' AND state = '{state}'");
         observer.value(&sql).await.parse().unwrap()
     };
-    for _ in 0..4 {
-        start(cluster.connect_at(&doomed).await, 600);
+    let stays_queued = async || {
+        count("queued").await > 0 && {
+            sleep(Duration::from_secs(2)).await;
+            count("queued").await > 0
+        }
+    };
+    let mut loads = 0;
+    while !stays_queued().await {
+        start_load(cluster.connect_at(&doomed).await, 600);
+        loads += 1;
+        eventually("it is listed", async || (count("queued").await + count("running").await == loads).then_some(()))
+            .await;
+        sleep(Duration::from_millis(100)).await;
     }
-    let counts = async || (count("running").await, count("queued").await);
-    eventually("the group is full", async || (counts().await == (3, 1)).then_some(())).await;
-    let last = start(cluster.connect_at(&other).await, 0);
-    eventually("it waits for another coordinator's queries", async || (counts().await == (3, 2)).then_some(())).await;
+    let last = start_load(cluster.connect_at(&other).await, 0);
+    eventually("it waits for another coordinator's loads", async || (count("queued").await == 2).then_some(())).await;
     sleep(Duration::from_millis(500)).await;
-    assert_eq!(counts().await, (3, 2));
+    assert_eq!(count("queued").await, 2);
 
     status.on_host(&doomed).kill();
     let finished = tokio::time::timeout(Duration::from_secs(60), last).await;
-    assert_eq!(finished.unwrap().unwrap().unwrap(), 5050);
+    assert_eq!(finished.unwrap().unwrap().unwrap(), 1);
 }
 
 #[tokio::test]

@@ -29,6 +29,7 @@ SELECT count(*), current_setting('transaction_isolation') FROM spans;
 DELETE FROM spans;
 ROLLBACK;
 SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ WRITE;
+-- Two statements on a line are not tried as a view. None can be made here, nor with a `regclass[]` or a user's `regproc`.
 SHOW transaction_isolation; SELECT count(*), current_setting('transaction_isolation') FROM spans;
 -- expect: 0A000
 DELETE FROM spans;
