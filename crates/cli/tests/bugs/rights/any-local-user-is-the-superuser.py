@@ -7,9 +7,11 @@ Cause: a role without a password was taken at its word, whoever had connected.
 import base64
 import http.client
 import os
+import re
 import subprocess
 import time
 from contextlib import contextmanager, suppress
+from pathlib import Path
 from urllib.parse import urlparse
 
 import psycopg
@@ -44,6 +46,13 @@ def scrape(login=None):
     return connection.getresponse().status
 
 
+def is_forwarding(standby):
+    folder = Path(standby["dir"])
+    log = folder.parent / "logs" / f"{folder.name}.log"
+    verdicts = re.findall(r'"forwards_clients":(\w+)', log.read_text())
+    return verdicts[-1:] == ["true"]
+
+
 def log_in_through_a_standby_that_forwards():
     """A standby forwards its clients for some seconds after its log has become stuck."""
     standby = cluster.processes(role="standby")[0]
@@ -55,6 +64,10 @@ def log_in_through_a_standby_that_forwards():
         while time.monotonic() < deadline:
             with suppress(psycopg.Error):
                 owner.execute("COMMENT ON ROLE ann IS 'a commit to flush'")
+            # A login that came earlier would wait for the log, and so miss the seconds in which it forwards.
+            if not is_forwarding(standby):
+                time.sleep(0.1)
+                continue
             own = log_in(standby["host"])
             with as_another_user():
                 without, given = log_in(standby["host"]), log_in(standby["host"], password=password)
