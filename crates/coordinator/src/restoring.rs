@@ -280,6 +280,9 @@ impl Leader {
                 // Every transaction that begins after the last step's gets ids that no restored object has.
                 self.reserve_ids_of(&plan.catalog);
                 self.commit_step(self.begin(), restore, step, Changes::default(), Some(plan.catalog.clone())).await?;
+                if restore.translation().is_none() {
+                    self.await_first_page().await;
+                }
             }
         }
         Ok(report)

@@ -78,6 +78,14 @@ impl Leader {
         Ok(())
     }
 
+    /// Until a restored catalog is in a page, a DROP cannot be undone. A restore does not fail for want of that.
+    pub(crate) async fn await_first_page(&self) {
+        let deadline = Instant::now() + 2 * RETRY_INTERVAL;
+        while self.applied().state.timeline().is_some_and(Timeline::needs_page) && Instant::now() < deadline {
+            sleep(CHECK_INTERVAL / 20).await;
+        }
+    }
+
     async fn change_timeline(&self, change: TimelineChange) -> Result<()> {
         self.require_current_log().await?;
         match self.log.propose(self.term(), vec![Command::Timeline(change)]).await.as_deref() {
