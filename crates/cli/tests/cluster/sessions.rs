@@ -368,10 +368,15 @@ async fn one_queue_admits_the_queries_of_all_coordinators_and_forgets_those_of_a
     eventually("it waits for another coordinator's loads", async || (count("queued").await == 2).then_some(())).await;
     sleep(Duration::from_millis(500)).await;
     assert_eq!(count("queued").await, 2);
+    let session = cluster.connect_at(&other).await;
+    let mut stream = Box::pin(session.copy_in::<_, bytes::Bytes>("COPY t (id) FROM STDIN").await.unwrap());
+    futures::SinkExt::send(&mut stream, "1\n".repeat(1 << 20).into()).await.unwrap();
 
     status.on_host(&doomed).kill();
     let finished = tokio::time::timeout(Duration::from_secs(60), last).await;
     assert_eq!(finished.unwrap().unwrap().unwrap(), 1);
+    let finished = tokio::time::timeout(Duration::from_secs(60), stream.as_mut().finish()).await;
+    assert_eq!(finished.unwrap().unwrap(), 1 << 20);
 }
 
 #[tokio::test]
