@@ -40,8 +40,13 @@ pub trait Environment {
         None
     }
     /// The table that was last dropped under a name and that `catalog` lacks, the commit that dropped it, and its owner.
-    fn dropped_table(&self, _name: &QualifiedName, _catalog: &Catalog) -> Option<(ObjectId, CommitNumber, RoleId)> {
-        None
+    /// Fails if that drop is the transaction's own.
+    fn dropped_table(
+        &self,
+        _name: &QualifiedName,
+        _catalog: &Catalog,
+    ) -> Result<Option<(ObjectId, CommitNumber, RoleId)>> {
+        Ok(None)
     }
     /// Whether the statement is part of an operation that may leave nothing behind in the session, such as REFRESH.
     fn is_restricted(&self) -> bool {

@@ -1,8 +1,8 @@
 //! Makes one table of an archived or earlier catalog anew in another catalog.
 //!
 //! The table comes with its partitions, indexes, checks, comments, grants, policies and the sequences that it owns, which all get
-//! fresh ids. Anything else that it names is found by name. Its foreign keys are left out, because the rows that they
-//! refer to are of another moment.
+//! fresh ids. Anything else that it names stays the same object if the other catalog is a later one that still has it, and
+//! is otherwise found by name. Its foreign keys are left out, because the rows that they refer to are of another moment.
 //!
 //! Invariant: the changes only create, so nothing that the other catalog has is altered.
 
@@ -47,15 +47,26 @@ impl Catalog {
         if name.is_temporary() {
             return Err(SqlError::unsupported("restoring into a temporary schema"));
         }
-        self.duplicate_table(table, target, name, |_| fresh_id())
+        self.table_changes(table, target, name, false, |_| fresh_id())
     }
 
-    /// The same, with the id that `new_id` gives for each object's old one.
+    /// The same within one cluster, with the id that `new_id` gives for each object's old one.
     pub fn duplicate_table(
         &self,
         table: &Table,
         target: &Catalog,
         name: &QualifiedName,
+        new_id: impl FnMut(ObjectId) -> ObjectId,
+    ) -> Result<Vec<CatalogChange>> {
+        self.table_changes(table, target, name, true, new_id)
+    }
+
+    fn table_changes(
+        &self,
+        table: &Table,
+        target: &Catalog,
+        name: &QualifiedName,
+        shares_ids: bool,
         mut new_id: impl FnMut(ObjectId) -> ObjectId,
     ) -> Result<Vec<CatalogChange>> {
         let sequences = table.sequences.iter().map(|owned| owned.sequence);
@@ -71,7 +82,8 @@ impl Catalog {
                 ids.entry(id).or_insert_with(|| new_id(id));
             }
         }
-        let mut copy = TableCopy { source: self, target, table, name, ids, names: BTreeSet::from([name.clone()]) };
+        let names = BTreeSet::from([name.clone()]);
+        let mut copy = TableCopy { source: self, target, shares_ids, table, name, ids, names };
         let mut changes = Vec::new();
         for relation in family {
             let new = copy.relation(relation)?;
@@ -92,6 +104,8 @@ impl Catalog {
 struct TableCopy<'a> {
     source: &'a Catalog,
     target: &'a Catalog,
+    /// Whether an id means the same object in both catalogs.
+    shares_ids: bool,
     table: &'a Table,
     name: &'a QualifiedName,
     /// The new id of each object that is copied.
@@ -151,6 +165,17 @@ impl TableCopy<'_> {
     }
 
     fn rewrite(&self, definition: &mut Definition) -> Result<()> {
+        for (id, number) in definition.columns().filter(|(id, _)| self.lives_on(*id)) {
+            if self.target.get(id).is_some_and(|now| now.columns().iter().all(|column| column.number != number)) {
+                let problem = format!(
+                    "table \"{}\" needs a column that {} has lost",
+                    self.table.name.name,
+                    self.target.describe(id)
+                );
+                return Err(SqlError::new(SqlState::UNDEFINED_COLUMN, problem)
+                    .hint("FOR SYSTEM_TIME AS OF can still read its rows."));
+            }
+        }
         let entries = Arc::make_mut(&mut definition.range_table).iter_mut().map(|entry| &mut entry.relation);
         for id in entries.chain(Arc::make_mut(&mut definition.dependencies)) {
             *id = self.object(*id)?;
@@ -168,9 +193,14 @@ impl TableCopy<'_> {
         Ok(())
     }
 
-    /// The id in the target of an object that is copied, or else of the one that has the same name and form there.
+    /// Whether the target has this very object, which is no part of the table.
+    fn lives_on(&self, id: ObjectId) -> bool {
+        self.shares_ids && !self.ids.contains_key(&id) && self.target.access(id).is_some()
+    }
+
+    /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and form there.
     fn object(&self, id: ObjectId) -> Result<ObjectId> {
-        if let Some(new) = self.ids.get(&id).copied().or((id.0 < FIRST_ID).then_some(id)) {
+        if let Some(new) = self.ids.get(&id).copied().or((id.0 < FIRST_ID || self.lives_on(id)).then_some(id)) {
             return Ok(new);
         }
         let found = if let Some(relation) = self.source.get(id) {
@@ -184,7 +214,25 @@ impl TableCopy<'_> {
         } else {
             return Err(self.lacks(&format!("the object with oid {id}")));
         };
-        found.ok_or_else(|| self.lacks(&self.source.describe(id)))
+        let found = found.ok_or_else(|| self.lacks(&self.source.describe(id)))?;
+        self.check_is_trusted(id, found).map(|()| found)
+    }
+
+    /// Whoever owns a namesake decides what the table's policies show, and runs code as each role that uses the table.
+    fn check_is_trusted(&self, old: ObjectId, namesake: ObjectId) -> Result<()> {
+        let Some(owner) = self.target.access(namesake).map(|access| access.owner) else { return Ok(()) };
+        let had_that_owner = |id| self.source.access(id).and_then(|access| self.role(access.owner)) == Some(owner);
+        if had_that_owner(old) || had_that_owner(self.table.id) || self.target.roles().is_superuser(owner) {
+            return Ok(());
+        }
+        let problem = format!(
+            "table \"{}\" needs {}, which now belongs to role \"{}\"",
+            self.table.name.name,
+            self.target.describe(namesake),
+            self.target.roles().name_of(owner)
+        );
+        Err(SqlError::denied(problem)
+            .hint("Replace it, or give it to its earlier owner, the table's owner or a superuser."))
     }
 
     fn lacks(&self, object: &str) -> SqlError {

@@ -3,9 +3,9 @@
 use std::sync::Arc;
 
 use dispatch::ReadView;
-use model::catalog::{Catalog, Drift, Moment, Past, Privileges, QualifiedName, Routine};
+use model::catalog::{Catalog, CatalogChange, Drift, Moment, Past, Privileges, QualifiedName, Relation, Routine};
 use model::scram::Salt;
-use model::{ObjectId, Result, RoleId, Type, Value};
+use model::{ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 use system::IntoValue;
 
 use super::Session;
@@ -59,10 +59,16 @@ impl sql::Environment for Environment<'_> {
         &self,
         name: &QualifiedName,
         catalog: &Catalog,
-    ) -> Option<(ObjectId, model::CommitNumber, RoleId)> {
-        let (_, dropped) =
-            self.view.snapshot.state().timeline()?.dropped_tables(catalog).find(|(had, _)| *had == name)?;
-        Some((dropped.id, dropped.commit, dropped.access.owner))
+    ) -> Result<Option<(ObjectId, model::CommitNumber, RoleId)>> {
+        let committed = self.view.snapshot.catalog().within(catalog.current_database());
+        let namesake = committed.find(name).and_then(Relation::as_table);
+        if namesake.is_some_and(|table| self.view.work.catalog.contains(&CatalogChange::Drop(table.id))) {
+            let problem = format!("table \"{}\" was dropped by this transaction", name.name);
+            return Err(SqlError::new(SqlState::ACTIVE_SQL_TRANSACTION, problem)
+                .hint("ROLLBACK brings it back. To UNDROP an earlier table of that name, rename this one instead."));
+        }
+        let mut dropped = self.view.snapshot.state().timeline().into_iter().flat_map(|it| it.dropped_tables(catalog));
+        Ok(dropped.find(|(had, _)| *had == name).map(|(_, it)| (it.id, it.commit, it.access.owner)))
     }
 
     fn is_restricted(&self) -> bool {

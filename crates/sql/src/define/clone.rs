@@ -49,7 +49,10 @@ impl Definer<'_> {
             let mut conditions = past.catalog.access(source.id).into_iter().flat_map(Access::definitions);
             conditions.try_for_each(|condition| past.drift.check_columns(source.id, condition))?;
         }
-        let catalog = past.as_ref().map_or(&self.catalog, |numbered| &numbered.past.catalog).clone();
+        let catalog = match &past {
+            Some(numbered) => numbered.past.catalog.clone(),
+            None => self.with_latest_counters(&source)?,
+        };
         refuse(catalog.partition(source.id).is_some(), "cloning a partition by itself")?;
         refuse(source.materialized.is_some(), "cloning a materialized view")?;
         let changes = catalog.duplicate_table(&source, &self.catalog, &name, |_| self.fresh_object())?;
@@ -60,11 +63,24 @@ impl Definer<'_> {
         Ok(self.cloned(TAG, source.id, table, storages, Vec::new()))
     }
 
+    /// A transaction with an old snapshot may have numbered its own rows past where that has the table's sequences.
+    fn with_latest_counters(&self, table: &Table) -> Result<Catalog> {
+        let Some(drift) = self.environment.drift() else { return Ok(self.catalog.clone()) };
+        let sequences = table.sequences.iter().filter_map(|owned| self.catalog.sequence(owned.sequence));
+        let stale = sequences
+            .filter(|it| self.catalog.position(it) == drift.then.position(it))
+            .filter(|it| drift.now.counters_of(it.id).any(|counter| counter == it.counter()));
+        let changes: Vec<_> =
+            stale.map(|it| CatalogChange::SetCounter(it.counter(), Some(drift.now.position(it)))).collect();
+        self.catalog.with(&changes)
+    }
+
     pub fn undrop_table(&mut self, name: &[String]) -> Result<Statement> {
         const TAG: &str = "UNDROP TABLE";
         version::require(FormatVersion::V4, "UNDROP")?;
-        let found = self.candidates(name)?.find_map(|name| self.environment.dropped_table(&name, &self.catalog));
-        let Some((id, commit, owner)) = found else {
+        let found =
+            self.candidates(name)?.find_map(|name| self.environment.dropped_table(&name, &self.catalog).transpose());
+        let Some((id, commit, owner)) = found.transpose()? else {
             let message = format!("no table \"{}\" has been dropped within the history that is kept", name.join("."));
             return Err(
                 SqlError::new(SqlState::UNDEFINED_TABLE, message).hint("gp_dropped_tables lists those that have.")

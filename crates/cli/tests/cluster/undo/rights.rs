@@ -66,3 +66,23 @@ async fn a_function_that_sets_the_moment_reads_it_whatever_its_volatility() {
         assert_eq!(db.value("SELECT closed(), count(*) FROM payment").await, "40000|0", "{kind}");
     }
 }
+
+#[tokio::test]
+async fn a_policy_that_comes_back_reads_its_own_table_and_no_strangers_namesake() {
+    let (_cluster, db) = with_payments(3).await;
+    let then = now(&db).await;
+    db.run("CREATE ROLE clerk; GRANT CREATE ON SCHEMA public TO clerk; CREATE TABLE allowed AS SELECT 1 AS id").await;
+    db.run("GRANT SELECT ON payment, allowed TO clerk; ALTER TABLE payment ENABLE ROW LEVEL SECURITY").await;
+    db.run("CREATE POLICY few ON payment USING (id IN (SELECT id FROM allowed))").await;
+    db.run(&format!("CREATE TABLE twin CLONE {}; DROP TABLE twin, payment", as_of(&then))).await;
+    db.run("ALTER TABLE allowed RENAME TO listed; ALTER TABLE listed ADD note text").await;
+    db.run("SET ROLE clerk; CREATE TABLE allowed AS SELECT generate_series(1, 9) AS id; RESET ROLE").await;
+    db.run("UNDROP TABLE payment; SET ROLE clerk").await;
+    assert_eq!(db.value("SELECT count(*) FROM payment").await, "1");
+
+    db.run("RESET ROLE; DROP TABLE payment; ALTER TABLE listed DROP id").await;
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42703");
+    db.run("DROP TABLE listed; ALTER TABLE allowed ADD note text; ALTER TABLE allowed RENAME TO listed").await;
+    assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42501");
+    db.run("ALTER TABLE listed OWNER TO CURRENT_USER; UNDROP TABLE payment").await;
+}

@@ -71,6 +71,7 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
     assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "42P01");
     db.run("CREATE TABLE payment (a int)").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42P07");
+    assert_eq!(state_of(&db, "DROP TABLE payment; UNDROP TABLE payment").await, "25001");
     db.run("ALTER TABLE payment RENAME TO other").await;
     db.run("BEGIN; UNDROP TABLE payment; ROLLBACK; UNDROP TABLE payment").await;
     assert_eq!(digest(&db, "payment").await, marks[1].digest);
@@ -84,6 +85,11 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
     assert_eq!(db.value("INSERT INTO refund (day, payment) VALUES (1, 1) RETURNING id > 100").await, "t");
     assert_eq!(state_of(&db, "DELETE FROM payment WHERE id = 50").await, "23503");
     assert_eq!(state_of(&db, "UNDROP TABLE refund").await, "42P01");
+
+    db.run("BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO refund (day) SELECT 1 FROM generate_series(1, 5000)")
+        .await;
+    db.run("CREATE TABLE twin CLONE refund").await;
+    assert_eq!(db.value("INSERT INTO twin (day) VALUES (1) RETURNING id > 5100").await, "t");
 }
 
 async fn make_history_of_notes(db: &Session) -> [Mark; 2] {
