@@ -242,13 +242,26 @@ impl TableCopy<'_> {
 
     /// What lay in the table's schema follows the table. A name that is taken gets a number, as PostgreSQL would give it.
     fn free_name(&mut self, old: &QualifiedName) -> QualifiedName {
-        let mut name = if old.schema == self.table.name.schema { self.name.sibling(&old.name) } else { old.clone() };
+        let wanted = self.name_of_part(&old.name);
+        let mut name = if old.schema == self.table.name.schema { self.name } else { old }.sibling(&wanted);
         let mut number = 0;
         while self.target.is_name_taken(&name) || !self.names.insert(name.clone()) {
             number += 1;
-            let stem = old.name.floor_char_boundary(MAX_NAME_BYTES - number.to_string().len());
-            name.name = format!("{}{number}", &old.name[..stem]);
+            let stem = wanted.floor_char_boundary(MAX_NAME_BYTES - number.to_string().len());
+            name.name = format!("{}{number}", &wanted[..stem]);
         }
+        name
+    }
+
+    /// A clone's parts are named after it, so that two clones of one table do not want the same names.
+    fn name_of_part(&self, old: &str) -> String {
+        let source = &self.table.name.name;
+        if !self.shares_ids || *source == self.name.name {
+            return old.to_owned();
+        }
+        let suffix = old.strip_prefix(&format!("{source}_")).unwrap_or(old);
+        let mut name = format!("{}_{suffix}", self.name.name);
+        name.truncate(name.floor_char_boundary(MAX_NAME_BYTES));
         name
     }
 

@@ -90,6 +90,9 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
         .await;
     db.run("CREATE TABLE twin CLONE refund").await;
     assert_eq!(db.value("INSERT INTO twin (day) VALUES (1) RETURNING id > 5100").await, "t");
+    cluster.connect().await.run("CREATE TABLE triplet CLONE refund").await;
+    db.run("COMMIT; ALTER TABLE twin DROP CONSTRAINT twin_pkey").await;
+    assert_eq!(db.value("SELECT count(*) FROM triplet_early").await, "51");
 }
 
 async fn make_history_of_notes(db: &Session) -> [Mark; 2] {
