@@ -272,6 +272,10 @@ impl Transaction {
         let is_fresh = fixed.is_none();
         let latest = self.leader.snapshot().await?;
         self.writer.as_ref().map_or(Ok(()), leader::Transaction::check_is_open)?;
+        if let Some(txn) = self.id().filter(|_| self.has_written()) {
+            // Its tables would have other storages, without its own rows.
+            latest.state().check_not_restored_during(txn)?;
+        }
         // Rights are always the latest. Otherwise a transaction that was kept open would never notice a REVOKE.
         let mut committed = match fixed {
             Some(fixed) => fixed.catalog.with_rights_of(latest.catalog()),

@@ -189,6 +189,14 @@ impl ClusterState {
         matches!(self.restore(), Some(Restore { purpose: Some(RestorePurpose::Rollback { .. }), .. }))
     }
 
+    /// Fails if a restore or a rollback has replaced the catalog since this transaction began.
+    pub fn check_not_restored_during(&self, txn: TxnId) -> model::Result<()> {
+        match Some(txn) < self.replaced_catalog {
+            true => Err(SqlError::interrupted("the cluster was restored during the transaction")),
+            false => Ok(()),
+        }
+    }
+
     /// The ids that the storages of an unfinished restore may have.
     pub(super) fn staged_ids(&self) -> Range<u64> {
         self.restore().map_or(0..0, |restore| restore.first_id..restore.first_id + restore.id_count)
@@ -244,9 +252,9 @@ impl ClusterState {
     /// Takes the step for which a commit was announced, and returns the catalog that replaces the present one, if any.
     /// It refuses other commits that a restore or a fence rules out. Nothing may reject the commit after this.
     pub(super) fn take_restore_step(&mut self, record: &CommitRecord) -> model::Result<Option<Catalog>> {
-        if !record.catalog.is_empty() && Some(record.txn) < self.replaced_catalog {
+        if !record.catalog.is_empty() {
             // The ids that it was given may be those of restored objects.
-            return Err(SqlError::interrupted("the cluster was restored during the transaction"));
+            self.check_not_restored_during(record.txn)?;
         }
         let announced = self.restore().and_then(|restore| Some((restore, restore.announced.as_ref()?)));
         let Some((restore, (_, step))) = announced.filter(|(_, (txn, _))| *txn == record.txn) else {

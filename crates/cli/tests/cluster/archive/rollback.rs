@@ -62,6 +62,8 @@ async fn a_cluster_goes_back_to_its_folder_and_no_older_snapshot_sees_the_empty_
     let reader = cluster.connect().await;
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;
     assert_eq!(reader.value("SELECT count(*) FROM events").await, "80000");
+    let writer = cluster.connect().await;
+    writer.run("BEGIN; CREATE TABLE unfinished (a int)").await;
     destroy_a_segment(&cluster, &folder).await;
 
     // The segments that are whole must use the files that they have.
@@ -73,6 +75,7 @@ async fn a_cluster_goes_back_to_its_folder_and_no_older_snapshot_sees_the_empty_
     }
     let stale = reader.try_rows("SELECT count(*) FROM events").await;
     assert!(stale.is_err(), "{stale:?}");
+    assert_eq!(&writer.error("SELECT count(*) FROM events").await[..5], "40001");
     assert_is_whole_again(&cluster, &folder, &archived).await;
 }
 
