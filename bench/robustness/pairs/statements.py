@@ -1,0 +1,224 @@
+"""Draws a lane's statements."""
+
+from dataclasses import dataclass, field
+from random import Random
+
+from .schema import COLUMNS, DAYS, DAYS_PER_PARTITION, DISTRIBUTIONS, MAX_LANES, OWN_TABLES, Family, bounds
+
+IDS_PER_LANE = 1 << 16
+HOT_ROWS = 24
+TOO_MANY_TO_LOCK = 12_000
+SWITCHES = ("checkpoints", "spill", "cold_scans", "encodings", "mirrors", "motions", "replanning", "resumption", "probes")
+
+
+@dataclass
+class Statement:
+    sql: str
+    for_model: str | None = None
+    """The same in other words, for PostgreSQL's tables, which have no partitions."""
+    is_neutral: bool = False
+    """Whether it leaves every lane's data as it was. PostgreSQL then does not run it."""
+    rows: list[tuple[object, ...]] = field(default_factory=list)
+    """For a COPY, or the parameters of a batch."""
+    may_race: bool = False
+    """Whether another lane can make it break a key or a foreign key."""
+    is_needed: bool = False
+    """Whether a later statement of the transaction relies on it."""
+
+
+class Statements:
+    def __init__(self, random: Random, family: Family, lane: int) -> None:
+        self.random = random
+        self.family = family
+        self.lane = lane
+        self.first = lane * IDS_PER_LANE
+        self.is_bound = False
+        """Whether the session has the lane's role, so that policies choose its rows."""
+
+    @property
+    def mine(self) -> str:
+        return "true" if self.is_bound else f"lane = {self.lane}"
+
+    def settings(self) -> list[str]:
+        chosen = {f"force_{name}": self.random.random() < 0.12 for name in SWITCHES} | {"row_locks": self.random.random() < 0.9}
+        return [f"SET ledgerline.{name} = {'on' if is_on else 'off'}" for name, is_on in chosen.items()]
+
+    def key(self) -> int:
+        return self.first + self.random.randrange(self.family.keys)
+
+    def span(self) -> tuple[int, int]:
+        low = self.key()
+        return low, min(low + self.random.choice((0, 3, 12, self.family.keys // 2 - 1)), self.first + self.family.keys - 1)
+
+    def where(self) -> str:
+        low, high = self.span()
+        day = self.random.randrange(DAYS)
+        conditions = (f"id BETWEEN {low} AND {high}", f"id IN ({low}, {self.key()})", f"day = {day}", f"v % 7 = {day % 7} AND day < {day}")
+        return f"{self.mine} AND {self.random.choice(conditions)}"
+
+    def source(self, table: str) -> str:
+        """New rows, which mostly keep to the table's foreign key."""
+        low, high = self.span()
+        salt = self.random.randrange(1000)
+        ref = f"(SELECT id FROM parent WHERE id = n - n % {self.random.choice((1, 4))})" if table == "child" else f"nullif(n, {low + 1})"
+        values = f"n AS id, {self.lane} AS lane, {ref} AS ref, (n + {salt}) % {DAYS} AS day, (n * 7 + {salt}) % 100 AS v, md5((n % 50 + {salt})::text) AS note"
+        return f"SELECT {values} FROM generate_series({low}, {high}) n"
+
+    def assignment(self) -> str:
+        step = self.random.randrange(1, DAYS)
+        return self.random.choice((f"v = v + {step}", f"day = (day + {step}) % {DAYS}", "note = md5(note)", "v = v / 2, note = left(note, 9)"))
+
+    def write(self) -> Statement:
+        table = self.random.choice(OWN_TABLES)
+        other = self.random.choice(("parent", "child", "dim"))
+        insert = f"INSERT INTO {table} ({COLUMNS})"
+        low, high = self.span()
+        rows: list[tuple[object, ...]] = [(key, self.lane, None, key % DAYS, low % 90, "given") for key in {self.key() for _ in range(4)}]
+        upsert = "" if table == "bag" else f"ON CONFLICT (id) DO UPDATE SET v = {table}.v + excluded.v, day = excluded.day"
+        merge = (
+            f"MERGE INTO {table} t USING ({self.source(table)}) s ON t.id = s.id WHEN MATCHED AND t.v % 3 = 0 THEN DELETE "
+            "WHEN MATCHED THEN UPDATE SET v = t.v + 1, day = s.day "
+            f"WHEN NOT MATCHED THEN INSERT ({COLUMNS}) VALUES (s.id, s.lane, s.ref, s.day, s.v, s.note)"
+        )
+        choices = [
+            Statement(f"{insert} {self.source(table)} {upsert}"),
+            Statement(f"{insert} {self.source(table)} ON CONFLICT DO NOTHING RETURNING id"),
+            Statement(f"{insert} {self.source(table)}" + f" WHERE NOT EXISTS (SELECT FROM {table} WHERE id = n)" * (low % 4 > 0)),
+            Statement(f"{insert} VALUES (%s, %s, %s, %s, %s, %s) {upsert * (low % 2)}", rows=rows),
+            Statement(merge),
+            Statement(f"UPDATE {table} SET {self.assignment()} WHERE {self.where()}"),
+            Statement(f"UPDATE {table} SET {self.assignment()} WHERE {self.where()} RETURNING {COLUMNS}"),
+            Statement(f"UPDATE {table} SET id = id # {self.family.keys // 2} WHERE id BETWEEN {low} AND {high}"),
+            Statement(f"UPDATE {table} SET ref = {self.key()} WHERE id = {low}"),
+            Statement(f"UPDATE {table} t SET v = o.v FROM (SELECT id, v FROM {other} WHERE {self.where()}) o WHERE o.id = t.id"),
+            Statement(f"DELETE FROM {table} WHERE {self.where()} RETURNING id, v"),
+            Statement(f"DELETE FROM bag WHERE id IN (SELECT id FROM {other} WHERE {self.where()})"),
+            Statement(f"WITH gone AS (DELETE FROM {table} WHERE {self.where()} RETURNING {COLUMNS}) INSERT INTO bag ({COLUMNS}) SELECT DISTINCT * FROM gone"),
+        ]
+        if not self.is_bound:
+            choices += [
+                Statement(f"COPY {table} ({COLUMNS}) FROM STDIN", rows=rows),
+                Statement(f"UPDATE {table} SET {self.assignment()} WHERE ctid IN (SELECT ctid FROM {table} WHERE {self.where()})"),
+                Statement(f"DELETE FROM bag WHERE ctid IN (SELECT ctid FROM (SELECT ctid, row_number() OVER (PARTITION BY id ORDER BY {COLUMNS}) n FROM bag WHERE {self.mine}) r WHERE n > 1)"),
+            ]
+        if table in self.family.partitioned and not self.is_bound:
+            day = self.random.randrange(0, DAYS, DAYS_PER_PARTITION)
+            change = f"{self.random.choice(('UPDATE {} SET v = v + 2', 'DELETE FROM {}'))} WHERE {self.where()}"
+            within = f" AND day BETWEEN {day} AND {day + DAYS_PER_PARTITION - 1}"
+            choices.append(Statement(change.format(f"{table}_{day}"), for_model=change.format(table) + within))
+        if self.is_bound or self.family.lanes == 1:
+            choices.append(Statement(f"UPDATE {table} SET {self.assignment()}"))
+        return self.random.choice(choices)
+
+    def contend(self) -> Statement:
+        """A write to the rows that all lanes share."""
+        own = f"c{self.lane}"
+        key = self.random.randrange(HOT_ROWS)
+        keys = self.random.choice((f"VALUES ({key}, 1)", f"SELECT n, 1 FROM generate_series({key // 2}, {key}) n"))
+        move = self.random.choice(("v = hot.v + 1", f"day = (hot.day + 7) % {DAYS}", f"ref = {key}"))
+        counters = [f"c{lane}" for lane in range(MAX_LANES)]
+        rewrite = ", ".join(f"{counter} = old.{counter}" for counter in counters)
+        merge = (
+            f"MERGE INTO hot USING ({keys}) s (id, n) ON hot.id = s.id WHEN MATCHED THEN UPDATE SET {own} = {own} + n, {move} "
+            f"WHEN NOT MATCHED THEN INSERT (id, {own}) VALUES (s.id, n)"
+        )
+        spare = HOT_ROWS + key % 4
+        reread = f"SELECT * INTO old FROM hot WHERE id = {key} FOR UPDATE; PERFORM pg_sleep(0.05); UPDATE hot SET {rewrite} WHERE id = old.id"
+        new_ids = self.random.choice((f"{spare}, {spare}", f"{spare}, {spare + 3}", f"{spare}, {TOO_MANY_TO_LOCK}"))
+        choices = (
+            Statement(f"INSERT INTO hot (id, {own}) {keys} ON CONFLICT (id) DO UPDATE SET {own} = hot.{own} + 1, {move}"),
+            Statement(merge, may_race=True),
+            Statement(f"UPDATE hot SET {own} = {own} + 1, {move} WHERE {own} > 0 AND id % 5 = {key % 5}"),
+            Statement(f"UPDATE hot SET {own} = 0 WHERE {own} > 0 AND id % 2 = {key % 2}"),
+            Statement(f"UPDATE hot SET {rewrite} FROM hot old WHERE hot.id = old.id AND old.id = {key}", is_neutral=True),
+            Statement(f"DELETE FROM hot WHERE {' + '.join(counters)} = 0 AND id NOT IN (SELECT ref FROM claim)", is_neutral=True, may_race=True),
+            Statement(f"INSERT INTO hot (id) VALUES ({spare}), ({key}) ON CONFLICT DO NOTHING", is_neutral=True),
+            Statement(f"INSERT INTO hot (id, day, v) SELECT generate_series({new_ids}), {key}, {key}", is_neutral=True, may_race=True),
+            Statement(f"DO $$ DECLARE old record; BEGIN {reread}; END $$", is_neutral=True),
+            Statement(f"INSERT INTO claim VALUES ({self.lane}, {spare})", may_race=True),
+            Statement(f"DELETE FROM claim WHERE lane = {self.lane}"),
+        )
+        return self.random.choice(choices)
+
+    def read(self) -> Statement:
+        a, b = (f"(SELECT {COLUMNS} FROM {self.random.choice(OWN_TABLES)} WHERE {self.mine})" for _ in range(2))
+        table = self.random.choice(OWN_TABLES)
+        column = self.random.choice(("id", "ref", "v", "day"))
+        join = f"{self.random.choice(('', 'LEFT', 'FULL'))} JOIN {b} b ON a.{self.random.choice(('id', 'ref'))} = b.id"
+        choices = (
+            f"SELECT a.{column}, count(*), sum(b.v), max(b.note) FROM {a} a {join} GROUP BY 1",
+            f"SELECT a.id, a.note, b.note FROM {a} a {join} ORDER BY 2, 1, 3 LIMIT 20",
+            f"SELECT count(*), count(DISTINCT {column}) FROM {a} a WHERE NOT EXISTS (SELECT FROM {b} b WHERE b.{column} = a.{column})",
+            f"SELECT id, sum(v) OVER (PARTITION BY {column}) FROM {table} WHERE {self.where()}",
+            f"SELECT {COLUMNS} FROM {table} WHERE {self.mine} AND {column} = {self.key() if column in ('id', 'ref') else self.key() % DAYS}",
+            f"SELECT {COLUMNS} FROM {table} WHERE {self.where()} FOR UPDATE",
+        )
+        return Statement(self.random.choice(choices))
+
+    def rearrange(self) -> Statement:
+        """Statements that, as one transaction, leave every row as it was."""
+        table = self.random.choice((*OWN_TABLES, "hot"))
+        leaf = self.random.choice(("child", "bag", "dim"))
+        distribution = self.random.choice(DISTRIBUTIONS)
+        lock = f"LOCK TABLE {leaf}"
+        copy = f"copy{self.lane}"
+        make_copy = self.random.choice((f"CREATE TABLE {copy} CLONE {leaf}", f"CREATE TEMP TABLE {copy} AS TABLE {leaf}"))
+        empty = self.random.choice(("TRUNCATE", "DELETE FROM"))
+        choices = [
+            f"ALTER TABLE {table} SET WITH (REORGANIZE = true)",
+            f"ALTER TABLE {table} ALTER {self.random.choice(('id', 'ref', 'v'))} TYPE {self.random.choice(('int', 'bigint'))}",
+            f"ALTER TABLE {table} DROP COLUMN IF EXISTS extra; ALTER TABLE {table} ADD extra float8 DEFAULT {self.random.choice(('1', 'random()'))}",
+            f"DROP INDEX IF EXISTS {table}_order; CREATE INDEX {table}_order ON {table} (v); ALTER TABLE {table} CLUSTER ON {table}_order",
+            f"DROP INDEX IF EXISTS {table}_order",
+            f"{lock}; {make_copy}; {empty} {leaf}; INSERT INTO {leaf} TABLE {copy}; DROP TABLE {copy}",
+        ]
+        if self.family.on_delete:
+            refer = "ALTER TABLE claim DROP CONSTRAINT claim_ref_fkey; ALTER TABLE claim ADD FOREIGN KEY (ref) REFERENCES hot"
+            choices += [
+                f"ALTER TABLE {table} SET DISTRIBUTED {distribution}",
+                refer + self.random.choice(("", " DEFERRABLE INITIALLY DEFERRED", " ON DELETE RESTRICT", " NOT VALID")),
+            ]
+        if leaf != "child" and leaf not in self.family.partitioned:
+            grant = f"GRANT SELECT ({COLUMNS}), UPDATE ({COLUMNS}), INSERT, DELETE ON {leaf} TO PUBLIC"
+            choices.append(f"{lock}; DROP INDEX IF EXISTS {leaf}_order; CREATE TABLE {copy} CLONE {leaf}; DROP TABLE {leaf}; ALTER TABLE {copy} RENAME TO {leaf}; {grant}")
+        if leaf in self.family.partitioned:
+            day = self.random.randrange(0, DAYS, DAYS_PER_PARTITION)
+            part = f"{leaf}_{day}"
+            detach = f"{lock}; ALTER TABLE {leaf} DETACH PARTITION {part}"
+            attach = f"ALTER TABLE {leaf} ATTACH PARTITION {part} {bounds(day)}"
+            refill = f"CREATE TABLE {copy} (LIKE {leaf}); INSERT INTO {copy} TABLE {part}"
+            replace = f"DROP TABLE {part}; ALTER TABLE {copy} RENAME TO {part}"
+            choices += [
+                f"{detach}; {attach}",
+                f"{lock}; {refill}; ALTER TABLE {leaf} EXCHANGE PARTITION FOR ({day}) WITH TABLE {copy}; DROP TABLE {copy}",
+                f"{lock}; {refill}; TRUNCATE {part}; INSERT INTO {part} TABLE {copy}; DROP TABLE {copy}",
+                f"{detach}; CREATE TABLE {copy} CLONE {part}; {replace}; {attach}",
+                f"{detach}; {refill}; {replace}; {attach}",
+            ]
+        return Statement(self.random.choice(choices), is_neutral=True)
+
+    def alone(self) -> Statement:
+        """The same, for statements that cannot follow others in a transaction."""
+        table = self.random.choice((*OWN_TABLES, "hot"))
+        return Statement(f"VACUUM {table}", is_neutral=True)
+
+    def transaction(self, is_repeatable_read: bool) -> list[Statement]:
+        body = [self.draw() for _ in range(self.random.randint(1, 5))]
+        table = self.random.choice(OWN_TABLES)
+        if is_repeatable_read and self.family.lanes > 1:
+            # A copy of an old snapshot would rightly lack the other lanes' later commits.
+            body = [statement for statement in body if not statement.sql.startswith("LOCK")]
+        if is_repeatable_read and not self.is_bound and self.random.random() < 0.3:
+            body[:0] = [
+                Statement(f"CREATE TEMP TABLE chosen ON COMMIT DROP AS SELECT ctid AS place FROM {table} WHERE {self.where()}", is_needed=True),
+                Statement(f"UPDATE {table} SET {self.assignment()} WHERE ctid IN (TABLE chosen)"),
+            ]
+        elif self.random.random() < 0.15:
+            declare = Statement(f"DECLARE earlier CURSOR FOR SELECT {COLUMNS} FROM {table} WHERE {self.mine}", is_needed=True)
+            body = [declare, *body, Statement("FETCH ALL earlier")]
+        return body
+
+    def draw(self) -> Statement:
+        rearranging = 0 if self.is_bound else 2 if self.family.lanes == 1 else 0.3
+        contending = 1 if self.family.lanes == 1 else 10
+        return self.random.choices((self.write, self.contend, self.read, self.rearrange), (10, contending, 4, rearranging))[0]()
