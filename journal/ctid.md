@@ -19,8 +19,15 @@ Only the last was built. The others fail by arithmetic.
 | Give each file a lasting first row number, per table and segment | It fits, and needs no session. But old files have none, TRUNCATE and partitions would share a counter that no segment owns, and both copies must agree on it before commit. |
 | **128 bits inside, and an alias on the wire** | Inside SQL it is exact at any size. The alias holds only in its session, which is where both tools use it. |
 
-An alias is the block's hash, or the next free number if the session has given that to another block. So a session never confuses two blocks.
-An alias that is carried to another session is refused, unless that one has given out the same number: for the same block, as a rule, and for another with a chance of at most one in 16,384 when all of its aliases are in use.
+The leader numbers the aliases, at one request for each batch of a result that shows new blocks. So no two sessions have the same one, and an alias that is carried to another session is refused.
+
+| The alias is | Verdict |
+| --- | --- |
+| The block's hash, or the session's next free number | Built first. Another session could have that number for another block, with a chance of up to one in 16,384, and would then change the wrong row. |
+| The next value of a committed counter | Not built. A read would commit, which a follower cannot, and a rollback sets counters back. |
+| **The next value of a count in the leader's memory** | Each term begins at its multiple of the golden ratio, so *n* terms in a row begin at least 2³⁰ / 3*n* apart. A hundred elections leave each leader 3.5 million aliases. |
+
+No choice makes 46 bits last for ever. PostgreSQL gives a `ctid` to another row after the next VACUUM.
 
 Aliases go to the segments only with a query that casts text to `tid`. Every block number is above 2³⁰, so zones rule out all but the last of DuckDB's ranges: its scan is right, but not parallel.
 

@@ -33,7 +33,13 @@ pub fn check_names(header: &[u8], path: Option<&str>, options: &CopyOptions) -> 
     let names = names_in(header, options)?;
     if names.len() != expected.len() {
         let counts = format!("got {}, expected {}", names.len(), expected.len());
-        return Err(bad_format(format!("wrong number of fields in header line: {counts}")));
+        let error = bad_format(format!("wrong number of fields in header line: {counts}"));
+        return Err(match &names[..] {
+            [line] => error
+                .detail(format!("The line begins \"{line:.60}\"."))
+                .hint("The header must be the first line. If it has another separator, name that with DELIMITER."),
+            _ => error,
+        });
     }
     match (1..).zip(names.iter().zip(expected)).find(|(_, (name, expected))| name != expected) {
         Some((field, (name, expected))) => Err(bad_format(format!(

@@ -116,6 +116,7 @@ impl Dispatch {
             let mut matched = MatchedFiles::default();
             let filter =
                 rewritten.as_ref().and_then(|(query, _)| filter_for(&load.origin, query.root(), &self.context));
+            let filter = filter.filter(|_| self.context.rules.try_fire(model::Rule::PartitionPruning));
             for location in locations {
                 let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
                 let found = self.list(location, filter.as_ref(), *is_parquet, segments, &mut matched).await;

@@ -133,7 +133,11 @@ pub async fn copy_out(session: &Session, mut rows: Rows, options: &CopyOptions, 
         writer.write(&batch, &mut |row| {
             bytes += row.len() as u64;
             if outcome.is_ok() {
-                let row = if binary { transcoding.row(row, &rows.fields, &all_binary) } else { transcoding.text(row) };
+                let row = match options.format {
+                    CopyFormat::Binary => transcoding.row(row, &rows.fields, &all_binary),
+                    CopyFormat::Text => transcoding.escaped_text(row),
+                    _ => transcoding.text(row),
+                };
                 outcome = row.map(|row| emit(out, &row));
             }
         })?;

@@ -28,6 +28,17 @@ impl Transcoding {
         }
     }
 
+    /// A line of COPY's text format, in which a backslash must be doubled.
+    pub fn escaped_text(self, bytes: &[u8]) -> Result<Cow<'_, [u8]>> {
+        match self {
+            Self::To(encoding) if self.is_needed() && !bytes.is_ascii() && encoding.has_yen_as_backslash() => {
+                let doubled = String::from_utf8_lossy(bytes).replace('¥', "¥¥");
+                Ok(self.text(doubled.as_bytes())?.into_owned().into())
+            }
+            _ => self.text(bytes),
+        }
+    }
+
     pub fn value(self, bytes: &[u8], ty: Type, format: Format) -> Result<Cow<'_, [u8]>> {
         if !self.is_needed() || format == Format::Text || ty.layout() == Layout::Text {
             return self.text(bytes);

@@ -86,6 +86,7 @@ model::formats! {
     #[since(V2)] call ReleaseLocks { 0 => link: LinkId, 1 => txn: TxnId, 2 => kept: HeldLocks, #[advisory(V3)] 3 => number: u64, #[since(V4)] 4 => kept_batches: u64 }
     #[since(V4)] call LockAll { 0 => link: LinkId, 1 => txn: TxnId, 2 => batch: LockBatch, 3 => spare: Vec<ObjectId> }
     #[since(V4)] call ListLocks { 0 => link: LinkId }
+    #[since(V4)] call NumberAliases { 0 => link: LinkId, 1 => count: u32 }
     #[since(V2)] call GetFreshIds { 0 => link: LinkId, 1 => txn: TxnId, 2 => counts: IdCounts }
     #[since(V2)] call Commit { 0 => link: LinkId, 1 => txn: TxnId, 2 => changes: Changes, 3 => changed_rows: Vec<(StorageId, u64)> }
     #[since(V2)] call GetStatus { 0 => link: LinkId, 1 => term: Term, 2 => count: u64 }

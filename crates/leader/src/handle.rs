@@ -312,6 +312,11 @@ impl LeaderHandle {
         link.call(request(&link)).await.map_err(|error| SqlError::from(error).retry(Retry::Never))
     }
 
+    /// The first of so many numbers for aliases of `ctid`s, which no other session is given. It needs cluster version 4.
+    pub async fn number_aliases(&self, count: u32) -> Result<u32> {
+        Ok(self.ask(|link| NumberAliases { link: link.id, count }).await?.0)
+    }
+
     // Queries.
 
     /// It is unique in the cluster.

@@ -284,6 +284,8 @@ requests! {
         })
     }
 
+    "leader.number_aliases": NumberAliases { count: u32 } -> u32 = |server, _| { Ok(server.tid_aliases.take(count)) }
+
     /// Only the inner result is the commit's outcome. After any other error, that is unknown.
     "leader.commit": Commit { txn: TxnId, changes: Changes, changed_rows: Vec<(StorageId, u64)> }
         -> Result<CommitNumber> = |server, table| {

@@ -13,6 +13,7 @@ use coordinator::{ABSENCE_GRACE, Leader, LocalLog, Transaction};
 use futures::future::join_all;
 use model::catalog::Role;
 use model::config::COORDINATORS;
+use model::tid::AliasNumbering;
 use model::{CoordinatorId, HostId, Result, SegmentId, SqlError, SqlState, TxnId};
 use parking_lot::Mutex;
 use tokio::sync::RwLock;
@@ -71,6 +72,7 @@ pub(crate) struct Server {
     pub admission: Arc<Admission>,
     pub row_counts: Mutex<RowCounts>,
     pub counters: Arc<Counters>,
+    pub tid_aliases: AliasNumbering,
     coordinators: Mutex<BTreeMap<CoordinatorId, Peer>>,
     news: Mutex<Option<(Instant, Arc<News>)>>,
     /// The inherited advisory locks that no link has claimed yet, by their holders of the last term.
@@ -97,6 +99,7 @@ impl Server {
         let counters = Arc::new(Counters::new(leader.clone(), log.clone()));
         let unclaimed = Mutex::new(leader.take_inherited_locks());
         Server {
+            tid_aliases: AliasNumbering::of(leader.term()),
             leader,
             log,
             admission,

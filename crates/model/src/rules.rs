@@ -212,7 +212,7 @@ pub enum Rule {
     // Placement of other operators, in `planner::place`.
     /// Runs a scan or an insert on one segment, when constants fix its distribution key.
     DirectDispatch,
-    /// Leaves out the partitions whose bounds a scan's filters rule out.
+    /// Leaves out the partitions, and an external table's folders, that a scan's filters rule out.
     PartitionPruning,
     /// Puts a scan's cheapest and most selective filters first, by their estimates.
     FilterReordering,

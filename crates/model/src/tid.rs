@@ -4,11 +4,12 @@
 //! compacted or moved leaves its name to no other. That takes 128 bits, but PostgreSQL's clients hold a `tid` in 48: a
 //! block and an offset. So a client is given a *short* one, whose block is an alias that its session remembers.
 //!
-//! Invariant: a session never gives one alias to two blocks, and refuses an alias that it has not given out.
+//! Invariant: the leader [numbers](AliasNumbering) the aliases of all sessions, and a session refuses one that is not its own.
 
 use std::fmt;
+use std::sync::atomic::{AtomicU32, Ordering};
 
-use crate::{Result, SegmentId, SqlError, SqlState};
+use crate::{Result, SegmentId, SqlError, SqlState, Term};
 
 /// DuckDB reads both parts as signed numbers, and to PostgreSQL an offset of zero means no row.
 const ROWS_PER_BLOCK: u32 = i16::MAX as u32;
@@ -17,9 +18,11 @@ const ROWS_PER_BLOCK: u32 = i16::MAX as u32;
 const BLOCKS: u32 = 1 << 30;
 /// Enough for two billion rows.
 const MAX_ALIASES: usize = 1 << 16;
+/// 2⁶⁴ divided by the golden ratio. Its first multiples are spread evenly, however many are taken.
+const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
 /// Its bytes sort as its fields do.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Tid {
     block: u32,
     offset: u16,
@@ -38,9 +41,8 @@ impl Tid {
         Tid { block, offset, segment: 0, file: 0 }
     }
 
-    /// A file's blocks begin at a scattered place, so that few of them need an alias other than their own number.
+    /// A file's blocks begin at a scattered place, so that as a rule its rows sort together.
     pub fn of_row(segment: SegmentId, file: u64, row: u32) -> Tid {
-        const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
         let scattered = (file.wrapping_mul(SCATTER).rotate_left(32) ^ u64::from(segment.0)).wrapping_mul(SCATTER);
         let block = BLOCKS + ((scattered >> 34) as u32 + row / ROWS_PER_BLOCK) % BLOCKS;
         Tid { block, offset: (row % ROWS_PER_BLOCK) as u16 + 1, segment: segment.0 + 1, file }
@@ -48,6 +50,15 @@ impl Tid {
 
     pub fn is_short(self) -> bool {
         self.segment == 0
+    }
+
+    /// What all the rows of its block have in common.
+    pub fn block(self) -> Tid {
+        Tid { offset: 0, ..self }
+    }
+
+    pub fn shortened(self, alias: u32) -> Tid {
+        Tid::short(alias, self.offset)
     }
 
     pub fn to_bytes(self) -> [u8; Tid::BYTES] {
@@ -80,6 +91,23 @@ impl fmt::Display for Tid {
     }
 }
 
+/// One term's count of aliases, which wraps around at 2³⁰.
+///
+/// It is not stored, because a follower cannot commit. Instead each term begins at another place. Of any *n* terms in a
+/// row, no two begin within 2³⁰ / 3*n* of each other.
+pub struct AliasNumbering(AtomicU32);
+
+impl AliasNumbering {
+    pub fn of(term: Term) -> Self {
+        Self(AtomicU32::new((term.0.wrapping_mul(SCATTER) >> 34) as u32))
+    }
+
+    /// The first of so many numbers in a row.
+    pub fn take(&self, count: u32) -> u32 {
+        self.0.fetch_add(count, Ordering::Relaxed) % BLOCKS
+    }
+}
+
 /// The blocks whose rows one client has been shown, by their aliases. Cheap to clone.
 #[derive(Clone, Debug, Default)]
 pub struct TidAliases(imbl::OrdMap<u32, (u32, u16, u64)>);
@@ -87,33 +115,19 @@ pub struct TidAliases(imbl::OrdMap<u32, (u32, u16, u64)>);
 crate::declare_format!(newtype TidAliases(imbl::OrdMap<u32, (u32, u16, u64)>));
 
 impl TidAliases {
-    /// About what it takes in memory.
-    pub fn bytes(&self) -> usize {
-        64 * self.0.len()
-    }
-
-    pub fn shorten(&mut self, tid: Tid) -> Result<Tid> {
-        if tid.is_short() {
-            return Ok(tid);
-        }
-        let meant = (tid.block, tid.segment, tid.file);
-        let mut alias = BLOCKS + tid.block % BLOCKS;
-        while let Some(known) = self.0.get(&alias) {
-            if *known == meant {
-                return Ok(Tid::short(alias, tid.offset));
-            }
-            alias = BLOCKS + (alias + 1) % BLOCKS;
-        }
+    /// Makes the block's alias of a number that the leader gave out, unless that has come round and is in use.
+    pub fn add(&mut self, block: Tid, number: u32) -> Result<Option<u32>> {
         if self.0.len() == MAX_ALIASES {
             let message = format!("a session may be shown the ctid of rows in at most {MAX_ALIASES} blocks");
             return Err(SqlError::new(SqlState::PROGRAM_LIMIT_EXCEEDED, message)
                 .hint("Select ctid::text instead, or run DISCARD ALL to forget those that were shown."));
         }
-        self.0.insert(alias, meant);
-        Ok(Tid::short(alias, tid.offset))
+        let alias = BLOCKS + number % BLOCKS;
+        let meant = (block.block, block.segment, block.file);
+        Ok((*self.0.entry(alias).or_insert(meant) == meant).then_some(alias))
     }
 
-    /// Undoes [`TidAliases::shorten`]. One that could be no row's, such as `(0,1)`, stays as it is.
+    /// Undoes [`Tid::shortened`]. One that could be no row's, such as `(0,1)`, stays as it is.
     pub fn expand(&self, tid: Tid) -> Result<Tid> {
         if !tid.is_short() || tid.offset == 0 || tid.block / BLOCKS != 1 {
             return Ok(tid);
@@ -131,21 +145,37 @@ mod tests {
     use super::*;
 
     #[test]
-    fn blocks_with_the_same_number_get_different_aliases() {
+    fn an_alias_names_nothing_in_another_session_though_the_blocks_have_one_number() {
+        let numbering = AliasNumbering::of(Term(1));
         let first = Tid::of_row(SegmentId(3), 7, 40_000);
-        let twin = Tid { file: 8, ..first };
-        let mut aliases = TidAliases::default();
-        let short = [first, twin].map(|tid| aliases.shorten(tid).unwrap());
-        assert_eq!(short.map(|tid| aliases.expand(tid).unwrap()), [first, twin]);
-        assert!(TidAliases::default().expand(short[0]).is_err());
+        let [(one, short), (other, _)] = [first, Tid { file: 8, ..first }].map(|tid| {
+            let mut aliases = TidAliases::default();
+            let alias = aliases.add(tid.block(), numbering.take(1)).unwrap().unwrap();
+            (aliases, tid.shortened(alias))
+        });
+        assert_eq!(one.expand(short), Ok(first));
+        assert!(other.expand(short).is_err());
     }
 
     #[test]
-    fn a_session_that_has_run_out_of_aliases_keeps_those_that_it_has() {
-        let of_file = |file| Tid::of_row(SegmentId(0), file as u64, 0);
+    fn terms_number_their_aliases_far_apart() {
+        for terms in [2, 10, 145, 1000] {
+            let mut starts: Vec<_> = (0..terms).map(|term| AliasNumbering::of(Term(5 + term)).take(0)).collect();
+            starts.sort();
+            starts.push(starts[0] + BLOCKS);
+            assert!(starts.windows(2).all(|pair| pair[1] - pair[0] > BLOCKS / (3 * terms as u32)));
+        }
+    }
+
+    #[test]
+    fn a_session_keeps_its_aliases_when_their_numbers_come_round_or_it_runs_out() {
+        let of_file = |file: u32| Tid::of_row(SegmentId(0), file.into(), 0);
         let mut aliases = TidAliases::default();
-        let short: Vec<_> = (0..MAX_ALIASES).map(|file| aliases.shorten(of_file(file)).unwrap()).collect();
-        assert_eq!(aliases.shorten(of_file(MAX_ALIASES)).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
-        assert!(short.into_iter().enumerate().all(|(file, tid)| aliases.expand(tid) == Ok(of_file(file))));
+        let most = MAX_ALIASES as u32;
+        let mut add = |file, number| aliases.add(of_file(file).block(), number);
+        assert_eq!([add(0, 0), add(1, BLOCKS)], [Ok(Some(BLOCKS)), Ok(None)]);
+        assert!((1..most).all(|file| add(file, file) == Ok(Some(BLOCKS + file))));
+        assert_eq!(add(most, most).unwrap_err().state, SqlState::PROGRAM_LIMIT_EXCEEDED);
+        assert!((0..most).all(|file| aliases.expand(of_file(file).shortened(BLOCKS + file)) == Ok(of_file(file))));
     }
 }

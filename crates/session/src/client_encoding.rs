@@ -59,7 +59,33 @@ impl ClientEncoding {
             Self::Latin1 => Some(mem::decode_latin1(bytes)),
             Self::Other(_, encoding) => encoding.decode_without_bom_handling_and_without_replacement(bytes),
         };
-        text.ok_or_else(|| self.invalid_bytes())
+        let text = text.ok_or_else(|| self.invalid_bytes())?;
+        self.check_is_undisputed(&text).map(|()| text)
+    }
+
+    /// Whether PostgreSQL's table has another character, or none, at the code that the Encoding Standard has for this one.
+    fn is_disputed(self, character: char) -> bool {
+        match self {
+            Self::Other("KOI8U", _) => matches!(character, 'ў' | 'Ў'),
+            // These are the vendors' additions, from C6A1 to C7FC.
+            Self::Other("BIG5", _) => {
+                matches!(character, 'Ё'..='ё' | 'ⅰ'..='ⅹ' | '①'..='⑽' | '々'..='〇' | 'ぁ'..='ヾ')
+                    || "¨ˆ✽⼳〃［］丶丿亅亠仝冂冖冫勹匸卩厶夊宀巛广廴彐彡攴无疒癶辵隶".contains(character)
+            }
+            _ => false,
+        }
+    }
+
+    fn check_is_undisputed(self, text: &str) -> Result<()> {
+        let Some(character) = text.chars().find(|it| !it.is_ascii() && self.is_disputed(*it)) else { return Ok(()) };
+        let message =
+            format!("the bytes of \"{character}\" have more than one meaning in encoding \"{}\"", self.name());
+        Err(SqlError::new(SqlState::UNTRANSLATABLE_CHARACTER, message).hint("Set client_encoding to UTF8."))
+    }
+
+    /// Whether a yen sign is sent as a backslash, as PostgreSQL sends it.
+    pub fn has_yen_as_backslash(self) -> bool {
+        self.try_encode("¥").is_some_and(|bytes| *bytes == *b"\\")
     }
 
     pub fn encode(self, text: &str) -> Result<Cow<'_, [u8]>> {
@@ -89,9 +115,13 @@ impl ClientEncoding {
         match self {
             Self::Utf8 => Some(text.as_bytes().into()),
             Self::Latin1 => mem::is_str_latin1(text).then(|| mem::encode_latin1_lossy(text)),
-            Self::Other(_, encoding) => {
+            Self::Other(name, encoding) => {
+                self.check_is_undisputed(text).ok()?;
                 let (bytes, _, lacks_some) = encoding.encode(text);
-                (!lacks_some).then_some(bytes)
+                // Only browsers read these rows of EUC-JP as IBM's additions.
+                let mut first_bytes = bytes.iter().filter(|byte| !byte.is_ascii()).step_by(2);
+                let is_unreadable = name == "EUC_JP" && first_bytes.any(|byte| *byte >= 0xf9);
+                (!lacks_some && !is_unreadable).then_some(bytes)
             }
         }
     }
@@ -121,8 +151,25 @@ impl StreamDecoder {
         let mut text =
             String::with_capacity(decoder.max_utf8_buffer_length_without_replacement(piece.len()).unwrap_or(0));
         match decoder.decode_to_string_without_replacement(piece, &mut text, is_last) {
-            (DecoderResult::InputEmpty, _) => Ok(text),
+            (DecoderResult::InputEmpty, _) => self.encoding.check_is_undisputed(&text).map(|()| text),
             _ => Err(self.encoding.invalid_bytes()),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_code_that_postgresql_reads_otherwise_is_refused() {
+        let named = |name| ClientEncoding::named(name).unwrap();
+        let additions = (0xc6a1..=0xc7fc_u16).map(|code| ("big5", code.to_be_bytes()));
+        for (name, bytes) in additions.chain([("koi8u", *b"a\xae")]) {
+            assert!(named(name).decode(&bytes).is_err(), "{bytes:x?}");
+            assert!(named(name).stream_decoder().unwrap().decode(&bytes, true).is_err());
+        }
+        assert!(named("big5").encode("あ").is_err() && named("euc_jp").encode("あ髙").is_err());
+        assert_eq!(*named("euc_jp").encode("ｱ熙").unwrap(), *b"\x8e\xb1\xf4\xa6");
     }
 }

@@ -6,6 +6,7 @@
 //! The `ledgerline.*` switches can make a query cost the others far more than it need, so only a superuser sets them.
 
 use std::collections::BTreeMap;
+use std::sync::Arc;
 use std::time::Duration;
 
 use model::catalog::{Catalog, Role};
@@ -205,6 +206,8 @@ pub(crate) struct Settings {
     login: Identity,
     identity: Identity,
     local_identity: Option<Identity>,
+    /// Tells `in_hot_standby`, which a promotion changes while the session lasts.
+    is_standby: Option<Arc<dyn Fn() -> bool + Send + Sync>>,
 }
 
 /// What the local layer held before a function began.
@@ -303,7 +306,14 @@ impl Settings {
         self.local_identity = None;
     }
 
+    pub(crate) fn in_standby_while(self, is_standby: impl Fn() -> bool + Send + Sync + 'static) -> Self {
+        Self { is_standby: Some(Arc::new(is_standby)), ..self }
+    }
+
     pub(crate) fn get(&self, name: &str) -> Result<&str> {
+        if name == "in_hot_standby" && self.is_standby.as_ref().is_some_and(|is_standby| is_standby()) {
+            return Ok("on");
+        }
         let set = [&self.local, &self.session, &self.startup].into_iter().find_map(|layer| layer.get(name));
         let set = self.identity().show(name).or(set.map(String::as_str));
         set.or_else(|| Some(definition(name)?.default)).ok_or_else(|| unrecognized(name))

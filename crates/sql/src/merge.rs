@@ -159,8 +159,14 @@ impl Binder<'_> {
         let (plan, branch) = self.branch(split, &numbers);
         self.level().sources = branch.sources(&joined.sources);
         let old = columns_of(&self.level().sources[0].fields);
-        let mut assigned: Vec<_> =
-            lists.into_iter().map(|list| self.assignments(joined.table, list)).collect::<Result<_>>()?;
+        let mut assigned = Vec::new();
+        for (&number, list) in numbers.iter().zip(lists) {
+            let mut visible = self.level().sources.clone();
+            if joined.clauses[number].rows == MergeRows::OnlyInTarget {
+                visible.truncate(1);
+            }
+            assigned.push(self.seeing(visible, |binder| binder.assignments(joined.table, list))?);
+        }
         let positions: Vec<_> = assigned.iter().flat_map(BTreeMap::keys).copied().collect();
         let mut values = BTreeMap::new();
         for position in positions {

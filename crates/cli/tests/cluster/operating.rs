@@ -80,6 +80,7 @@ async fn a_resource_group_is_defined_as_in_greenplum_and_holds_its_roles_to_its_
         (&admin, "CREATE RESOURCE GROUP g WITH (speed=1)", "42601"),
         (&admin, "ALTER RESOURCE GROUP adhoc SET temp_file_limit 'much'", "22023"),
         (&admin, "ALTER RESOURCE GROUP admin_group SET statement_timeout 1", "22023"),
+        (&admin, "ALTER RESOURCE GROUP admin_group SET concurrency 0", "22023"),
         (&admin, "ALTER ROLE bob RESOURCE GROUP g", "42704"),
         (&admin, "ALTER ROLE ledgerline RESOURCE GROUP adhoc", "42501"),
         (&admin, "DROP RESOURCE GROUP adhoc", "2BP01"),
@@ -117,6 +118,12 @@ async fn a_resource_group_is_defined_as_in_greenplum_and_holds_its_roles_to_its_
 
     admin.run("ALTER ROLE ann RESOURCE GROUP NONE; DROP ROLE cy; DROP RESOURCE GROUP adhoc").await;
     assert_eq!(ann.rows("SELECT rsgname FROM pg_resgroup ORDER BY oid").await, ["default_group", "admin_group"]);
+
+    admin.run("ALTER RESOURCE GROUP admin_group SET cpu_weight 200").await;
+    admin.run("ALTER RESOURCE GROUP admin_group SET temp_file_limit '16kB'").await;
+    assert_eq!(&admin.error(spills).await[..5], "53400");
+    admin.run("ALTER RESOURCE GROUP default_group SET statement_timeout '100ms'").await;
+    assert_eq!(&ann.error("SELECT pg_sleep(600)").await[..5], "57014");
 }
 
 #[tokio::test]

@@ -11,7 +11,7 @@ const SPARSE: &str = "(SELECT id, k, CASE WHEN v % 5 < 3 THEN v % 9 END AS v FRO
 pub fn statement(dice: &Dice) -> (String, String) {
     let table = dice.pick(&["few", "several", "many"]);
     let limit = dice.below(4);
-    match dice.below(10) {
+    match dice.below(14) {
         0 => {
             let function = dice.pick(&["rank", "dense_rank"]);
             let rank = format!("{function}() OVER (PARTITION BY k ORDER BY v {})", dice.pick(&["", "DESC"]));
@@ -41,8 +41,79 @@ pub fn statement(dice: &Dice) -> (String, String) {
                 format!("SELECT l.id, r.x FROM {table} l {kind} JOIN LATERAL ({nearest}) r ON true"),
             )
         }
+        4 => date_arithmetic(dice, table),
+        5 => merge_by_source(dice, table),
+        6 => {
+            let fraction = dice.pick(&["0", "0.25", "0.5", "1"]);
+            let by_key = |outputs: String| format!("SELECT {outputs} FROM {table} WHERE id % 4 <> {limit} GROUP BY k");
+            (
+                by_key(format!(
+                    "any_value(k) AS a, min_by(id, x) AS b, approx_count_distinct(v) AS c, \
+                     approx_percentile(v, {fraction}) AS d"
+                )),
+                by_key(format!(
+                    "k AS a, (array_agg(id ORDER BY x))[1] AS b, count(DISTINCT v) AS c, \
+                     percentile_cont({fraction}) WITHIN GROUP (ORDER BY v) AS d"
+                )),
+            )
+        }
+        7 => {
+            let word = format!("translate(left(x, {limit} + 1), '0123456', 'ÅAéZß -') COLLATE \"und-x-icu\"");
+            let sql = match dice.below(3) {
+                0 => format!("SELECT id, rank() OVER (ORDER BY {word}) FROM {table}"),
+                1 => format!("SELECT k, min({word}), array_agg(id ORDER BY {word} DESC, id) FROM {table} GROUP BY k"),
+                _ => format!("SELECT id FROM {table} WHERE {word} > 'a' ORDER BY {word}, id LIMIT 5"),
+            };
+            (sql.clone(), sql)
+        }
         _ => over_frame(dice),
     }
+}
+
+fn date_arithmetic(dice: &Dice, table: &str) -> (String, String) {
+    // Each unit, with how many of its boundaries lie before the time `#`.
+    let (unit, boundaries) = dice.pick(&[
+        ("year", "extract(year FROM #)"),
+        ("month", "extract(year FROM #) * 12 + extract(month FROM #)"),
+        ("day", "floor(extract(epoch FROM #) / 86400)"),
+        ("hour", "floor(extract(epoch FROM #) / 3600)"),
+    ]);
+    let [before, after] = ["a", "b"].map(|time| boundaries.replace('#', time));
+    let times = format!(
+        "(SELECT id, v, timestamp '2023-12-31' + id * interval '1237 minutes' AS a, \
+         timestamp '2024-02-29' + v * interval '7001 minutes' AS b FROM {table}) t"
+    );
+    (
+        format!("SELECT id, dateadd({unit}, v - 50, a) AS moved, datediff({unit}, a, b) AS apart FROM {times}"),
+        format!(
+            "SELECT id, a + (v - 50) * interval '1 {unit}' AS moved, ({after} - ({before}))::bigint AS apart FROM {times}"
+        ),
+    )
+}
+
+/// PostgreSQL first changes the rows that the source lacks, by statements of their own. Both leave a transaction open.
+fn merge_by_source(dice: &Dice, table: &str) -> (String, String) {
+    let source = format!("(SELECT * FROM most WHERE id % 3 > 0 AND id < {}) s", dice.pick(&[0, 2, 40, 4000]));
+    let on = dice.pick(&["t.id = s.id", "t.id = s.id + 1 AND t.k < 4", "t.id = s.id AND s.v > 30", "false"]);
+    let is_deleted = dice.pick(&["v > 60", "k IN (SELECT k FROM most WHERE id < 3)", "false"]);
+    let others = format!(
+        "WHEN MATCHED THEN {} {}",
+        dice.pick(&["UPDATE SET v = s.v + t.k", "DELETE", "DO NOTHING"]),
+        dice.pick(&["", "WHEN NOT MATCHED THEN INSERT VALUES (-s.id, s.k, s.v)"])
+    );
+    let merge = format!("MERGE INTO {table} t USING {source} ON {on} {others}");
+    let is_left_over = format!("NOT EXISTS (SELECT FROM {source} WHERE {on})");
+    let shown = |writes: String| format!("BEGIN; DO $$ BEGIN {writes}; END $$; SELECT * FROM {table}");
+    (
+        shown(format!(
+            "{merge} WHEN NOT MATCHED BY SOURCE AND {is_deleted} THEN DELETE \
+             WHEN NOT MATCHED BY SOURCE THEN UPDATE SET v = -v"
+        )),
+        shown(format!(
+            "DELETE FROM {table} t WHERE {is_left_over} AND {is_deleted}; \
+             UPDATE {table} t SET v = -v WHERE {is_left_over}; {merge}"
+        )),
+    )
 }
 
 /// PostgreSQL collects each frame into an array, and computes the function from that.

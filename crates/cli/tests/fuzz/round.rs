@@ -450,13 +450,16 @@ impl Round {
     async fn try_dialect(&mut self, switches: &str, tally: &mut Tally) {
         const STATEMENTS: usize = 20;
         let dice = Dice::new(self.seed.rotate_left(24), &[]);
-        for _ in 0..STATEMENTS {
+        for _ in 0..crate::variable("FUZZ_BORROWED_STATEMENTS", STATEMENTS) {
             let (sql, plain) = crate::dialect::statement(&dice);
             let expected = self.reference.query(&plain).await;
+            self.reference.query("ROLLBACK").await;
             if error(&expected).is_some_and(|(code, _)| says_nothing_of_the_statement(code)) {
                 continue;
             }
-            match difference("", &expected, &self.ours.query(&sql).await) {
+            let got = self.ours.query(&sql).await;
+            self.ours.query("ROLLBACK").await;
+            match difference("", &expected, &got) {
                 Some(how) => tally.findings.push(self.report(self.seed, switches, &sql, &how)),
                 None => tally.count("statements in borrowed SQL that agreed with a plain spelling"),
             }

@@ -25,6 +25,7 @@ async fn a_short_ctid_is_only_its_sessions(reader: &Session, other: &Session) {
     let short = reader.rows("SELECT ctid FROM loads WHERE id = 7").await.remove(0);
     let whole = reader.rows("SELECT ctid::text FROM loads WHERE id = 7").await.remove(0);
     assert_eq!(other.rows(&format!("SELECT id FROM loads WHERE ctid = '{whole}'")).await, ["7"]);
+    assert!(!other.rows("SELECT ctid FROM loads").await.contains(&short));
     assert!(other.error(&format!("SELECT id FROM loads WHERE ctid = '{short}'")).await.starts_with("22023"));
     other.run("ROLLBACK").await;
 

@@ -52,12 +52,13 @@ REFUSED = {
     "SELECT 1 FROM sale s ASOF JOIN rate r ON s.shop = r.shop": "42601",
     "SELECT dateadd(fortnight, 1, day) FROM sale": "22023",
     "SELECT sum(amount IGNORE NULLS) OVER () FROM sale": "0A000",
+    "MERGE INTO rate USING sale s ON rate = id WHEN NOT MATCHED BY SOURCE THEN UPDATE SET shop = s.shop": "42P01",
 }
 MERGE = """
     MERGE INTO rate USING (SELECT * FROM sale WHERE id % 2 = 0) s ON rate = id
     WHEN MATCHED THEN UPDATE SET shop = amount
     WHEN NOT MATCHED BY SOURCE AND rate > 9 THEN DELETE
-    WHEN NOT MATCHED BY SOURCE THEN UPDATE SET shop = -1
+    WHEN NOT MATCHED BY SOURCE THEN UPDATE SET shop = -shop
     WHEN NOT MATCHED BY TARGET THEN INSERT VALUES (s.shop, s.sold, id)"""
 
 ours = psycopg.connect(sys.argv[1], autocommit=True)

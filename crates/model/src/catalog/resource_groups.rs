@@ -150,7 +150,7 @@ impl Roles {
             }
         }
         if let Some(new) = new {
-            if self.resource_group_named(&new.name).is_ok() {
+            if self.resource_group_named(&new.name).is_ok_and(|namesake| namesake.id != new.id) {
                 let message = format!("resource group \"{}\" already exists", new.name);
                 return Err(SqlError::new(SqlState::DUPLICATE_OBJECT, message));
             }

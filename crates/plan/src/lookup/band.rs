@@ -250,14 +250,10 @@ fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
     is_overlap.then(|| [(ends[0], ends[1]), (ends[1], ends[0])].into_iter().map(limit).collect())?
 }
 
-/// The arguments of a call of this function, if the expression is that call wherever it is not NULL. A date may have
-/// been made a timestamp.
+/// The arguments of a call of this function, if the expression is that call wherever it is not NULL.
 fn arguments_of<'e>(function: &str, expr: &'e Expr) -> Option<&'e [Expr]> {
     match expr {
         Expr::Call { name, args, .. } if name == function => Some(args),
-        Expr::Cast { input, to: Type::Timestamp | Type::TimestampTz, .. } if input.ty() == Type::Date => {
-            arguments_of(function, input)
-        }
         Expr::Case { branches, otherwise } => match (&branches[..], &**otherwise) {
             ([(_, known)], Expr::Literal(Value::Null, _)) => arguments_of(function, known),
             _ => None,

@@ -202,8 +202,8 @@ impl Session {
 
     /// The next rows of a result: at least one and at most `limit`, or `None` at its end.
     pub async fn fetch(&self, rows: &mut Rows, limit: usize) -> Result<Option<Batch>> {
-        let batch = self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await?;
-        batch.map(|batch| self.shorten_tids(batch, &rows.fields)).transpose()
+        let Some(batch) = self.guard().run(rows.next_slice(limit, FETCH_BYTES)).await? else { return Ok(None) };
+        self.shorten_tids(batch, &rows.fields).await.map(Some)
     }
 
     /// Binds a statement and takes its locks. The snapshot that it runs on is taken once it holds them, so an

@@ -193,7 +193,9 @@ impl Session {
         let leader = warehouse.leader().await?;
         let catalog = leader.snapshot().await?.catalog().clone();
         let (role, database_id) = login.role_in(&database, &catalog)?;
-        let settings = Settings::at_startup(role, &catalog.within(database_id), settings)?;
+        let cluster = leader.clone();
+        let settings = Settings::at_startup(role, &catalog.within(database_id), settings)?
+            .in_standby_while(move || cluster.is_read_only());
         let seat = leader.open_session(role).await?;
         let handle = warehouse.monitor.sessions.register(seat.pid, role.id);
         handle.activity().database = database.as_str().into();
@@ -341,9 +343,7 @@ impl Session {
 
     /// The settings whose changes are reported to the client.
     pub fn reported_settings(&self) -> impl Iterator<Item = (&'static str, &str)> {
-        let is_standby = self.leader.is_read_only();
-        let shown = move |(name, value)| (name, if is_standby && name == "in_hot_standby" { "on" } else { value });
-        self.settings.reported().map(shown)
+        self.settings.reported()
     }
 
     pub fn prepared(&self, name: &str) -> Result<Arc<Prepared>> {

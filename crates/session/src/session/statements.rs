@@ -683,7 +683,6 @@ impl Session {
             ("transaction_isolation", Some(transaction)) => transaction.isolation.name(),
             ("transaction_read_only", _) if self.is_read_only() => "on",
             ("transaction_read_only", _) => "off",
-            ("in_hot_standby", _) if self.leader.is_read_only() => "on",
             _ => self.settings.get(name)?,
         };
         Ok(value.to_owned())

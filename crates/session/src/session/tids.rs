@@ -1,5 +1,6 @@
 //! Shows a client each `tid` in its short form, and lets its statements give those back. See [`model::tid`].
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use arrow::array::{AsArray, BinaryArray};
@@ -12,30 +13,68 @@ use plan::logical::Query;
 
 use super::Session;
 
+/// About what a block takes in both maps.
+const BYTES_PER_ALIAS: usize = 112;
+
 pub(super) struct ShownTids {
     pub aliases: TidAliases,
+    by_block: BTreeMap<Tid, u32>,
     memory: Reservation,
 }
 
+impl ShownTids {
+    fn blocks_without_alias(&self, column: &BinaryArray) -> BTreeSet<Tid> {
+        let blocks = column.iter().flatten().map(|bytes| Tid::from_bytes(bytes).block());
+        blocks.filter(|block| !block.is_short() && !self.by_block.contains_key(block)).collect()
+    }
+
+    fn add(&mut self, blocks: BTreeSet<Tid>, first_number: u32) -> Result<()> {
+        self.memory.require((self.by_block.len() + blocks.len()) * BYTES_PER_ALIAS)?;
+        for (block, number) in blocks.into_iter().zip(first_number..) {
+            self.by_block.extend(self.aliases.add(block, number)?.map(|alias| (block, alias)));
+        }
+        Ok(())
+    }
+
+    fn shorten(&self, column: &BinaryArray) -> BinaryArray {
+        let shorten = |tid: Tid| self.by_block.get(&tid.block()).map_or(tid, |alias| tid.shortened(*alias));
+        column.iter().map(|bytes| Some(shorten(Tid::from_bytes(bytes?)).to_bytes())).collect()
+    }
+}
+
 impl Session {
-    pub(super) fn shorten_tids(&self, batch: Batch, fields: &Fields) -> Result<Batch> {
+    pub(super) async fn shorten_tids(&self, batch: Batch, fields: &Fields) -> Result<Batch> {
         // A table's own column is shown whole, so that a dump of it can be restored.
         let is_shortened = |field: &Field| field.ty == Type::Tid && field.origin.is_none();
         if !fields.iter().any(is_shortened) {
             return Ok(batch);
         }
-        let mut shown = self.shown_tids.lock();
-        let ShownTids { aliases, memory } = shown
-            .get_or_insert_with(|| ShownTids { aliases: TidAliases::default(), memory: self.memory.reservation() });
         let mut columns = batch.columns().to_vec();
-        for (column, _) in columns.iter_mut().zip(fields).filter(|(_, field)| is_shortened(field)) {
-            let mut shorten = |bytes| aliases.shorten(Tid::from_bytes(bytes)).map(Tid::to_bytes);
-            let short = column.as_binary::<i32>().iter().map(|bytes| bytes.map(&mut shorten).transpose());
-            let short = short.collect::<Result<BinaryArray>>();
-            memory.require(aliases.bytes())?;
-            *column = Arc::new(short?);
+        for (column, field) in columns.iter_mut().zip(fields) {
+            if is_shortened(field) {
+                *column = Arc::new(Box::pin(self.shorten_column(column.as_binary())).await?);
+            }
         }
         Ok(Batch::new(columns, batch.rows()))
+    }
+
+    async fn shorten_column(&self, column: &BinaryArray) -> Result<BinaryArray> {
+        loop {
+            let blocks = self.with_shown_tids(|shown| shown.blocks_without_alias(column));
+            if blocks.is_empty() {
+                return Ok(self.with_shown_tids(|shown| shown.shorten(column)));
+            }
+            let first_number = self.guard().run(self.leader.number_aliases(blocks.len() as u32)).await?;
+            self.with_shown_tids(|shown| shown.add(blocks, first_number))?;
+        }
+    }
+
+    fn with_shown_tids<T>(&self, work: impl FnOnce(&mut ShownTids) -> T) -> T {
+        work(self.shown_tids.lock().get_or_insert_with(|| ShownTids {
+            aliases: TidAliases::default(),
+            by_block: BTreeMap::new(),
+            memory: self.memory.reservation(),
+        }))
     }
 }
 

@@ -92,13 +92,15 @@ impl Definer<'_> {
             number
                 .ok_or_else(|| invalid().hint(format!("Use a whole number from {} to {}.", range.start(), range.end())))
         };
+        let is_admin_group = group.id == self.catalog.roles().resource_group_of(RoleId::BOOTSTRAP).id;
         match name.as_str() {
             "cpu_weight" => group.weight = within(1..=MAX_WEIGHT)?,
             // Greenplum 6 gives the weight as a percentage.
             "cpu_rate_limit" => group.weight = within(1..=100)? * (MAX_WEIGHT / 100),
             "concurrency" if value == "-1" => group.concurrency = None,
-            "concurrency" => group.concurrency = Some(within(0..=i32::MAX as u32)?),
-            "statement_timeout" if group.id == self.catalog.roles().resource_group_of(RoleId::BOOTSTRAP).id => {
+            // Zero would stop the queries of every superuser.
+            "concurrency" => group.concurrency = Some(within(u32::from(is_admin_group)..=i32::MAX as u32)?),
+            "statement_timeout" if is_admin_group => {
                 return Err(invalid().detail("A superuser must always have the time to undo a mistake."));
             }
             "statement_timeout" => {

@@ -293,9 +293,20 @@ impl Binder<'_> {
 
     /// Whether two periods, each given by its ends or by its start and length, share a moment.
     pub(super) fn overlaps(&mut self, left: [&ast::Expr; 2], right: [&ast::Expr; 2]) -> Result<Expr> {
-        let mut period = |[start, end]: [&ast::Expr; 2]| {
-            let start = self.scalar(start).map(|start| self.evaluated_once(start))?;
-            let end = self.scalar(end).map(|end| self.evaluated_once(end))?;
+        let mut bind = |operand| self.scalar(operand).map(|operand| self.evaluated_once(operand));
+        let left = [bind(left[0])?, bind(left[1])?];
+        let right = [bind(right[0])?, bind(right[1])?];
+        let ty = type_of_moments(&left.iter().chain(&right).map(Expr::ty).collect_vec());
+        // Where clocks skip, a cast to `timestamptz` keeps neither order nor distance. So it comes before all else.
+        let converted = |operand: Expr| match (operand.ty(), ty) {
+            (Type::Date | Type::Timestamp | Type::Unknown, Some(ty)) => {
+                expr::coerce(operand, ty, expr::Coercion::Implicit)
+            }
+            _ => Ok(operand),
+        };
+        let mut period = |[start, end]: [Expr; 2]| {
+            let start = converted(start)?;
+            let end = converted(end)?;
             let end = if end.ty() == Type::Interval { expr::call("+", vec![self.copy_of(&start)?, end])? } else { end };
             // As in PostgreSQL, a period with one NULL end starts at the other.
             let ends = [start, end];
@@ -325,6 +336,12 @@ impl Binder<'_> {
         ];
         self.copy_of(&Expr::Case { branches, otherwise: Box::new(Expr::null(Type::Bool)) })
     }
+}
+
+/// PostgreSQL has no OVERLAPS of dates, and prefers that of `timestamptz`.
+fn type_of_moments(operands: &[Type]) -> Option<Type> {
+    let widest = [Type::TimestampTz, Type::Timestamp, Type::Date].into_iter().find(|ty| operands.contains(ty))?;
+    Some(if widest == Type::Date { Type::TimestampTz } else { widest })
 }
 
 pub(super) fn opposite(op: CompareOp) -> CompareOp {

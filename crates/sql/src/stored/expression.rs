@@ -301,14 +301,25 @@ impl Writer {
 
     fn literal(&mut self, node: &Expr, literal: &Literal) -> Result<()> {
         match (self.recorded.constants.get(&node.id()).cloned(), literal) {
-            (Some((Value::Bytes(value), Type::Reg(registry))), _) => {
-                self.object(registry, expr::reg_parts(&value).0)?
-            }
-            (Some((value, ty)), _) => self.term(Term::Constant(value, ty)),
+            (Some((value, ty)), _) => self.constant(value, ty)?,
             (None, Literal::Null) => self.sql("NULL"),
             (None, Literal::Bool(value)) => self.sql(&value.to_string()),
             (None, Literal::Number(digits)) => self.sql(digits),
             (None, Literal::Text(text)) => self.sql(&quote_text(text)),
+        }
+        Ok(())
+    }
+
+    fn constant(&mut self, value: Value, ty: Type) -> Result<()> {
+        match (&value, ty, ty.element()) {
+            (Value::Null, ..) => self.sql("NULL"),
+            (Value::Bytes(object), Type::Reg(registry), _) => self.object(registry, expr::reg_parts(object).0)?,
+            (Value::Bytes(array), _, Some(element @ Type::Reg(_))) => {
+                let objects: Vec<_> = expr::array_elements(array, ty).collect();
+                let end = format!("]::{ty}");
+                self.between("ARRAY[", &end, |w| w.list(&objects, ", ", |w, it| w.constant(it.clone(), element)))?;
+            }
+            _ => self.term(Term::Constant(value, ty)),
         }
         Ok(())
     }

@@ -33,16 +33,12 @@ pub(crate) struct Mark {
 fn session_literal(expr: &Expr) -> Option<(&str, Type)> {
     let Expr::Cast { input, to, .. } = expr else { return None };
     let text = untyped_text(input)?;
-    let is_moment =
-        matches!(to.element().unwrap_or(*to), Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz);
-    (is_moment || matches!(to, Type::Reg(registry) if is_stored_by_oid(*registry))).then_some((text, *to))
-}
-
-/// As in `'{a,b}'::regclass[]`, whose names would be looked up anew at each use. `ARRAY['a'::regclass]` is pinned.
-fn is_list_of_object_names(expr: &Expr) -> bool {
-    let Expr::Cast { input, to, .. } = expr else { return false };
-    untyped_text(input).is_some()
-        && matches!(to.element(), Some(Type::Reg(Registry::Class | Registry::Role | Registry::Namespace)))
+    let is_of_session = match to.element().unwrap_or(*to) {
+        Type::Date | Type::Time | Type::Timestamp | Type::TimestampTz => true,
+        Type::Reg(registry) => is_stored_by_oid(registry),
+        _ => false,
+    };
+    is_of_session.then_some((text, *to))
 }
 
 /// The parts of the name in the text of a `regproc` or a `regprocedure`.
@@ -395,9 +391,6 @@ impl Binder<'_> {
         let mut names_function = false;
         expr.visit(&mut |part| names_function |= self.names_users_function(part));
         refuse(names_function, "a regproc constant of a user's function in a view, a default or a check")?;
-        let mut lists_objects = false;
-        expr.visit(&mut |part| lists_objects |= is_list_of_object_names(part));
-        refuse(lists_objects, "an array constant of objects' names in a view, a default or a check")?;
         let mut outcome = Ok(());
         expr.replace(&mut |part| {
             let (text, ty) = session_literal(part)?;

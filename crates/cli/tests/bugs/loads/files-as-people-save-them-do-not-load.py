@@ -99,7 +99,9 @@ def skipped_folders():
             expect(place, [request for request in requests if "2024" in request or "month=2" in request], [])
             both = "SELECT id FROM e WHERE year = 2026 UNION ALL SELECT id FROM e"
             expect(both, rig.attempt(db, both)[:2], "22")
-            db.execute("DROP TABLE e")
+            db.execute("SET ledgerline.disabled_rules = 'partition_pruning'")
+            expect("switched off", rig.attempt(db, "SELECT id FROM e WHERE year = 2026")[:2], "22")
+            db.execute("RESET ledgerline.disabled_rules; DROP TABLE e")
     requests.clear()
     load("id int", "'s3://lake/csv/year=*5/month=[3-9]' CSV", ["7"])
     expect("a pattern", [request for request in requests if "2024" in request or "month=2" in request], [])

@@ -46,6 +46,8 @@ async fn a_smaller_follower_takes_every_kind_of_change_through_kills_pruning_and
     }
     assert!(reader.error("SELECT * FROM events FOR UPDATE").await.starts_with("25006"));
     assert_eq!(reader.rows("SELECT pg_is_in_recovery(); SHOW in_hot_standby").await, ["t", "on"]);
+    let setting = "SELECT current_setting(name), setting FROM pg_settings WHERE name = 'in_hot_standby'";
+    assert_eq!(reader.rows(setting).await, ["on|on"]);
     fails_with(&follower, &["restore", "--cancel"], "promote").await;
 
     reader.run("BEGIN ISOLATION LEVEL REPEATABLE READ").await;

@@ -30,7 +30,7 @@ MISTAKES = [
     "ALTER TABLE lane ADD CONSTRAINT far CHECK (id > 5)",
     "ALTER TABLE trip ALTER id SET NOT NULL",
 ]
-SAMPLES = {"LATIN1": "Århus ÿ", "WIN1252": "€5 – Œ", "LATIN2": "Łódź", "WIN1251": "Київ", "SJIS": "表ソ東京", "GBK": "北京"}
+SAMPLES = {"LATIN1": "Århus ÿ", "WIN1252": "€5 – Œ", "LATIN2": "Łódź", "WIN1251": "Київ", "SJIS": "表ソ東京", "GBK": "北京", "BIG5": "臺北"}
 
 
 @contextmanager
@@ -66,6 +66,8 @@ def speak(dsn: str, encoding: str, text: str) -> None:
     with reporting("a character that it lacks"):
         cursor.execute("SELECT chr(128666)")
     if encoding == "SJIS":
+        with cursor.copy("COPY (SELECT chr(165) || 100) TO STDOUT") as copy:
+            print(b"".join(copy))
         with reporting("half a character"):
             cursor.execute(b"SELECT 1 -- \x95")
 

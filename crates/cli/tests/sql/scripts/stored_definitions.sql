@@ -65,8 +65,7 @@ CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') IN ((at, due), (at,
 CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') BETWEEN (at, due) AND (at, due) FROM bill;
 -- expect: 0A000
 CREATE VIEW two_types AS SELECT ('2025-02-01', '2025-02-01') >= ALL (SELECT at, due FROM bill);
--- expect: 0A000
-CREATE VIEW two_types AS SELECT (at, '2025-02-01') OVERLAPS (due, '2025-02-01') FROM bill;
+SELECT (at, '2025-02-01') OVERLAPS (due::timestamptz, '2025-02-01') FROM bill;
 CREATE VIEW invalid AS SELECT amount FROM bill WHERE at < 'never';
 
 -- 'now' is the time of the definition, and now() that of the reader.

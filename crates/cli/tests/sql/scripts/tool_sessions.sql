@@ -29,7 +29,7 @@ SELECT count(*), current_setting('transaction_isolation') FROM spans;
 DELETE FROM spans;
 ROLLBACK;
 SET SESSION CHARACTERISTICS AS TRANSACTION ISOLATION LEVEL SERIALIZABLE, READ WRITE;
--- Two statements on a line are not tried as a view. None can be made here, nor with a `regclass[]` or a user's `regproc`.
+-- Two statements on a line are not tried as a view. None can be made here, nor with a user's `regproc`.
 SHOW transaction_isolation; SELECT count(*), current_setting('transaction_isolation') FROM spans;
 -- expect: 0A000
 DELETE FROM spans;
@@ -54,10 +54,13 @@ SELECT to_regclass('draft') IS NULL, to_regclass('drafts') IS NULL, to_regclass(
 SELECT 'a'::information_schema.sql_identifier::text, 'b'::information_schema.character_data::text, 'YES'::information_schema.yes_or_no::text,
     3::information_schema.cardinal_number + 1, '2027-01-01 00:00:00.126Z'::information_schema.time_stamp::text;
 SELECT '{int4,NULL,"character varying",25}'::regtype[]::text, ARRAY[23, 16]::oid[]::regtype[]::text[], ARRAY['spans'::regclass]::text;
-BEGIN; SELECT '{spans}'::regclass[]::text;
-COMMIT;
--- expect: 0A000
-CREATE VIEW listed AS SELECT '{spans}'::regclass[]::text;
+SELECT '{spans}'::regclass[]::text, '{}'::regtype[]::text, ('{NULL,spans}'::regclass[])[2]::text;
+-- A view keeps the objects that such an array named.
+CREATE TABLE listed (n int);
+CREATE VIEW listing AS SELECT '{listed}'::regclass[]::text AS classes, '{int4,listed}'::regtype[]::text AS types;
+ALTER TABLE listed RENAME TO renamed;
+CREATE TABLE listed (n int);
+SELECT * FROM listing;
 SELECT attname FROM pg_attribute WHERE attrelid = 'spans'::regclass AND attnum > 0 AND atttypid = ANY ('{interval,text}'::regtype[]);
 SELECT '{nothing}'::regtype[];
 CREATE FUNCTION pair(int, text) RETURNS int LANGUAGE sql AS 'SELECT 1';
