@@ -61,7 +61,7 @@ OUTRIGHT = ["kill_process", "pause_process", "kill_host", "pause_host", "cut_hos
 # A soak is dealt these only when `--only` asks, so that its seeds go on dealing the faults on record in docs/promises.md.
 BEYOND_THE_SOAK = ["block_result_port", "lose_coordinator", "hang_load_folder", "hang_logs", "fail_again_after_a_minute"]
 BEYOND_THE_SOAK += ["block_results_of_one_host", "fail_new_connections", "die_in_a_move", "damage_the_last_copy"]
-BEYOND_THE_SOAK += ["fail_in_long_join"]
+BEYOND_THE_SOAK += ["fail_in_long_join", "stay_down"]
 
 
 def deck(has_relays=False, has_racks=False):
@@ -105,6 +105,7 @@ def deck(has_relays=False, has_racks=False):
         "hang_logs": [WORKLOADS],
         "fail_again_after_a_minute": [WORKLOADS],
         "fail_in_long_join": [["rounds", "stage"], WHOSE, ["killed", "paused", "cut off"]],
+        "stay_down": [WHOSE],
     }
     if has_relays:
         variants["relay_fails"] = [["select", "insert", "copy"], ["killed", "paused", "cut off", "cut from one"]]
@@ -667,6 +668,31 @@ class Fault:
             self.kill_host("plain", "empty")
             self.rig.start(*HOSTS)
             self.rig.await_health()
+
+    def stay_down(self, whose: str) -> None:
+        """With no operator, every segment must get a whole second copy. Then a new one must serve alone, with every commit."""
+        host = self.hit_host(self.host(whose))
+        self.segment = self.random.choice([it["segment"] for it in self.processes if it["host"] == host and it["segment"] is not None])
+        self.rig.kill_hosts(host)
+        self.rig.wipe(host)
+        self.await_service()
+
+        def has_two_copies() -> bool:
+            status = self.rig.status(avoiding=[host])
+            if status["healthy"]:
+                raise Stuck("the cluster is called healthy, though a host is down")
+            whole = [it for it in status["processes"] if it["state"] == "up" and it["host"] != host]
+            return all(len({it["host"] for it in whole if it["segment"] == segment}) >= 2 for segment in self.rig.segments)
+
+        if not wait_for(has_two_copies, self.rig.patience, every=0.3):
+            raise Stuck(f"some segment has no second copy while {host} stays down")
+        self.is_multiple()
+        self.line["single_until"] = now()
+        older = self.hit(next(it for it in self.processes if it["segment"] == self.segment and it["host"] != host))
+        with self.rig.held_down(older):
+            shutil.rmtree(older["dir"])
+            if not self.await_line(lambda line: "rows" in line):
+                raise Stuck(f"the new copy of segment {self.segment} was called whole, and does not serve")
 
     def lose_primary_ahead_of_mirror(self):
         """A commit that is acknowledged while the mirror sleeps must be on some other second copy."""

@@ -32,6 +32,8 @@ CONGESTED_SECONDS = 45
 HEALED_AFTER_SECONDS = 6.7
 # By then, every statement that the failure itself interrupted has been started again.
 FAILOVER_SECONDS = 10
+# A scan that is handed to a quicker copy is logged alike, but keeps its work and blames nobody.
+RERUN = r"(?m)^(?!.*other copies can finish the scan sooner).*running a statement again"
 LARGE_RESULT = "SELECT n, repeat('x', 1000) FROM generate_series(1, 100000) n"
 
 
@@ -400,7 +402,7 @@ def host_dies_while_every_link_is_full(rig):
         return sum(len(re.findall(pattern, log.read_text())) for host in HOSTS for log in rig.disk(host).glob("logs/coordinator*"))
 
     def setbacks():
-        return Counter({"statements were run again": count_in_logs("running a statement again"), "roles changed": count_in_logs("proposing Reconfigure")})
+        return Counter({"statements were run again": count_in_logs(RERUN), "roles changed": count_in_logs("proposing Reconfigure")})
 
     probes = repeat("commits", "INSERT INTO t SELECT generate_series(1, 100)"), repeat("reads", "SELECT count(*) FROM t")
     with meanwhile(office.keep_analysing, *office.bookkeeping([]), *office.loading(), *probes):
