@@ -73,10 +73,11 @@ def main() -> None:
     add("--record", type=Path, default=Path(tempfile.gettempdir()) / "closebench.jsonl")
     add("--each-once", action="store_true")
     add("--only", default="")
+    add("--memory", default="80%", help="Hyper's memory_limit")
     for name, default in {"rows": 1_000_000, "seed": 1, "draw": 1, "decks": 10, "clients": 40}.items():
         add(f"--{name}", type=int, default=default)
     args = parser.parse_args(namespace=argparse.Namespace(unstored=None))
-    settings = {"log_config": "", "default_database_version": "4"}
+    settings = {"log_config": "", "default_database_version": "4", "memory_limit": args.memory}
     with HyperProcess(Telemetry.DO_NOT_SEND_USAGE_DATA_TO_TABLEAU, parameters=settings) as server:
         for step in args.steps:
             {"load": load, "run": run}[step](server, closebench.reference_path(args).with_suffix(".hyper"), args)
