@@ -5,6 +5,7 @@ import { stateBadge } from "./queries.js";
 
 const WHEN = ["When", "", (row) => moment(row.time)];
 const USER = ["User", "user", (row) => row.usename ?? "–"];
+const DATABASE = ["Database", "", (row) => row.datname];
 const ROWS = ["Rows", "number", (row) => count(row.rows)];
 const SPILL = ["Spilled", "number", (row) => bytes(row.spill_bytes)];
 /** A line that opens to show the whole statement, and its plan. */
@@ -16,7 +17,7 @@ const page = (title, columns, rows) => make("section", {}, make("h2", {}, title)
 /** How each page is drawn, by its name in the address and in the API. */
 export const RECORDS = new Map(Object.entries({
   statements: (rows) => page("The latest statements", [
-    WHEN, USER, ["State", "", stateBadge], ["Time", "number", (row) => duration(row.elapsed_ms)], ROWS, SPILL, TEXT,
+    WHEN, USER, DATABASE, ["State", "", stateBadge], ["Time", "number", (row) => duration(row.elapsed_ms)], ROWS, SPILL, TEXT,
   ], rows),
   totals: (rows) => page("Statements by total time", [
     ["Total", "progress", (row) => [bar(row.total_exec_time / rows[0].total_exec_time), duration(row.total_exec_time)]],
@@ -27,7 +28,7 @@ export const RECORDS = new Map(Object.entries({
     ROWS, SPILL, TEXT,
   ], rows),
   audit: (rows) => page("The latest log-ins, definitions and grants", [
-    WHEN, USER,
+    WHEN, USER, DATABASE,
     ["From", "", (row) => row.client_addr],
     ["Event", "", (row) => row.command ?? row.event],
     ["Outcome", "", stateBadge],

@@ -2,11 +2,15 @@
 
 import { bytes, count, duration, figure, make, moment, percent, table } from "./elements.js";
 
+const lockedObject = ({ locktype, relation }) => (locktype === "tuple" ? `a row of ${relation}` : relation ?? locktype);
+
 export function lockList(locks) {
+  if (!locks) return make("p.empty", {}, "Locks are listed once the cluster version is raised to 4.");
   return table([
     ["Session", "", (lock) => lock.pid],
     ["User", "user", (lock) => lock.usename],
-    ["On", "", (lock) => lock.relation ?? lock.locktype],
+    ["Database", "", (lock) => lock.datname],
+    ["On", "", lockedObject],
     ["Mode", "", (lock) => lock.mode],
     ["State", "", (lock) => (lock.granted === "t" ? make("span.badge.held", {}, "held") : make("span.badge.queued", {}, "waiting"))],
     ["Waits for", "", (lock) => lock.blockers],
@@ -20,7 +24,8 @@ export function archiveFigures([archive]) {
     archive.is_failing === "t" ? figure("State", "Failing", "bad") : figure("State", "Working"),
     figure("Lag", duration(1000 * archive.lag_seconds)),
     figure("Commits behind", count(archive.commits_behind)),
-    figure("Whole until", archive.until ? moment(archive.until) : "–"));
+    figure("Gaps", count(archive.gaps), archive.gaps > 0 ? "warn" : ""),
+    figure("Restorable until", archive.until ? moment(archive.until) : "–"));
 }
 
 export function moveList(moves, processes) {

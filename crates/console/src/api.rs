@@ -2,7 +2,10 @@
 //!
 //! Invariant: nothing of a visitor's but a number is ever put into a statement, and every answer is of bounded size.
 
+use std::collections::HashSet;
+
 use model::config::ClusterConfig;
+use model::version::{self, FormatVersion};
 use serde_json::{Value, json};
 use tokio_postgres::SimpleQueryRow;
 
@@ -31,30 +34,41 @@ pub(crate) async fn overview(session: &Session, config: &ClusterConfig) -> Resul
          FROM pg_catalog.gp_configuration_history ORDER BY number DESC LIMIT {MAX_EVENTS}"
     );
     let locks = format!(
-        "SELECT pid, usename, locktype, relation::regclass, mode, granted, left(query, 300) AS query,
+        "SELECT pid, usename, datname, locktype, relation::regclass, mode, granted, left(query, 300) AS query,
                 CASE WHEN NOT granted THEN array_to_string(pg_blocking_pids(pid), ', ') END AS blockers
          FROM pg_catalog.pg_locks LEFT JOIN pg_catalog.pg_stat_activity USING (pid) ORDER BY granted, pid LIMIT {MAX_EVENTS}"
     );
     let archive = "SELECT *, extract(epoch FROM archived_until) AS until FROM pg_catalog.gp_stat_archive";
     let moves = format!("SELECT * FROM pg_catalog.gp_pending_moves ORDER BY state, object LIMIT {MAX_EVENTS}");
+    // An upgraded cluster cannot list its locks until its version is raised.
+    let locks = if version::allows(FormatVersion::V4) { select(session, &locks).await? } else { Value::Null };
+    let processes = select(session, "SELECT * FROM pg_catalog.gp_segment_configuration").await?;
     Ok(json!({
         "user": select(session, "SELECT current_user").await?[0]["current_user"],
-        "hosts": config.hosts.iter().map(|host| host.name.as_str()).collect::<Value>(),
+        "hosts": hosts_in_use(config, &processes),
         "consoles": config.coordinator_ids().map(|id| config.console_url(id)).collect::<Value>(),
-        "processes": select(session, "SELECT * FROM pg_catalog.gp_segment_configuration").await?,
+        "processes": processes,
         "queries": select(session, &queries).await?,
         "history": select(session, &history).await?,
-        "locks": select(session, &locks).await?,
+        "locks": locks,
         "archive": select(session, archive).await?,
         "moves": select(session, &moves).await?,
     }))
+}
+
+/// The hosts that have a coordinator or a copy, whether it is up or down. A retired host has neither.
+fn hosts_in_use(config: &ClusterConfig, processes: &Value) -> Value {
+    let rows = processes.as_array().into_iter().flatten();
+    let in_use: HashSet<_> = rows.filter_map(|process| process["hostname"].as_str()).collect();
+    config.hosts.iter().map(|host| host.name.as_str()).filter(|name| in_use.contains(name)).collect()
 }
 
 /// The query behind a page of records. The history and the audit come newest first, so only their ends are read.
 pub(crate) fn records_query(page: &str) -> Option<String> {
     let rows = match page {
         "statements" => format!(
-            "extract(epoch FROM query_start) AS time, usename, state, sqlstate, elapsed_ms, rows, spill_bytes, left(plan, 8000) AS plan
+            "extract(epoch FROM query_start) AS time, usename, datname, state, sqlstate, elapsed_ms, rows, spill_bytes,
+                left(plan, 8000) AS plan
              FROM pg_catalog.gp_query_history WHERE application_name <> '{APPLICATION_NAME}'"
         ),
         "totals" => String::from(
@@ -63,7 +77,7 @@ pub(crate) fn records_query(page: &str) -> Option<String> {
              FROM pg_catalog.pg_stat_statements ORDER BY total_exec_time DESC",
         ),
         "audit" => format!(
-            "extract(epoch FROM time) AS time, usename, client_addr, event, command, outcome AS state, sqlstate,
+            "extract(epoch FROM time) AS time, usename, datname, client_addr, event, command, outcome AS state, sqlstate,
                 left(array_to_string(objects, ', '), 80) AS objects
              FROM pg_catalog.gp_audit_log WHERE (event, application_name) IS DISTINCT FROM ('login', '{APPLICATION_NAME}')"
         ),

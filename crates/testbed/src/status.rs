@@ -6,6 +6,8 @@ use std::time::Duration;
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 use serde::Deserialize;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::TcpStream;
 
 #[derive(Clone, Debug, Deserialize)]
 pub struct Status {
@@ -67,6 +69,17 @@ impl Status {
 
     pub fn copies_of(&self, segment: u16) -> Processes {
         self.select(|process| process.segment == Some(segment))
+    }
+
+    /// The figures from which the console draws its first page. The cluster must not use TLS.
+    pub async fn console_overview(&self) -> serde_json::Value {
+        let mut stream = TcpStream::connect(self.console.trim_start_matches("http://")).await.unwrap();
+        let request = "GET /api/overview HTTP/1.0\r\nHost: localhost\r\nX-Ledgerline-Console: 1\r\n\r\n";
+        stream.write_all(request.as_bytes()).await.unwrap();
+        let mut reply = String::new();
+        stream.read_to_string(&mut reply).await.unwrap();
+        let body = reply.split_once("\r\n\r\n").and_then(|(_, body)| serde_json::from_str(body).ok());
+        body.unwrap_or_else(|| panic!("the console answered: {reply}"))
     }
 
     /// The first process with this role.

@@ -236,6 +236,11 @@ async fn a_retired_hosts_folder_is_not_counted_among_the_hosts() {
     let session = cluster.connect().await;
     session.run("CREATE TABLE t (n int)").await;
     assert_eq!(session.value("SELECT numsegments FROM gp_distribution_policy").await, "5");
+    let is_shown = async || {
+        let overview = cluster.status().await.console_overview().await;
+        (overview["hosts"] == serde_json::json!(["h0", "h1", "h2", "h4", "h5"])).then_some(())
+    };
+    eventually("the console shows the hosts that are in use", is_shown).await;
 }
 
 #[tokio::test]

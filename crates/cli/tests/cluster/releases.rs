@@ -146,6 +146,8 @@ async fn what_worked_at_version_3_needs_no_later_form() {
     for version in [3, SUPPORTED.newest.0] {
         assert_eq!(cluster.status().await.version, Some(version));
         check_contents(&cluster.connect().await, "0.2").await;
+        let overview = cluster.status().await.console_overview().await;
+        assert_eq!(overview["hosts"], serde_json::json!(["h0", "h1", "h2"]));
         for sql in WORK_OF_VERSION_3 {
             session.run(sql).await;
         }
