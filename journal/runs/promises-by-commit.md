@@ -1,16 +1,16 @@
 # Each promise, by commit
 
-The frozen list, taken from the customer's brief and from `README.md`, `CHANGELOG.md` and `docs/` at 220bd883. A source such as "keys" is `docs/keys.md`.
-Where a document promises less than the brief, **the brief's promise stands**. Weakening a document does not mend a breach. Reproductions are in [`crates/cli/tests/bugs`](../../crates/cli/tests/bugs).
+The frozen list, taken from the five promises and from `README.md`, `CHANGELOG.md` and `docs/` at 220bd883. A source such as "keys" is `docs/keys.md`.
+Where a document promises less than those, **the five promises stand**. Weakening a document does not mend a breach. Reproductions are in [`crates/cli/tests/bugs`](../../crates/cli/tests/bugs).
 The last eight columns are what independent reviews found at those commits. [promises.md](fault-checks.md#the-last-results) has the runs, and the [README](../../docs/known-issues.md) lists the bugs that are still open.
 
 ## Durability and atomicity
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P1 | An acknowledged write is on both copies of every segment it touched, so either copy alone, on any one disk's loss, still has it. | brief | held: B, S | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
-| P2 | It survives the crash of any one host, a coordinator failover, and a restart of everything. | brief | held: B, S, L | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O, and the reproduction of the moved coordinator | held: F, O, and the two reproductions of a moved coordinator |
-| P3 | A transaction, DDL included, applies on all segments or on none, and each statement that was kept applies exactly once, even if run again unseen. | brief; protocol | held: S, L, B. But see P4 and P18 | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held: F, O | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held: F, O |
+| P1 | An acknowledged write is on both copies of every segment it touched, so either copy alone, on any one disk's loss, still has it. | the five promises | held: B, S | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
+| P2 | It survives the crash of any one host, a coordinator failover, and a restart of everything. | the five promises | held: B, S, L | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O, and the reproduction of the moved coordinator | held: F, O, and the two reproductions of a moved coordinator |
+| P3 | A transaction, DDL included, applies on all segments or on none, and each statement that was kept applies exactly once, even if run again unseen. | the five promises; protocol | held: S, L, B. But see P4 and P18 | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held: F, O | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held: F, O |
 | P4 | `40001`, `57P03`, `53100` and any error before COMMIT mean rolled back; only `08007` or a lost connection leaves doubt, and `pg_xact_status` then agrees with the data. | architecture; promises | BROKEN: `lost/export-is-published*`, `lost/export-cancelled*`, `lost/empty-query*`. Under faults, held for tables: S, B | held: F, O, W | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O, T, but for the one case of a bucket below |
 | P5 | With no second copy a write is refused, never kept on one. | README; promises | held: T | not checked | held: T | not checked | held: T | not checked | held: T | held: T |
 | P6 | A host that returns with an empty, old or damaged disk catches up, and the cluster becomes healthy; a copy that missed commits is never used. | deploy | BROKEN: `hang/updates-under-an-old-snapshot*`, `hang/concurrent-ddl*`, `hang/truncates-under*`. Otherwise held: S, B, T | held: F, O, W | BROKEN: `promise/writers-keep-a-recovered*`, in F and D. Every host caught up | held: F, O, and the reproduction | held: F, O | held: F, O | held: F, O, T | held: F, O, T |
@@ -24,7 +24,7 @@ The last eight columns are what independent reviews found at those commits. [pro
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P12 | A query sees exactly the transactions committed before it started, on any coordinator and either copy, and never less than an earlier read saw. | brief; protocol | BROKEN: `wrong/stable-function-in-an-insert*`, `wrong/portal-*`. Held under faults: S, L, B | held: F, O | held: F, O, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
+| P12 | A query sees exactly the transactions committed before it started, on any coordinator and either copy, and never less than an earlier read saw. | the five promises; protocol | BROKEN: `wrong/stable-function-in-an-insert*`, `wrong/portal-*`. Held under faults: S, L, B | held: F, O | held: F, O, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
 | P13 | A deposed or cut-off coordinator serves nothing stale. | promises | held: S, L | held: F | held: F | held: F | held: F | held: F | held: F, O, T | held: F, O, T |
 | P14 | REPEATABLE READ repeats, also across a failover; an imported snapshot is the exported one; `pg_dump` is of one snapshot. | deploy; greenplum | held: S, L. Imported snapshots and `pg_dump` not checked | held: F, O | held: F, O, M | held: F, O | held: F, O | held: F, O | held: F, O, T | held: F, O, T |
 | P15 | Concurrent updates lose nothing, savepoints undo exactly their part, and deadlocks are found. | promises | BROKEN: `lost/for-update-in-a-function*`, `hang/vacuum-and-cluster*`. Held for plain SQL: S, L | held: O | held: F, O, M, D | held: F, O | held: O. Deadlocks were not staged | held: O. Deadlocks were not staged | held: O | held: O |
@@ -41,10 +41,10 @@ The last eight columns are what independent reviews found at those commits. [pro
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P24 | A result equals a single-node run (PostgreSQL 15, C collation) on the same snapshot. **The brief's stands**: the "answered differently" lists and functions.md's "known bug" excuse no wrong rows or lost effects. | brief | BROKEN: all of `wrong/`, `lost/unused-subquery*`. Held for the close: C | BROKEN: the `wrong/` of `open.txt`, which were not run. Otherwise not checked, but for the clients' own queries | BROKEN: the `wrong/` of `open.txt`, which were not run. Held for the clients' queries: M, D | BROKEN: the `wrong/` of `open.txt`, which were not run. Held for the clients' queries: O, T | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-subquery-beside*`. Held for the clients' queries: O | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-call-that-reads*`. Held for the clients' queries: O | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-call-that-reads*`, `promise/a-check-loses-the-casts*`. Otherwise held for the clients' queries and 120 others: O, T | BROKEN: the `wrong/` of `open.txt`, `promise/a-product-of-numeric*`, `promise/a-lateral-call-that-reads*`, `promise/a-check-loses-the-casts*`. Otherwise held for the clients' queries and 120 others: O, T |
+| P24 | A result equals a single-node run (PostgreSQL 15, C collation) on the same snapshot. **This promise stands**: the "answered differently" lists and functions.md's "known bug" excuse no wrong rows or lost effects. | the five promises | BROKEN: all of `wrong/`, `lost/unused-subquery*`. Held for the close: C | BROKEN: the `wrong/` of `open.txt`, which were not run. Otherwise not checked, but for the clients' own queries | BROKEN: the `wrong/` of `open.txt`, which were not run. Held for the clients' queries: M, D | BROKEN: the `wrong/` of `open.txt`, which were not run. Held for the clients' queries: O, T | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-subquery-beside*`. Held for the clients' queries: O | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-call-that-reads*`. Held for the clients' queries: O | BROKEN: the `wrong/` of `open.txt`, `promise/a-lateral-call-that-reads*`, `promise/a-check-loses-the-casts*`. Otherwise held for the clients' queries and 120 others: O, T | BROKEN: the `wrong/` of `open.txt`, `promise/a-product-of-numeric*`, `promise/a-lateral-call-that-reads*`, `promise/a-check-loses-the-casts*`. Otherwise held for the clients' queries and 120 others: O, T |
 | P25 | What is not supported is refused (`0A000`); nothing that could change an answer is accepted and ignored. | architecture | BROKEN: `wrong/foreign-key-actions*`, `wrong/truncate-cascade*`, `wrong/on-conflict-without*` | not checked | held for six refusals: T | not checked | held for five refusals: T | not checked | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held for five refusals: T | BROKEN until `raise-version`: `wrong/an-upgraded-cluster*`. Otherwise held for five refusals: T |
 | P26 | The rows are the same whichever rules are disabled, and with spills, relays, replanning, checkpoints or mirror reads. | rules | BROKEN: `wrong/predicate-transfer*`, `wrong/window-without*`, `wrong/spool-puts*`. Held for mirrors, relays and checkpoints: S | held for relays, paging and mirror reads: F, O. The rest not checked | held for 17 queries in up to nine modes: M | held for 11 queries in seven modes: O | held for relays, paging and mirror reads: F, O. The rest not checked | held for relays, paging and mirror reads: F, O. The rest not checked | held for 120 queries in several modes, and for relays, paging and mirror reads: F, O, T | held for 120 queries in several modes, and for relays, paging and mirror reads: F, O, T |
-| P27 | A result, cursor or COPY TO is whole, each row once and in order, or ends in an error. | brief; CHANGELOG | BROKEN: `wrong/cursor-skips*`. Held under faults: S, L | held: F, O, Q | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
+| P27 | A result, cursor or COPY TO is whole, each row once and in order, or ends in an error. | the five promises; CHANGELOG | BROKEN: `wrong/cursor-skips*`. Held under faults: S, L | held: F, O, Q | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
 | P28 | Pruning, zones and Bloom filters skip no matching row, and a row lies on the segment that its key's value names. | storage; promises | held: S, T | held for a row's segment: F. Pruning not checked | held: F, M, D | held: F, O | held for a row's segment: F. Pruning not checked | held for a row's segment: F. Pruning not checked | held: F, T | held: F, T |
 | P29 | Views, defaults and checks keep their meaning through renames and session settings. | CHANGELOG | BROKEN: `wrong/view-keeps*`, `wrong/view-of-a-table-function*` | not checked | held for a view whose columns swap names: M. The rest not checked | not checked | held for one view, default and check: T | not checked | held for 12 statements: T | held for 12 statements: T |
 | P30 | The SQL, functions, catalogs and tools that the documents name work as in PostgreSQL 15, and `pg_dump` with `pg_restore` gives the same database. | compatibility; greenplum | BROKEN: `lost/partition*restored*`, `lost/pg-dump*`, `promise/*dump*`, `promise/*.sql` | held for dumps of one schema: O. The rest not checked | held for dumps of one schema: O. The rest not checked | held for dumps of one schema: O. The rest not checked | BROKEN: `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`, `wrong/product-stored*`. Held for dumps of one schema: O | BROKEN: `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`, `wrong/product-stored*`. Held for dumps of one schema: O | BROKEN: `wrong/product-stored*`, `wrong/an-upgraded-cluster*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`, `promise/catalogs-forget-the-comment*`, `promise/a-table-that-is-never-read*`, `promise/a-check-loses-the-casts*`. Otherwise held for dumps of one schema: O | BROKEN: `wrong/product-stored*`, `wrong/an-upgraded-cluster*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`, `promise/a-product-of-numeric*`, `promise/a-role-cannot*`, `promise/catalogs-forget-the-comment*`, `promise/a-check-loses-the-casts*`, `promise/duckdbs-wide-deltas*`, `promise/a-key-with-two-slashes*`. Otherwise held for dumps of one schema: O |
@@ -63,14 +63,14 @@ The last eight columns are what independent reviews found at those commits. [pro
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P36 | After one host or the coordinator fails (killed, paused or cut off), reads and writes resume within 60 s. **The brief's stands** over protocol.md's large manifest, and its leader that hands over only to a standby it reaches. | brief | BROKEN: `hang/leader-whose-disk*`, `hang/a-disk-that-hangs*`, `hang/paused-coordinator*`, `hang/commits-wait*`, `hang/a-host-without*`, `hang/clients-of-a*`, `hang/a-host-that-keeps*`. Held for a plain kill, pause or cut: S, L | held: F, O, H. But see `hang/a-host-that-crashes-every*`, which is open and was not run | held: F, O, M, D. The open hangs were not run | held: F, O. The open hangs were not run | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-leader-whose-port*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`, `hang/asyncpg-waits*`. Otherwise held: F, O, T | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-port-for-results-that-only-plain*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`, `hang/asyncpg-waits*`. Otherwise held: F, O, T, but for the slow load below |
+| P36 | After one host or the coordinator fails (killed, paused or cut off), reads and writes resume within 60 s. **This promise stands** over protocol.md's large manifest, and its leader that hands over only to a standby it reaches. | the five promises | BROKEN: `hang/leader-whose-disk*`, `hang/a-disk-that-hangs*`, `hang/paused-coordinator*`, `hang/commits-wait*`, `hang/a-host-without*`, `hang/clients-of-a*`, `hang/a-host-that-keeps*`. Held for a plain kill, pause or cut: S, L | held: F, O, H. But see `hang/a-host-that-crashes-every*`, which is open and was not run | held: F, O, M, D. The open hangs were not run | held: F, O. The open hangs were not run | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-leader-whose-port*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`, `hang/asyncpg-waits*`. Otherwise held: F, O, T | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-port-for-results-that-only-plain*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`, `hang/asyncpg-waits*`. Otherwise held: F, O, T, but for the slow load below |
 | P37 | A lost host stops reads for about 1 s and commits for under 3 s (4 s for the leader's); at most 32 s on a starved cluster. | CHANGELOG; protocol | held: L (1.1 s and 2.4 s; 1.9 s and 3.4 s for the leader's). Beside C, on a saturated machine, 2.0 s and 3.6 s | held to the 32 s of a starved cluster: F, O, H. The shorter times not checked | held to the 32 s of a starved cluster: F, O, M, D. The shorter times not checked | held to the 32 s of a starved cluster, unless disks were slow too: F, O. The shorter times not checked | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held to the 32 s of a starved cluster: F, O. The shorter times not checked | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held to the 32 s of a starved cluster: F, O. The shorter times not checked | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O to the 32 s of a starved cluster. In T, reads stopped for at most 1.9 s and commits for 3.2 s | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-death-in-the-middle*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O to the 32 s of a starved cluster. In T, reads stopped for at most 1.8 s and commits for 3.1 s |
-| P38 | If both copies of a segment are down, what touches it gets `57P03` naming it, other work goes on, and it returns with a current copy. | brief; deploy | held: T, about 60 statements | held: F | held for a segment whose other copy is stale: F | held for a segment whose other copy is stale: F | held: F, T | held: F | held: T | held: T |
+| P38 | If both copies of a segment are down, what touches it gets `57P03` naming it, other work goes on, and it returns with a current copy. | the five promises; deploy | held: T, about 60 statements | held: F | held for a segment whose other copy is stale: F | held for a segment whose other copy is stale: F | held: F, T | held: F | held: T | held: T |
 | P39 | A repeatable read notices no single failure, even in mid-result, unless its own coordinator is hit. | README; promises | BROKEN: `promise/second-failure*`. Otherwise held: S | held: F | held: F, M | held: F | held: F | held: F | held: F, O | held: F, O |
 | P40 | An open transaction, and a COPY, outlast the loss of one host other than the leader's or their own coordinator's. | CHANGELOG; loading | held: S | BROKEN: `promise/a-wide-commit-on*`. On fast links, held: O, W, Q | BROKEN: `promise/a-wide-commit-on*`, which was not run. On fast links, held: D | held: F, O | held: F | held: F | held: F, O, T | held: F, O, T |
 | P41 | A session outlives a leader on another host, with its settings, prepared statements, temporary tables, held cursors and snapshot. | deploy | held: S. Prepared statements only by SQL | held: F | held: F, D | held: F | held: F | held: F | held: F, O, T | held: F, O, T |
 | P42 | A statement on a standby ends within 30 s of losing the leader or a primary; no statement hangs, and any can be cancelled. | promises; protocol | BROKEN: `hang/coordinator-cut-off*`, `hang/*cancel*`, `hang/a-hung-load-folder*`, and most of `hang/` | BROKEN: `hang/a-contended-advisory*`, since mended. Otherwise held: F, O, H. The other open hangs were not run | BROKEN: `hang/a-polled-advisory*`. Otherwise held: F, O, M, D | held: F, O. The open hangs were not run | BROKEN: `hang/endless-loads*`, `hang/transactions-that-hand-over*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`. Otherwise held: F, O | BROKEN: `hang/endless-loads*`, `hang/transactions-that-hand-over*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-leader-whose-port*`, `hang/asyncpg-waits*`, `hang/transactions-that-hand-over*`, `hang/endless-loads*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-port-for-results-that-only-plain*`, `hang/asyncpg-waits*`, `hang/transactions-that-hand-over*`, `hang/endless-loads*`, `promise/endless-recursion-under*`, `promise/a-cursor-gets-no-row*`. O **failed** for the slow VACUUM and the slow load below. Otherwise held: F, O |
-| P43 | A cut between two hosts, a one-way cut, or a slow, full or failing disk moves roles within seconds; one slow mirror does not stall commits; saturation moves nothing. | brief; deploy | BROKEN: `hang/a-link-that-drops*`, `hang/a-disk-that-hangs*`, `hang/leader-whose-disk*` | BROKEN: `promise/a-wide-commit-on*`. Otherwise held: F, O | BROKEN: `promise/a-wide-commit-on*`, which was not run. Otherwise held: F, O, D | BROKEN: `promise/full-links-make*`. Otherwise held: F, O | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-leader-whose-port*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-port-for-results-that-only-plain*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O, but for the slow load below |
+| P43 | A cut between two hosts, a one-way cut, or a slow, full or failing disk moves roles within seconds; one slow mirror does not stall commits; saturation moves nothing. | the five promises; deploy | BROKEN: `hang/a-link-that-drops*`, `hang/a-disk-that-hangs*`, `hang/leader-whose-disk*` | BROKEN: `promise/a-wide-commit-on*`. Otherwise held: F, O | BROKEN: `promise/a-wide-commit-on*`, which was not run. Otherwise held: F, O, D | BROKEN: `promise/full-links-make*`. Otherwise held: F, O | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F | BROKEN: `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-leader-whose-port*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O | BROKEN: `wrong/an-upgraded-cluster*`, `hang/a-port-for-results-that-only-plain*`, `hang/commits-wait-for-a-manifest-once*`. Otherwise held: F, O, but for the slow load below |
 | P44 | A vanished client loses its locks within 30 s, a silent standby's within about 5 s; a slow reader is never cut off. | deploy | held: T (21 s), S | not checked | held: F, T (21 s and 4.7 s) | held: F | held for clients: F. A silent standby's locks not timed | held for clients: F. A silent standby's locks not timed | held: F, T | held: F, O, T |
 | P45 | No write fails as roles go home. | protocol | BROKEN: `promise/drain-rolls-back*` | held: O | held: F, O, M | BROKEN: `promise/a-moved-home*`. Held for writes of tables: F, O | held: F, O | held: F, O | held: F, O, T | held: F, O, T |
 | P46 | A drain or `ledgerline upgrade` fails no begun statement and rolls nothing back; a statement answered `57P01` has not run; an interrupted upgrade can be run again. | deploy | BROKEN: `promise/drain-rolls-back*`, `promise/old-drain*`, `hang/drain-holds*`. No data lost: S | BROKEN: `hang/a-contended-advisory*`, since mended. Nothing begun failed: O, U | BROKEN: `hang/a-polled-advisory*`. Nothing begun failed: O, M, D, U | held: O, U. The open hang was not run | BROKEN: `hang/transactions-that-hand-over*`. Otherwise held for drains: O. Upgrades not checked | BROKEN: `hang/transactions-that-hand-over*`. Otherwise held for drains: O. Upgrades not checked | BROKEN: `hang/transactions-that-hand-over*`. Otherwise held for drains, and for an upgrade to the same build: O, T | BROKEN: `hang/transactions-that-hand-over*`. Otherwise held for drains, and for changes between this build and release 0.2: O, T. One drain did not finish, as below |
@@ -83,8 +83,8 @@ The last eight columns are what independent reviews found at those commits. [pro
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P51 | No process's peak resident size passes its cap (256 MiB a segment or host, 1 GiB a coordinator), whatever the skew, concurrency, statement or setting. | brief | BROKEN: most of `crash/`. In S and C, a segment reached 175 MiB and a coordinator 134 | held in these runs, which came to 115 and 175 MiB. No hog of memory was tried | held: all runs, and A | held: all runs | held: all runs | held: all runs | held: all runs | held: all runs |
-| P52 | A query that can spill finishes; one that cannot fit gets `53200` and leaves the others unharmed. | brief | BROKEN: `crash/open-transaction*`, `promise/runaway-spill*`, `hang/paused-coordinators*` | held for a full spill disk: Q. Memory not checked | held: M, A | not checked | BROKEN: `promise/a-large-aggregate*`, `hang/endless-loads*`. Held for two queries alone: T | BROKEN: `promise/a-large-aggregate*`, `hang/endless-loads*` | BROKEN: `hang/endless-loads*`, `promise/a-large-aggregate*`. Otherwise held for queries alone: T | BROKEN: `hang/endless-loads*`, `promise/a-large-aggregate*`. Otherwise held for queries alone: T |
+| P51 | No process's peak resident size passes its cap (256 MiB a segment or host, 1 GiB a coordinator), whatever the skew, concurrency, statement or setting. | the five promises | BROKEN: most of `crash/`. In S and C, a segment reached 175 MiB and a coordinator 134 | held in these runs, which came to 115 and 175 MiB. No hog of memory was tried | held: all runs, and A | held: all runs | held: all runs | held: all runs | held: all runs | held: all runs |
+| P52 | A query that can spill finishes; one that cannot fit gets `53200` and leaves the others unharmed. | the five promises | BROKEN: `crash/open-transaction*`, `promise/runaway-spill*`, `hang/paused-coordinators*` | held for a full spill disk: Q. Memory not checked | held: M, A | not checked | BROKEN: `promise/a-large-aggregate*`, `hang/endless-loads*`. Held for two queries alone: T | BROKEN: `promise/a-large-aggregate*`, `hang/endless-loads*` | BROKEN: `hang/endless-loads*`, `promise/a-large-aggregate*`. Otherwise held for queries alone: T | BROKEN: `hang/endless-loads*`, `promise/a-large-aggregate*`. Otherwise held for queries alone: T |
 | P53 | A COPY's memory does not grow with its data, nor a coordinator's with an unread result. | loading; architecture | held: T (1.6 GB) | not checked | held: T (600 MB) | not checked | held for a COPY of 430 MB: T. Unread results not checked | not checked | held for a COPY of 430 MB: T. Unread results not checked | held for a COPY of 430 MB: T. Unread results not checked |
 | P54 | Disk comes back after DROP, DELETE, rollback and failover; logs are bounded; memory, descriptors and threads do not creep. | promises | BROKEN: `hang/cursors-use-up*`, `promise/a-delete-on-full*`. Held for DROP: T. The soak fails for creep | not checked | held for DELETE, DROP and rollback: T. Creep not checked | not checked | held for DROP: T. The rest not checked | not checked | held for DROP: T, and for a former leader's memory and connections: F. Creep not checked | held for DROP: T, and for a former leader's memory and connections: F. Creep not checked |
 
@@ -92,7 +92,7 @@ The last eight columns are what independent reviews found at those commits. [pro
 
 | | Promise | Source | At 220bd883 | At 26eee475 | At d8f58d1c | At a27b09bb | At 7830c48b | At c3e1fb95 | At f85a985a | At be577a22 |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| P55 | Faults give only `40001`, `08007`, `57P03`, `57P01`, `53100`, `53200` or a lost connection; in-flight failures are retryable. | brief; architecture | BROKEN: `promise/failing-disk*`, `crash/lock-wait*` | held: F, O, W, Q, H | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
+| P55 | Faults give only `40001`, `08007`, `57P03`, `57P01`, `53100`, `53200` or a lost connection; in-flight failures are retryable. | the five promises; architecture | BROKEN: `promise/failing-disk*`, `crash/lock-wait*` | held: F, O, W, Q, H | held: F, O, M, D | held: F, O | held: F, O | held: F, O | held: F, O | held: F, O |
 | P56 | No statement or bytes on any port kill or panic a process, or give `XX000`. | compatibility; promises | BROKEN: `crash/any-*`, `crash/recursive-function*`, `crash/a-view*` | no panic or `XX000` in these runs. Hostile input not checked | held: A | no panic or `XX000`: F, O. No attack was made | no panic or `XX000`: F, O, and random bytes on each port: T | no panic or `XX000`: F, O | no panic or `XX000`: F, O, and random bytes on each port: T | no panic or `XX000`: F, O, and random bytes on each port: T |
 | P57 | Other errors have PostgreSQL's SQLSTATEs, and documented limits give their documented errors. | architecture | BROKEN: `promise/valid-*`, `promise/full-catalog*` | not checked | held for the clients' errors: D, T | not checked | held for 15 errors: T | not checked | held for 15 errors: T | BROKEN: `promise/a-check-loses-the-casts*`. Otherwise held for 15 errors, and for a failing bucket: T |
 | P58 | `statement_timeout`, cancel, terminate and `idle_in_transaction_session_timeout` work as in PostgreSQL, on every coordinator. | operating; deploy | BROKEN: `hang/*cancel*`, `hang/drain-holds*`. Held for ordinary statements: S, T | held for cancels and `statement_timeout`: O, H. The rest not checked | held: O, D, T | held for cancels and `statement_timeout`: O | held: O, T | held: O | held: O, T | held: O, T |
