@@ -14,7 +14,7 @@ export function lockList(locks) {
     ["Mode", "", (lock) => lock.mode],
     ["State", "", (lock) => (lock.granted === "t" ? make("span.badge.held", {}, "held") : make("span.badge.queued", {}, "waiting"))],
     ["Waits for", "", (lock) => lock.blockers],
-    ["SQL", "sql", (lock) => lock.query],
+    ["SQL", "sql", (lock) => make("span", { title: lock.query ?? "" }, lock.query)],
   ], locks, { empty: "No lock is held." });
 }
 
