@@ -275,9 +275,14 @@ def by_scripts(old, new, pattern):
                 if was == HUNG:
                     print(f"{script.name} is compared only up to where the old program hangs: {sql[:300]}")
                     break
+                if through == "new" and "pg_get_constraintdef" in sql and isinstance(mixed, list):
+                    # Until the raise a foreign key is a hint, and only the new program says so.
+                    mixed = [row.replace(" NOT ENFORCED", "") if "FOREIGN KEY" in row else row for row in mixed]
                 # What both refuse may instead have to wait for the raise. Any other outcome is a fault.
                 if mixed == HUNG or was == will_be != mixed and (was, mixed) != ("0A000", "55000"):
-                    faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:200]}, not {str(was)[:200]}")
+                    if isinstance(mixed, list) and isinstance(was, list):
+                        mixed, was = list(Counter(mixed) - Counter(was)), list(Counter(was) - Counter(mixed))
+                    faults.append(f"{script.name}, through the {through} program: {sql[:300]}\n  {str(mixed)[:400]}, not {str(was)[:400]}")
     return faults
 
 
