@@ -240,10 +240,16 @@ impl TableCopy<'_> {
         SqlError::new(SqlState::UNDEFINED_OBJECT, problem).hint("Create it first.")
     }
 
-    /// What lay in the table's schema follows the table. A name that is taken gets a number, as PostgreSQL would give it.
+    fn is_clone(&self) -> bool {
+        self.shares_ids && self.table.name != *self.name
+    }
+
+    /// What lay in the table's schema follows the table, as does all of a clone. A name that is taken gets a number, as
+    /// PostgreSQL would give it.
     fn free_name(&mut self, old: &QualifiedName) -> QualifiedName {
         let wanted = self.name_of_part(&old.name);
-        let mut name = if old.schema == self.table.name.schema { self.name } else { old }.sibling(&wanted);
+        let follows_table = self.is_clone() || old.schema == self.table.name.schema;
+        let mut name = if follows_table { self.name } else { old }.sibling(&wanted);
         let mut number = 0;
         while self.target.is_name_taken(&name) || !self.names.insert(name.clone()) {
             number += 1;
@@ -256,7 +262,7 @@ impl TableCopy<'_> {
     /// A clone's parts are named after it, so that two clones of one table do not want the same names.
     fn name_of_part(&self, old: &str) -> String {
         let source = &self.table.name.name;
-        if !self.shares_ids || *source == self.name.name {
+        if !self.is_clone() || *source == self.name.name {
             return old.to_owned();
         }
         let suffix = old.strip_prefix(&format!("{source}_")).unwrap_or(old);

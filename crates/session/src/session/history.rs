@@ -3,8 +3,8 @@
 use std::sync::Arc;
 
 use dispatch::ReadView;
-use model::catalog::{Distribution, Moment, Past};
-use model::{PastReads, Result, SqlError, SqlState};
+use model::catalog::{Distribution, Moment, Past, changed_meanwhile};
+use model::{ObjectId, PastReads, Result, SqlError, SqlState};
 use sql::TableClone;
 
 use super::Session;
@@ -95,8 +95,22 @@ impl Session {
         HistoryCalls { pending, search_path, context: self.context().clone() }
     }
 
+    /// Fails if a table has been brought back and dropped again since `view`, whose UNDROP would then lose its later rows.
+    /// The caller has locked it.
+    async fn check_drop_is_the_last(&self, table: ObjectId, view: &ReadView) -> Result<()> {
+        let last_drop = |snapshot: &leader::Snapshot| {
+            let mut dropped = snapshot.state().timeline()?.dropped_tables(&view.catalog);
+            dropped.find_map(|(_, it)| (it.id == table).then_some(it.commit))
+        };
+        let latest = self.leader.snapshot().await?;
+        if last_drop(&latest) == last_drop(&view.snapshot) { Ok(()) } else { Err(changed_meanwhile()) }
+    }
+
     pub(super) async fn clone_table(&mut self, clone: TableClone, mut view: ReadView) -> Result<Outcome> {
         let TableClone { tag, changes, source, table, storages, references } = clone;
+        if source == table.id {
+            self.check_drop_is_the_last(source, &view).await?;
+        }
         // Rows that this transaction wrote may share a key with each other, or with rows that were committed since.
         let has_unconfirmed_keys = view.work.pending_checks.keys.contains_key(&source);
         self.change_catalog(&view, changes)?;

@@ -93,6 +93,18 @@ async fn a_dropped_table_comes_back_with_its_rows_keys_partitions_and_sequence()
     cluster.connect().await.run("CREATE TABLE triplet CLONE refund").await;
     db.run("COMMIT; ALTER TABLE twin DROP CONSTRAINT twin_pkey").await;
     assert_eq!(db.value("SELECT count(*) FROM triplet_early").await, "51");
+    db.run("CREATE SCHEMA parts; ALTER TABLE triplet_early SET SCHEMA parts; CREATE TEMP TABLE own CLONE triplet")
+        .await;
+    assert_eq!(db.value("SELECT count(*) FROM pg_temp.own_early").await, "51");
+
+    db.run("DROP TABLE twin").await;
+    db.run("BEGIN ISOLATION LEVEL REPEATABLE READ; SELECT FROM refund LIMIT 1").await;
+    let other = cluster.connect().await;
+    other.run("UNDROP TABLE twin; INSERT INTO twin (day) VALUES (-1)").await;
+    other.run("DROP TABLE twin").await;
+    assert_eq!(state_of(&db, "UNDROP TABLE twin").await, "40001");
+    db.run("ROLLBACK; UNDROP TABLE twin").await;
+    assert_eq!(db.value("SELECT min(day) FROM twin").await, "-1");
 }
 
 async fn make_history_of_notes(db: &Session) -> [Mark; 2] {
