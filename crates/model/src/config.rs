@@ -526,8 +526,9 @@ impl ClusterConfig {
 
     /// For each segment on this host. Unless the file says otherwise, the machine's `cores` are shared out among
     /// the primaries of all the hosts that it plays. More threads than that would only compete, and hold more memory.
+    /// The share is rounded up, or twelve primaries would leave a quarter of 32 cores idle.
     pub fn worker_threads(&self, host: HostId, cores: usize) -> usize {
-        self.threads_per_segment.unwrap_or((cores / self.segments_on_machine_of(host)).max(2))
+        self.threads_per_segment.unwrap_or(cores.div_ceil(self.segments_on_machine_of(host)).max(2))
     }
 
     /// How many primaries normally share a machine with this host's, including those.
@@ -719,6 +720,7 @@ mod tests {
     fn cores_are_shared_among_the_primaries_of_one_machine() {
         let mut config = loopback(4, 2).unwrap();
         assert_eq!(config.worker_threads(HostId(0), 32), 4);
+        assert_eq!(config.worker_threads(HostId(0), 20), 3);
         assert_eq!(config.worker_threads(HostId(0), 4), 2);
         config.hosts[0].address = "10.0.0.1".to_owned();
         assert_eq!(config.worker_threads(HostId(0), 32), 16);
