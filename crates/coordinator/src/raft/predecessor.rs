@@ -9,7 +9,8 @@
 //! - The new process takes the remaining peer's log, which must be as recent as the predecessor's, and a vote that contradicts neither.
 //! - It must be the first of its generation. Any process that has joined was answered by two of the three: the two peers and the old host.
 //!   So it is the first if two of them say that no other has asked. Each says so only if it cannot have forgotten ([`FirstCallers`]).
-//!   A process that joined on one answer and an operator's declaration is the exception. That rests on the lost peer staying away.
+//!   A process that joins on one peer's answer and an operator's declaration therefore asks the old host too. If that is silent as
+//!   well, the declaration has to hold for it also, since the usual reason for a move is that the old host is dead.
 //!
 //! Invariant: at most one process joins on a predecessor's word, and only if no other of its generation has joined before.
 
@@ -120,12 +121,15 @@ pub(super) async fn inspect_predecessor(peers: &Peers, caller: Incarnation) -> O
 
 /// What a host process remembers of the coordinators that have moved away from it.
 #[derive(Clone, Default)]
-pub struct Predecessors(Arc<Mutex<HashMap<CoordinatorId, Predecessor>>>);
+pub struct Predecessors {
+    reports: Arc<Mutex<HashMap<CoordinatorId, Predecessor>>>,
+    /// The first process of each generation that asked, which may have been before there was a report.
+    successors: Arc<Mutex<HashMap<(CoordinatorId, u32), Incarnation>>>,
+}
 
 struct Predecessor {
     generation: u32,
     memory: Memory,
-    successor: Option<Incarnation>,
 }
 
 impl Predecessors {
@@ -151,16 +155,16 @@ impl Predecessors {
         let reply = timeout(RETIRE_TIMEOUT, network.call(address, &Retire { config_digest, generation })).await;
         stop().await;
         if let Ok(Ok(memory)) = reply {
-            self.0.lock().insert(coordinator, Predecessor { generation, memory: memory.into(), successor: None });
+            self.reports.lock().insert(coordinator, Predecessor { generation, memory: memory.into() });
         }
     }
 
     fn answer(&self, question: &InspectPredecessor) -> Option<Memory> {
-        let mut predecessors = self.0.lock();
-        let predecessor = predecessors.get_mut(&question.coordinator)?;
-        let is_successor = predecessor.generation + 1 == question.generation
-            && *predecessor.successor.get_or_insert(question.caller) == question.caller;
-        is_successor.then_some(predecessor.memory)
+        let InspectPredecessor { coordinator, generation, caller } = *question;
+        let is_first = *self.successors.lock().entry((coordinator, generation)).or_insert(caller) == caller;
+        let reports = self.reports.lock();
+        let predecessor = reports.get(&coordinator)?;
+        (is_first && predecessor.generation + 1 == generation).then_some(predecessor.memory)
     }
 }
 
@@ -190,7 +194,8 @@ mod tests {
     fn a_host_answers_for_a_predecessor_to_one_process_of_the_next_generation() {
         let predecessors = Predecessors::default();
         let memory = Memory::of(&Image::default(), false);
-        predecessors.0.lock().insert(MOVED, Predecessor { generation: 1, memory, successor: None });
+        let retire = |generation| predecessors.reports.lock().insert(MOVED, Predecessor { generation, memory });
+        retire(1);
         let is_answered = |generation, caller| {
             let question = InspectPredecessor { coordinator: MOVED, generation, caller: Incarnation(caller) };
             predecessors.answer(&question).is_some()
@@ -199,5 +204,7 @@ mod tests {
         assert!(is_answered(2, 8));
         assert!(is_answered(2, 8));
         assert!(!is_answered(2, 9));
+        retire(2);
+        assert!(!is_answered(3, 10), "another asked before the report was made, and may have joined");
     }
 }

@@ -228,6 +228,10 @@ async fn try_to_recover(
         tokio::time::sleep(LAPSED_RETRY_INTERVAL).await;
         return Err(Obstacle::Silent(lost));
     }
+    if excused.is_some() && peers.generations().of(peers.me) > 0 {
+        // The lost peer may return, and take a later process for the first. The old host must then not agree with it.
+        inspect_predecessor(peers, incarnation).await;
+    }
     let mine = Memory::of(&store.image(), had_a_log);
     if would_lose_commits(mine, &heard) {
         return Err(Obstacle::LostLogs);
