@@ -16,4 +16,5 @@ The protocol is unchanged: the copy is promoted like any other with known damage
 
 **The copy with the same damage.** A scan took a bad block from the first copy that answered, which was now the salvaged one, though a third had it sound. It now tries each until the checksum matches.
 
-**What is left.** A last copy that restarts without one of its files is not whole, so the segment has no primary from which to salvage.
+**A last copy that restarts.** Without one of its files it was not whole, so the segment had no primary from which to salvage, and refused every table. While there is no primary, a copy now salvages from itself, on the same terms.
+It must still have every commit to be promoted, and a copy that returns with the file repairs it: `damage::a_last_copy_that_restarts_without_a_file_serves_the_other_tables`.

@@ -5,9 +5,10 @@
 //! The file is marked as damaged, so its repair is still tried, and no other copy is dropped on the strength of this one.
 //!
 //! A file that the primary has lost, wholly or mostly, is filled with zeros in the same way. That waits until it is one of the last few.
+//! If the last copy restarts without a file, the segment has no primary. Each copy then stands for the primary itself.
 //!
-//! Invariant: only the primary's files are taken, and only while it can read most of them. So a dead disk, or a copy that lacks the
-//! file too, never makes this one look whole.
+//! Invariant: files are taken from no other copy than the primary, and only while their source can read most of them. So a dead disk, or
+//! a mirror that lacks the file too, never makes this one look whole.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -32,44 +33,51 @@ const LOST_AFTER: Duration = Duration::from_secs(10);
 
 /// Takes a file of which nearly all can be read.
 pub async fn salvage(server: &Server, file: &Arc<FileRecord>) -> Result<()> {
-    let source = Source::on_primary(server, file, MAX_UNREADABLE_BYTES.min(file.length / 2))?;
+    let primary = primary_of(server).ok_or_else(|| SqlError::interrupted("the segment has no primary"))?;
+    let source = Source::on(primary, server, file, MAX_UNREADABLE_BYTES.min(file.length / 2));
     if !source.has_file().await? {
         return Err(SqlError::interrupted(format!("the primary cannot read file {}", file.id)));
     }
     copy(server, source).await
 }
 
-/// The few files that backfill has been unable to get, and since when it has been just those.
+/// The few files that backfill has been unable to get, with their source, and since when it has been just those.
 #[derive(Default)]
-pub struct LostFiles(Option<(Vec<FileId>, Instant)>);
+pub struct LostFiles(Option<((Place, Vec<FileId>), Instant)>);
 
 impl LostFiles {
     /// Called after each pass of backfill. Takes whatever the primary still has of the files that nobody supplies.
     pub async fn review(&mut self, server: &Server) -> Result<()> {
         let before = self.0.take();
-        if !(1..=MAX_LOST_FILES).contains(&server.store.file_counts().missing) || !server.replica.borrow().is_member() {
+        let is_needed = primary_of(server).is_none() || server.replica.borrow().is_member();
+        if !(1..=MAX_LOST_FILES).contains(&server.store.file_counts().missing) || !is_needed {
             return Ok(());
         }
         let missing = server.store.files_that_are(Condition::Missing);
-        let ids: Vec<_> = missing.iter().map(|file| file.id).collect();
-        let since = before.filter(|(known, _)| *known == ids).map_or_else(Instant::now, |(_, since)| since);
+        let primary = primary_of(server).unwrap_or_else(|| server.replica.borrow().me().place);
+        let lost = (primary, missing.iter().map(|file| file.id).collect());
+        let since = before.filter(|(known, _)| *known == lost).map_or_else(Instant::now, |(_, since)| since);
         if since.elapsed() < LOST_AFTER {
-            self.0 = Some((ids, since));
-        } else if has_primary_other_files(server, missing.len()).await? {
+            self.0 = Some((lost, since));
+        } else if has_other_files(primary, server, missing.len()).await? {
             for file in &missing {
-                copy(server, Source::on_primary(server, file, file.length)?).await?;
+                copy(server, Source::on(primary, server, file, file.length)).await?;
             }
         }
         Ok(())
     }
 }
 
+fn primary_of(server: &Server) -> Option<Place> {
+    server.replica.borrow().membership().primary.map(|primary| primary.place)
+}
+
 /// Whether the primary can still read `count` of the files that this copy has.
-async fn has_primary_other_files(server: &Server, count: usize) -> Result<bool> {
+async fn has_other_files(primary: Place, server: &Server, count: usize) -> Result<bool> {
     let held = [Condition::Sound, Condition::Unverified].map(|condition| server.store.files_that_are(condition));
     let sample: Vec<_> = held.iter().flatten().filter(|file| file.inline.is_none()).take(count).collect();
     for file in &sample {
-        if !Source::on_primary(server, file, 0)?.has_file().await? {
+        if !Source::on(primary, server, file, 0).has_file().await? {
             return Ok(false);
         }
     }
@@ -97,10 +105,8 @@ struct Source<'a> {
 }
 
 impl<'a> Source<'a> {
-    fn on_primary(server: &'a Server, file: &'a Arc<FileRecord>, max_unreadable_bytes: u64) -> Result<Source<'a>> {
-        let primary = server.replica.borrow().membership().primary;
-        let primary = primary.ok_or_else(|| SqlError::interrupted("the segment has no primary"))?.place;
-        Ok(Source { peers: &server.peers, primary, file, unreadable_bytes: 0, max_unreadable_bytes })
+    fn on(primary: Place, server: &'a Server, file: &'a Arc<FileRecord>, max_unreadable_bytes: u64) -> Source<'a> {
+        Source { peers: &server.peers, primary, file, unreadable_bytes: 0, max_unreadable_bytes }
     }
 
     /// A file that has been removed, or is on a dead disk, is not worth a call for each sector.

@@ -221,6 +221,32 @@ async fn a_file_that_the_last_copy_has_lost_leaves_the_other_tables_their_failov
 }
 
 #[tokio::test]
+async fn a_last_copy_that_restarts_without_a_file_serves_the_other_tables() {
+    let (cluster, session) = loaded_cluster(4).await;
+    let status = cluster.status().await;
+    let primary = copy(&status, 3, Role::Primary);
+    let mirror = copy(&status, 3, Role::Mirror);
+    let files_of_t = data_files(&primary);
+    session.run("CREATE TABLE scratch AS SELECT * FROM t DISTRIBUTED BY (n)").await;
+    let restarting = status.select(|it| it.dir == primary.dir);
+    restarting.pause();
+    status.on_host(&mirror.host).kill();
+    let lost = data_files(&primary).into_iter().filter(|file| !files_of_t.contains(file));
+    lost.for_each(|file| fs::remove_file(file).unwrap());
+    restarting.kill();
+    await_report(&cluster, "public.scratch: segment 3 on ").await;
+    let session = cluster.connect().await;
+    assert_eq!(eventually("t is served", async || session.try_rows(CHECK).await.ok()).await, [after_loads(1)]);
+    let check_scratch = CHECK.replace("FROM t", "FROM scratch");
+    let refusal = session.error(&check_scratch).await;
+    assert!(refusal.starts_with("XX001"), "{refusal}");
+
+    cluster.up().await;
+    cluster.await_health().await;
+    assert_eq!(session.value(&check_scratch).await, after_loads(1));
+}
+
+#[tokio::test]
 async fn a_coordinators_log_that_cannot_be_decoded_stays_where_it_is() {
     let (cluster, _) = loaded_cluster(3).await;
     cluster.down().await;
