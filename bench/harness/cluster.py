@@ -60,7 +60,7 @@ class Cluster:
             shutil.rmtree(self.dir, ignore_errors=True)
 
     def command(self, verb: str, *more: str, timeout: float = 180) -> subprocess.CompletedProcess[str]:
-        return subprocess.run([self.program, verb, "--dir", self.dir, *more], capture_output=True, text=True, env=self.env, timeout=timeout)
+        return subprocess.run([self.program, *verb.split(), "--dir", self.dir, *more], capture_output=True, text=True, env=self.env, timeout=timeout)
 
     def up(self) -> None:
         """Starts whichever hosts are not running."""

@@ -6,9 +6,7 @@ device, which is shut down without a flush of its data or its journal. That take
 """
 
 import argparse
-import fcntl
 import os
-import struct
 import subprocess
 import sys
 import tempfile
@@ -21,40 +19,30 @@ sys.path.append(str(Path(__file__).resolve().parents[1]))
 from faults.repertoire import WHOSE, Fault
 from faults.rig import HOSTS, PRIVATE_NAMESPACES, Rig, Stuck, paused, sh, wait_for
 from faults.trial import conclude
+from harness.power import PoweredDisk
 from promises.check import is_acknowledged
 from promises.clients import Recording, now
 from servers import RELEASE_BUILD
 
-EXT4_IOC_SHUTDOWN = 0x8004587D
-WITHOUT_ANY_FLUSH = struct.pack("I", 2)
 VICTIMS = [*WHOSE, "two", "all", "all", "all twice"]
 
 
 class PoweredRig(Rig):
+    def powered_disk(self, host):
+        return PoweredDisk(Path("/run", f"{host}.ext4"), self.disk(host))
+
     def start(self, *hosts):
         for host in hosts:
-            image = Path("/run", f"{host}.ext4")
-            if not image.exists():
-                sh(f"truncate -s 2G {image} && mkfs.ext4 -q {image}")
-            if not self.disk(host).is_mount():
-                sh(f"mount -o loop {image} {self.disk(host)}")
-                assert not self.canary(host).exists() or not self.canary(host).read_text(), "an unflushed write survived"
+            self.powered_disk(host).mount()
         super().start(*hosts)
-
-    def canary(self, host):
-        return self.disk(host) / "lost+found" / "canary"
 
     def cut_power(self, *hosts):
         with paused(*self.pids(*hosts)):
             for host in hosts:
-                assert self.disk(host).is_mount(), "this would shut down some other file system"
-                with open(self.canary(host), "w") as canary:
-                    print("never flushed", file=canary, flush=True)
-                    fcntl.ioctl(canary, EXT4_IOC_SHUTDOWN, WITHOUT_ANY_FLUSH)
+                self.powered_disk(host).cut_power()
             self.kill_hosts(*hosts)
         for host in hosts:
-            # The kernel may take a moment to close a dead process's files.
-            assert wait_for(lambda: subprocess.run(["umount", "-q", self.disk(host)]).returncode == 0, 30)
+            self.powered_disk(host).unmount()
 
 
 class PowerCut(Fault):
