@@ -6,7 +6,7 @@
 //! The object `latest` has the number of the last record that was confirmed. Without it, a log that had lost its newest
 //! records would pass for an older one.
 
-use std::ops::{Range, RangeInclusive};
+use std::ops::RangeInclusive;
 use std::time::SystemTime;
 
 use futures::stream::{self, BoxStream};
@@ -171,7 +171,7 @@ impl Archive {
         let mut found = None;
         while !unknown.is_empty() {
             let middle = unknown.start.midpoint(unknown.end - 1);
-            match self.first_sound(middle..unknown.end).await? {
+            match self.first_sound(middle..unknown.end, drop).await? {
                 Some(record) if !condition(&record) => unknown.start = record.number + 1,
                 record => {
                     unknown.end = middle;
@@ -182,25 +182,32 @@ impl Archive {
         Ok(found)
     }
 
-    async fn first_sound(&self, numbers: Range<u64>) -> Result<Option<Record>> {
+    async fn first_sound(
+        &self,
+        numbers: impl Iterator<Item = u64>,
+        mut on_damage: impl FnMut(SqlError),
+    ) -> Result<Option<Record>> {
         for number in numbers {
             match self.record(number).await {
-                Err(error) if error.state == SqlState::DATA_CORRUPTED => {}
+                Err(error) if error.state == SqlState::DATA_CORRUPTED => on_damage(error),
                 outcome => return outcome.map(Some),
             }
         }
         Ok(None)
     }
 
-    /// The first and the last snapshot of each stretch that has no gap.
-    pub async fn stretches(&self) -> Result<Vec<(Archived, Archived)>> {
+    /// The first and the last snapshot of each stretch that has no gap. Damaged records at its ends are left out of it.
+    pub async fn stretches(&self, mut on_damage: impl FnMut(SqlError)) -> Result<Vec<(Archived, Archived)>> {
         let (mut start, end) = self.kept().await?.into_inner();
         let mut stretches = Vec::new();
-        while start <= end {
-            let first = self.record(start).await?.summary();
+        while let Some(first) = self.first_sound(start..=end, &mut on_damage).await? {
             let after_gap = self.first_where(start..=end, |record| record.gaps > first.gaps).await?;
             start = after_gap.map_or(end + 1, |record| record.number);
-            stretches.push((first, self.record(start - 1).await?.summary()));
+            let numbers = first.number..=start - 1;
+            // No moment can be restored whose base was in a damaged record.
+            let based = self.first_where(numbers.clone(), |record| record.last_base >= first.number).await?;
+            let last = self.first_sound(numbers.rev(), &mut on_damage).await?;
+            stretches.extend(based.zip(last).map(|(first, last)| (first.summary(), last.summary())));
         }
         Ok(stretches)
     }

@@ -38,6 +38,7 @@ impl Archive {
     pub async fn verify(&self, only: Option<SegmentId>) -> Result<Verified> {
         let mut verified = Verified::default();
         let mut through = None;
+        let mut last_segment = None;
         let kept = self.kept().await?;
         verified.unless_damaged(self.check_end().await)?;
         for number in kept {
@@ -58,6 +59,7 @@ impl Archive {
                 // The files of a base that continues the history have been read with the records that added them.
                 manifests.extend(base.manifests.iter().map(|manifest| (*manifest, increment.is_none())));
             }
+            last_segment = manifests.iter().map(|(manifest, _)| manifest.segment).max().max(last_segment);
             manifests.retain(|(manifest, _)| only.is_none_or(|only| only == manifest.segment));
             let checks =
                 stream::iter(manifests).map(|(manifest, with_files)| self.verify_manifest(manifest, with_files));
@@ -67,6 +69,11 @@ impl Archive {
                 verified.file_bytes += part.file_bytes;
                 verified.problems.extend(part.problems);
             }
+        }
+        if let Some(segment) = only.filter(|_| only > last_segment && verified.problems.is_empty()) {
+            let known = last_segment.map_or("any other".to_owned(), |last| format!("any beyond {last}"));
+            let problem = format!("the archive has nothing of segment {segment}, or of {known}");
+            return Err(SqlError::new(SqlState::INVALID_PARAMETER_VALUE, problem));
         }
         Ok(verified)
     }

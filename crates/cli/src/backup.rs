@@ -280,13 +280,17 @@ pub async fn run(command: ArchiveCommand) -> Result<()> {
         }
         ArchiveCommand::Show { from } => {
             let archive = Archive::open(&from)?;
-            let stretches = archive.stretches().await?;
+            let mut damage = Vec::new();
+            let stretches = archive.stretches(|problem| damage.push(problem.message.clone())).await?;
             let mut lines = stretches.iter().map(|(first, last)| {
                 let commits = format!("commits {} to {}", first.through, last.through);
                 format!("From {} to {} ({commits}).", printed(first.until), printed(last.until))
             });
             println!("{}", lines.join("\nThen there is a gap.\n"));
-            archive.check_end().await?;
+            damage.extend(archive.check_end().await.err().map(|problem| problem.message.clone()));
+            if !damage.is_empty() {
+                bail!("{}", damage.join("\n"));
+            }
         }
         ArchiveCommand::Verify { from, segment } => {
             let verified = Archive::open(&from)?.verify(segment.map(SegmentId)).await?;

@@ -60,6 +60,6 @@ pub async fn rollback(options: &RollbackOptions) -> Result<()> {
     let location = plan.source.location;
     let request = AdvanceRestore { location, table: None, at: None, run: rand::random(), mode: RestoreMode::Rollback };
     drive_restore(&client, request).await?;
-    println!("Newer files are kept under `{}` in their primaries' folders.", segment::SET_ASIDE_FOLDER);
+    println!("Any newer files are kept under `{}` in their primaries' folders.", segment::SET_ASIDE_FOLDER);
     Ok(())
 }

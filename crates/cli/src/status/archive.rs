@@ -41,6 +41,7 @@ impl ArchiveReport {
         let ArchiveReport { location, lag_seconds, commits_behind, gaps, .. } = self;
         let mut lines = vec![match commits_behind {
             0 if self.archived_until.is_some() => format!("The archive at {location} has every commit."),
+            1 => format!("The archive at {location} is {lag_seconds:.0} s and 1 commit behind."),
             _ => format!("The archive at {location} is {lag_seconds:.0} s and {commits_behind} commits behind."),
         }];
         lines.push(match &self.archived_until {

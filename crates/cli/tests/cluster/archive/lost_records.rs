@@ -47,7 +47,28 @@ async fn moments_after_a_new_base_need_no_record_before_it() {
     succeeds(&cluster, &["backup"]).await;
     let restore_as = |name| ["restore", "--from", &folder, "--table", "numbers", "--as", name];
     succeeds(&cluster, &[&restore_as("first")[..], &["--at", &moment]].concat()).await;
+    let records = files_in(format!("{folder}/log"));
+    let copy = cluster.scratch("copy").display().to_string();
+    let last = records.iter().rfind(|record| !record.to_str().unwrap().contains('#')).unwrap();
+    let ends = [&records[0], last].map(|record| record.to_str().unwrap().replace(&folder, &copy));
+    for file in files_in(&folder).into_iter().filter(|file| file.parent() != last.parent() || file <= last) {
+        let to = std::path::Path::new(&copy).join(file.strip_prefix(&folder).unwrap());
+        let _unless_it_was_a_draft = fs::create_dir_all(to.parent().unwrap()).and_then(|()| fs::copy(file, to));
+    }
+    ends.iter().for_each(|record| fs::write(record, "damage").unwrap());
+    let shown =
+        std::process::Command::new(crate::LEDGERLINE).args(["archive", "show", "--from", &copy]).output().unwrap();
+    let complaint = String::from_utf8(shown.stderr).unwrap();
+    assert!(!shown.status.success() && ends.iter().all(|record| complaint.contains(record)), "{complaint}");
+    let shown = String::from_utf8(shown.stdout).unwrap();
+    let ["From", from, "to", to, ..] = shown.split(' ').collect::<Vec<_>>()[..] else { panic!("{shown}") };
+    for (name, at) in [("earliest", from), ("latest", to)] {
+        succeeds(&cluster, &["restore", "--from", &copy, "--table", "numbers", "--as", name, "--at", at]).await;
+    }
+    assert!(inspect(&cluster, "verify --segment=2", &folder).await.unwrap_err().contains("nothing of segment 2"));
+
     succeeds(&cluster, &["archive", "prune", "--before", &moment]).await;
+    inspect(&cluster, "verify --segment=0", &folder).await.unwrap();
     inspect(&cluster, "verify", &folder).await.unwrap();
 
     // The floor is now above 0, and it outlasts the log.

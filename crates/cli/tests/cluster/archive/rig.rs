@@ -43,10 +43,10 @@ pub async fn fails_with(cluster: &Cluster, arguments: &[&str], wanted: &str) {
     assert!(complaint.contains(wanted), "{arguments:?} should say {wanted}, but said {complaint}");
 }
 
-/// Runs `archive show` or `archive verify`. Returns its output, or else its complaint.
+/// Runs `archive show` or `archive verify`, with any flags that follow the verb. Returns its output, or else its complaint.
 pub async fn inspect(cluster: &Cluster, verb: &str, location: &str) -> Result<String, String> {
     let mut command = tokio::process::Command::new(LEDGERLINE);
-    command.args(["archive", verb, "--from", location]).envs(cluster.environment.clone());
+    command.arg("archive").args(verb.split(' ')).args(["--from", location]).envs(cluster.environment.clone());
     let output = command.output().await.unwrap();
     let text = |bytes| String::from_utf8(bytes).unwrap();
     if output.status.success() { Ok(text(output.stdout)) } else { Err(text(output.stderr)) }
