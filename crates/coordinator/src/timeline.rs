@@ -69,17 +69,20 @@ impl Leader {
     pub async fn request_of_timeline(self: &Arc<Self>, change: TimelineChange) -> Result<()> {
         let is_keep = matches!(change, TimelineChange::Keep(_));
         self.change_timeline(change).await?;
-        if is_keep {
-            let _one_at_a_time = self.writing_page.lock().await;
-            if self.applied().state.timeline().is_some_and(Timeline::needs_page) {
-                self.write_page(None).await?;
-            }
+        if is_keep { self.write_page_if_needed().await } else { Ok(()) }
+    }
+
+    async fn write_page_if_needed(self: &Arc<Self>) -> Result<()> {
+        let _one_at_a_time = self.writing_page.lock().await;
+        if self.applied().state.timeline().is_some_and(Timeline::needs_page) {
+            self.write_page(None).await?;
         }
         Ok(())
     }
 
     /// Until a restored catalog is in a page, a DROP cannot be undone. A restore does not fail for want of that.
-    pub(crate) async fn await_first_page(&self) {
+    pub(crate) async fn await_first_page(self: &Arc<Self>) {
+        let _or_else_in_the_background = self.write_page_if_needed().await;
         let deadline = Instant::now() + 2 * RETRY_INTERVAL;
         while self.applied().state.timeline().is_some_and(Timeline::needs_page) && Instant::now() < deadline {
             sleep(CHECK_INTERVAL / 20).await;
