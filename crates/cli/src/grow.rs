@@ -1,12 +1,14 @@
 //! Adds hosts to a cluster that `up` plays on one machine. They are in the layout, and not in the configuration file.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use coordinator::Grow;
 use model::HostId;
-use protocol::Host;
+use model::config::ClusterConfig;
+use protocol::{ClusterLayout, Host};
 
 use crate::folder::ClusterFolder;
 use crate::host::machine;
@@ -54,6 +56,21 @@ pub fn new_hosts(dir: &Path, cluster: &ClusterFolder, wanted: Option<u16>, racks
         hosts.push(host);
     }
     Ok(hosts)
+}
+
+/// The racks that `file` names, by host. Each host that was added since joins the rack that has the fewest.
+pub fn racks_with_added_hosts(file: &ClusterConfig, layout: &ClusterLayout) -> Vec<(String, String)> {
+    let mut racks = file.racks();
+    let mut sizes: BTreeMap<_, usize> = racks.iter().map(|(_, rack)| (rack.clone(), 0)).collect();
+    for host in layout.host_ids() {
+        if let Some(founder) = file.hosts.get(usize::from(host.0)) {
+            founder.rack.iter().for_each(|rack| *sizes.entry(rack.clone()).or_default() += 1);
+        } else if let Some((rack, size)) = sizes.iter_mut().min_by_key(|(_, size)| **size) {
+            *size += 1;
+            racks.push((layout.host(host).name.clone(), rack.clone()));
+        }
+    }
+    racks
 }
 
 /// Puts the hosts in the layout, and returns the cluster's folder with them. They are still to be started.

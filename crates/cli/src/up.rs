@@ -197,7 +197,8 @@ fn file_with_racks(dir: &Path, racks: u16) -> Result<ClusterConfig> {
 async fn adopt_racks(dir: &Path, file: &ClusterConfig, mut status: Status) -> Result<Status> {
     let is_known = |id| status.layout.active_host(id).is_none_or(|host| host.rack == file.host(id).rack);
     if !file.host_ids().all(is_known) {
-        status = rebalance::tell_racks(&maintenance::Options::new(dir, TIME_LIMIT), &status, file.racks()).await?;
+        let racks = grow::racks_with_added_hosts(file, &status.layout);
+        status = rebalance::tell_racks(&maintenance::Options::new(dir, TIME_LIMIT), &status, racks).await?;
     }
     if read_config(&dir.join(CONFIG_FILE))? != *file {
         write_config(dir, file)?;

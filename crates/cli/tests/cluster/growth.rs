@@ -246,6 +246,8 @@ async fn one_command_more_than_doubles_the_hosts() {
     rebalance(&cluster, &["--throttle=100"]).await;
     let found = cluster.connect().await.rows("SELECT count(*), sum(n), count(DISTINCT gp_segment_id) FROM t").await;
     assert_eq!(found, ["1000|500500|8"]);
+
+    cluster.ledgerline(&["up", "--detach", "--racks=3"]).await.expect("the added hosts get racks too");
 }
 
 #[tokio::test]
