@@ -66,18 +66,18 @@ enum Command {
         dir: PathBuf,
     },
     /// Move a running cluster that `up` made onto this build, one host at a time; the previous build moves it back
-    Upgrade(maintenance::Options),
+    Upgrade(maintenance::SwitchoverOptions),
     /// Take all work off a host, and return when it can be stopped without failing a query
     Drain {
         #[command(flatten)]
-        options: maintenance::Options,
+        options: maintenance::SwitchoverOptions,
         #[arg(long)]
         host: String,
     },
     /// Give a drained host its work back, and return when the cluster is healthy
     Undrain {
         #[command(flatten)]
-        options: maintenance::Options,
+        options: maintenance::SwitchoverOptions,
         #[arg(long)]
         host: String,
     },
@@ -97,11 +97,16 @@ enum Command {
     #[command(subcommand)]
     Archive(backup::ArchiveCommand),
     /// Show copies and coordinators moving to where they belong, and return when none is waiting to move
-    Rebalance(rebalance::Options),
+    Rebalance {
+        #[command(flatten)]
+        options: maintenance::SwitchoverOptions,
+        #[command(flatten)]
+        changes: rebalance::Options,
+    },
     /// Move a host's copies and coordinator to the others, and return when the cluster is whole without it
     Retire {
         #[command(flatten)]
-        options: maintenance::Options,
+        options: maintenance::SwitchoverOptions,
         #[arg(long)]
         host: String,
     },
@@ -171,16 +176,18 @@ fn run(command: Command) -> Result<()> {
         Command::Up { options, detach: false } => block_on(up::in_foreground(&options)),
         Command::Status { dir, json } => block_on(status::print(&dir, json)),
         Command::Down { dir } => block_on(down::down(&dir)),
-        Command::Upgrade(options) => block_on(upgrade::upgrade(&options)),
-        Command::Drain { options, host } => block_on(maintenance::drain(&options, &host)),
-        Command::Undrain { options, host } => block_on(maintenance::undrain(&options, &host)),
+        Command::Upgrade(options) => block_on(options.apply_to(upgrade::upgrade(&options.cluster))),
+        Command::Drain { options, host } => block_on(options.apply_to(maintenance::drain(&options.cluster, &host))),
+        Command::Undrain { options, host } => block_on(options.apply_to(maintenance::undrain(&options.cluster, &host))),
         Command::Backup(options) => block_on(backup::backup(&options)),
         Command::Restore(options) => block_on(backup::restore(options)),
         Command::Promote(options) => block_on(disaster::promote(&options)),
         Command::Rollback(options) => block_on(disaster::rollback(&options)),
         Command::Archive(command) => block_on(backup::run(command)),
-        Command::Rebalance(options) => block_on(rebalance::rebalance(&options)),
-        Command::Retire { options, host } => block_on(rebalance::retire(&options, &host)),
+        Command::Rebalance { options, changes } => {
+            block_on(options.apply_to(rebalance::rebalance(&options.cluster, &changes)))
+        }
+        Command::Retire { options, host } => block_on(options.apply_to(rebalance::retire(&options.cluster, &host))),
         Command::RaiseVersion(options) => block_on(raise_version::raise_version(&options)),
         Command::Host(options) => block_on(host::run(options)),
         Command::Secrets { config, also_named, no_longer_named } => {

@@ -2,12 +2,13 @@
 //!
 //! They work from any host's folder. Each may be interrupted and run again, since its effect is in the Raft log.
 
+use std::convert::Infallible;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
-use coordinator::{Drain, RaiseVersion, Undrain};
+use coordinator::{AllowWritePause, Drain, GetClusterStatus, RaiseVersion, Undrain};
 use interconnect::Network;
 use model::HostId;
 use model::call::Call;
@@ -22,6 +23,8 @@ const LEADER_TIMEOUT: Duration = Duration::from_secs(60);
 const POLL_INTERVAL: Duration = Duration::from_millis(250);
 /// A wait that is shorter than this is not explained.
 const EXPLAIN_AFTER: Duration = Duration::from_secs(3);
+const RENEWAL_INTERVAL: Duration = Duration::from_secs(2);
+const RENEWAL_TIMEOUT: Duration = Duration::from_secs(5);
 
 #[derive(clap::Args)]
 pub struct Options {
@@ -31,6 +34,40 @@ pub struct Options {
     /// How many seconds to wait for any one step
     #[arg(long, default_value_t = 3600)]
     timeout: u64,
+}
+
+/// The options of a command that waits for primaries to switch over.
+#[derive(clap::Args)]
+pub struct SwitchoverOptions {
+    #[command(flatten)]
+    pub cluster: Options,
+    /// The longest that new writers may wait, if open ones leave no gap in which to move a primary
+    #[arg(long, value_name = "SECONDS", default_value_t = 30, value_parser = clap::value_parser!(u32).range(2..))]
+    max_write_pause: u32,
+}
+
+impl SwitchoverOptions {
+    /// Runs the command, and keeps telling the leader meanwhile what it allows.
+    pub async fn apply_to(&self, command: impl Future<Output = Result<()>>) -> Result<()> {
+        tokio::select! {
+            outcome = command => outcome,
+            never = self.keep_allowing() => match never {},
+        }
+    }
+
+    async fn keep_allowing(&self) -> Infallible {
+        let limit = Duration::from_secs(self.max_write_pause.into());
+        loop {
+            sleep(RENEWAL_INTERVAL).await;
+            // The folder is read afresh, since coordinators move.
+            let Ok(Maintenance { cluster, network, .. }) = self.cluster.open() else { continue };
+            let status = leader::ask(&network, &cluster.config, &GetClusterStatus, RENEWAL_TIMEOUT).await;
+            if status.is_some_and(|status| status.version >= FormatVersion::V4) {
+                let allowance = AllowWritePause { config_digest: cluster.config.digest(), limit };
+                leader::ask(&network, &cluster.config, &allowance, RENEWAL_TIMEOUT).await;
+            }
+        }
+    }
 }
 
 /// A running cluster, as these commands see it.

@@ -17,8 +17,6 @@ use crate::status::Status;
 #[derive(clap::Args)]
 #[group(skip)]
 pub struct Options {
-    #[command(flatten)]
-    cluster: maintenance::Options,
     /// First tell the cluster the racks that this configuration file names
     #[arg(long, value_name = "FILE")]
     config: Option<PathBuf>,
@@ -41,10 +39,10 @@ fn parse_rack(text: &str) -> Result<(String, String), &'static str> {
     Ok((host.to_owned(), rack.to_owned()))
 }
 
-pub async fn rebalance(options: &Options) -> Result<()> {
-    let maintenance = options.cluster.open()?;
+pub async fn rebalance(cluster: &maintenance::Options, options: &Options) -> Result<()> {
+    let maintenance = cluster.open()?;
     let config = &maintenance.cluster.config;
-    let status = await_status(&options.cluster, "a leader", |_| Vec::new()).await?;
+    let status = await_status(cluster, "a leader", |_| Vec::new()).await?;
     if options.throttle.is_some() || options.pause || options.resume {
         require_version_4(&status)?;
         let is_paused = (options.pause || options.resume).then_some(options.pause);
@@ -73,7 +71,7 @@ pub async fn rebalance(options: &Options) -> Result<()> {
         println!("Moves are paused. `ledgerline rebalance --resume` goes on with them.");
         return Ok(());
     }
-    let status = await_status(&options.cluster, "the moves", |status| status.placement.moving.clone()).await?;
+    let status = await_status(cluster, "the moves", |status| status.placement.moving.clone()).await?;
     println!("No row, copy or coordinator is waiting to move.");
     for (name, rack) in config.racks() {
         let actual = status.layout.rack_of(config.host_named(&name)?);

@@ -33,7 +33,7 @@ use crate::history::{Change, Event, Fate, History};
 use crate::layout::GetLayout;
 use crate::locks::{Grant, LockBatch, LockStatus};
 use crate::raft::{Attestation, Fence, IsCoordinatorStarved};
-use crate::rebalance::{CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
+use crate::rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 use crate::spreading::SpreadingStatus;
 use crate::succession::GetFinalLocks;
 use crate::version::{HostVersions, PinFolder, RaiseVersion, SupportedVersions};
@@ -190,6 +190,7 @@ model::formats! {
     #[since(V4)] call Replan { 0 => config_digest: ConfigDigest, 1 => racks: Vec<(String, String)>, 2 => retiring: Option<HostId> }
     #[since(V4)] call Grow { 0 => config_digest: ConfigDigest, 1 => hosts: Vec<protocol::Host> }
     #[since(V4)] call SetThrottle { 0 => config_digest: ConfigDigest, 1 => percent: Option<u8>, 2 => is_paused: Option<bool> }
+    #[since(V4)] call AllowWritePause { 0 => config_digest: ConfigDigest, 1 => limit: std::time::Duration }
     #[since(V4)] call CheckCertificate {}
     #[since(V4)] call CheckMemory { 0 => copies: u16, 1 => coordinators: u16 }
 

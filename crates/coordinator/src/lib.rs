@@ -83,7 +83,7 @@ pub use locks::{Grant, HeldLocks, LockBatch, LockHolders, LockStatus, MAX_ROW_LO
 #[doc(hidden)]
 pub use raft::fuzzing;
 pub use raft::{Attestation, DeclareLost, IsCoordinatorStarved, Predecessors, last_scrub};
-pub use rebalance::{CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
+pub use rebalance::{AllowWritePause, CheckCertificate, CheckMemory, Grow, Replan, SetThrottle};
 pub use routes::{ReadPreference, Route};
 pub use snapshot::{ABSENCE_GRACE, ReleasableSnapshot, Snapshot};
 pub use spreading::{SpreadingProgress, SpreadingStatus};

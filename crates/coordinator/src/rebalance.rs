@@ -73,6 +73,19 @@ impl Call for SetThrottle {
     const CANCELLABLE: bool = true;
 }
 
+/// Lets switchovers hold new writers back for up to `limit`. A command repeats it while it waits, and it is not stored.
+pub struct AllowWritePause {
+    pub config_digest: ConfigDigest,
+    pub limit: Duration,
+}
+
+impl Call for AllowWritePause {
+    type Reply = ();
+    const NAME: &'static str = "allow_write_pause";
+    const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
+    const CANCELLABLE: bool = true;
+}
+
 /// Asks a host process whether its machine has the memory for so many processes.
 pub struct CheckMemory {
     pub copies: u16,
@@ -106,6 +119,11 @@ pub fn serve(network: &Network, coordinator: &Arc<Coordinator>) {
     network.handle(move |Grow { config_digest, hosts }| {
         let coordinator = asked.clone();
         async move { coordinator.leader_for_operator(config_digest)?.grow(hosts).await }
+    });
+    let asked = coordinator.clone();
+    network.handle(move |AllowWritePause { config_digest, limit }| {
+        let allow = |leader: Arc<Leader>| leader.heartbeats.gate.lock().allow_drains_of(leader.heartbeats.now(), limit);
+        std::future::ready(asked.leader_for_operator(config_digest).map(allow))
     });
     let asked = coordinator.clone();
     network.handle(move |SetThrottle { config_digest, percent, is_paused }| {

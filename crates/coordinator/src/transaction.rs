@@ -145,7 +145,7 @@ impl Transaction {
         self.id
     }
 
-    /// Called before locking or writing. The first time, it waits for up to two seconds if a switchover needs a gap
+    /// Called before locking or writing. The first time, it waits for a while if a switchover needs a gap
     /// between writers. It never waits later, when those that the switchover is waiting for may need its locks.
     pub async fn wait_out_drain(&self) {
         let heartbeats = &self.leader.heartbeats;

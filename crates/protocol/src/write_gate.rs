@@ -8,6 +8,9 @@
 //! moment, transactions that have yet to lock or write anything wait, while those under way finish. A drain that runs
 //! out of time costs only that wait, and is tried again later.
 //!
+//! A moment is too short for longer writers, but nobody should wait longer just to tidy up after a failure. So drains grow
+//! only while an operator's command is waiting for the switchover, and only to the length that it allows.
+//!
 //! Only the primary that sorted a table knows where each row went. A transaction with an older snapshot may yet come to
 //! delete one, so the gate also stays open until no such snapshot is left. Background sorts rest meanwhile, or where long
 //! queries overlap there would always be one.
@@ -22,10 +25,12 @@ use roaring::RoaringBitmap;
 
 /// How long a switchover waits for a gap between writers before it makes one.
 const DRAIN_AFTER: Duration = Duration::from_secs(5);
-/// The longest that a drain holds up a new transaction.
-const MAX_DRAIN: Duration = Duration::from_secs(2);
-/// From the start of one drain to the start of the next.
+/// The longest that a drain holds up a new transaction, unless an operator allows more.
+const SHORT_DRAIN: Duration = Duration::from_secs(2);
+/// From the start of one drain to the start of the next. After a long drain, writers get as long again to themselves.
 const DRAIN_INTERVAL: Duration = Duration::from_secs(10);
+/// An operator's allowance ends this soon after the command last repeated it.
+const ALLOWANCE_LAPSE: Duration = Duration::from_secs(10);
 /// While a switchover waits, background sorts first rest for so long. Then they work for as long, and rest twice as long
 /// as the last time, in turn. So a rest outlasts the load's queries in the end, however long they are.
 const SORTING_REST: Duration = Duration::from_secs(600);
@@ -37,6 +42,7 @@ pub struct WriteGate {
     writers: BTreeMap<TxnId, Writer>,
     closed: BTreeSet<SegmentId>,
     drain: Option<Drain>,
+    allowance: Option<Allowance>,
     /// The last sort on each segment, if some snapshot is older.
     sorts: BTreeMap<SegmentId, CommitNumber>,
     sorting_rests_until: Duration,
@@ -51,15 +57,54 @@ struct Writer {
 #[derive(Debug)]
 struct Drain {
     began: Duration,
+    limit: Duration,
+    /// When a switchover last waited for it. One that a failure has called off holds nobody up for long.
+    needed_at: Duration,
     /// The segments whose gates it has yet to close.
     segments: BTreeSet<SegmentId>,
+}
+
+impl Drain {
+    fn ends(&self) -> Duration {
+        (self.began + self.limit).min(self.needed_at + SHORT_DRAIN)
+    }
+
+    fn next_may_begin(&self) -> Duration {
+        self.began + DRAIN_INTERVAL.max(2 * (self.ends() - self.began))
+    }
+}
+
+/// An operator's leave for drains to be longer than [`SHORT_DRAIN`].
+#[derive(Debug, Default)]
+struct Allowance {
+    limit: Duration,
+    renewed_at: Duration,
+    /// When each switchover that is still waiting first found a writer in its way.
+    blocked_since: BTreeMap<SegmentId, Duration>,
 }
 
 impl WriteGate {
     /// Whether a transaction that has yet to lock anything should wait for a drain. One that is inside is waited for.
     pub fn holds_back(&self, now: Duration, txn: TxnId) -> bool {
-        let is_under_way = |drain: &Drain| now < drain.began + MAX_DRAIN && !drain.segments.is_empty();
+        let is_under_way = |drain: &Drain| now < drain.ends() && !drain.segments.is_empty();
         self.drain.as_ref().is_some_and(is_under_way) && !self.writers.contains_key(&txn)
+    }
+
+    /// Lets drains last for up to `limit`. It must be repeated for as long as it is to hold.
+    pub fn allow_drains_of(&mut self, now: Duration, limit: Duration) {
+        let blocked_since = self.allowance(now).map(|it| std::mem::take(&mut it.blocked_since)).unwrap_or_default();
+        self.allowance = Some(Allowance { limit, renewed_at: now, blocked_since });
+    }
+
+    fn allowance(&mut self, now: Duration) -> Option<&mut Allowance> {
+        self.allowance.as_mut().filter(|allowance| now < allowance.renewed_at + ALLOWANCE_LAPSE)
+    }
+
+    /// How long a drain for this segment may last. It grows with the wait, so one writer that just stays open is always older.
+    fn drain_limit(&mut self, now: Duration, segment: SegmentId) -> Duration {
+        let Some(allowance) = self.allowance(now) else { return SHORT_DRAIN };
+        let blocked_for = now - *allowance.blocked_since.entry(segment).or_insert(now);
+        (blocked_for / 2).min(allowance.limit).max(SHORT_DRAIN)
     }
 
     /// Returns false while the segment's switchover is in flight. After true, its primary stays unless it fails.
@@ -119,13 +164,22 @@ impl WriteGate {
             if let Some(drain) = &mut self.drain {
                 drain.segments.remove(&segment);
             }
+            if let Some(allowance) = &mut self.allowance {
+                allowance.blocked_since.remove(&segment);
+            }
             return true;
         };
+        let limit = self.drain_limit(now, segment);
         // A transaction that has already outlasted a drain is unlikely to end within the next.
-        if waited >= DRAIN_AFTER && now < oldest + MAX_DRAIN {
-            self.drain.take_if(|drain| now >= drain.began + DRAIN_INTERVAL);
-            let drain = self.drain.get_or_insert(Drain { began: now, segments: BTreeSet::new() });
+        let wants_drain = waited >= DRAIN_AFTER && now < oldest + limit;
+        if wants_drain && self.drain.as_ref().is_none_or(|last| now >= last.next_may_begin()) {
+            self.drain = Some(Drain { began: now, limit, needed_at: now, segments: BTreeSet::new() });
+        }
+        if let Some(drain) = self.drain.as_mut().filter(|drain| now < drain.ends().min(drain.began + limit))
+            && (wants_drain || drain.segments.contains(&segment))
+        {
             drain.segments.insert(segment);
+            drain.needed_at = now;
         }
         false
     }
@@ -196,6 +250,50 @@ mod tests {
         assert!(is_closed);
     }
 
+    /// Plays clients that each begin a transaction of `seconds` as soon as their last has ended, a second apart at first, beside a
+    /// command that allows drains of 30 s until `allowed_until`. Returns when the gate closed, and the longest wait of a new writer.
+    fn beside_writers(clients: u64, seconds: u64, allowed_until: u64) -> (Option<u64>, u64) {
+        let mut gate = WriteGate::default();
+        let mut ends = BTreeMap::new();
+        let (mut wait, mut longest_wait) = (0, 0);
+        for second in 0..1000 {
+            let now = Duration::from_secs(second);
+            if second < allowed_until {
+                gate.allow_drains_of(now, Duration::from_secs(30));
+            }
+            for client in 0..clients.min(second + 1) {
+                let txn = TxnId { term: Term(2), sequence: client };
+                if ends.get(&client).is_none_or(|end| *end <= second) {
+                    gate.leave(txn);
+                    if !gate.holds_back(now, txn) && gate.try_enter(now, txn, SEGMENT) {
+                        ends.insert(client, second + seconds);
+                    }
+                }
+            }
+            if gate.try_close(now, SEGMENT, now) {
+                gate.reopen();
+                return (Some(second), longest_wait);
+            }
+            wait = if gate.holds_back(now, NEWCOMER) { wait + 1 } else { 0 };
+            longest_wait = longest_wait.max(wait);
+        }
+        (None, longest_wait)
+    }
+
+    #[test]
+    fn drains_grow_to_the_length_of_overlapping_writers_only_while_an_operator_allows_it() {
+        for seconds in 3..30 {
+            let (closed_at, longest_wait) = beside_writers(3, seconds, u64::MAX);
+            assert!(closed_at.is_some_and(|at| at <= 20 + 5 * seconds), "{seconds}: {closed_at:?}");
+            assert!(longest_wait <= seconds);
+        }
+        assert_eq!(beside_writers(2, 10, 0), (None, 2));
+        assert_eq!(beside_writers(2, 100, u64::MAX), (None, 30));
+        assert_eq!(beside_writers(1, 2000, u64::MAX), (None, 0));
+        let (closed_at, longest_wait) = beside_writers(2, 100, 102);
+        assert!(closed_at.is_none() && longest_wait <= 12, "a drain outlasted its command by {longest_wait} s");
+    }
+
     #[test]
     fn a_drain_ends_in_time_and_is_not_repeated_for_a_long_transaction() {
         let mut gate = WriteGate::default();
@@ -203,7 +301,7 @@ mod tests {
         assert!(!gate.try_close(START, SEGMENT, DRAIN_AFTER));
         assert!(gate.holds_back(START, NEWCOMER));
         assert!(!gate.holds_back(START, TXN));
-        assert!(!gate.holds_back(MAX_DRAIN, NEWCOMER));
+        assert!(!gate.holds_back(SHORT_DRAIN, NEWCOMER));
         assert!(!gate.try_close(DRAIN_INTERVAL, SEGMENT, DRAIN_AFTER));
         assert!(!gate.holds_back(DRAIN_INTERVAL, NEWCOMER));
     }
