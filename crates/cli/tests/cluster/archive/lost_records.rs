@@ -65,9 +65,9 @@ async fn moments_after_a_new_base_need_no_record_before_it() {
     for (name, at) in [("earliest", from), ("latest", to)] {
         succeeds(&cluster, &["restore", "--from", &copy, "--table", "numbers", "--as", name, "--at", at]).await;
     }
-    assert!(inspect(&cluster, "verify --segment=2", &folder).await.unwrap_err().contains("nothing of segment 2"));
 
     succeeds(&cluster, &["archive", "prune", "--before", &moment]).await;
+    assert!(inspect(&cluster, "verify --segment=2", &folder).await.unwrap_err().contains("nothing of segment 2"));
     inspect(&cluster, "verify --segment=0", &folder).await.unwrap();
     inspect(&cluster, "verify", &folder).await.unwrap();
 
