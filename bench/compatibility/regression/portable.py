@@ -27,6 +27,8 @@ NOT_RUN = [
     (OUTSIDE, r"^copy\b.*\b(?:from|to)\s+(?:program\b|e?'|:)|\b(?:dblink|lo_|pg_read_|pg_ls_)"),
     ("functions in other languages than SQL and PL/pgSQL", r"^(?:create|do)\b.*\blanguage\s+(?!['\"]?(?:sql|plpgsql)\b)"),
     ("sleeping, and stopping other sessions", r"\bpg_(?:sleep|terminate_backend|cancel_backend)"),
+    # The runner is a superuser in Ledgerline alone, so row security would bind it only in PostgreSQL.
+    (ROLES, r"^alter\s+table\b.*\bforce\s+row\s+level\s+security\b"),
     (ROLES, r"^(?:re)?set\s+(?:session\s+|local\s+)*(?:role|authorization)\b|\bowner\s+to\b"),
     ("planner settings and timeouts", r"^(?:(?:re)?set|show)\s+(?:session\s+|local\s+)?(?:enable_|optimizer|gp_|jit|\w*(?:_mem|_cost|_timeout|parallel))"),
     ("variables that psql's \\gset would have set", r"[\s(,=<>]:['\"]?[a-z_]\w*(?![^\[]*\])"),

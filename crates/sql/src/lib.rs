@@ -36,6 +36,7 @@ mod for_update;
 mod foreign_key_hints;
 mod foreign_keys;
 mod in_memory;
+mod interval_fields;
 mod invocation;
 mod keywords;
 mod letter_case;

@@ -4,6 +4,7 @@ use expr::{Coercion, Expr};
 use model::{Registry, Result, SqlError, Type, Value};
 
 use crate::binder::Binder;
+use crate::interval_fields::interval_with_fields;
 use crate::refusal::refuse;
 use crate::syntax::ast;
 use crate::type_name;
@@ -81,34 +82,6 @@ impl Binder<'_> {
         value.micros = value.micros.saturating_add(value.micros.signum() * unit / 2) / unit * unit;
         Ok(Expr::Literal(Value::Interval(value), Type::Interval))
     }
-}
-
-/// The bit that stands for each field in an interval's first type modifier, finest first.
-pub(crate) const INTERVAL_FIELDS: [(&str, i32); 6] =
-    [("second", 1 << 12), ("minute", 1 << 11), ("hour", 1 << 10), ("day", 1 << 3), ("month", 1 << 1), ("year", 1 << 2)];
-
-/// `INTERVAL 'text' field [TO field]`. The last field is the unit of a bare number, and all finer ones are cut.
-fn interval_with_fields(text: &str, mask: i32) -> Result<Expr> {
-    let read = |text: String| expr::coerce(quoted(text), Type::Interval, Coercion::Explicit);
-    let fields: Vec<_> = INTERVAL_FIELDS.iter().filter(|(_, bit)| mask & bit != 0).map(|(name, _)| *name).collect();
-    let Some(&unit) = fields.first().filter(|_| fields.len() < INTERVAL_FIELDS.len()) else {
-        return read(text.to_owned());
-    };
-    let text = text.trim();
-    let value = match text.rsplit(' ').next().is_some_and(|last| last.parse::<f64>().is_ok()) {
-        true if unit == "hour" && text.split(' ').count() == 2 => read(format!("{text}:00"))?,
-        true => read(format!("{text} {unit}"))?,
-        false if fields == ["second", "minute"] && text.matches(':').count() == 1 => {
-            let with_hours = |word: &str| match word.find(|digit: char| digit.is_ascii_digit()) {
-                Some(start) if word.contains(':') => format!("{}0:{}", &word[..start], &word[start..]),
-                _ => word.to_owned(),
-            };
-            read(text.split(' ').map(with_hours).collect::<Vec<_>>().join(" "))?
-        }
-        false => read(text.to_owned())?,
-    };
-    let is_exact = unit == "second" || text.parse::<i64>().is_ok();
-    if is_exact { Ok(value) } else { expr::call("date_trunc", vec![quoted(unit), value]) }
 }
 
 pub(crate) fn round_time(time: Expr, digits: Option<u8>) -> Result<Expr> {

@@ -17,7 +17,7 @@ mod window;
 
 use expr::{Coercion, CompareOp, Expr, unify};
 pub(crate) use function::no_such_function;
-pub(crate) use literal::{INTERVAL_FIELDS, round_time};
+pub(crate) use literal::round_time;
 use model::{Result, SqlError, SqlState, Type};
 pub(crate) use record::is_expansion;
 

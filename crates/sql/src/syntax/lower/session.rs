@@ -1,12 +1,12 @@
 //! Statements about the session itself: transactions, settings, cursors and prepared statements.
 
-use expr::{Coercion, Expr};
 use grammar::raw::{self, Node, TransactionStmtKind, VariableSetKind};
-use model::{Interval, Result, SqlError, SqlState, Type, Value};
+use model::{Interval, Result, SqlError, SqlState, Value};
 
 use super::expression::type_name;
 use super::{Kind, Lowering, contents, malformed, options, required, value_text};
 use crate::command::Parsed;
+use crate::interval_fields::interval_with_fields;
 use crate::refusal::refuse;
 use crate::type_name::resolve;
 use crate::{Discard, Fetch, Isolation, Statement, TransactionMode};
@@ -89,10 +89,8 @@ pub(super) fn set(set: &raw::VariableSetStmt) -> Result<Statement> {
 fn setting_text(value: &Node) -> Result<String> {
     let Some(Kind::TypeCast(cast)) = &value.node else { return value_text(value) };
     let text = value_text(required(&cast.arg)?)?;
-    let literal = Expr::Literal(Value::Text(text.clone()), Type::Unknown);
-    let has_fields = !required(&cast.type_name)?.typmods.is_empty();
-    refuse(has_fields && !text.contains(':'), "an interval with fields that is not written as hours:minutes, here,")?;
-    let interval = expr::coerce(literal, Type::Interval, Coercion::Explicit)?;
+    let fields = type_name(required(&cast.type_name)?)?.modifiers.first().copied();
+    let interval = interval_with_fields(&text, fields.unwrap_or_default())?;
     match expr::evaluate_constant(&interval, &expr::Context::default())? {
         Value::Interval(Interval { months: 0, days: 0, micros }) => {
             // The zone is cut off at whole seconds, which a rounded quotient might fall just short of.
