@@ -25,3 +25,16 @@ So one of the listed files is opened, and if it has the column the listing is ma
 
 Nanoseconds were refused unless they were whole microseconds, and a `numeric` unless it fitted 18 places. That turned away every pandas timestamp from a clock, and every average.
 Times now round as the same text would in CSV. DuckDB truncates, and so can differ by a microsecond.
+
+## Which folders may be skipped
+
+A file's own column comes before its folder's name, and a skipped folder is not opened. At first one kept file was looked at. If it lacked the column while a skipped file contradicted its folder, a WHERE lost rows that the whole table showed.
+
+| Option | Why not |
+| --- | --- |
+| The folder always wins, or a contradiction always fails | Tables whose files all have the column, with any values, are read today. |
+| Open a file of each skipped folder | That is the cost which skipping saves. |
+| Each segment reports what it saw, and the coordinator compares | A streamed result ends before the reports have come. |
+| **The first and last file decide, and each reader checks** | Two files are opened once more. A table whose middle files alone lack the column is refused. |
+
+Both ends are used because a writer that changes adds or drops the column from some day on. Of 240 random tables of Parquet, CSV and JSON, each was either refused whole or gave the same rows under five filters.

@@ -156,7 +156,12 @@ impl Walk<'_> {
         }
         let real_name = path.strip_prefix(&self.root).ok().and_then(Path::to_str);
         let real_name = real_name.filter(|real| *real != name).map(str::to_owned);
-        self.files.push(Listed { version: version_of(name, &metadata)?, inode: metadata.ino(), real_name });
+        self.files.push(Listed {
+            version: version_of(name, &metadata)?,
+            inode: metadata.ino(),
+            real_name,
+            lacked: Vec::new(),
+        });
         if self.files.len() > MAX_FILES { Err(too_many_files()) } else { Ok(Vec::new()) }
     }
 

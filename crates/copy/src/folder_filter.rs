@@ -1,21 +1,22 @@
 //! Passes over the folders, such as `day=2025-03-01`, whose rows a query's conditions would all drop.
 //!
-//! A file's own column comes before a folder's name, and may have other values. So one of the files is looked at, and
-//! if it has such a column, no folder is passed over.
+//! A file's own column comes before a folder's name, and may have other values. So the first and the last file are
+//! looked at. The folders decide a column only if one of those lacks it, and the readers [check](crate::FolderCheck) the rest.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
 
 use expr::{Column, Context, Expr};
 use memory::Account;
-use model::{Result, Type, Value};
+use model::{Result, Value};
 use plan::{CopyOptions, LoadFile};
 
-use crate::exact::read_exactly;
 use crate::folder::LoadFolder;
-use crate::folder_values::{folders_of, spelling_in_path};
+use crate::folder_values::{certain_value, folders_of};
 use crate::listed::{Listed, Skip};
 use crate::parquet::Footer;
+use crate::piece::place;
 use crate::source::OpenFile;
 use crate::splitter::FileSplitter;
 
@@ -26,6 +27,8 @@ pub struct FolderFilter {
     /// `None` for Parquet.
     pub options: Option<CopyOptions>,
     pub context: Context,
+    /// All of the table's.
+    pub columns: Vec<String>,
 }
 
 #[derive(Clone, Debug)]
@@ -35,7 +38,7 @@ pub struct FilteredReader {
     pub conditions: Vec<Expr>,
 }
 
-/// Calls `list`, which is told which folders to pass over. `folder` is for looking at one of the files.
+/// Calls `list`, which is told which folders to pass over. `folder` is for looking at the deciding files.
 pub fn list_filtered(
     filter: Option<&FolderFilter>,
     folder: &LoadFolder,
@@ -45,25 +48,43 @@ pub fn list_filtered(
     let Some(filter) = filter else { return list(None) };
     let relied_on = RefCell::new(BTreeSet::new());
     let is_needless = |path: &str| filter.drops_all_beneath(path, &mut relied_on.borrow_mut());
-    let mut files = list(Some(&|folders| folders.retain(|path| !is_needless(path))))?;
-    if relied_on.borrow().is_empty() {
-        return Ok(files);
-    }
-    if files.is_empty() {
+    let skip: Skip = &|folders| folders.retain(|path| !is_needless(path));
+    let mut files = list(filter.may_skip().then_some(skip))?;
+    if files.is_empty() && !relied_on.borrow().is_empty() {
         // Some file must show that the columns are the folders' alone.
         files = list(Some(&|folders| {
             let spared = folders.iter().max().cloned();
             folders.retain(|path| Some(path) == spared.as_ref() || !is_needless(path));
         }))?;
     }
-    let sample = files.iter().max_by_key(|file| (file.version.bytes > 0, &file.version.name));
-    match sample.map(|file| filter.takes_from_path(file, &relied_on.borrow(), folder, memory)).transpose()? {
-        Some(true) => Ok(files),
-        _ => list(None),
+    filter.look_at_ends(&mut files, folder, memory)?;
+    // The innermost folder for a column gives its value, and an outer one may have been judged.
+    let is_decided = |column: &String| {
+        files.iter().any(|file| file.lacked.contains(column))
+            && files.iter().all(|file| folders_of(&file.version.name, column).count() <= 1)
+    };
+    if !relied_on.borrow().iter().all(is_decided) {
+        files = list(None)?;
+        filter.look_at_ends(&mut files, folder, memory)?;
     }
+    Ok(files)
+}
+
+/// Each step of a path that is such as `day=1/`, after its `day`.
+fn named_folders(path: &str) -> impl Iterator<Item = (&str, &str)> {
+    let folders = path.split_inclusive('/').filter(|step| step.ends_with('/'));
+    folders.filter_map(|folder| Some((folder.split_once('=')?.0, folder)))
+}
+
+fn is_in_path(file: &Listed, column: &str) -> bool {
+    folders_of(&file.version.name, column).next().is_some()
 }
 
 impl FolderFilter {
+    pub fn may_skip(&self) -> bool {
+        self.readers.iter().all(|reader| !reader.conditions.is_empty())
+    }
+
     /// If so, adds the names of the columns that show it to `relied_on`.
     fn drops_all_beneath(&self, folder: &str, relied_on: &mut BTreeSet<String>) -> bool {
         let path = format!("{folder}/");
@@ -75,25 +96,45 @@ impl FolderFilter {
         true
     }
 
-    fn takes_from_path(
-        &self,
-        file: &Listed,
-        columns: &BTreeSet<String>,
-        folder: &LoadFolder,
-        memory: &Account,
-    ) -> Result<bool> {
-        let name = &file.version.name;
-        // The innermost folder for a column gives its value, and an outer one may have been judged.
-        if columns.iter().any(|column| folders_of(name, column).count() != 1) {
-            return Ok(false);
+    /// For each column, fills in [`Listed::lacked`] of the first and last files with rows beneath folders that name it.
+    fn look_at_ends(&self, files: &mut [Listed], folder: &LoadFolder, memory: &Account) -> Result<()> {
+        let mut files: Vec<_> =
+            files.iter_mut().filter(|file| file.version.bytes > 0 && file.version.name.contains('=')).collect();
+        files.sort_by(|a, b| a.version.name.cmp(&b.version.name));
+        let mut has_rows = BTreeMap::new();
+        let by_name: BTreeMap<_, _> = files.iter().flat_map(|file| named_folders(&file.version.name)).collect();
+        let is_named = |column: &&String| by_name.values().any(|folder| folders_of(folder, column).next().is_some());
+        for column in Vec::from_iter(self.columns.iter().filter(is_named)) {
+            let mut beneath: Vec<_> =
+                (0..files.len()).filter(|&position| is_in_path(files[position], column)).collect();
+            for _end in ["last", "first"] {
+                beneath.reverse();
+                for &position in &beneath {
+                    if let Entry::Vacant(unseen) = has_rows.entry(position) {
+                        let lacked = self.lacked_by(files[position], folder, memory)?;
+                        unseen.insert(lacked.is_some());
+                        files[position].lacked = lacked.unwrap_or_default();
+                    }
+                    if has_rows[&position] {
+                        break;
+                    }
+                }
+            }
         }
+        Ok(())
+    }
+
+    /// `None` if the file has no rows.
+    fn lacked_by(&self, file: &Listed, folder: &LoadFolder, memory: &Account) -> Result<Option<Vec<String>>> {
+        let mut columns: Vec<_> = self.columns.iter().filter(|name| is_in_path(file, name)).cloned().collect();
         let file = LoadFile { version: file.version.clone(), host: None, readers: Vec::new(), real_name: None };
-        let Some(options) = &self.options else {
-            let footer = Footer::read(OpenFile::open(folder, &file)?, memory);
-            let footer = footer.map_err(|error| error.hint(format!("The file is \"{name}\".")))?;
-            return Ok(columns.iter().all(|column| footer.find_column(column) == Ok(None)));
-        };
-        FileSplitter::open(folder, &file, options, memory)?.lacks(columns)
+        if let Some(options) = &self.options {
+            return FileSplitter::open(folder, &file, options, memory)?.lacked_among(columns);
+        }
+        let footer = Footer::read(OpenFile::open(folder, &file)?, memory);
+        let footer = footer.map_err(|error| error.context(place(None, Some(&file.version.name))))?;
+        columns.retain(|column| footer.find_column(column) == Ok(None));
+        Ok((footer.metadata.metadata().file_metadata().num_rows() > 0).then_some(columns))
     }
 }
 
@@ -104,15 +145,7 @@ impl FilteredReader {
         let mut condition = condition.clone();
         let mut names = Vec::new();
         for (column, name) in self.columns.iter().filter(|(column, _)| used.contains(&column.id)) {
-            let value = match spelling_in_path(path, name)? {
-                None => Value::Null,
-                // What these mean depends on the program that wrote each file.
-                Some(text) if text == b"NULL" || column.ty == Type::Bytea => return None,
-                Some(text) => {
-                    Value::from_array(&read_exactly(str::from_utf8(&text).ok()?, column.ty, context).ok()?, 0)
-                }
-            };
-            let literal = Expr::Literal(value, column.ty);
+            let literal = Expr::Literal(certain_value(path, name, column.ty, context)?, column.ty);
             condition.replace(&mut |part| (part.as_column() == Some(*column)).then(|| literal.clone()));
             names.push(name.clone());
         }

@@ -21,6 +21,16 @@ pub fn spelling_in_path(path: &str, column: &str) -> Option<Option<Vec<u8>>> {
     Some((value != NULL_IN_A_FOLDERS_NAME).then(|| unescape(value.as_bytes(), b"%")))
 }
 
+/// The value that a folder gives a column, if that is the same for any file.
+pub fn certain_value(path: &str, column: &str, ty: Type, context: &Context) -> Option<Value> {
+    match spelling_in_path(path, column)? {
+        None => Some(Value::Null),
+        // What these mean depends on the program that wrote each file.
+        Some(text) if text == b"NULL" || ty == Type::Bytea => None,
+        Some(text) => Some(Value::from_array(&read_exactly(str::from_utf8(&text).ok()?, ty, context).ok()?, 0)),
+    }
+}
+
 /// An array of the one value that a folder gives a column of a Parquet file, whose footer names its `writer`.
 pub fn value_in_path(path: &str, writer: &str, column: &str, ty: Type, context: &Context) -> Result<Option<ArrayRef>> {
     let Some(spelling) = spelling_in_path(path, column) else { return Ok(None) };

@@ -7,7 +7,7 @@ use crate::folder_filter::{FilteredReader, FolderFilter};
 use crate::listed::Listed;
 
 model::formats! {
-    struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V3)] 2 => real_name: Option<String> }
-    struct FolderFilter { 0 => readers: Vec<FilteredReader>, 1 => options: Option<CopyOptions>, 2 => context: Context }
+    struct Listed { 0 => version: FileVersion, 1 => inode: u64, #[advisory(V3)] 2 => real_name: Option<String>, #[since(V4)] 3 => lacked: Vec<String> }
+    struct FolderFilter { 0 => readers: Vec<FilteredReader>, 1 => options: Option<CopyOptions>, 2 => context: Context, 3 => columns: Vec<String> }
     struct FilteredReader { 0 => columns: Vec<(Column, String)>, 1 => conditions: Vec<Expr> }
 }

@@ -9,6 +9,8 @@ pub struct Listed {
     pub inode: u64,
     /// Its own path inside the folder, if it was reached through a link.
     pub real_name: Option<String>,
+    /// The columns that it takes from its folders' names, if the listing has looked.
+    pub lacked: Vec<String>,
 }
 
 /// Is given the paths of some folders, and removes those that a listing need not enter.

@@ -34,6 +34,8 @@ struct Column {
     reader: ValueReader,
     /// The text of its value, or NULL, if the piece's rows take that from the name of a folder.
     from_folder: Option<Option<Vec<u8>>>,
+    /// Whether any row of the piece did.
+    is_lacked: bool,
     /// Whether the spelling of NULL means NULL when it is bare, and when it is quoted.
     is_null_if: [bool; 2],
 }
@@ -53,7 +55,7 @@ impl Parser {
         let columns = copy.columns.iter().enumerate().map(|(position, (column, name))| {
             let is_null_if = [!options.force_not_null.contains(&position), options.force_null.contains(&position)];
             let reader = ValueReader::new(column.ty, format, context)?;
-            Ok(Column { name: name.clone(), ty: column.ty, reader, from_folder: None, is_null_if })
+            Ok(Column { name: name.clone(), ty: column.ty, reader, from_folder: None, is_lacked: false, is_null_if })
         });
         let columns = columns.collect::<Result<_>>()?;
         Ok(Self {
@@ -71,7 +73,13 @@ impl Parser {
     pub fn take_columns_from(&mut self, path: Option<&str>) {
         for column in &mut self.columns {
             column.from_folder = path.and_then(|path| spelling_in_path(path, &column.name));
+            column.is_lacked = column.from_folder.is_some() && self.options.format != CopyFormat::Json;
         }
+    }
+
+    /// Whether a row has since taken the column at this position from a folder.
+    pub fn lacks(&self, position: usize) -> bool {
+        self.columns[position].is_lacked
     }
 
     pub fn parse(&mut self, piece: Piece) -> Result<Batch> {
@@ -266,6 +274,7 @@ impl Parser {
             let Some(line) = json_lines::content_of(line) else { continue };
             let values = self.keys.values_in(line).map_err(|error| Fault { error, position, field: None })?;
             for (index, (column, value)) in self.columns.iter_mut().zip(values).enumerate() {
+                column.is_lacked |= value.is_none() && column.from_folder.is_some();
                 let from_folder = column.from_folder.as_ref().and_then(Option::as_deref);
                 let spelling =
                     value.map_or(Ok(from_folder.map(Into::into)), |value| json_lines::spell(value, column.ty));

@@ -178,6 +178,7 @@ mod tests {
 
     fn host(number: u16, files: &[(&str, u64)]) -> HostFiles {
         let listed = |&(name, bytes): &(&str, u64)| Listed {
+            lacked: Vec::new(),
             version: FileVersion { name: name.to_owned(), bytes, modified: SystemTime::UNIX_EPOCH, tag: None },
             inode: number.into(),
             real_name: None,

@@ -4,7 +4,6 @@
 //! any quotes, and a line feed ends a row exactly when an even number of quotes precede it. Counting is far quicker
 //! than walking the rows, which is needed only for an unusual ESCAPE or near something that looks like the end marker.
 
-use std::collections::BTreeSet;
 use std::io::Read;
 use std::sync::Arc;
 
@@ -321,17 +320,18 @@ impl FileSplitter {
         Ok(Self { file, text, splitter: Some(splitter), buffer: Vec::new(), _request })
     }
 
-    /// Whether the start of the file lacks all of these columns, which its folders name.
-    pub(crate) fn lacks(mut self, columns: &BTreeSet<String>) -> Result<bool> {
+    /// Those of these columns, which its folders name, that the start of the file lacks. `None` if it has no rows.
+    pub(crate) fn lacked_among(mut self, columns: Vec<String>) -> Result<Option<Vec<String>>> {
         let is_json = self.splitter.as_ref().is_some_and(|it| it.options.format == CopyFormat::Json);
-        let Some(first) = self.next_piece()? else { return Ok(false) };
+        let Some(first) = self.next_piece()? else { return Ok(None) };
         if !is_json {
-            return Ok(Piece::uses_folders(&first, 0));
+            return Ok(Some(if Piece::uses_folders(&first, 0) { columns } else { Vec::new() }));
         }
         let keys = Keys::new(columns.iter());
         let text = String::from_utf8_lossy(Piece::unpack(&first, 0).bytes);
-        let objects = text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
-        Ok(objects.flatten().all(|value| value.is_none()))
+        let objects = || text.lines().filter_map(|line| keys.values_in(json_lines::content_of(line)?).ok());
+        let lacked = (0..columns.len()).filter(|&position| objects().any(|values| values[position].is_none()));
+        Ok(objects().next().map(|_| lacked.map(|position| columns[position].clone()).collect()))
     }
 
     pub fn next_piece(&mut self) -> Result<Option<Batch>> {

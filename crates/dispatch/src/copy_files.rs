@@ -5,21 +5,21 @@
 //! An external table's files are listed for each attempt, since no attempt keeps anything of another.
 
 use std::borrow::Cow;
-use std::collections::{BTreeMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashSet};
 
 use copy::{FolderFilter, HostFiles, MatchedFiles, Sharing};
 use futures::future::try_join_all;
 use leader::{LeaderHandle, Route};
 use model::catalog::Catalog;
 use model::version::{self, FormatVersion};
-use model::{HostId, Result, Retry, SegmentId, SqlError, SqlState};
+use model::{HostId, Result, Retry, Rule, SegmentId, SqlError, SqlState};
 use plan::logical::{CopyIn, Logical, Query};
 use plan::{CopyOrigin, LoadFile, Location, bucket_and_key};
 use segment_api::ListFiles;
 use tokio::time::Instant;
 
 use crate::dispatcher::Dispatcher;
-use crate::folder_filters::filter_for;
+use crate::folder_filters::{filter_for, is_same_table};
 use crate::query::{Dispatch, MAX_PAUSE, RETRY_FOR};
 use crate::read_view::ReadView;
 
@@ -64,7 +64,7 @@ impl Dispatch {
                 Err(error) if error.retry == Retry::AfterInterruption && Instant::now() < give_up_at => {
                     tokio::time::sleep(MAX_PAUSE).await;
                 }
-                files => return Ok(copy::divide_into_rounds(files?, round_bytes)),
+                files => return Ok(copy::divide_into_rounds(files?.0, round_bytes)),
             }
         }
     }
@@ -101,36 +101,44 @@ impl Dispatch {
     /// The query with the files that its external tables have now, and with readers for all its files.
     pub(crate) async fn with_files(&self, segments: u16, options: planner::Options) -> Result<Cow<'_, Query>> {
         let mut query = with_current_readers(&self.query, &self.view.leader, segments).await?;
-        let mut listed = Vec::new();
+        let mut listed: Vec<&CopyIn> = Vec::new();
         let is_external = |load: &&CopyIn| matches!(load.origin, CopyOrigin::External { .. });
-        let may_skip_folders = self.query.root.loads().iter().any(is_external) && version::allows(FormatVersion::V4);
+        let may_skip_folders = self.query.root.loads().iter().any(is_external)
+            && version::allows(FormatVersion::V4)
+            && self.context.rules.is_enabled(Rule::PartitionPruning);
         let rewrite = || planner::rewritten(self.query.clone(), &self.context, options);
         let rewritten = may_skip_folders.then(|| self.run_planner(rewrite)).transpose()?;
         for load in self.query.root.loads() {
             let CopyOrigin::External { locations, is_parquet, .. } = &load.origin else { continue };
-            if listed.contains(&&load.origin) {
+            if listed.iter().any(|other| is_same_table(load, other)) {
                 continue;
             }
-            listed.push(&load.origin);
+            listed.push(load);
             let mut files = Vec::new();
             let mut matched = MatchedFiles::default();
-            let filter =
-                rewritten.as_ref().and_then(|(query, _)| filter_for(&load.origin, query.root(), &self.context));
-            let filter = filter.filter(|_| self.context.rules.try_fire(model::Rule::PartitionPruning));
+            let filter = rewritten.as_ref().and_then(|(query, _)| filter_for(load, query.root(), &self.context));
+            if filter.as_ref().is_some_and(FolderFilter::may_skip) {
+                self.context.rules.record(Rule::PartitionPruning);
+            }
+            let mut lacked = BTreeSet::new();
             for location in locations {
                 let context = |error: SqlError| error.context(format!("external table {}", load.table_name));
                 let found = self.list(location, filter.as_ref(), *is_parquet, segments, &mut matched).await;
-                files.extend(found.map_err(context)?);
+                let (found, lacked_there) = found.map_err(context)?;
+                files.extend(found);
+                lacked.extend(lacked_there);
             }
             // Several of Greenplum's locations often name one folder, so that more servers share the work.
             let mut seen = HashSet::new();
             files.retain(|file| seen.insert((file.host, file.version.name.clone())));
-            fill_in_external(&mut query.to_mut().root, &load.origin, &files);
+            let decided = filter.map(|_| Vec::from_iter(lacked));
+            fill_in_external(&mut query.to_mut().root, load, &files, decided.as_deref());
         }
         Ok(query)
     }
 
-    /// The files go only to `segments`, though the cluster may have more by now.
+    /// The files go only to `segments`, though the cluster may have more by now. With them come the columns that some
+    /// were seen to take from their folders.
     async fn list(
         &self,
         location: &str,
@@ -138,7 +146,9 @@ impl Dispatch {
         is_parquet: bool,
         segments: u16,
         matched: &mut MatchedFiles,
-    ) -> Result<Vec<LoadFile>> {
+    ) -> Result<(Vec<LoadFile>, Vec<String>)> {
+        let mut lacked = Vec::new();
+        let mut note = |files: &[copy::Listed]| lacked.extend(files.iter().flat_map(|file| file.lacked.clone()));
         let location = Location::parse(location)?;
         let Dispatch { dispatcher, view: ReadView { leader, .. }, .. } = self;
         let (files, place) = if let Some((bucket, key)) = bucket_and_key(&location.path) {
@@ -153,30 +163,33 @@ impl Dispatch {
             };
             let objects = tokio::task::spawn_blocking(list).await;
             let objects = objects.map_err(interconnect::task_failed)??;
+            note(&objects);
             (copy::share_out_bucket(objects, segments, is_parquet), "bucket")
         } else {
             let is_shared = dispatcher.config.load_folder.is_some();
             let sharing = if is_shared { Sharing::OneFolder } else { Sharing::FolderOnEachHost };
             let hosts = ask_hosts(&location, filter, sharing, dispatcher, leader, segments).await?;
             matched.add(&hosts, sharing)?;
+            hosts.iter().for_each(|host| note(&host.files));
             (copy::share_out(hosts, sharing, is_parquet)?, "load folder")
         };
         if files.is_empty() {
             let message = format!("no file in the {place} matches \"{}\"", location.path);
             return Err(SqlError::new(SqlState::UNDEFINED_FILE, message));
         }
-        Ok(files)
+        Ok((files, lacked))
     }
 }
 
-fn fill_in_external(plan: &mut Logical, unlisted: &CopyOrigin, found: &[LoadFile]) {
-    if let Logical::CopyIn(CopyIn { origin, .. }) = plan
-        && origin == unlisted
-        && let CopyOrigin::External { files, .. } = origin
+fn fill_in_external(plan: &mut Logical, unlisted: &CopyIn, found: &[LoadFile], decided: Option<&[String]>) {
+    if let Logical::CopyIn(load) = plan
+        && is_same_table(load, unlisted)
+        && let CopyOrigin::External { files, .. } = &mut load.origin
     {
         *files = found.to_vec();
+        load.options.decided_by_folders = decided.map(<[_]>::to_vec);
     }
-    plan.inputs_mut().into_iter().for_each(|input| fill_in_external(input, unlisted, found));
+    plan.inputs_mut().into_iter().for_each(|input| fill_in_external(input, unlisted, found, decided));
 }
 
 /// The query with readers for its files that can see them now. A file that only one host has needs a primary there.

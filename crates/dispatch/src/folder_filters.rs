@@ -5,23 +5,27 @@ use expr::{Context, Expr};
 use plan::CopyOrigin;
 use plan::logical::{CopyIn, Logical};
 
-/// `plan` has had its conditions pushed down. `None` if some reader of these files may want them all.
-pub(crate) fn filter_for(origin: &CopyOrigin, plan: &Logical, context: &Context) -> Option<FolderFilter> {
+/// Whether both read the same files in the same way.
+pub(crate) fn is_same_table(one: &CopyIn, other: &CopyIn) -> bool {
+    one.origin == other.origin && one.options == other.options
+}
+
+/// `plan` has had its conditions pushed down. `None` if it no longer reads this table.
+pub(crate) fn filter_for(table: &CopyIn, plan: &Logical, context: &Context) -> Option<FolderFilter> {
     let mut loads = Vec::new();
     find_loads(plan, None, &mut loads);
-    loads.retain(|(load, _)| load.origin == *origin);
-    let options = &loads.first()?.0.options;
+    loads.retain(|(load, _)| is_same_table(load, table));
     let reader = |(load, predicate): &(&CopyIn, Option<&Expr>)| {
-        let mut conditions = (*predicate)?.clone().into_conjuncts();
+        let mut conditions = predicate.cloned().map(Expr::into_conjuncts).unwrap_or_default();
         conditions.retain(|it| !(it.is_volatile() || it.needs_coordinator() || it.has_program()));
-        let is_of_use = !conditions.is_empty() && load.options == *options;
-        is_of_use.then(|| FilteredReader { columns: load.columns.clone(), conditions })
+        FilteredReader { columns: load.columns.clone(), conditions }
     };
-    let is_parquet = matches!(origin, CopyOrigin::External { is_parquet: true, .. });
-    Some(FolderFilter {
-        readers: loads.iter().map(reader).collect::<Option<_>>()?,
-        options: (!is_parquet).then(|| options.clone()),
+    let is_parquet = matches!(table.origin, CopyOrigin::External { is_parquet: true, .. });
+    (!loads.is_empty()).then(|| FolderFilter {
+        readers: loads.iter().map(reader).collect(),
+        options: (!is_parquet).then(|| table.options.clone()),
         context: context.clone(),
+        columns: table.columns.iter().map(|(_, name)| name.clone()).collect(),
     })
 }
 

@@ -47,6 +47,8 @@ pub struct CopyOptions {
     pub matches_header: bool,
     /// The names of the columns that are read. There are none below cluster version 4.
     pub column_names: Vec<String>,
+    /// An external table's columns whose values its folders decide. `None` if no query of it would pass over a folder.
+    pub decided_by_folders: Option<Vec<String>>,
     pub quote: u8,
     pub escape: u8,
     /// Whether some rows may end in LF and others in CRLF, as they may in a load that tolerates bad rows.
@@ -73,6 +75,7 @@ impl CopyOptions {
             header: false,
             matches_header: false,
             column_names: Vec::new(),
+            decided_by_folders: None,
             quote: b'"',
             escape: b'"',
             may_mix_line_ends: false,

@@ -37,7 +37,8 @@ model::formats! {
         #[since(V2)] 10 => fills_missing_fields: bool,
         #[since(V2)] 11 => encoding: Option<Encoding>,
         #[since(V4)] 12 => matches_header: bool,
-        #[since(V4)] 13 => column_names: Vec<String>; names_encoding
+        #[since(V4)] 13 => column_names: Vec<String>,
+        #[since(V4)] 14 => decided_by_folders: Option<Vec<String>>; names_encoding
     }
 
     enum Encoding { 0 => Latin1, 1 => Latin9, 2 => Windows1252 }

@@ -643,6 +643,10 @@ impl Round {
                 Outcome::DependsOnOrder { we_failed: got.is_some() }
             }
             _ if our_code == Some(code) => Outcome::FailedAlike(code.to_owned()),
+            // One row breaks a policy, and another a constraint.
+            Some(got) if matches!(purpose, Purpose::Answer) && [expected, got].into_iter().all(blames_a_row) => {
+                Outcome::DependsOnOrder { we_failed: true }
+            }
             Some((ours, _)) if matches!(purpose, Purpose::Mistake(Mistake::WrongType)) && ours[..2] == code[..2] => {
                 Outcome::ReportedAnotherMistake
             }
@@ -755,6 +759,10 @@ fn loses_track_of_using(message: &str) -> bool {
 /// Whether an error comes from a value or a row: a cardinality violation, a data exception or a broken constraint.
 pub fn is_caused_by_data(code: &str) -> bool {
     ["21", "22", "23"].contains(&&code[..2])
+}
+
+fn blames_a_row((code, message): (&str, &str)) -> bool {
+    is_caused_by_data(code) || message.contains("row violates row-level security policy")
 }
 
 pub fn error(replies: &[Reply]) -> Option<(&str, &str)> {

@@ -45,6 +45,7 @@ pub fn list_bucket(bucket: &str, pattern: &str, skip: Option<Skip>) -> Result<Ve
         // A listing may give milliseconds, where asking for one object gives none.
         let modified = std::time::UNIX_EPOCH + Duration::from_secs(object.last_modified.timestamp().max(0) as u64);
         Listed {
+            lacked: Vec::new(),
             version: FileVersion { name, bytes: object.size, modified, tag: object.e_tag },
             inode: 0,
             real_name: None,

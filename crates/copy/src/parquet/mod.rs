@@ -76,6 +76,11 @@ impl ParquetReader {
         })
     }
 
+    /// Whether the file lacks the table's column at this position.
+    pub fn lacks(&self, position: usize) -> bool {
+        matches!(self.mapping.columns[position].source, footer::Source::Constant(_))
+    }
+
     /// Does the next batch's worth of the work that reads the file. Returns false once all is done.
     pub fn decode(&mut self) -> Result<bool> {
         let Some(group) = &mut self.group else {

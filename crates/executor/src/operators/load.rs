@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use copy::{FileSplitter, LoadFolder, ParquetReader, Parser, Piece};
+use copy::{FileSplitter, FolderCheck, LoadFolder, ParquetReader, Parser, Piece};
 use futures::TryStreamExt;
 use model::{Result, SqlError};
 use plan::logical::CopyIn;
@@ -47,6 +47,7 @@ pub fn split_files(local: &SiteContext, node: &Node, files: &[LoadFile], options
 
 pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -> Result<Rows> {
     let mut parser = Parser::new(copy, &local.context)?;
+    let folders = FolderCheck::of(copy, &local.context);
     let has_lines = copy.line.is_some();
     let outputs = outputs(node, copy)?;
     let mut rejects = Rejects::new(local, node, copy)?;
@@ -59,6 +60,9 @@ pub fn parse(local: &SiteContext, node: &Node, copy: &CopyIn, mut input: Rows) -
                     Some(rejects) => parser.sift(piece, &mut |row| rejects.add(row))?,
                     None => parser.parse(piece)?,
                 };
+                if let Some((folders, path)) = folders.as_ref().zip(piece.file) {
+                    folders.check(path, &parsed, |position| parser.lacks(position))?;
+                }
                 let parsed =
                     if has_lines { copy::numbered_from(Piece::first_row(&batch, row), &parsed) } else { parsed };
                 for rows in usual_batches(parsed.project(&outputs)) {
@@ -76,6 +80,7 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let (folder, files) = share_of(local, files)?;
     let outputs = outputs(node, copy)?;
     let Setup { context, memory, .. } = local.setup(node, 1);
+    let folders = FolderCheck::of(copy, &context);
     let shared = Arc::new((folder, copy.clone(), context, memory.clone()));
     let mut rejects = Rejects::new(local, node, copy)?;
     let wanted = local.tasks.wanted.clone();
@@ -83,6 +88,7 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
     let rows = stream::generate(|output| async move {
         for (file, turn) in files {
             let waiter = Waiter::for_path(&file.version.name, &memory, &wanted);
+            let path = file.version.name.clone();
             let bytes = file.version.bytes / file.readers.len() as u64;
             let shared = shared.clone();
             let open = move || ParquetReader::open(&shared.0, &file, turn, &shared.1, &shared.2, &shared.3);
@@ -93,6 +99,9 @@ pub fn read_parquet(local: &SiteContext, node: &Node, files: &[LoadFile], copy: 
                     Some(rejects) => rejects.add(row),
                     None => Err(row.error),
                 })?;
+                if let Some((folders, batch)) = folders.as_ref().zip(batch.as_ref()) {
+                    folders.check(&path, batch, |position| reader.lacks(position))?;
+                }
                 match batch {
                     Some(batch) => output.emit(batch.project(&outputs)).await,
                     None => output.still_working().await,

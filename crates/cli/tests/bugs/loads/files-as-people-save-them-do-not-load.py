@@ -5,6 +5,7 @@ listed whatever the filter, an average or a large object could not be exported, 
 import datetime
 import decimal
 import io
+import json
 import tempfile
 import urllib.parse
 from pathlib import Path
@@ -110,6 +111,15 @@ def skipped_folders():
     save("own/n=2/0", {"n": [1]})
     db.execute("CREATE EXTERNAL TABLE own (n int) LOCATION ('own') FORMAT 'parquet'")
     expect("own", rig.attempt(db, "SELECT n FROM own WHERE n = 2"), [(2,)])
+    # Where only some files have it, either they agree with their folders or the table cannot be read whole.
+    for case, (own, outcome) in enumerate([((0, 2, 3), [(6,)]), ((1, 2, 0), [(6,)]), ((0, 1, 3), "55000"), ((2, 0, 3), "55000")]):
+        for kind in "parquet", "csv", "json":
+            for folder, n in enumerate(own, 1):
+                row = {"id": 7, "n": n} if n else {"id": 7}
+                texts = {"csv": ",".join(map(str, row.values())) + "\n", "json": json.dumps(row)}
+                save(f"mixed{case}{kind}/n={folder}/0", texts.get(kind, {name: [value] for name, value in row.items()}))
+            db.execute(f"CREATE EXTERNAL TABLE mixed{case}{kind} (id int, n int) LOCATION ('mixed{case}{kind}') FORMAT '{kind}'")
+            expect(f"{kind} {own}", rig.attempt(db, f"SELECT sum(n) FROM mixed{case}{kind}")[:5], outcome)
 
 
 def exports_and_outages():
