@@ -85,7 +85,7 @@ def main() -> None:
             decks = [deck + query.weight * own for deck, own in zip(decks, used, strict=True)]
             print(f"{query.name:28}{used[0]:8.0f}{used[1]:8.0f}  {'same' if under_policy == written else 'differs'}", flush=True)
             if args.explain:
-                print(*difflib.unified_diff(under_policy, written, *ROLES, lineterm=""), sep="\n", end="\n" * (under_policy != written))
+                print(*difflib.unified_diff(under_policy, written, "policy", "WHERE", lineterm=""), sep="\n", end="\n" * (under_policy != written))
     print(f"{'a deck':28}{decks[0]:8.0f}{decks[1]:8.0f}")
 
 
