@@ -27,7 +27,7 @@ from pairs.lane import Lane, Run, connect
 from pairs.schema import MAX_LANES, Family, draw_family
 
 # The events of one group come one after another, beside those of the other groups.
-EVENTS = (("resize",), ("kill", "pause", "fill"), ("restore", "restore_table", "follow", "dump"))
+EVENTS = (("resize",), ("kill", "pause", "damage", "fill"), ("restore", "restore_table", "follow", "dump"))
 
 
 def define(run: Run, database: str, statements: list[str]) -> None:

@@ -64,7 +64,7 @@ class Events:
             lane.thread.join()
 
     def start_archive(self) -> None:
-        command(self.cluster, "up", "--detach", "--archive", self.archive)
+        self.archive_command("set", "--to", self.archive)
         command(self.cluster, "backup")
         self.archived_since = time.time()
 
@@ -103,6 +103,14 @@ class Events:
             with paused(*(process["pid"] for process in self.cluster.processes(host=self.random.choice(self.hosts)))):
                 time.sleep(self.random.uniform(2, 9))
 
+    def damage(self) -> None:
+        """Overwrites a byte in some files of one host, which clones and history may share."""
+        files = [path for folder in ("files", "history") for path in self.cluster.dir.glob(f"h1/segment-*/{folder}/**/*")]
+        for path in self.random.sample(files, min(len(files), 10)):
+            with suppress(OSError), path.open("r+b") as file:
+                file.seek(self.random.randrange(path.stat().st_size or 1))
+                file.write(b"?")
+
     def fill(self) -> None:
         """Another program takes all of the disk, or nearly all, for a while."""
         self.run.has_filled_disk = True
@@ -122,6 +130,16 @@ class Events:
             if "panicked" in second.logs():
                 raise Failed("the second cluster panicked")
 
+    def archive_command(self, *words: str) -> None:
+        subprocess.run([self.cluster.program, "archive", *words, "--dir", self.cluster.dir], check=True, stdout=subprocess.DEVNULL)
+
+    def gap(self) -> None:
+        """Leaves a gap in the archive, and prunes what lies before it."""
+        self.archive_command("stop")
+        time.sleep(3)
+        self.start_archive()
+        self.archive_command("prune", "--before", timestamp(self.archived_since))
+
     def archived_moment(self) -> float:
         moment = self.random.uniform(max(self.archived_since, time.time() - 40), time.time())
         command(self.cluster, "backup")
@@ -138,7 +156,10 @@ class Events:
     def restore(self) -> None:
         moment = self.archived_moment()
         with self.second_cluster() as second:
+            killer = threading.Timer(self.random.random(), self.kill_in, [second])
+            killer.start()
             command(second, "restore", "--from", self.archive, "--at", timestamp(moment))
+            killer.join()
             self.check_copy("a restore", second, moment, moment)
             command(second, "rebalance")
             self.check_copy("a restore that has spread", second, moment, moment)
@@ -159,14 +180,25 @@ class Events:
             lane.check_past("a restored table", lane.state_in(db, {table: "restored"}, is_bound=True), moment, moment)
 
     def follow(self) -> None:
+        """A transaction on the follower stays open while it catches up."""
+        lane = self.random.choice(self.lanes)
         with self.second_cluster() as second:
-            for _ in range(4):
+            command(second, "restore", "--from", self.archive, "--follow")
+            for _ in range(3):
+                reader = lane.connect_to(second.dsn)
+                reader.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                shown = lane.state_in(reader)
+                self.ended.wait(3)
+                if self.random.random() < 0.3:
+                    self.gap()
                 moment = time.time()
                 command(self.cluster, "backup")
                 command(second, "restore", "--from", self.archive, "--follow")
                 self.check_copy("a follower", second, moment)
+                if lane.state_in(reader) != shown:
+                    raise Failed(f"a follower's snapshot of {lane.name} has changed")
+                reader.close()
                 self.kill_in(second)
-                self.ended.wait(3)
 
     def dump(self) -> None:
         moment = time.time()
@@ -201,7 +233,7 @@ class Events:
             time.sleep(self.random.uniform(0, 12))
         earliest = time.time()
         command(self.cluster, "backup")
-        subprocess.run([self.cluster.program, "archive", "stop", "--dir", self.cluster.dir], check=True, stdout=subprocess.DEVNULL)
+        self.archive_command("stop")
         latest = time.time()
         time.sleep(5)
         self.end_lanes()
@@ -209,7 +241,7 @@ class Events:
         self.await_health()
         lost = self.cluster.processes(segment=segment)
         self.swap_folders(lost, keep_as="lost")
-        subprocess.run([self.cluster.program, "archive", "set", "--dir", self.cluster.dir, "--to", self.archive], check=True, stdout=subprocess.DEVNULL)
+        self.archive_command("set", "--to", self.archive)
         wait_for(lambda: "--accept-loss" in self.cluster.command("rollback").stderr, 60, every=1)
         command(self.cluster, "rollback", "--accept-loss")
         self.check_copy("a rollback", self.cluster, earliest, latest)

@@ -169,6 +169,7 @@ class Lane:
             self.run.report(f"wrong answer in {self.name}", str(mismatch))
         except Exception:
             self.run.report(f"{self.name} stopped", traceback.format_exc())
+        self.db.close()
 
     def is_excused(self, error: psycopg.Error) -> bool:
         if error.sqlstate == HISTORY_GONE:

@@ -277,8 +277,10 @@ impl Chunk {
             }
             self.is_damaged.store(true, Relaxed);
             tracing::warn!(chunk = %self.id.name(), "history is damaged, and will be fetched from another copy");
+            // The next attempt waits until it has been fetched, or is known to be lost.
             SqlError::corrupted(format!("history {} is damaged", self.id.name()))
                 .hint("It is being fetched from the other copy. Try again.")
+                .retry(model::Retry::AfterInterruption)
         })
     }
 }

@@ -72,6 +72,7 @@ async fn damaged_history_is_fetched_from_the_other_copy() {
     }
     let damaged: Vec<_> = damaged.into_iter().map(|file| (fs::read(&file).unwrap(), file)).collect();
     cluster.up().await;
+    assert_marks(&cluster.connect().await, &marks).await;
     let is_mended = |(bytes, file): &(Vec<u8>, PathBuf)| fs::read(file).ok().as_ref() != Some(bytes);
     eventually("the damage is mended", async || damaged.iter().all(is_mended).then_some(())).await;
     cluster.await_health().await;
