@@ -27,6 +27,7 @@ use super::probe::{Prober, emit_build_rows};
 use super::spec::JoinSpec;
 use super::sweep::{Extent, Locator, SortedSide};
 use super::table::{BuildRows, Table};
+use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
 use crate::rowset::spool::compact;
 use crate::stream::Output;
@@ -155,7 +156,7 @@ impl Joiner<'_> {
             let (rows, held) = self.load(&mut build).await?;
             let is_last = build.peek().is_none();
             if std::mem::take(&mut is_first) && !is_last && has_many_chunks(&partition, rows.rows()) {
-                if self.can_split(&partition) {
+                if self.can_split(&partition) && !(self.spec.band.is_some() && self.has_one_key(&rows)) {
                     drop((rows, held));
                     return self.split(&partition).await.map(Some);
                 }
@@ -218,6 +219,14 @@ impl Joiner<'_> {
     fn can_split(&self, partition: &Partition) -> bool {
         let bytes = partition.build.flat_bytes() + partition.probe.flat_bytes();
         !self.spec.nulls_equal.is_empty() && bytes < partition.parent_bytes / 10 * 9
+    }
+
+    /// A split would leave such a key's rows together, to be sorted all the same.
+    fn has_one_key(&self, chunk: &BuildRows) -> bool {
+        let hashes = |batch: &Batch| hash_comparable_keys(&self.spec.build.keys_of(batch), 0, batch.rows());
+        let mut hashes = chunk.batches().iter().flat_map(hashes);
+        let first = hashes.next();
+        hashes.all(|hash| Some(hash) == first)
     }
 
     async fn can_compute_arms(&self, partition: &Partition) -> Result<bool> {
