@@ -1,11 +1,6 @@
 //! Gives numbers to strings of bytes, in their order, so that a [band](super::band) can search them as it does integers.
 
-use std::ops::Range;
-
 use arrow::array::{Array, BinaryArray};
-
-/// A search reads so many heads, or two cache lines, at each level.
-const FAN_OUT: usize = 16;
 
 /// The distinct values of a build side, in order.
 pub struct Scale {
@@ -13,40 +8,7 @@ pub struct Scale {
     /// How many bytes they all begin with.
     shared: usize,
     /// The next eight bytes of each, which settle most comparisons.
-    heads: Heads,
-}
-
-/// Ascending numbers as a search tree. The first level has them all, and each other has the last of each node of the one before.
-struct Heads(Vec<Vec<[u64; FAN_OUT]>>);
-
-impl Heads {
-    fn of(mut numbers: Vec<u64>) -> Self {
-        let mut levels = Vec::new();
-        loop {
-            // The last node ends in a number that none is above, so no search passes it.
-            numbers.resize((numbers.len() + 1).next_multiple_of(FAN_OUT), u64::MAX);
-            let nodes = numbers.as_chunks().0.to_vec();
-            numbers = nodes.iter().map(|node: &[u64; FAN_OUT]| node[FAN_OUT - 1]).collect();
-            levels.push(nodes);
-            if numbers.len() == 1 {
-                return Self(levels);
-            }
-        }
-    }
-
-    fn count_below(&self, sought: u64) -> usize {
-        let below = |node: &[u64; FAN_OUT]| node.partition_point(|number| *number < sought);
-        self.0.iter().rev().fold(0, |node, level| node * FAN_OUT + below(&level[node]))
-    }
-
-    /// The places of those among the first `count` that are equal to `sought`.
-    fn equal_range(&self, sought: u64, count: usize) -> Range<usize> {
-        let start = self.count_below(sought);
-        // Few are equal, as a rule.
-        let near = self.0[0].as_flattened()[start..count].iter().take(3).position(|number| *number > sought);
-        let far_end = || sought.checked_add(1).map_or(count, |next| self.count_below(next));
-        start..near.map_or_else(far_end, |equal| start + equal)
-    }
+    heads: Vec<u64>,
 }
 
 impl Scale {
@@ -67,16 +29,20 @@ impl Scale {
             }
             ranks[row] = 2 * heads.len() as i64 - 1;
         }
-        (Scale { values: BinaryArray::from_iter_values(distinct), shared, heads: Heads::of(heads) }, ranks)
+        (Scale { values: BinaryArray::from_iter_values(distinct), shared, heads }, ranks)
     }
 
     /// Odd for a value that is on the scale, and even for one that falls between two.
     pub fn rank(&self, value: &[u8]) -> i64 {
-        let mut range = 0..self.values.len();
+        let mut range = 0..self.heads.len();
         if !range.is_empty()
             && let Some(rest) = value.strip_prefix(&self.values.value(0)[..self.shared])
         {
-            range = self.heads.equal_range(head(rest), range.end);
+            let own = head(rest);
+            range.start = self.heads.partition_point(|head| *head < own);
+            // Few values have the same head, as a rule.
+            let near = self.heads.get(range.start + 2).is_some_and(|head| *head > own);
+            range.end = if near { range.start + 2 } else { self.heads.partition_point(|head| *head <= own) };
         }
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
@@ -90,7 +56,7 @@ impl Scale {
     }
 
     pub fn bytes(&self) -> usize {
-        self.values.get_buffer_memory_size() + self.heads.0.iter().map(|level| size_of_val(&level[..])).sum::<usize>()
+        self.values.get_buffer_memory_size() + size_of_val(self.heads.as_slice())
     }
 }
 
@@ -103,21 +69,6 @@ fn head(bytes: &[u8]) -> u64 {
 #[cfg(test)]
 mod tests {
     use super::*;
-
-    #[test]
-    fn a_tree_of_any_size_finds_what_a_binary_search_does() {
-        for count in [0, 1, 15, 16, 17, 239, 240, 255, 256, 257, 4100] {
-            for greatest in [0, 2, 5] {
-                let mut numbers: Vec<u64> = (0..count).map(|n| n * n / 1000).collect();
-                numbers.extend(std::iter::repeat_n(u64::MAX, greatest));
-                let heads = Heads::of(numbers.clone());
-                for sought in numbers.iter().flat_map(|n| [*n, n.wrapping_add(1)]).chain([0, u64::MAX - 1, u64::MAX]) {
-                    let expected = numbers.partition_point(|n| *n < sought)..numbers.partition_point(|n| *n <= sought);
-                    assert_eq!(heads.equal_range(sought, numbers.len()), expected, "{sought} among {count}");
-                }
-            }
-        }
-    }
 
     #[test]
     fn ranks_compare_as_the_values_do() {
