@@ -125,6 +125,8 @@ pub struct Input<'a> {
 #[derive(Clone, Copy)]
 pub struct Work {
     pub pairs: f64,
+    /// The fraction of those on which the residual is evaluated.
+    pub fraction_tried: f64,
     pub rows: f64,
     /// For each side, as the build side.
     pub filtering: [Filtering; 2],
@@ -468,12 +470,13 @@ impl Placer {
         } else {
             total += cost::hash_join(table, local[probe]);
         }
+        // A band or a disjunction spares the residual, but its rows are still listed and searched.
         if pairs > 1.5 * local[probe].rows {
             total += cost::lists_of_matches(local[build], local[probe]);
         }
         total
             + cost::matches(work.rows * share, table)
-            + cost::evaluate(pairs, 2 + 4 * split.residual.len())
+            + cost::evaluate(pairs * work.fraction_tried, 2 + 4 * split.residual.len())
             + cost::copy(copied)
     }
 

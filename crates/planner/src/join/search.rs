@@ -204,13 +204,13 @@ impl<'a> Search<'a> {
             JoinKind::Inner => rows / split.residual_selectivity(input_rows).max(1e-15),
             _ => split.size(input_rows).pairs,
         };
-        let pairs = pairs * self.placer.fraction_of_pairs_tried(&split, input_rows);
+        let fraction_tried = self.placer.fraction_of_pairs_tried(&split, input_rows);
         let filtering = [LEFT, RIGHT].map(|build| match fixed {
             Some(JoinChoice { has_key_filters: false, .. }) => Filtering::NONE,
             _ => self.placer.filtering(&split, build, input_rows[build]),
         });
         let packed = [LEFT, RIGHT].map(|build| self.placer.packed_size(self.graph, &split, build, input_rows[build]));
-        let work = Work { pairs, rows, filtering, packed };
+        let work = Work { pairs, fraction_tried, rows, filtering, packed };
 
         let Some(mut entry) = self.entries.remove(&(a | b)) else { return };
         let mut placements = std::mem::take(&mut self.placements);
