@@ -23,6 +23,8 @@ const SAFE_HINT_BYTES: u64 = 128 << 10;
 const SYS_CACHESTAT: libc::c_long = 451;
 
 const WARY_READS_AFTER_A_MISS: i32 = 4096;
+/// A slow read may only have lost its processor, as many do on a busy machine. So many are asked about to find out.
+const WARY_READS_AFTER_A_SLOW_READ: i32 = 64;
 
 /// How many more reads will first ask whether their bytes are cached.
 static WARY_READS: AtomicI32 = AtomicI32::new(0);
@@ -216,8 +218,10 @@ pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Re
     if is_missing && outcome.is_ok() {
         disk_traffic::note_read();
     }
-    if time_waited_for_disk() > waited_before && (is_missing || !is_wary) {
+    if is_missing {
         note_miss();
+    } else if !is_wary && time_waited_for_disk() > waited_before {
+        WARY_READS.fetch_max(WARY_READS_AFTER_A_SLOW_READ, Relaxed);
     }
     outcome
 }

@@ -291,6 +291,8 @@ pub enum Rule {
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
     BandJoin,
+    /// Finds each row's one match by a search alone, where the ranges that a join's build side has for a key do not overlap.
+    DisjointBandLookup,
     /// Looks up a join on one key or another in an index for each, instead of trying every pair.
     DisjunctiveJoin,
     /// Holds the build side of a semi, anti or mark join on one integer as a bitmap.
@@ -321,6 +323,8 @@ pub enum Rule {
     PerfectHashGrouping,
     /// Finds the group of a batch's rows once, and adds them up in registers, when they all have the same keys.
     SingleGroupBatches,
+    /// Finds the group of neighbouring rows with the same keys once.
+    GroupKeyRuns,
     /// Folds an aggregate of a CASE for only the rows that meet its condition.
     ConditionalAggregates,
     /// Hashes and keeps the keys of many groups as they came, once their strings have proved to be mostly distinct.

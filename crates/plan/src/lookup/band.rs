@@ -28,6 +28,13 @@ pub struct Limit {
     pub upper: End,
 }
 
+/// Whether a comparison is false of equal values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Strictness {
+    Strict,
+    Inclusive,
+}
+
 /// At least one of the two is present.
 pub struct Band {
     /// Its lower end is of the build side.
@@ -51,6 +58,30 @@ impl Limit {
 
     fn values(&self) -> usize {
         1 + usize::from(self.lower.tie_breaker.is_some())
+    }
+
+    /// `None` unless the condition says no more and no less than this limit, of two whole numbers, dates or times.
+    pub fn strictness_in(&self, condition: &Expr) -> Option<Strictness> {
+        let Limit { lower, upper } = self;
+        let arms = if let Expr::Or(arms) = condition { arms } else { std::slice::from_ref(condition) };
+        let exceptions = || lower.unless.iter().chain(&upper.unless);
+        let others: Vec<_> = arms.iter().filter(|arm| exceptions().all(|exception| exception != *arm)).collect();
+        let (strictness, low, high) = match others[..] {
+            [Expr::Compare(CompareOp::Lt, low, high) | Expr::Compare(CompareOp::Gt, high, low)] => {
+                (Strictness::Strict, low, high)
+            }
+            [Expr::Compare(CompareOp::LtEq, low, high) | Expr::Compare(CompareOp::GtEq, high, low)] => {
+                (Strictness::Inclusive, low, high)
+            }
+            _ => return None,
+        };
+        let is_same = **low == lower.value
+            && **high == upper.value
+            && low.ty() == high.ty()
+            && matches!(low.ty().layout(), Layout::I16 | Layout::I32 | Layout::I64)
+            && lower.tie_breaker.is_none()
+            && exceptions().all(|exception| arms.contains(exception));
+        is_same.then_some(strictness)
     }
 
     /// How well it and a limit in the other direction bound one quantity. It is best if they share an end.

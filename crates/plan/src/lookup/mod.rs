@@ -4,7 +4,8 @@
 //! a range that all of its arms imply, and a [`disjunction`] is a set of keys for each arm. The planner estimates by
 //! these, EXPLAIN reports them, and the executor builds its indexes from them.
 //!
-//! Invariant: all that is derived here is implied by the condition, which is still tested on each pair that is found.
+//! Invariant: all that is derived here is implied by the condition, which is still tested on each pair that is found
+//! unless it is [just those limits](Limit::strictness_in).
 //! A derived expression may fail where the condition would not, so its reader must be ready to do without it.
 
 mod arms;
@@ -14,7 +15,7 @@ mod disjunction;
 
 use expr::{ColumnId, Expr};
 
-pub use band::{Band, End, Limit, TieBreaker};
+pub use band::{Band, End, Limit, Strictness, TieBreaker};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Side {

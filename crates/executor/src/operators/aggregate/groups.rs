@@ -226,7 +226,7 @@ impl Groups {
         let mut codes = Vec::with_capacity(self.fields.len());
         self.coders.iter_mut().zip(keys).try_for_each(|(coder, key)| coder.encode(key, &mut codes))?;
         let rows = keys[0].len();
-        ids.clear();
+        *ids = Vec::with_capacity(rows);
         if self.is_direct && !self.slots.is_empty() {
             ids.resize(rows, 0);
             if self.fields.iter().zip(&codes).all(|(field, codes)| field.pack_narrowly(codes, ids)) {
@@ -255,6 +255,11 @@ impl Groups {
                 self.packed[0].truncate(1);
                 self.find_by_one_word(ids);
                 ids.resize(rows, ids[0]);
+            }
+            1 if has_runs(&self.packed[0]) && self.rules.try_fire(Rule::GroupKeyRuns) => {
+                let runs = collapse_runs(&mut self.packed[0]);
+                self.find_by_one_word(ids);
+                *ids = look_up(ids, &runs, |id| id);
             }
             1 => self.find_by_one_word(ids),
             _ => self.find_by_many_words(ids),
@@ -440,6 +445,29 @@ pub fn are_alike<T: Copy + PartialEq>(values: &[T]) -> bool {
     first == values[values.len() / 2]
         && first == values[values.len() - 1]
         && values.iter().fold(true, |alike, &value| alike & (value == first))
+}
+
+/// Whether a third or more of the first words repeat the one before.
+fn has_runs(words: &[u64]) -> bool {
+    const SAMPLE_ROWS: usize = 256;
+    let sample = &words[..words.len().min(SAMPLE_ROWS)];
+    3 * sample.iter().zip(&sample[1..]).filter(|(a, b)| a == b).count() >= sample.len()
+}
+
+/// Leaves one word for each run of equal ones, and returns the run of each row.
+fn collapse_runs(words: &mut Vec<u64>) -> Vec<u32> {
+    let mut runs = vec![0; words.len()];
+    let mut last = words[0];
+    let mut run = 0;
+    let slice = &mut words[..];
+    for (row, own_run) in runs.iter_mut().enumerate() {
+        run += usize::from(slice[row] != last);
+        last = slice[row];
+        slice[run] = last;
+        *own_run = run as u32;
+    }
+    words.truncate(run + 1);
+    runs
 }
 
 #[inline(always)]

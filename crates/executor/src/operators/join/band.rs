@@ -8,10 +8,13 @@
 //! One long interval would put all that it covers into every stretch. So a group is divided into *layers*, by how many
 //! places later a row is in the order of ceilings than in that of floors, and each layer has a stretch of its own.
 //!
+//! Where a group's intervals do not overlap, as the versions of a dimension's row do not, a probe row has [one candidate](Bounds::look_up)
+//! at most, and the join goes on as if its keys were unique.
+//!
 //! Floors and ceilings are 64-bit numbers. A value that is wider is replaced by its rank on a [`Scale`].
 //!
-//! Invariant: it only ever leaves out rows for which the residual is not true. The residual still has the last word,
-//! so strict comparisons, NULLs and a side that cannot be computed need no care here.
+//! Invariant: it only ever leaves out rows for which the residual is not true. Unless the band [decides](Band::decides), the
+//! residual has the last word, so NULLs and a side that cannot be computed need no care here.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -20,8 +23,9 @@ use arrow::array::{Array, BinaryBuilder};
 use arrow::buffer::BooleanBuffer;
 use expr::{ColumnId, Context, Evaluator, Expr};
 use model::{Batch, Result};
-use plan::lookup::{self, Sides};
+use plan::lookup::{self, Sides, Strictness};
 
+use super::keys::NONE;
 use super::scale::Scale;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::key::{Key, KeyValues};
@@ -49,10 +53,16 @@ pub struct Limit {
     pub probe: End,
     pub build: End,
     pub is_ranked: bool,
+    /// Whether equal values are known not to match.
+    is_strict: bool,
 }
 
-/// A [`FLOOR`] and a [`CEILING`].
-pub struct Band(pub [Option<Limit>; 2]);
+pub struct Band {
+    /// A [`FLOOR`] and a [`CEILING`].
+    pub limits: [Option<Limit>; 2],
+    /// Whether the residual says nothing besides.
+    is_whole_residual: bool,
+}
 
 /// The floor and the ceiling of each build row.
 pub struct Measures {
@@ -61,8 +71,12 @@ pub struct Measures {
 }
 
 pub struct Bounds {
-    /// Beside each of a table's members: its floor, and the highest ceiling of its group's layer up to it.
-    entries: Vec<(i64, i64)>,
+    /// Beside each of a table's members.
+    floors: Vec<i64>,
+    /// Beside each member, the highest ceiling of its group's layer up to it.
+    highest: Vec<i64>,
+    /// The least by which a floor is above the ceilings before it in its layer.
+    least_gap: i64,
     /// Beside each member, unless all are in the first.
     layers: Vec<u8>,
     /// One bit for each layer that some group has.
@@ -88,29 +102,42 @@ impl Band {
                 is_upper,
             })
         };
-        let limit = |of_probe: lookup::End, of_build, is_floor: bool| -> Result<Limit> {
+        let conjuncts = residual.clone().into_conjuncts();
+        let is_a_limit =
+            |it: &Expr| band.floor.iter().chain(&band.ceiling).any(|limit| limit.strictness_in(it).is_some());
+        let is_whole_residual = conjuncts.iter().all(is_a_limit);
+        let limit = |limit: lookup::Limit, is_floor: bool| -> Result<Limit> {
+            let is_strict = conjuncts.iter().any(|it| limit.strictness_in(it) == Some(Strictness::Strict));
+            let (of_probe, of_build) = if is_floor { (limit.upper, limit.lower) } else { (limit.lower, limit.upper) };
             let is_wide = of_probe.value.ty().layout().width().is_none_or(|bytes| bytes > size_of::<i64>());
             Ok(Limit {
                 is_ranked: is_wide || of_probe.tie_breaker.is_some(),
+                is_strict,
                 probe: end(of_probe, probe, is_floor)?,
                 build: end(of_build, build, !is_floor)?,
             })
         };
-        let floor = band.floor.map(|it| limit(it.upper, it.lower, true)).transpose()?;
-        let ceiling = band.ceiling.map(|it| limit(it.lower, it.upper, false)).transpose()?;
-        Ok(Some(Band([floor, ceiling])))
+        let floor = band.floor.map(|it| limit(it, true)).transpose()?;
+        let ceiling = band.ceiling.map(|it| limit(it, false)).transpose()?;
+        Ok(Some(Band { limits: [floor, ceiling], is_whole_residual }))
+    }
+
+    /// Whether the residual is true of all that [`Bounds::look_up`] finds for these rows.
+    pub fn decides(&self, Positions(positions): &Positions) -> bool {
+        let has_extreme = |numbers: &Vec<i64>| numbers.iter().fold(false, |any, &number| any | is_extreme(number));
+        self.is_whole_residual && !positions.iter().any(has_extreme)
     }
 
     /// Whether groups that begin at these places, and end at the last, are worth searching. Ranking a wide value is a search
     /// among those of all groups, which costs as much as trying many pairs does.
     pub fn pays_for(&self, starts: &[u32]) -> bool {
-        let is_ranked = self.0.iter().flatten().any(|limit| limit.is_ranked);
+        let is_ranked = self.limits.iter().flatten().any(|limit| limit.is_ranked);
         !is_ranked || starts.windows(2).any(|ends| ends[1] - ends[0] > MAX_UNRANKED_MEMBERS)
     }
 
     /// About what it takes to measure a payload of this size, and to arrange its rows in so many ways.
     pub fn bytes_for(&self, rows: usize, payload_bytes: usize, arrangements: usize) -> usize {
-        let ranked = self.0.iter().flatten().filter(|limit| limit.is_ranked).count();
+        let ranked = self.limits.iter().flatten().filter(|limit| limit.is_ranked).count();
         (24 + 17 * arrangements) * rows + ranked * (payload_bytes + 48 * rows)
     }
 
@@ -119,7 +146,7 @@ impl Band {
         let mut limits = [Vec::new(), Vec::new()];
         let mut scales = [None, None];
         for (which, unlimited) in [(FLOOR, i64::MIN), (CEILING, i64::MAX)] {
-            let Some(limit) = &self.0[which] else {
+            let Some(limit) = &self.limits[which] else {
                 limits[which] = vec![unlimited; payload.rows()];
                 continue;
             };
@@ -142,15 +169,24 @@ impl Band {
 
     /// It too is `None` if an expression fails.
     pub fn locate(&self, payload: &Batch, bounds: &Bounds) -> Option<Positions> {
-        let numbers = |which: usize, unlimited| match &self.0[which] {
+        let numbers = |which: usize, unlimited: i64| match &self.limits[which] {
             Some(limit) => {
                 let rank = |value: &[u8]| bounds.scales[which].as_ref().expect("a wide value has a scale").rank(value);
-                Some(limit.probe.evaluate(payload)?.numbers(rank, unlimited))
+                let mut numbers = limit.probe.evaluate(payload)?.numbers(rank, unlimited);
+                if limit.is_strict {
+                    numbers.iter_mut().for_each(|it| *it -= if is_extreme(*it) { 0 } else { unlimited.signum() });
+                }
+                Some(numbers)
             }
             None => Some(vec![unlimited; payload.rows()]),
         };
         Some(Positions([numbers(FLOOR, i64::MAX)?, numbers(CEILING, i64::MIN)?]))
     }
+}
+
+/// Such a number may stand for a NULL, or for no limit.
+fn is_extreme(number: i64) -> bool {
+    (number == i64::MIN) | (number == i64::MAX)
 }
 
 /// What an [`End`] gives for a batch.
@@ -219,19 +255,33 @@ impl Measures {
     /// Sorts each group's members, and returns their bounds.
     pub fn arrange(&self, starts: &[u32], members: &mut [u32]) -> Bounds {
         let limits = |row: &u32| (self.limits[FLOOR][*row as usize], self.limits[CEILING][*row as usize]);
-        let entries = Vec::with_capacity(members.len());
-        let mut bounds = Bounds { entries, layers: Vec::new(), used_layers: 1, scales: self.scales.clone() };
+        let mut bounds = Bounds {
+            floors: Vec::with_capacity(members.len()),
+            highest: Vec::with_capacity(members.len()),
+            least_gap: i64::MAX,
+            layers: Vec::new(),
+            used_layers: 1,
+            scales: self.scales.clone(),
+        };
         for ends in starts.windows(2).filter(|ends| ends[0] < ends[1]) {
             let span = ends[0] as usize..ends[1] as usize;
             let member_count = members.len();
+            for &row in members.iter().skip(span.end + 2 * FEW).take(span.len().min(2 * FEW)) {
+                self.limits.iter().for_each(|limits| prefetch(limits, row as usize));
+            }
             let group = &mut members[span.clone()];
             group.sort_unstable_by_key(limits);
             let layers = into_layers(group, &self.limits[CEILING]);
             let mut highest = i64::MIN;
             for (place, (floor, ceiling)) in group.iter().map(limits).enumerate() {
-                let starts_layer = place > 0 && layers.get(place) != layers.get(place - 1);
-                highest = if starts_layer { ceiling } else { highest.max(ceiling) };
-                bounds.entries.push((floor, highest));
+                if place == 0 || layers.get(place) != layers.get(place - 1) {
+                    highest = ceiling;
+                } else {
+                    bounds.least_gap = bounds.least_gap.min(floor.saturating_sub(highest));
+                    highest = highest.max(ceiling);
+                }
+                bounds.floors.push(floor);
+                bounds.highest.push(highest);
             }
             if !layers.is_empty() {
                 bounds.layers.resize(member_count, 0);
@@ -262,7 +312,7 @@ fn into_layers(group: &mut [u32], ceilings: &[i64]) -> Vec<u8> {
 
 impl Bounds {
     pub fn bytes(&self) -> usize {
-        size_of_val(self.entries.as_slice()) + self.layers.len()
+        2 * size_of_val(self.floors.as_slice()) + self.layers.len()
     }
 
     pub fn layers(&self) -> impl Iterator<Item = u8> + use<> {
@@ -282,31 +332,71 @@ impl Bounds {
     /// Shortens each probe row's stretch of a layer.
     pub fn narrow(&self, Positions([reaches, passes]): &Positions, spans: &mut [(u32, Range<usize>)]) {
         for spans in spans.chunks_mut(CACHED_ROWS) {
-            for (_, span) in &*spans {
-                // So many bounds lie in up to three cache lines.
-                [0, FEW / 2, FEW - 1].into_iter().for_each(|entry| prefetch(&self.entries, span.start + entry));
-            }
+            spans.iter().for_each(|(_, span)| self.prefetch(span.start));
             for (row, span) in spans {
-                let onward = &self.entries[span.start..];
                 let passed = passes[*row as usize];
-                let reached = reaches[*row as usize];
-                let first = count_leading(onward, span.len(), |&(_, highest)| highest < passed);
-                let end = count_leading(onward, span.len(), |&(floor, _)| floor <= reached);
+                let first = count_leading(&self.highest, span, |highest| highest < passed);
+                let end = self.count_reached(span, reaches[*row as usize]);
                 *span = span.start + first..span.start + end.max(first);
             }
         }
     }
+
+    /// Whether no probe row can have more than one candidate, because none spans a gap between two intervals.
+    pub fn are_disjoint_for(&self, Positions([reaches, passes]): &Positions) -> bool {
+        let widths = reaches.iter().zip(passes).map(|(reached, &passed)| reached.saturating_sub(passed));
+        self.layers.is_empty() && widths.fold(true, |all, width| all & (width < self.least_gap))
+    }
+
+    /// Replaces each probe row's group by its one candidate, or [`NONE`]. They must be [disjoint](Self::are_disjoint_for).
+    pub fn look_up(
+        &self,
+        Positions([reaches, passes]): &Positions,
+        starts: &[u32],
+        members: &[u32],
+        groups: &mut [u32],
+    ) {
+        let mut spans = Vec::with_capacity(CACHED_ROWS);
+        for (groups, first) in groups.chunks_mut(CACHED_ROWS).zip((0..).step_by(CACHED_ROWS)) {
+            spans.clear();
+            spans.extend(groups.iter().map(|&group| match starts.get(group as usize..group as usize + 2) {
+                Some(ends) => ends[0] as usize..ends[1] as usize,
+                None => 0..0,
+            }));
+            spans.iter().for_each(|span| self.prefetch(span.start));
+            for ((group, span), row) in groups.iter_mut().zip(&spans).zip(first..) {
+                let count = self.count_reached(span, reaches[row]);
+                let place = (span.start + count).saturating_sub(1);
+                let is_within = (count > 0) & self.highest.get(place).is_some_and(|&highest| highest >= passes[row]);
+                *group = std::hint::select_unpredictable(is_within, place as u32, NONE);
+            }
+        }
+        groups.iter_mut().for_each(|place| *place = *members.get(*place as usize).unwrap_or(&NONE));
+    }
+
+    #[inline(always)]
+    fn count_reached(&self, span: &Range<usize>, reached: i64) -> usize {
+        count_leading(&self.floors, span, |floor| floor <= reached)
+    }
+
+    #[inline(always)]
+    fn prefetch(&self, start: usize) {
+        for place in [start, start + FEW - 1] {
+            prefetch(&self.floors, place);
+            prefetch(&self.highest, place);
+        }
+    }
 }
 
-/// How many of the first `count` entries satisfy `is_before`, given that those come first. Testing a fixed few takes no
+/// How many of a span of the numbers satisfy `is_before`, given that those come first. Testing a fixed few takes no
 /// branch, and so beats searching them.
 #[inline(always)]
-fn count_leading<T>(entries: &[T], count: usize, is_before: impl Fn(&T) -> bool) -> usize {
-    match entries.first_chunk::<FEW>() {
-        Some(few) if count <= FEW => {
-            let tests = few.iter().rev().fold(0u32, |tests, entry| tests << 1 | u32::from(is_before(entry)));
-            count.min(tests.trailing_ones() as usize)
+fn count_leading(numbers: &[i64], span: &Range<usize>, is_before: impl Fn(i64) -> bool) -> usize {
+    match numbers[span.start..].first_chunk::<FEW>() {
+        Some(few) if span.len() <= FEW => {
+            let tests = (0..FEW).fold(0u32, |tests, at| tests | u32::from(is_before(few[at])) << at);
+            span.len().min(tests.trailing_ones() as usize)
         }
-        _ => entries[..count].partition_point(is_before),
+        _ => numbers[span.clone()].partition_point(|&number| is_before(number)),
     }
 }

@@ -12,6 +12,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use arrow::array::{ArrayRef, BooleanArray, UInt32Array, new_null_array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
+use expr::Evaluator;
 use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
@@ -39,8 +40,12 @@ pub struct Prober<'a> {
     spec: &'a JoinSpec,
     table: &'a Table,
     codes: Vec<u64>,
+    /// The join's residual, unless it is known to be true of this batch's candidates.
+    residual: Option<&'a (Evaluator, Vec<JoinOutput>)>,
     /// For each row of the last batch, if the kind of join needs to know.
     matched: Vec<bool>,
+    /// Whether the band, if there is one, has left each row so far with one candidate at most.
+    may_look_up: bool,
     unmatched: Unmatched,
     tried: Tried,
 }
@@ -51,7 +56,9 @@ impl<'a> Prober<'a> {
             spec,
             table,
             codes: Vec::new(),
+            residual: None,
             matched: Vec::new(),
+            may_look_up: spec.rules.is_enabled(Rule::DisjointBandLookup),
             unmatched: Unmatched::new(memory),
             tried: Tried::default(),
         }
@@ -82,7 +89,9 @@ impl<'a> Prober<'a> {
             self.matched.extend(earlier.into_iter().flatten());
             self.matched.resize(batch.rows(), false);
         }
-        match &self.table.members {
+        self.residual = self.spec.residual.as_ref();
+        let members = if self.look_up_in_band(batch, &mut groups) { &Members::Identity } else { &self.table.members };
+        match members {
             _ if self.spec.needs_only_keys() => {
                 self.matched.iter_mut().zip(groups).for_each(|(matched, group)| *matched |= group != NONE);
             }
@@ -118,6 +127,23 @@ impl<'a> Prober<'a> {
         Ok(())
     }
 
+    /// Replaces each row's group by the one member that it could match, if the band leaves no row more than one.
+    fn look_up_in_band(&mut self, batch: &Batch, groups: &mut [u32]) -> bool {
+        let Table { members: Members::Many { starts, rows }, bounds: Some(bounds), arms: None, .. } = self.table else {
+            return false;
+        };
+        let Some(band) = self.spec.band.as_ref().filter(|_| self.may_look_up) else { return false };
+        let positions = band.locate(&self.spec.probe.payload_of(batch), bounds);
+        let Some(positions) = positions.filter(|positions| bounds.are_disjoint_for(positions)) else {
+            self.may_look_up = false;
+            return false;
+        };
+        self.spec.rules.record(Rule::DisjointBandLookup);
+        bounds.look_up(&positions, starts, rows, groups);
+        self.residual.take_if(|_| band.decides(&positions));
+        true
+    }
+
     pub fn matched(&self) -> BooleanBuffer {
         BooleanBuffer::collect_bool(self.matched.len(), |row| self.matched[row])
     }
@@ -132,7 +158,7 @@ impl<'a> Prober<'a> {
 
     fn can_pad_in_place(&self, batch: &Batch) -> bool {
         matches!(self.spec.kind, JoinKind::Left | JoinKind::Single)
-            && self.spec.residual.is_none()
+            && self.residual.is_none()
             && !self.table.is_empty()
             && batch.rows() * self.table.widest_row <= BATCH_BYTES
     }
@@ -290,7 +316,7 @@ impl<'a> Prober<'a> {
     }
 
     fn matches(&self, batch: &Batch, pairs: Pairs) -> Result<Pairs> {
-        let Some((residual, sources)) = &self.spec.residual else { return Ok(pairs) };
+        let Some((residual, sources)) = self.residual else { return Ok(pairs) };
         let holds = residual.select(&self.assemble(sources, batch, &pairs)?)?;
         let count = holds.count_set_bits();
         if count == holds.len() {

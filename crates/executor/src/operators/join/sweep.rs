@@ -80,12 +80,12 @@ pub struct Locator<'a> {
 }
 
 impl<'a> Locator<'a> {
-    pub fn of_build_side(spec: &'a JoinSpec, Band(limits): &'a Band) -> Self {
+    pub fn of_build_side(spec: &'a JoinSpec, Band { limits, .. }: &'a Band) -> Self {
         let [lower, upper] = [FLOOR, CEILING].map(|which| limits[which].as_ref().map(|it| (&it.build, it.is_ranked)));
         Self { side: &spec.build, lower, upper }
     }
 
-    pub fn of_probe_side(spec: &'a JoinSpec, Band(limits): &'a Band) -> Self {
+    pub fn of_probe_side(spec: &'a JoinSpec, Band { limits, .. }: &'a Band) -> Self {
         let [lower, upper] = [CEILING, FLOOR].map(|which| limits[which].as_ref().map(|it| (&it.probe, it.is_ranked)));
         Self { side: &spec.probe, lower, upper }
     }
