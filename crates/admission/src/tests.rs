@@ -1,4 +1,3 @@
-
 use super::*;
 
 pub fn demand(minimum: usize, work_ms: u64) -> Demand {

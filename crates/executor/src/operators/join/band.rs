@@ -27,12 +27,15 @@ use plan::lookup::{self, Sides, Strictness};
 
 use super::keys::NONE;
 use super::scale::Scale;
+use super::search::partition_points;
 use crate::operators::rowwise::usual_batches;
 use crate::rowset::key::{Key, KeyValues};
 use crate::rowset::{CACHED_ROWS, prefetch};
 
 /// A group of up to this many members is not searched: all are tested.
 const FEW: usize = 8;
+/// If most spans have more members than this, all are [searched together](super::search).
+const LONG_SPAN: usize = 256;
 /// Wide values are not ranked if no group has more members than this.
 const MAX_UNRANKED_MEMBERS: u32 = 16;
 /// The rows of each layer are displaced up to 2 to this power times as far as those of the one before.
@@ -152,15 +155,11 @@ impl Band {
             };
             let values = usual_batches(payload.clone()).map(|batch| limit.build.evaluate(&batch));
             let values: Vec<Values> = values.collect::<Option<_>>()?;
-            let strings = values.iter().filter_map(|values| match &values.key.values {
-                KeyValues::Bytes(strings) => Some(strings),
-                KeyValues::KeyWords(_) => None,
-            });
-            let strings: Vec<_> = strings.flat_map(|it| (0..it.len()).map(move |row| it.value(row))).collect();
+            let strings: Vec<_> = values.iter().flat_map(Values::strings).collect();
             let ranked = limit.is_ranked.then(|| Scale::of(&strings));
             let (scale, ranks) = ranked.unzip();
             let mut ranks = ranks.into_iter().flatten();
-            let numbers = |values: &Values| values.numbers(|_| ranks.next().expect("each has a rank"), unlimited);
+            let numbers = |values: &Values| values.numbers(|| ranks.next().expect("each has a rank"), unlimited);
             limits[which] = values.iter().flat_map(numbers).collect();
             scales[which] = scale;
         }
@@ -171,8 +170,9 @@ impl Band {
     pub fn locate(&self, payload: &Batch, bounds: &Bounds) -> Option<Positions> {
         let numbers = |which: usize, unlimited: i64| match &self.limits[which] {
             Some(limit) => {
-                let rank = |value: &[u8]| bounds.scales[which].as_ref().expect("a wide value has a scale").rank(value);
-                let mut numbers = limit.probe.evaluate(payload)?.numbers(rank, unlimited);
+                let values = limit.probe.evaluate(payload)?;
+                let mut ranks = bounds.scales[which].iter().flat_map(|scale| scale.ranks(&values.strings()));
+                let mut numbers = values.numbers(|| ranks.next().expect("a wide value has a scale"), unlimited);
                 if limit.is_strict {
                     numbers.iter_mut().for_each(|it| *it -= if is_extreme(*it) { 0 } else { unlimited.signum() });
                 }
@@ -227,11 +227,19 @@ impl End {
 }
 
 impl Values {
+    /// There are none unless the values are wide.
+    fn strings(&self) -> Vec<&[u8]> {
+        match &self.key.values {
+            KeyValues::Bytes(strings) => (0..strings.len()).map(|row| strings.value(row)).collect(),
+            KeyValues::KeyWords(_) => Vec::new(),
+        }
+    }
+
     /// A NULL gets the opposite of `unlimited`, which all but nothing satisfies.
-    pub fn numbers(&self, mut rank: impl FnMut(&[u8]) -> i64, unlimited: i64) -> Vec<i64> {
+    pub fn numbers(&self, next_rank: impl FnMut() -> i64, unlimited: i64) -> Vec<i64> {
         let mut numbers = match &self.key.values {
             KeyValues::KeyWords(words) => words[0].to_vec(),
-            KeyValues::Bytes(values) => (0..values.len()).map(|row| rank(values.value(row))).collect(),
+            KeyValues::Bytes(values) => std::iter::repeat_with(next_rank).take(values.len()).collect(),
         };
         model::masks::fill_nulls(&mut numbers, self.key.nulls.as_ref(), !unlimited);
         self.is_unlimited.iter().flat_map(BooleanBuffer::set_indices).for_each(|row| numbers[row] = unlimited);
@@ -331,6 +339,16 @@ impl Bounds {
 
     /// Shortens each probe row's stretch of a layer.
     pub fn narrow(&self, Positions([reaches, passes]): &Positions, spans: &mut [(u32, Range<usize>)]) {
+        if 2 * spans.iter().filter(|(_, span)| span.len() > LONG_SPAN).count() > spans.len() {
+            let whole = || spans.iter().map(|(_, span)| span.clone());
+            let row = |search: usize| spans[search].0 as usize;
+            let starts = partition_points(&self.highest, whole(), |search, highest| highest < passes[row(search)]);
+            let ends = partition_points(&self.floors, whole(), |search, floor| floor <= reaches[row(search)]);
+            for ((_, span), (start, end)) in spans.iter_mut().zip(starts.into_iter().zip(ends)) {
+                *span = start..end.max(start);
+            }
+            return;
+        }
         for spans in spans.chunks_mut(CACHED_ROWS) {
             spans.iter().for_each(|(_, span)| self.prefetch(span.start));
             for (row, span) in spans {

@@ -31,6 +31,7 @@ mod perfect_hash;
 mod prefilter;
 mod probe;
 mod scale;
+mod search;
 mod spec;
 mod spill;
 mod sweep;

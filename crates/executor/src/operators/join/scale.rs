@@ -1,6 +1,10 @@
 //! Gives numbers to strings of bytes, in their order, so that a [band](super::band) can search them as it does integers.
 
+use std::ops::Range;
+
 use arrow::array::{Array, BinaryArray};
+
+use super::search::partition_points;
 
 /// The distinct values of a build side, in order.
 pub struct Scale {
@@ -12,7 +16,7 @@ pub struct Scale {
 }
 
 impl Scale {
-    /// Returns the [rank](Self::rank) of each of the values too.
+    /// Returns the [rank](Self::ranks) of each of the values too.
     pub fn of(values: &[&[u8]]) -> (Scale, Vec<i64>) {
         let first = values.first().copied().unwrap_or_default();
         let in_common = |shared, value: &&[u8]| first[..shared].iter().zip(*value).take_while(|(a, b)| a == b).count();
@@ -33,17 +37,23 @@ impl Scale {
     }
 
     /// Odd for a value that is on the scale, and even for one that falls between two.
-    pub fn rank(&self, value: &[u8]) -> i64 {
-        let mut range = 0..self.heads.len();
-        if !range.is_empty()
-            && let Some(rest) = value.strip_prefix(&self.values.value(0)[..self.shared])
-        {
-            let own = head(rest);
-            range.start = self.heads.partition_point(|head| *head < own);
-            // Few values have the same head, as a rule.
-            let near = self.heads.get(range.start + 2).is_some_and(|head| *head > own);
-            range.end = if near { range.start + 2 } else { self.heads.partition_point(|head| *head <= own) };
-        }
+    pub fn ranks(&self, values: &[&[u8]]) -> Vec<i64> {
+        let count = self.heads.len();
+        let shared = if count == 0 { &[] } else { &self.values.value(0)[..self.shared] };
+        let head_of = |value: &&[u8]| value.strip_prefix(shared).map(head);
+        let heads: Vec<Option<u64>> = values.iter().map(head_of).collect();
+        let whole = values.iter().map(|_| 0..count);
+        let starts = partition_points(&self.heads, whole, |row, other| other < heads[row].unwrap_or(0));
+        let with_same_head = |own: u64, start: usize| {
+            // They are few, as a rule.
+            let few = self.heads[start..].iter().take(3).position(|head| *head > own);
+            start..few.map_or_else(|| self.heads.partition_point(|head| *head <= own), |few| start + few)
+        };
+        let candidates = heads.into_iter().zip(starts).map(|(own, start)| own.map(|own| with_same_head(own, start)));
+        values.iter().zip(candidates).map(|(value, range)| self.rank_within(value, range.unwrap_or(0..count))).collect()
+    }
+
+    fn rank_within(&self, value: &[u8], mut range: Range<usize>) -> i64 {
         while !range.is_empty() {
             let middle = range.start.midpoint(range.end);
             match self.values.value(middle).cmp(value) {
@@ -75,9 +85,10 @@ mod tests {
         let built: [&[u8]; 7] = [b"ab", b"ab\0", b"ab123456789", b"ab12345678", b"ab123456780", b"abz", b"ab"];
         let sought: [&[u8]; 6] = [b"", b"a", b"ab1", b"ab123456785", b"abzz", b"b"];
         let (scale, ranks) = Scale::of(&built);
-        for value in built.iter().chain(&sought) {
+        let all = [&built[..], &sought].concat();
+        for (value, found) in all.iter().zip(scale.ranks(&all)) {
             for (other, rank) in built.iter().zip(&ranks) {
-                assert_eq!(scale.rank(value).cmp(rank), value.cmp(other), "{value:?} against {other:?}");
+                assert_eq!(found.cmp(rank), value.cmp(other), "{value:?} against {other:?}");
             }
         }
     }

@@ -95,7 +95,7 @@ impl<'a> Locator<'a> {
         let rows = batch.rows();
         let hashes = hash_comparable_keys(&self.side.keys_of(batch), 0, rows).into_iter().map(|it| it as i64).collect();
         let values = end.and_then(|(end, _)| end.evaluate(&self.side.payload_of(batch)));
-        let numbers = values.as_ref().map_or_else(|| vec![unlimited; rows], |values| values.numbers(|_| 0, unlimited));
+        let numbers = values.as_ref().map_or_else(|| vec![unlimited; rows], |values| values.numbers(|| 0, unlimited));
         let strings =
             end.is_some_and(|(_, is_ranked)| is_ranked).then(|| match values.map(|values| values.key.values) {
                 Some(KeyValues::Bytes(strings)) => {
