@@ -59,6 +59,12 @@ struct Partition {
     parent_bytes: u64,
 }
 
+impl Partition {
+    fn chunks(&self, chunk_rows: usize) -> u64 {
+        self.build.rows().div_ceil(chunk_rows.max(1) as u64)
+    }
+}
+
 impl PartitionedJoin {
     /// The probe side is empty at first.
     pub fn new(build: Arc<Partitions>, memory: &Account) -> Self {
@@ -168,8 +174,9 @@ impl Joiner<'_> {
                     return by_arms.join(self.spec, sides, self.memory, self.output).await.map(|()| None);
                 }
                 if let Some(band) = &self.spec.band {
+                    let chunks = partition.chunks(rows.rows());
                     drop((rows, held, build));
-                    return self.sweep(&partition, band).await.map(|()| None);
+                    return self.sweep(&partition, band, chunks).await.map(|()| None);
                 }
             }
             let table = self.reloading(|| rows.into_table(self.spec, held))?;
@@ -245,12 +252,13 @@ impl Joiner<'_> {
     }
 
     /// Joins each chunk of the sorted build side with the stripes of the probe side that it meets.
-    async fn sweep(&self, partition: &Partition, band: &Band) -> Result<()> {
+    async fn sweep(&self, partition: &Partition, band: &Band, chunks: u64) -> Result<()> {
         let locator = Locator::of_build_side(self.spec, band);
-        let build = locator.sort(&partition.build, self.memory, self.output).await?.batches();
-        let mut build = build.peekable();
-        let mut probe =
-            Locator::of_probe_side(self.spec, band).sort(&partition.probe, self.memory, self.output).await?;
+        let build = locator.sort(&partition.build, self.memory, self.output).await?;
+        let mut probe = Locator::of_probe_side(self.spec, band)
+            .sort_if_scattered(&partition.probe, (&build, chunks), self.memory, self.output)
+            .await?;
+        let mut build = build.into_batches().peekable();
         while build.peek().is_some() {
             let (rows, held) = self.load(&mut build).await?;
             let mut extent = Extent::default();
@@ -310,6 +318,5 @@ impl Joiner<'_> {
 /// A split or a sort writes and reads both sides once more. Chunks read the probe side once more for each.
 fn has_many_chunks(partition: &Partition, chunk_rows: usize) -> bool {
     let probe = partition.probe.flat_bytes();
-    let chunks = partition.build.rows().div_ceil(chunk_rows.max(1) as u64);
-    chunks.saturating_sub(1).saturating_mul(probe) > 2 * (partition.build.flat_bytes() + probe)
+    partition.chunks(chunk_rows).saturating_sub(1).saturating_mul(probe) > 2 * (partition.build.flat_bytes() + probe)
 }

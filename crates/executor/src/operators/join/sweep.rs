@@ -3,6 +3,7 @@
 //! Hashing cannot split one key, or a join that has none. Instead each row gets two *positions*, the lower and the upper
 //! end of its band, each after the hash of its keys. The sides are sorted by the lower. A chunk of the build side then
 //! covers a short [`Extent`], and so does each [`Stripe`] of the probe side, and only those that meet are joined.
+//! A probe side whose stripes are short as it lies, as when it is stored in the order of time, is not sorted.
 //!
 //! Invariant: a chunk and a stripe whose extents do not meet have no pair of rows for which the condition is true.
 
@@ -25,6 +26,8 @@ use crate::stream::Output;
 const MAX_STRIPES: u64 = 2048;
 /// So many are made whether or not the broker has memory to lend for them.
 const MIN_STRIPES: u64 = 512;
+/// A sort costs about as much as reading and probing a side so many more times.
+const MAX_CHUNKS_MET: u64 = 3;
 /// Longer strings are told apart by only so many of their first bytes.
 const MAX_STRING_BYTES: usize = 96;
 
@@ -63,7 +66,7 @@ pub struct Stripe {
     marks: Option<Range<u64>>,
 }
 
-/// One side of a partition, in order.
+/// One side of a partition, in order or near enough.
 pub struct SortedSide {
     file: SpillFile,
     pub stripes: Vec<Stripe>,
@@ -135,20 +138,56 @@ impl<'a> Locator<'a> {
             output.still_working().await;
         }
         let mut sorted = sorter.finish_grouped(0, width)?;
+        self.cut_into_stripes(std::iter::from_fn(|| sorted.next().transpose()), rows.rows(), memory, output).await
+    }
+
+    /// Sorts a probe side, unless each stripe would meet only a few of the build side's `chunks` without that.
+    pub async fn sort_if_scattered(
+        &self,
+        rows: &PartitionRows,
+        (build, chunks): (&SortedSide, u64),
+        memory: &Account,
+        output: &Output,
+    ) -> Result<SortedSide> {
+        let chunks_met = |extent: &Extent| {
+            let stripes_met = build.stripes.iter().filter(|stripe| stripe.extent.meets(extent)).count();
+            stripes_met as u64 * chunks / build.stripes.len() as u64
+        };
+        let mut first = Extent::default();
+        rows.batches().next().transpose()?.inspect(|batch| self.include(batch, &mut first));
+        if chunks_met(&first) <= MAX_CHUNKS_MET {
+            let unsorted = self.cut_into_stripes(rows.batches(), rows.rows(), memory, output).await?;
+            let met: u64 = unsorted.stripes.iter().map(|stripe| chunks_met(&stripe.extent)).sum();
+            if met <= MAX_CHUNKS_MET * unsorted.stripes.len() as u64 {
+                return Ok(unsorted);
+            }
+        }
+        self.sort(rows, memory, output).await
+    }
+
+    async fn cut_into_stripes(
+        &self,
+        batches: impl Iterator<Item = Result<Batch>>,
+        rows: u64,
+        memory: &Account,
+        output: &Output,
+    ) -> Result<SortedSide> {
+        let width = self.side.layouts.len();
         let mut file = memory.spill()?;
         let mut held = memory.reservation();
         let is_granted = held.try_resize(MAX_STRIPES as usize * (size_of::<Stripe>() + 2 * MAX_STRING_BYTES));
         let stripe_count = if is_granted { MAX_STRIPES } else { MIN_STRIPES };
         let mut stripes: Vec<Stripe> = Vec::new();
         let mut room = 0;
-        while let Some(batch) = sorted.next()? {
+        for batch in batches {
+            let batch = batch?;
             output.still_working().await;
             if batch.rows() == 0 {
                 continue;
             }
             if room == 0 {
                 stripes.push(Stripe { position: file.position(), batches: 0, extent: Extent::default(), marks: None });
-                room = rows.rows().div_ceil(stripe_count);
+                room = rows.div_ceil(stripe_count);
             }
             let batch = Batch::new(batch.columns()[..width].to_vec(), batch.rows());
             let stripe = stripes.last_mut().expect("the first batch starts a stripe");
@@ -169,7 +208,7 @@ impl Extent {
 }
 
 impl SortedSide {
-    pub fn batches(&self) -> impl Iterator<Item = Result<Batch>> + use<> {
+    pub fn into_batches(self) -> impl Iterator<Item = Result<Batch>> + use<> {
         self.file.reader()
     }
 
