@@ -147,13 +147,21 @@ impl Counters {
         operation: CounterOperation,
         txn: Option<TxnId>,
     ) -> Result<(Vec<Run>, Position)> {
+        let sole_user_of = |counter, catalog: &Catalog| {
+            txn.filter(|_| version::allows(FormatVersion::V4) && !is_defined(catalog, counter))
+        };
+        let stays_unsaved = matches!((sequence, operation), (SequenceRef::Own(own), CounterOperation::Set(_))
+            if self.log.read(|state| sole_user_of(own.counter(), state.catalog())).is_some());
         // A leader that has been deposed must not give out the rest of its reserve after a `setval` on its successor.
-        self.leader.latest_commit(self.log.attest()).await?;
+        // An unsaved position does no harm there, since its transaction cannot commit.
+        if !stays_unsaved {
+            self.leader.latest_commit(self.log.attest()).await?;
+        }
         let catalog = &self.log.read(|state| state.catalog().clone());
         let sequence = sequence.definition(catalog)?;
         let options = sequence.options;
         let counter = sequence.counter();
-        let sole_user = txn.filter(|_| version::allows(FormatVersion::V4) && !is_defined(catalog, counter));
+        let sole_user = sole_user_of(counter, catalog);
         let unsaved = sole_user.and_then(|txn| self.unsaved.lock().get(&txn)?.get(&counter).copied());
         let position = unsaved.unwrap_or_else(|| catalog.position(sequence));
         let fresh = || Count { position, reserved: 0, options, given: 0 };
