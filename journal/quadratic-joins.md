@@ -70,10 +70,21 @@ and 0.13 and 1.52 s for prefixes. Ranges of texts that share their first 100 byt
 
 A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them, which made it 3.4 s.
 
+## Cases that were linear, and still missed
+
+Two cases took 15 to 19 times as long for ten times the rows. `nested-prefixes` outgrows the processor's cache, and half of its time was binary searches that waited for memory.
+`open-ended-period`, when spilling, begins to sort. These are the least of two or three runs at the larger size.
+
+| Change | `nested-prefixes` | `open-ended-period`, spilling |
+| --- | ---: | ---: |
+| Before | 5.2 | 1.73 |
+| A tree of 16 heads a node (b1db9440). Its misses still came one after another, so it was removed. | 4.7 | |
+| A hot key is sorted without first being split | | 1.66 |
+| The searches of a batch take a step each in turn | 3.0 to 3.6 | 1.25 |
+| A probe side that is nearly in order is not sorted | | 1.13 |
+
 ## What is left
 
-- In one run of all 46 cases on an optimised build of 5ab37403, four missed the target of 15 times the processor time for ten times the rows: `next-row`, as above,
-  `recursion-over-a-table` 19 (it begins to spill), `nested-prefixes` 15.8, and `open-ended-period` 19.5 when spilling (it begins to sort).
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.

@@ -106,6 +106,24 @@ async fn three_hundred_stalled_clients_hold_nobody_up() {
 }
 
 #[tokio::test]
+async fn a_spilled_range_join_on_one_key_matches_each_row_once_in_whatever_order_the_rows_lie() {
+    let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
+    let session = cluster.connect().await;
+    let periods =
+        "SELECT 1 AS k, 3 * i AS starts, 3 * i + 2 AS ends, i AS rate FROM generate_series(0::bigint, 49999) i";
+    session.run(&format!("CREATE TABLE r AS {periods} DISTRIBUTED BY (k); SET ledgerline.force_spill = on")).await;
+    let (scattered, scattered_later) =
+        ("i * 7919 % 150000", "CASE WHEN i < 30000 THEN i ELSE 30000 + i * 7919 % 120000 END");
+    for at in ["i", scattered, scattered_later] {
+        let rows = format!("SELECT 1 AS k, {at} AS at FROM generate_series(0::bigint, 149999) i ORDER BY i");
+        session.run(&format!("DROP TABLE IF EXISTS s; CREATE TABLE s AS {rows} DISTRIBUTED BY (k)")).await;
+        let counts = "SELECT concat_ws(' ', count(*), count(rate), count(*) FILTER (WHERE rate = at / 3)) \
+                      FROM s LEFT JOIN r ON r.k = s.k AND at >= starts AND at < ends";
+        assert_eq!(session.value(counts).await, "150000 100000 100000", "{at}");
+    }
+}
+
+#[tokio::test]
 async fn spill_files_are_gone_after_success_error_cancel_and_crash() {
     let cluster = Cluster::start(LEDGERLINE, 3, 1).await;
     let (status, session) = (cluster.status().await, cluster.connect().await);
