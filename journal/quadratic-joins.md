@@ -85,6 +85,7 @@ Two cases took 15 to 19 times as long for ten times the rows. `nested-prefixes` 
 
 ## What is left
 
+- In one run of all 46 cases after those changes, only `recursion-over-a-table` missed the target, at 15.6 times; other runs gave 11 and 19. Its table begins to spill between the two sizes, and its profile is flat.
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.
