@@ -27,6 +27,8 @@ use crate::written::Written;
 
 /// A statement whose rows have been changed under it so often locks its tables.
 const MAX_ATTEMPTS: u32 = 32;
+/// Giving way counts as so many, since it loses the statement its rows and its place in every queue.
+const ATTEMPTS_LOST_BY_GIVING_WAY: u32 = 8;
 
 /// How one statement locks, through all of its attempts. By default, it locks whole tables.
 #[derive(Default)]
@@ -261,7 +263,7 @@ impl Session {
             }
             return Ok(true);
         }
-        locking.failed_attempts += 1;
+        locking.failed_attempts += if grant == Grant::GaveWay { ATTEMPTS_LOST_BY_GIVING_WAY } else { 1 };
         locking.is_by_rows = grant != Grant::TooMany && locking.failed_attempts < MAX_ATTEMPTS;
         if grant == Grant::TooMany
             && let Grant::Granted { changed_at, moved_at } =
