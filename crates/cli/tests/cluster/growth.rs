@@ -236,6 +236,11 @@ async fn a_retired_hosts_folder_is_not_counted_among_the_hosts() {
     let session = cluster.connect().await;
     session.run("CREATE TABLE t (n int)").await;
     assert_eq!(session.value("SELECT numsegments FROM gp_distribution_policy").await, "5");
+    let is_shown = async || {
+        let overview = cluster.status().await.console_overview().await;
+        (overview["hosts"] == serde_json::json!(["h0", "h1", "h2", "h4", "h5"])).then_some(())
+    };
+    eventually("the console shows the hosts that are in use", is_shown).await;
 }
 
 #[tokio::test]
@@ -246,6 +251,8 @@ async fn one_command_more_than_doubles_the_hosts() {
     rebalance(&cluster, &["--throttle=100"]).await;
     let found = cluster.connect().await.rows("SELECT count(*), sum(n), count(DISTINCT gp_segment_id) FROM t").await;
     assert_eq!(found, ["1000|500500|8"]);
+
+    cluster.ledgerline(&["up", "--detach", "--racks=3"]).await.expect("the added hosts get racks too");
 }
 
 #[tokio::test]

@@ -450,13 +450,16 @@ impl Round {
     async fn try_dialect(&mut self, switches: &str, tally: &mut Tally) {
         const STATEMENTS: usize = 20;
         let dice = Dice::new(self.seed.rotate_left(24), &[]);
-        for _ in 0..STATEMENTS {
+        for _ in 0..crate::variable("FUZZ_BORROWED_STATEMENTS", STATEMENTS) {
             let (sql, plain) = crate::dialect::statement(&dice);
             let expected = self.reference.query(&plain).await;
+            self.reference.query("ROLLBACK").await;
             if error(&expected).is_some_and(|(code, _)| says_nothing_of_the_statement(code)) {
                 continue;
             }
-            match difference("", &expected, &self.ours.query(&sql).await) {
+            let got = self.ours.query(&sql).await;
+            self.ours.query("ROLLBACK").await;
+            match difference("", &expected, &got) {
                 Some(how) => tally.findings.push(self.report(self.seed, switches, &sql, &how)),
                 None => tally.count("statements in borrowed SQL that agreed with a plain spelling"),
             }
@@ -640,6 +643,10 @@ impl Round {
                 Outcome::DependsOnOrder { we_failed: got.is_some() }
             }
             _ if our_code == Some(code) => Outcome::FailedAlike(code.to_owned()),
+            // One row breaks a policy, and another a constraint.
+            Some(got) if matches!(purpose, Purpose::Answer) && [expected, got].into_iter().all(blames_a_row) => {
+                Outcome::DependsOnOrder { we_failed: true }
+            }
             Some((ours, _)) if matches!(purpose, Purpose::Mistake(Mistake::WrongType)) && ours[..2] == code[..2] => {
                 Outcome::ReportedAnotherMistake
             }
@@ -752,6 +759,10 @@ fn loses_track_of_using(message: &str) -> bool {
 /// Whether an error comes from a value or a row: a cardinality violation, a data exception or a broken constraint.
 pub fn is_caused_by_data(code: &str) -> bool {
     ["21", "22", "23"].contains(&&code[..2])
+}
+
+fn blames_a_row((code, message): (&str, &str)) -> bool {
+    is_caused_by_data(code) || message.contains("row violates row-level security policy")
 }
 
 pub fn error(replies: &[Reply]) -> Option<(&str, &str)> {
