@@ -1,7 +1,8 @@
 //! Adds rows to one storage, in as many files as they fill.
 //!
-//! A worker and its assistants take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, and finishing a full
-//! file, which waits for the disk. A caller need not take any, since the appender runs those that are left.
+//! A worker and its assistants take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, writing the
+//! next one, and finishing a full file, which waits for the disk. A caller need not take any,
+//! since the appender runs those that are left.
 //!
 //! Invariant: blocks are written, and files are finished, in the order in which they were begun.
 
@@ -24,6 +25,8 @@ const MAX_BLOCKS: usize = 8;
 /// Work for a worker that has given up its turn. An error reaches the appender.
 pub(super) type Task = Box<dyn FnOnce() + Send>;
 
+type File = FileWriter<Box<dyn NewFile>>;
+
 pub struct Appender {
     target: Target,
     storage: StorageId,
@@ -33,7 +36,9 @@ pub struct Appender {
     /// In their order.
     blocks: VecDeque<Deferred<PreparedBlock>>,
     for_blocks: Reservation,
-    file: Option<FileWriter<Box<dyn NewFile>>>,
+    /// It is lent to `writing` for as long as that lasts.
+    file: Option<File>,
+    writing: Option<Deferred<File>>,
     last_file: Option<Deferred<()>>,
     /// Finishes `last_file`.
     spare_task: Option<Task>,
@@ -50,6 +55,7 @@ impl Appender {
             blocks: VecDeque::new(),
             for_blocks: memory.reservation(),
             file: None,
+            writing: None,
             last_file: None,
             spare_task: None,
         }
@@ -76,21 +82,27 @@ impl Appender {
         self.run_tasks()?;
         self.maker.flush();
         self.run_tasks()?;
-        while !self.blocks.is_empty() {
+        while self.blocks_under_way() > 0 {
             self.write_first_block()?;
         }
         self.end_file()?;
         self.await_last_file()
     }
 
-    /// Writes the blocks that are ready, and returns the next task if there is one.
     pub(super) fn next_task(&mut self) -> Result<Option<Task>> {
-        while let Some(first) = self.blocks.front()
-            && (first.is_done() || !self.has_room_for_a_block())
-        {
+        if self.writing.as_ref().is_some_and(Deferred::is_done) {
             self.write_first_block()?;
         }
-        self.for_blocks.require(self.for_blocks.size().min(self.blocks.len() * BATCH_BYTES))?;
+        loop {
+            if self.writing.is_none() && self.blocks.front().is_some_and(Deferred::is_done) {
+                return self.begin_writing().map(Some);
+            }
+            if self.blocks_under_way() == 0 || self.has_room_for_a_block() {
+                break;
+            }
+            self.write_first_block()?;
+        }
+        self.for_blocks.require(self.for_blocks.size().min(self.blocks_under_way() * BATCH_BYTES))?;
         if self.last_file.as_ref().is_some_and(Deferred::is_done) {
             self.await_last_file()?;
         }
@@ -103,8 +115,12 @@ impl Appender {
         Ok(Some(task))
     }
 
+    fn blocks_under_way(&self) -> usize {
+        self.blocks.len() + usize::from(self.writing.is_some())
+    }
+
     fn has_room_for_a_block(&mut self) -> bool {
-        self.blocks.len() < MAX_BLOCKS && self.for_blocks.try_resize(self.blocks.len() * BATCH_BYTES)
+        self.blocks_under_way() < MAX_BLOCKS && self.for_blocks.try_resize(self.blocks_under_way() * BATCH_BYTES)
     }
 
     fn run_tasks(&mut self) -> Result<()> {
@@ -114,18 +130,29 @@ impl Appender {
         Ok(())
     }
 
-    fn write_first_block(&mut self) -> Result<()> {
+    /// No other block may be being written.
+    fn begin_writing(&mut self) -> Result<Task> {
         let block = self.blocks.pop_front().expect("there is a block").outcome()?;
-        let file = match &mut self.file {
+        let mut file = match self.file.take() {
             Some(file) => file,
             None => {
                 let new = self.target.tables.create_file(self.storage)?;
-                let writer = FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?;
-                self.file.insert(writer.full_at(self.target.file_rows))
+                FileWriter::with_options(new, &self.columns, &self.target.options, &self.memory)?
+                    .full_at(self.target.file_rows)
             }
         };
-        file.write_prepared(&block)?;
-        if file.is_full() { self.end_file() } else { Ok(()) }
+        let (writing, task) = Deferred::new(move || file.write_prepared(&block).map(|()| file));
+        assert!(self.writing.replace(writing).is_none(), "blocks are written one at a time");
+        Ok(task)
+    }
+
+    /// Returns once the oldest block that is under way has been written, by whomever.
+    fn write_first_block(&mut self) -> Result<()> {
+        if self.writing.is_none() {
+            drop(self.begin_writing()?);
+        }
+        let file = self.writing.take().expect("it has begun").outcome()?;
+        if self.file.insert(file).is_full() { self.end_file() } else { Ok(()) }
     }
 
     fn end_file(&mut self) -> Result<()> {

@@ -6,10 +6,13 @@ use arrow::array::ArrayRef;
 use arrow::buffer::Buffer;
 use model::Result;
 use model::batch::flatten;
+use model::copying::prefetch;
 use model::scattering::Scattering;
 
 use super::identifiers::Identifiers;
 use super::narrow::{Distances, Form, Narrow, NarrowBatch, NarrowColumn, Span, with_unsigned};
+
+const LINE_BYTES: usize = 64;
 
 /// Returns a batch for each page that has rows, in which each of the page's targets is a partition. There must be one or more
 /// `batches`. Each of their columns is freed before the next is copied.
@@ -62,7 +65,11 @@ fn scatter_distances(pieces: &[&Narrow], span: Span, scattering: &Scattering) ->
     }
     with_unsigned!(span.width, U => {
         let mut column = scattering.column::<U>();
-        for Narrow { distances, .. } in pieces {
+        for (number, Narrow { distances, .. }) in pieces.iter().enumerate() {
+            // A buffer has left the cache by the time that it is full.
+            if let Some(next) = pieces.get(number + 1).map(|next| &next.distances.bytes) {
+                (0..next.len()).step_by(LINE_BYTES).for_each(|position| prefetch(next, position));
+            }
             let shift = (distances.span.base - span.base) as U;
             match distances.span.width {
                 0 => column.repeat(shift),

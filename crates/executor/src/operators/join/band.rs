@@ -16,6 +16,7 @@
 //! Invariant: it only ever leaves out rows for which the residual is not true. Unless the band [decides](Band::decides), the
 //! residual has the last word, so NULLs and a side that cannot be computed need no care here.
 
+use std::hint::select_unpredictable;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -364,11 +365,13 @@ impl Bounds {
                 None => 0..0,
             }));
             spans.iter().for_each(|span| self.prefetch(span.start));
-            for ((group, span), row) in groups.iter_mut().zip(&spans).zip(first..) {
-                let count = self.count_reached(span, reaches[row]);
-                let place = (span.start + count).saturating_sub(1);
-                let is_within = (count > 0) & self.highest.get(place).is_some_and(|&highest| highest >= passes[row]);
-                *group = std::hint::select_unpredictable(is_within, place as u32, NONE);
+            for ((place, span), &reached) in groups.iter_mut().zip(&spans).zip(&reaches[first..]) {
+                let count = self.count_reached(span, reached);
+                *place = select_unpredictable(count > 0, ((span.start + count) as u32).wrapping_sub(1), NONE);
+            }
+            for (place, &passed) in groups.iter_mut().zip(&passes[first..]) {
+                let highest = *self.highest.get(*place as usize).unwrap_or(&i64::MIN);
+                *place = select_unpredictable(highest >= passed, *place, NONE);
             }
         }
         groups.iter_mut().for_each(|place| *place = *members.get(*place as usize).unwrap_or(&NONE));
