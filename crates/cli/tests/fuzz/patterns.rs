@@ -100,7 +100,8 @@ impl Scope<'_> {
             }
             11 => format!(
                 "{}, {} FROM {from}{filter} GROUP BY 1",
-                dice.pick(&[id.clone(), key()]),
+                // The last is too wide for an array, and repeats among neighbouring rows.
+                dice.pick(&[id.clone(), key(), format!("{id} / 64 % 1000 * 1000003 + {id} / 64 % 7")]),
                 scope.aggregate(Integer)
             ),
             12 if self.repeats == 1.0 => {

@@ -700,6 +700,10 @@ SELECT sum(b) FROM tiny;
 SELECT fact.id, dim.id FROM fact JOIN dim ON k BETWEEN low AND high WHERE fact.id < 3000;
 -- does not fire: band_join
 SELECT count(*) FROM tiny JOIN dim ON a < low OR b > high;
+-- fires: disjoint_band_lookup
+SELECT fact.id, dim.id FROM fact LEFT JOIN dim ON k >= low AND k < low + 10 WHERE fact.id < 3000;
+-- does not fire: disjoint_band_lookup
+SELECT fact.id, dim.id FROM fact LEFT JOIN dim ON k >= low AND k <= low + 10 WHERE fact.id < 3000;
 -- fires: disjunctive_join
 SELECT count(*), count(x.id), sum(dim.id) FROM (SELECT * FROM fact WHERE id < 3000) x LEFT JOIN dim ON x.sparse = dim.low OR x.k = dim.id;
 -- does not fire: disjunctive_join
@@ -815,6 +819,10 @@ SELECT d, count(*) FROM fact GROUP BY d;
 SELECT count(*), sum(n) FROM (SELECT v + d, count(*) AS n FROM fact GROUP BY 1) groups;
 -- fires: perfect_hash_grouping
 SELECT date_trunc('month', at), count(*) FROM fact GROUP BY 1;
+-- fires: group_key_runs
+SELECT (id / 100)::bigint * (id / 100) * (id / 100), count(*), sum(g) FROM long GROUP BY 1;
+-- does not fire: group_key_runs
+SELECT id::bigint * id * id, count(*) FROM long WHERE id < 3000 GROUP BY 1;
 -- fires: single_group_batches
 SELECT id / 100000, count(*), sum(g), min(g::text), count(*) FILTER (WHERE g = 1) FROM long GROUP BY 1;
 -- does not fire: single_group_batches

@@ -13,6 +13,7 @@ mod trial;
 use arrow::array::{Array, ArrayRef, AsArray, Int64Array};
 use arrow::buffer::{BooleanBuffer, NullBuffer};
 use arrow::datatypes::{Int16Type, Int32Type, ToByteSlice};
+use arrow::util::bit_iterator::BitIndexIterator;
 use model::Layout;
 use model::copying::prefetch;
 use model::masks::test_bits;
@@ -442,10 +443,8 @@ impl Members {
                 words.iter_mut().zip(theirs.iter().cycle()).for_each(|(word, theirs)| *word |= theirs);
             }
             (bloom @ Members::Bloom(_), Members::Bitmap { first_word, words }) => {
-                let used = words.iter().zip(*first_word..).filter(|(bits, _)| **bits != 0);
-                bloom.insert(used.flat_map(|(bits, word)| {
-                    (0..64).filter(move |bit| bits >> bit & 1 == 1).map(move |bit| word << 6 | bit)
-                }));
+                let places = BitIndexIterator::new(words.to_byte_slice(), 0, 64 * words.len());
+                bloom.insert(places.map(|place| (first_word << 6) + place as i64));
             }
             _ => unreachable!("room was made first"),
         }

@@ -8,6 +8,8 @@ use std::sync::Arc;
 use arrow::array::ArrayRef;
 use expr::ColumnId;
 use memory::{Account, Reservation, SpillFile, SpillWriter};
+use model::batch::flat_bytes;
+use model::dictionary::TextDictionary;
 use model::{Batch, Result};
 use parking_lot::Mutex;
 
@@ -23,7 +25,10 @@ pub fn compact(batch: &Batch) -> Result<Batch> {
 
 /// Copies an array if it keeps alive much more than its own values.
 pub fn compact_column(array: ArrayRef) -> Result<ArrayRef> {
-    if array.get_buffer_memory_size() <= model::batch::flat_bytes(&array) * 5 / 4 + 256 {
+    let is_near = |flat_bytes: usize| array.get_buffer_memory_size() <= flat_bytes * 5 / 4 + 256;
+    // Measuring a dictionary's strings takes a look-up for each row, and its keys alone are often enough to tell.
+    let has_short_values = TextDictionary::of(&array).is_some_and(|text| is_near(flat_bytes(text.keys())));
+    if has_short_values || is_near(flat_bytes(&array)) {
         return Ok(array);
     }
     model::copying::join_runs(&[(&array, 0..0), (&array, 0..array.len())])

@@ -158,29 +158,51 @@ impl Index {
     /// Appends each code's group, or [`NONE`].
     pub fn find(&self, codes: &[u64], groups: &mut Vec<u32>) {
         match self {
-            Index::Direct(direct) => groups.extend(codes.iter().map(|&code| *clamped(direct, code))),
-            Index::Ranked(blocks) => groups.extend(codes.iter().map(|&code| {
-                let block = clamped(blocks, code / 32);
-                let bit = 1 << (code % 32);
-                let rank = block.before + (block.present & (bit - 1)).count_ones();
-                std::hint::select_unpredictable(block.present & bit == 0, NONE, rank)
-            })),
-            Index::Bits(words) => groups.extend(codes.iter().map(|&code| {
-                let is_present = clamped(words, code / 64) >> (code % 64) & 1;
-                (is_present as u32).wrapping_sub(1)
-            })),
-            Index::Placed(words) => groups.extend(codes.iter().map(|&code| {
-                let is_present = clamped(words, code / 64) >> (code % 64) & 1;
-                code as u32 | (is_present as u32).wrapping_sub(1)
-            })),
-            Index::Complete(span) => {
-                groups.extend(codes.iter().map(|code| if code < span { *code as u32 } else { NONE }));
-            }
             Index::Hashed(lines) => lines.find(codes, groups),
+            _ => self.find_by_position(codes.iter().copied(), groups),
+        }
+    }
+
+    /// The same for an index that is not hashed, which needs no list of the codes.
+    #[inline]
+    pub fn find_by_position(&self, codes: impl Iterator<Item = u64>, groups: &mut Vec<u32>) {
+        match self {
+            Index::Direct(direct) => {
+                let direct = &direct[..];
+                groups.extend(codes.map(move |code| *clamped(direct, code)));
+            }
+            Index::Ranked(blocks) => {
+                let blocks = &blocks[..];
+                groups.extend(codes.map(move |code| {
+                    let block = clamped(blocks, code / 32);
+                    let bit = 1 << (code % 32);
+                    let rank = block.before + (block.present & (bit - 1)).count_ones();
+                    std::hint::select_unpredictable(block.present & bit == 0, NONE, rank)
+                }));
+            }
+            Index::Bits(words) => {
+                let words = &words[..];
+                groups.extend(codes.map(move |code| none_if_absent(words, code)));
+            }
+            Index::Placed(words) => {
+                let words = &words[..];
+                groups.extend(codes.map(move |code| code as u32 | none_if_absent(words, code)));
+            }
+            &Index::Complete(span) => {
+                groups.extend(codes.map(move |code| if code < span { code as u32 } else { NONE }))
+            }
+            Index::Hashed(_) => unreachable!("a hashed index has no positions"),
         }
     }
 }
 
+/// Zero if the code's bit is set.
+#[inline(always)]
+fn none_if_absent(words: &[u64], code: u64) -> u32 {
+    ((clamped(words, code / 64) >> (code % 64) & 1) as u32).wrapping_sub(1)
+}
+
+#[inline(always)]
 fn clamped<T>(entries: &[T], position: u64) -> &T {
     &entries[(position as usize).min(entries.len() - 1)]
 }

@@ -15,6 +15,7 @@ use model::Layout;
 use model::copying::positions_of;
 use model::dictionary::TextDictionary;
 
+use super::index::Index;
 use super::perfect_hash::PerfectHash;
 use crate::rowset::key::{hash_comparable_keys, same_bytes};
 use crate::rowset::{CACHED_ROWS, prefetch, short_text};
@@ -123,6 +124,27 @@ impl Coding {
             Coding::Hashed { .. } => NO_CODE,
             Coding::Perfect(hash) => hash.span(),
         }
+    }
+
+    /// Appends each row's group, or [`NONE`]. `codes` is scratch space, which one integer that is found by position does without.
+    pub fn find(
+        &self,
+        index: &Index,
+        keys: &[ArrayRef],
+        nulls_equal: &[bool],
+        rows: usize,
+        codes: &mut Vec<u64>,
+        groups: &mut Vec<u32>,
+    ) {
+        if let (Coding::Packed { digits, .. }, [key]) = (self, keys)
+            && key.null_count() == 0
+            && !matches!(index, Index::Hashed(_))
+        {
+            let digit = digits[0].clone();
+            return with_integers!(key, values => index.find_by_position(values.map(move |it| digit.offset(it)), groups));
+        }
+        self.encode(keys, nulls_equal, rows, codes);
+        index.find(codes, groups);
     }
 
     pub fn encode(&self, keys: &[ArrayRef], nulls_equal: &[bool], rows: usize, codes: &mut Vec<u64>) {

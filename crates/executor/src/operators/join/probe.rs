@@ -138,6 +138,7 @@ impl<'a> Prober<'a> {
             self.may_look_up = false;
             return false;
         };
+        self.spec.rules.record(Rule::BandJoin);
         self.spec.rules.record(Rule::DisjointBandLookup);
         bounds.look_up(&positions, starts, rows, groups);
         self.residual.take_if(|_| band.decides(&positions));

@@ -384,9 +384,8 @@ impl Table {
     }
 
     fn find_keys(&self, spec: &JoinSpec, keys: &[ArrayRef], rows: usize, codes: &mut Vec<u64>, groups: &mut Vec<u32>) {
-        self.coding.encode(keys, &spec.nulls_equal, rows, codes);
         groups.clear();
-        self.index.find(codes, groups);
+        self.coding.find(&self.index, keys, &spec.nulls_equal, rows, codes, groups);
         if !self.keys.is_empty() {
             let mut partners = groups.clone();
             self.members.pick_one(&mut partners);

@@ -11,6 +11,7 @@ const SMALL: usize = 128;
 const LARGE: usize = 2048;
 /// The counters and the ends of the piles stay in the first two caches.
 const MAX_DIGIT_BITS: u32 = 11;
+const COUNTERS: usize = 1 << MAX_DIGIT_BITS;
 
 /// The words must all be different.
 pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
@@ -33,12 +34,22 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
     let shift = if words.len() < LARGE { high_shift } else { high_shift.saturating_sub(digit_bits) };
     scratch.resize(scratch.len().max(words.len()), 0);
     let copy = &mut scratch[..words.len()];
+    let low = Digit { least, shift, mask: (1 << (high_shift - shift)) - 1 };
+    let high = Digit { least, shift: high_shift, mask: (1 << digit_bits) - 1 };
+    let mut high_counts = [0; COUNTERS];
     if shift < high_shift {
-        distribute(words, copy, least, shift, high_shift - shift);
+        // Neighbours often share a digit, and then wait for each other's counts. Two such chains take no longer than one.
+        let mut low_counts = [0; COUNTERS];
+        for &word in &*words {
+            low_counts[low.of(word)] += 1;
+            high_counts[high.of(word)] += 1;
+        }
+        distribute(words, copy, low, &mut low_counts);
     } else {
+        words.iter().for_each(|&word| high_counts[high.of(word)] += 1);
         copy.copy_from_slice(words);
     }
-    distribute(copy, words, least, high_shift, digit_bits);
+    distribute(copy, words, high, &mut high_counts);
 
     let pile = |word: &u64| (word - least) >> shift;
     let mut done = 0;
@@ -66,15 +77,26 @@ fn sort_by_counting(words: &mut [u64]) {
     places.into_iter().zip(copy).for_each(|(place, word)| words[place as usize] = word);
 }
 
-/// A counting sort by some bits of each word's distance from the least. It keeps the order of those that tie.
-fn distribute(from: &[u64], to: &mut [u64], least: u64, shift: u32, bits: u32) {
-    let mut counters = [0u32; 1 << MAX_DIGIT_BITS];
-    let mask = ((1 << bits) - 1) & (counters.len() - 1);
-    let digit = |word: u64| ((word - least) >> shift) as usize & mask;
-    from.iter().for_each(|&word| counters[digit(word)] += 1);
-    counters[..=mask].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
+/// Some bits of each word's distance from the least.
+#[derive(Clone, Copy)]
+struct Digit {
+    least: u64,
+    shift: u32,
+    mask: usize,
+}
+
+impl Digit {
+    #[inline(always)]
+    fn of(self, word: u64) -> usize {
+        ((word - self.least) >> self.shift) as usize & (self.mask % COUNTERS)
+    }
+}
+
+/// A counting sort, given how many words have each value of the digit. It keeps the order of those that tie.
+fn distribute(from: &[u64], to: &mut [u64], digit: Digit, counts: &mut [u32; COUNTERS]) {
+    counts[..=digit.mask].iter_mut().fold(0, |start, count| start + std::mem::replace(count, start));
     for &word in from {
-        let place = &mut counters[digit(word)];
+        let place = &mut counts[digit.of(word)];
         to[*place as usize] = word;
         *place += 1;
     }

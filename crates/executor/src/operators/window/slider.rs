@@ -193,8 +193,9 @@ impl<F: Fold> Slider<F> {
         let Some(((values, counted), block)) = self.back_cursor.current() else { return };
         let mut rows = self.back_rows.clone();
         let mut state = self.back.take();
-        let next = results.states.len();
-        for (&start, &end) in frames.starts[next..].iter().zip(&frames.ends[next..]) {
+        while let Some((&start, &end)) =
+            frames.starts.get(results.states.len()).zip(frames.ends.get(results.states.len()))
+        {
             let is_in_block = end == rows.end || block.start <= rows.end && end <= block.end;
             if !is_in_block || start >= end || start != rows.start && start != rows.end {
                 break;
@@ -210,6 +211,18 @@ impl<F: Fold> Slider<F> {
                 rows.end += 1;
             }
             results.push(state.clone(), fold);
+            // A running total's frames each have one more row than the last.
+            if let Some(total) = state.as_mut().filter(|_| counted.is_none() && block.start <= end) {
+                let next = results.states.len();
+                let later = frames.starts[next..].iter().zip(&frames.ends[next..]).zip(end..block.end);
+                rows.end += later.take_while(|&((&first, &past), added)| first == start && past == added + 1).count();
+                let mut running = std::mem::replace(total, fold.empty());
+                for row in end - block.start..rows.end - block.start {
+                    fold.add(&mut running, values, row);
+                    results.states.push(running.clone());
+                }
+                *total = running;
+            }
         }
         (self.back_rows, self.back) = (rows, state);
     }
