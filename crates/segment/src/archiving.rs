@@ -3,20 +3,32 @@
 use std::sync::Arc;
 
 use archive::{Archive, ArchiveEarly, ArchiveFiles, ManifestRef, MeasureHeldBack, PruneFiles};
-use model::Result;
+use model::{Result, SqlState};
 use parking_lot::Mutex;
-use storage::{CommitRange, FileRecord, HeldBack};
+use storage::{CommitRange, Condition, FileRecord, HeldBack};
 
 use crate::blocking;
 use crate::server::Server;
 use crate::statements::SegmentTables;
+use crate::upkeep::fetch_all;
+
+/// How often one round stops to fetch damaged files from the other copy. It sends no file twice.
+const MAX_REPAIRS: u32 = 16;
 
 pub async fn archive_files(server: Arc<Server>, call: ArchiveFiles) -> Result<Vec<ManifestRef>> {
     let range = CommitRange { after: call.after, through: call.stamp.snapshot };
     // This waits until the copy has applied the whole range.
     SegmentTables::at(&server, call.stamp).await?;
     let archive = Archive::of(server.store.identity().cluster, &call.location).await?;
-    archive.put_range(call.record, &server.store, range, &call.beyond_repair).await
+    let put = || archive.put_range(call.record, &server.store, range, &call.beyond_repair);
+    for _ in 0..MAX_REPAIRS {
+        let outcome = put().await;
+        let has_met_damage = outcome.as_ref().is_err_and(|error| error.state == SqlState::DATA_CORRUPTED);
+        if !has_met_damage || !fetch_all(&server, Condition::Damaged).await {
+            return outcome;
+        }
+    }
+    put().await
 }
 
 /// Further files are sent only after their commit.

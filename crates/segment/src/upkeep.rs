@@ -140,7 +140,7 @@ async fn repair(server: &Server) -> Infallible {
 }
 
 /// Returns whether it got them all.
-async fn fetch_all(server: &Server, condition: Condition) -> bool {
+pub async fn fetch_all(server: &Server, condition: Condition) -> bool {
     let wanted = server.store.files_that_are(condition);
     let is_backfill = condition == Condition::Missing;
     let may_go_on = || !(is_backfill && server.defers_backfill.load(Ordering::Relaxed));

@@ -143,18 +143,34 @@ async fn a_long_transactions_files_are_sent_before_it_commits_and_pruned_only_if
     inspect(&source, "verify", &folder).await.unwrap();
 }
 
+fn damage_files(copy: &testbed::Process) {
+    for path in files_in(copy.dir.join("files")) {
+        let mut bytes = fs::read(&path).unwrap();
+        let middle = bytes.len() / 2;
+        bytes[middle] ^= 1;
+        fs::write(path, bytes).unwrap();
+    }
+}
+
+#[tokio::test]
+async fn a_backup_takes_a_file_that_is_damaged_on_the_primary_from_the_mirror() {
+    let source = start(2, None, &[]).await;
+    source.connect().await.run(EVENTS).await;
+    let primary = source.await_health().await.select(|it| it.segment == Some(0) && it.role == testbed::Role::Primary);
+    primary.0.iter().for_each(damage_files);
+    let folder = source.scratch("archive").display().to_string();
+    succeeds(&source, &["archive", "set", "--to", &folder]).await;
+    succeeds(&source, &["backup"]).await;
+    inspect(&source, "verify", &folder).await.unwrap();
+}
+
 #[tokio::test]
 async fn a_file_that_is_damaged_on_both_copies_keeps_no_other_table_out_of_the_archive() {
     let (source, target) = tokio::join!(start(2, None, &[]), start(2, None, &[]));
     source.connect().await.run(&format!("{EVENTS}; CREATE TABLE other AS SELECT 1 AS n")).await;
     let copies = source.await_health().await.copies_of(0).0;
     source.down().await;
-    for path in copies.iter().flat_map(|copy| files_in(copy.dir.join("files"))) {
-        let mut bytes = fs::read(&path).unwrap();
-        let middle = bytes.len() / 2;
-        bytes[middle] ^= 1;
-        fs::write(path, bytes).unwrap();
-    }
+    copies.iter().for_each(damage_files);
     let folder = source.scratch("archive").display().to_string();
     source.try_up(&["--archive", &folder]).await.unwrap();
     eventually("a backup succeeds", async || source.ledgerline(&["backup"]).await.ok()).await;
