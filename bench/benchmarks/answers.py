@@ -18,6 +18,7 @@ import pickle
 import sys
 import tempfile
 from collections import Counter, defaultdict
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 sys.path.append(str(Path(__file__).resolve().parents[1]))
@@ -28,9 +29,14 @@ from workloads import closebench
 def expect(args):
     index, shares = map(int, args.share.split("/"))
     distinct = sorted({(card["name"], card["sql"]) for card in closebench.deal(args)})
-    with closebench.open_duckdb(closebench.reference(args)) as db, args.answers.open("wb") as answers:
-        for _, sql in distinct[index::shares]:
-            pickle.dump((sql, db.execute(sql).fetchall()), answers)
+
+    def ask(sql):
+        with db.cursor() as cursor:
+            return sql, cursor.execute(sql).fetchall()
+
+    with closebench.open_duckdb(closebench.reference(args)) as db, args.answers.open("wb") as answers, ThreadPoolExecutor(args.clients) as clients:
+        for answer in clients.map(ask, [sql for _, sql in distinct[index::shares]]):
+            pickle.dump(answer, answers)
             answers.flush()
 
 
@@ -81,7 +87,7 @@ def check(args):
 parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawDescriptionHelpFormatter)
 commands = parser.add_subparsers(required=True)
 expecting = commands.add_parser("expect", help="takes its options from closebench.py")
-for option, default in {"--rows": 1_000_000, "--seed": 1, "--draw": 1, "--decks": 10}.items():
+for option, default in {"--rows": 1_000_000, "--seed": 1, "--draw": 1, "--decks": 10, "--clients": 1}.items():
     expecting.add_argument(option, type=int, default=default)
 expecting.add_argument("--workload", type=Path, default=Path(closebench.__file__).with_name("kestrel"))
 expecting.add_argument("--cache", type=Path, default=Path(tempfile.gettempdir()) / "closebench")

@@ -6,6 +6,7 @@
 
 A contender is a Ledgerline program, `duckdb` or `hyper`, and the number of decks that it is dealt. Each build gets a
 newly loaded cluster for each run. DuckDB's answers are worked out once, and are kept in `--dir` with the peers' data.
+`--rounds 0` only prepares those.
 """
 
 import argparse
@@ -16,7 +17,7 @@ import shutil
 import signal
 import subprocess
 import sys
-from contextlib import redirect_stdout
+from contextlib import redirect_stdout, suppress
 from dataclasses import dataclass
 from pathlib import Path
 
@@ -28,8 +29,8 @@ from harness.cluster import Cluster
 BENCHMARKS = Path(__file__).resolve().parent
 WORKLOADS = BENCHMARKS.with_name("workloads")
 PEERS = ("duckdb", "hyper")
-# With more clients than this, a peer that has 2 GiB spills or fails.
-COLD_PEER_CLIENTS = 6
+EXPECTING_CLIENTS = 8
+SECONDS_TO_STOP = 20
 FIGURES = {
     "{} s": r"queries/hour, in (\d+)",
     "{} not right": r"(\d+) not right",
@@ -58,18 +59,24 @@ class Contender:
 class Comparison:
     def __init__(self, args: argparse.Namespace) -> None:
         self.args = args
-        self.record = args.dir / "record.jsonl"
+        self.dir: Path = args.dir
+        self.name = f"{args.workload}-{args.rows}-{args.seed}"
+        self.record = self.dir / "record.jsonl"
         self.draw = ["--seed", args.seed, "--draw", args.draw]
         self.data = ["--workload", WORKLOADS / args.workload, "--rows", args.rows, *self.draw, "--cache", args.dir]
 
-    def script(self, path: Path, *options: object) -> str:
+    def script(self, path: Path, *options: object, limit: int | None = None) -> str:
         """Returns what a script printed. One that runs too long is interrupted, so that it stops what it started."""
         command = [sys.executable, str(path), *map(str, options)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True, start_new_session=True) as process:
             try:
-                output = process.communicate(timeout=self.args.limit)[0]
+                output = process.communicate(timeout=limit)[0]
             except (subprocess.TimeoutExpired, KeyboardInterrupt):
                 os.killpg(process.pid, signal.SIGINT)
+                with suppress(subprocess.TimeoutExpired):
+                    process.wait(SECONDS_TO_STOP)
+                with suppress(ProcessLookupError):
+                    os.killpg(process.pid, signal.SIGKILL)
                 raise
         if process.returncode:
             raise subprocess.CalledProcessError(process.returncode, path.name)
@@ -78,24 +85,43 @@ class Comparison:
     def expected_answers(self) -> Path:
         args = self.args
         decks = max(contender.decks for contender in args.contenders)
-        path: Path = args.dir / f"{args.workload}-{args.rows}-{args.seed}-{args.draw}-{decks}.pickle"
-        if not path.exists():
-            partial = path.with_suffix(".partial")
-            self.script(BENCHMARKS / "answers.py", "expect", *self.data, "--decks", decks, partial)
-            partial.rename(path)
+        stem = f"{self.name}-{args.draw}"
+        # A longer deal begins with the queries of every shorter one.
+        for path in self.dir.glob(f"{stem}-*.pickle"):
+            if int(path.stem.rpartition("-")[2]) >= decks:
+                return path
+        partial = self.dir / f"{stem}.partial"
+        self.script(BENCHMARKS / "answers.py", "expect", *self.data, "--decks", decks, "--clients", EXPECTING_CLIENTS, partial)
+        return partial.rename(self.dir / f"{stem}-{decks}.pickle")
+
+    def peer_data(self, peer: str) -> Path:
+        path = self.dir / f"{self.name}.{peer}"
+        if path.exists():
+            return path
+        script, step = (servers.CLOSEBENCH, "reference") if peer == "duckdb" else (WORKLOADS / "hyper.py", "load")
+        try:
+            self.script(script, step, *self.data)
+        except BaseException:
+            path.unlink(missing_ok=True)
+            raise
         return path
+
+    def prepare(self) -> None:
+        self.expected_answers()
+        for contender in self.args.contenders:
+            if contender.name in PEERS:
+                self.peer_data(contender.name)
 
     def run_cached(self, contender: Contender) -> str:
         args = self.args
         options = [*self.data, "--decks", contender.decks, "--record", self.record]
         if contender.name == "duckdb":
-            return self.script(servers.CLOSEBENCH, "run", *options, "--dsn", "duckdb", "--duckdb-memory", "64GiB")
+            return self.script(servers.CLOSEBENCH, "run", *options, "--dsn", "duckdb", "--duckdb-memory", "64GiB", limit=args.limit)
         if contender.name == "hyper":
-            is_loaded = (args.dir / f"{args.workload}-{args.rows}-{args.seed}.hyper").exists()
-            return self.script(WORKLOADS / "hyper.py", *["load"] * (not is_loaded), "run", *options)
+            return self.script(WORKLOADS / "hyper.py", "run", *options, limit=args.limit)
         with Cluster(program=contender.name, port=args.port) as cluster:
             processes = servers.Cluster(contender.name, cluster.dir)
-            output = self.script(servers.CLOSEBENCH, "load", "run", *options, "--dsn", cluster.dsn, "--via", "sql")
+            output = self.script(servers.CLOSEBENCH, "load", "run", *options, "--dsn", cluster.dsn, "--via", "sql", limit=args.limit)
             with redirect_stdout(None):
                 return output + ("" if processes.check_processes() else "OVER THE CAP or restarted\n")
 
@@ -104,8 +130,11 @@ class Comparison:
         is_peer = contender.name in PEERS
         folder = args.dir / ("peers" if is_peer else "cluster")
         options = [*self.draw, "--decks", contender.decks, "--dir", folder, "--port", args.port, *args.cold.split()]
-        options += [f"--{contender.name}", "--clients", COLD_PEER_CLIENTS, "--keep"] if is_peer else ["--unchecked"]
-        output = self.script(BENCHMARKS / "cold.py", contender.name, args.workload, args.rows, *options)
+        if is_peer:
+            options += [f"--{contender.name}", "--peer-data", self.peer_data(contender.name), "--clients", args.cold_peer_clients, "--keep"]
+        else:
+            options += ["--unchecked"]
+        output = self.script(BENCHMARKS / "cold.py", contender.name, args.workload, args.rows, *options, limit=args.limit)
         shutil.move(folder / "record.jsonl", self.record)
         return output
 
@@ -138,6 +167,7 @@ def main() -> None:
     add("rows", type=int)
     add("contenders", type=Contender.parse, nargs="+", metavar="CONTENDER:DECKS")
     add("--cold", metavar="OPTIONS", help="run from disk, with these options of cold.py")
+    add("--cold-peer-clients", type=int, default=6, help="with many more, a peer that has 2 GiB spills or fails")
     add("--dir", type=Path, required=True)
     add("--limit", type=int, default=900, help="the seconds after which a run, with its load, is given up")
     for name, default in {"rounds": 3, "seed": 1, "draw": 1, "port": 8000}.items():
@@ -145,6 +175,7 @@ def main() -> None:
     args = parser.parse_args()
     args.dir.mkdir(parents=True, exist_ok=True)
     comparison = Comparison(args)
+    comparison.prepare()
     outcomes = [comparison.run(contender) for _ in range(args.rounds) for contender in args.contenders]
     sys.exit(not all(outcomes))
 
