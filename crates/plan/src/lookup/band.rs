@@ -28,6 +28,13 @@ pub struct Limit {
     pub upper: End,
 }
 
+/// Whether a comparison is false of equal values.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Strictness {
+    Strict,
+    Inclusive,
+}
+
 /// At least one of the two is present.
 pub struct Band {
     /// Its lower end is of the build side.
@@ -51,6 +58,30 @@ impl Limit {
 
     fn values(&self) -> usize {
         1 + usize::from(self.lower.tie_breaker.is_some())
+    }
+
+    /// `None` unless the condition says no more and no less than this limit, of two whole numbers, dates or times.
+    pub fn strictness_in(&self, condition: &Expr) -> Option<Strictness> {
+        let Limit { lower, upper } = self;
+        let arms = if let Expr::Or(arms) = condition { arms } else { std::slice::from_ref(condition) };
+        let exceptions = || lower.unless.iter().chain(&upper.unless);
+        let others: Vec<_> = arms.iter().filter(|arm| exceptions().all(|exception| exception != *arm)).collect();
+        let (strictness, low, high) = match others[..] {
+            [Expr::Compare(CompareOp::Lt, low, high) | Expr::Compare(CompareOp::Gt, high, low)] => {
+                (Strictness::Strict, low, high)
+            }
+            [Expr::Compare(CompareOp::LtEq, low, high) | Expr::Compare(CompareOp::GtEq, high, low)] => {
+                (Strictness::Inclusive, low, high)
+            }
+            _ => return None,
+        };
+        let is_same = **low == lower.value
+            && **high == upper.value
+            && low.ty() == high.ty()
+            && matches!(low.ty().layout(), Layout::I16 | Layout::I32 | Layout::I64)
+            && lower.tie_breaker.is_none()
+            && exceptions().all(|exception| arms.contains(exception));
+        is_same.then_some(strictness)
     }
 
     /// How well it and a limit in the other direction bound one quantity. It is best if they share an end.
@@ -250,14 +281,10 @@ fn overlap(condition: &Expr) -> Option<Vec<Limit>> {
     is_overlap.then(|| [(ends[0], ends[1]), (ends[1], ends[0])].into_iter().map(limit).collect())?
 }
 
-/// The arguments of a call of this function, if the expression is that call wherever it is not NULL. A date may have
-/// been made a timestamp.
+/// The arguments of a call of this function, if the expression is that call wherever it is not NULL.
 fn arguments_of<'e>(function: &str, expr: &'e Expr) -> Option<&'e [Expr]> {
     match expr {
         Expr::Call { name, args, .. } if name == function => Some(args),
-        Expr::Cast { input, to: Type::Timestamp | Type::TimestampTz, .. } if input.ty() == Type::Date => {
-            arguments_of(function, input)
-        }
         Expr::Case { branches, otherwise } => match (&branches[..], &**otherwise) {
             ([(_, known)], Expr::Literal(Value::Null, _)) => arguments_of(function, known),
             _ => None,
