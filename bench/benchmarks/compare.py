@@ -30,6 +30,7 @@ BENCHMARKS = Path(__file__).resolve().parent
 WORKLOADS = BENCHMARKS.with_name("workloads")
 PEERS = ("duckdb", "hyper")
 EXPECTING_CLIENTS = 8
+IDLE_SESSIONS = 260
 SECONDS_TO_STOP = 20
 FIGURES = {
     "{} s": r"queries/hour, in (\d+)",
@@ -42,7 +43,7 @@ FIGURES = {
     "{} KB a request": r"requests/s of (\d+)",
     "{} changes of role": r"(\d+) changes of role",
 }
-TROUBLE = r"^x\d+ .{,80}|^run again .{,60}|OVER THE CAP[^,\n]*|[1-9]\d* processes gone"
+TROUBLE = r"^x\d+ .{,80}|^run again .{,60}|OVER THE CAP[^,\n]*|[1-9]\d* processes gone|idle sessions were dropped"
 
 
 @dataclass
@@ -121,7 +122,8 @@ class Comparison:
             return self.script(WORKLOADS / "hyper.py", "run", *options, limit=args.limit)
         with Cluster(program=contender.name, port=args.port) as cluster:
             processes = servers.Cluster(contender.name, cluster.dir)
-            output = self.script(servers.CLOSEBENCH, "load", "run", *options, "--dsn", cluster.dsn, "--via", "sql", limit=args.limit)
+            options += ["--dsn", cluster.dsn, "--via", "sql", "--idle-sessions", IDLE_SESSIONS]
+            output = self.script(servers.CLOSEBENCH, "load", "run", *options, limit=args.limit)
             with redirect_stdout(None):
                 return output + ("" if processes.check_processes() else "OVER THE CAP or restarted\n")
 
