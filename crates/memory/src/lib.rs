@@ -75,7 +75,7 @@ pub use global::Global;
 pub use guard::{give_back_freed_pages, has_room_for, share_thread_caches};
 pub use heap::flush_thread_cache;
 pub use owners::charge_to_process;
-pub use page_cache::{FileRange, bytes_read_from_disk, hint_at_read, read_exact_at};
+pub use page_cache::{FileRange, bytes_read_from_disk, hint_at_read, pages_reclaimed, read_exact_at};
 pub use paging::{PageFile, Pageable};
 pub use preemption::{
     Interest, ThreadPool, Wanted, is_watched, keep_waiting, pause, preemption_point, processor_time, watching,

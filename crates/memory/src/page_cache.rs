@@ -184,6 +184,13 @@ pub fn bytes_read_from_disk() -> u64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64 * SECTOR_BYTES)
 }
 
+/// How many pages of files the kernel has ever evicted because the machine, or some cgroup, was short of memory.
+/// Before Linux 5.8 it does not say.
+pub fn pages_reclaimed() -> Option<u64> {
+    let counters = std::fs::read_to_string("/proc/vmstat").ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("pgsteal_file ")?.parse().ok())
+}
+
 /// Returns the stretches from one missing page to another in which no more than `longest` pages on end are cached.
 fn islands(is_cached: &[bool], longest: usize) -> Vec<Range<usize>> {
     let missing: Vec<usize> = (0..is_cached.len()).filter(|&page| !is_cached[page]).collect();

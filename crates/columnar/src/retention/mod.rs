@@ -10,7 +10,10 @@
 //! were to be kept, the *budget* becomes the most that the process has lately held. If not, the budget grows. The sample
 //! then gives the priorities down to which stripes fit in the budget.
 //!
-//! Invariant: nothing is evicted before the kernel has itself evicted something, so data that fits stays whole.
+//! Pages also go while memory is free: some virtual machines give back those that have been idle, and a backup tool may drop
+//! what it has read. So a loss counts only if the kernel has lately had to make room.
+//!
+//! Invariant: nothing is evicted before the kernel has itself run out of room, so data that fits stays whole.
 //! No answer depends on any of this.
 
 mod frequency;
@@ -135,11 +138,18 @@ struct State<S> {
     /// `None` while nothing says that the cache has a limit.
     budget: Option<u64>,
     growth: f64,
-    /// What each of the last reviews found cached.
-    lately_held: VecDeque<u64>,
+    /// The last reviews, oldest first.
+    reviews: VecDeque<Review>,
     limits: Limits,
     /// The count of bytes from the disk at which the next review is due.
     next_review: u64,
+}
+
+struct Review {
+    /// The bytes that it found cached.
+    held: u64,
+    /// What [`memory::pages_reclaimed`] then said.
+    reclaimed: Option<u64>,
 }
 
 /// What may be kept until the next review.
@@ -195,7 +205,7 @@ impl<S> Default for Retention<S> {
             read_since_halving: 0,
             budget: None,
             growth: FIRST_GROWTH,
-            lately_held: VecDeque::new(),
+            reviews: VecDeque::new(),
             limits: Limits::NONE,
             next_review: 0,
         };
@@ -248,8 +258,8 @@ impl<S: Cacheable> Retention<S> {
         }
     }
 
-    /// Takes the number of bytes that the process has ever read from the disk.
-    pub fn review_if_due(&self, bytes_from_disk: u64) {
+    /// Takes the number of bytes that the process has ever read from the disk, and [`memory::pages_reclaimed`].
+    pub fn review_if_due(&self, bytes_from_disk: u64, pages_reclaimed: impl FnOnce() -> Option<u64>) {
         let kept: Vec<(u64, S)> = {
             let state = &mut *self.state.lock();
             if bytes_from_disk < state.next_review {
@@ -261,9 +271,10 @@ impl<S: Cacheable> Retention<S> {
         };
         // The kernel is asked without the lock.
         let found = kept.iter().map(|(hash, stripe)| (*hash, stripe.cached_bytes())).collect();
+        let reclaimed = pages_reclaimed();
         let surplus = {
             let state = &mut *self.state.lock();
-            let held = state.measure(found);
+            let held = state.measure(found, reclaimed);
             let surplus = state.choose_limits();
             state.next_review = bytes_from_disk + (held / REVIEWS_FOR_EACH_BUDGET).max(MIN_BYTES_BETWEEN_REVIEWS);
             self.short_budget.store(state.budget.unwrap_or(0), Relaxed);
@@ -309,7 +320,7 @@ impl<S: Cacheable> State<S> {
     }
 
     /// Sets the budget by what was found cached of the stripes that were kept. Returns the bytes that the process holds.
-    fn measure(&mut self, found: Vec<(u64, Option<u64>)>) -> u64 {
+    fn measure(&mut self, found: Vec<(u64, Option<u64>)>, reclaimed: Option<u64>) -> u64 {
         let mut held = 0;
         let mut lost = 0;
         for (hash, cached) in found {
@@ -323,12 +334,13 @@ impl<S: Cacheable> State<S> {
             sampled.cached_bytes = cached;
             self.frequencies.set_kept(hash, cached > 0);
         }
-        if self.lately_held.len() >= REVIEWS_REMEMBERED {
-            self.lately_held.pop_front();
+        if self.reviews.len() >= REVIEWS_REMEMBERED {
+            self.reviews.pop_front();
         }
-        self.lately_held.push_back(held);
-        if lost > share_of(held, TOLERATED_LOSS) {
-            let most_held = self.lately_held.iter().copied().max().unwrap_or(held);
+        self.reviews.push_back(Review { held, reclaimed });
+        let was_memory_short = reclaimed.is_none() || reclaimed != self.reviews[0].reclaimed;
+        if was_memory_short && lost > share_of(held, TOLERATED_LOSS) {
+            let most_held = self.reviews.iter().map(|review| review.held).max().unwrap_or(held);
             self.budget = Some(share_of(most_held, FILL).max(MIN_BYTES_BETWEEN_REVIEWS));
             self.growth = FIRST_GROWTH;
         } else if let Some(budget) = self.budget.as_mut().filter(|budget| held >= share_of(**budget, USED_UP)) {

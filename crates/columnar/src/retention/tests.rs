@@ -44,6 +44,7 @@ struct Kernel {
     inactive: List,
     misses: u64,
     evictions_asked: u64,
+    reclaimed: u64,
 }
 
 impl Kernel {
@@ -68,6 +69,7 @@ impl Kernel {
                 self.inactive.add(self.active.take_oldest());
             }
             self.inactive.take_oldest();
+            self.reclaimed += 1;
         }
     }
 }
@@ -112,7 +114,7 @@ impl Segment {
                 Fate::Activate => self.kernel.borrow_mut().read(number),
                 Fate::Evict => stripe.evict(),
             }
-            self.retention.review_if_due(misses() * STRIPE_BYTES);
+            self.retention.review_if_due(misses() * STRIPE_BYTES, || Some(self.kernel.borrow().reclaimed));
         }
         1.0 - (misses() - before) as f64 / stripes.count() as f64
     }
@@ -129,6 +131,19 @@ fn nothing_is_evicted_while_the_data_fits() {
     let segment = Segment::with_cache_of(1000);
     assert_eq!(segment.repeat(40, 0..900), 1.0);
     segment.scan(900..1000);
+    assert_eq!(segment.kernel.borrow().evictions_asked, 0);
+    assert_eq!(segment.retention.short_budget(), None);
+}
+
+#[test]
+fn pages_that_go_while_memory_is_free_do_not_make_the_cache_seem_short() {
+    let segment = Segment::with_cache_of(10_000);
+    for first in (0..1000).step_by(200).cycle().take(20) {
+        segment.scan(first..first + 200);
+        for idle in (0..first).chain(first + 200..1000) {
+            segment.kernel.borrow_mut().remove(idle);
+        }
+    }
     assert_eq!(segment.kernel.borrow().evictions_asked, 0);
     assert_eq!(segment.retention.short_budget(), None);
 }

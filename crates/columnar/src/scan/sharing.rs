@@ -436,7 +436,7 @@ impl Drop for Visit {
                 }
             }
             if self.file.summary.bytes >= MIN_STRIPE_BYTES {
-                RETENTION.review_if_due(memory::bytes_read_from_disk());
+                RETENTION.review_if_due(memory::bytes_read_from_disk(), memory::pages_reclaimed);
             }
         });
     }
