@@ -13,6 +13,7 @@ use std::collections::HashSet;
 
 use expr::{Column, ColumnId, Expr};
 use model::{Result, Rule, Rules, Type};
+use plan::Grid;
 use plan::physical::{
     Enlargement, FilterBasis, Gang, JoinKey, JoinKind, Node, NodeId, Operator, RuntimeFilter, RuntimeFilterId,
 };
@@ -24,7 +25,15 @@ use crate::scalar::{filtered_column, widened_column};
 /// Fewer rows than this are not worth an operator to filter them.
 const MIN_INTERMEDIATE_ROWS: f64 = 100_000.0;
 /// A filter may have this many bytes for each row that one site tests against it. Each byte is sent twice by each site.
-pub const FILTER_BYTES_PER_ROW: f64 = 6.0;
+const FILTER_BYTES_PER_ROW: f64 = 6.0;
+
+/// The most bytes that are worth uniting, for a filter against which each site tests so many rows.
+///
+/// Among relays, the head's host receives and sends the whole filter once for each row of the grid, while all others wait.
+pub fn most_exchanged_bytes(grid: Grid, tested_rows: f64) -> f64 {
+    let copies = if grid.has_relays() { grid.height() } else { 1 };
+    FILTER_BYTES_PER_ROW * tested_rows / f64::from(copies)
+}
 
 /// `nodes` is the first node id that the plan does not use.
 pub fn connect(root: &mut Node, motions: &mut MotionIds, nodes: u32, environment: &Environment) -> Result<()> {
@@ -134,7 +143,11 @@ impl Connector<'_> {
         filter.exchange = needs_exchange.then(|| self.motions.take()).transpose()?;
         if is_of_keys && rules.is_enabled(Rule::LargeKeyFilter) {
             let exchanges = if needs_exchange { Some((self.motions.take()?, self.motions.take()?)) } else { None };
-            let most_bytes = (FILTER_BYTES_PER_ROW * tested_rows / f64::from(self.environment.segments)) as u64;
+            let tested_rows = tested_rows / f64::from(self.environment.segments);
+            let most_bytes = match needs_exchange {
+                true => most_exchanged_bytes(self.environment.grid(), tested_rows),
+                false => FILTER_BYTES_PER_ROW * tested_rows,
+            } as u64;
             filter.enlargement = Some(Enlargement { most_bytes, exchanges });
         }
         rules.record(if is_of_keys { Rule::RuntimeKeyFilter } else { Rule::RuntimeRangeFilter });

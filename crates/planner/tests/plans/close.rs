@@ -54,6 +54,21 @@ fn loading_and_correcting_have_these_plans() {
 }
 
 #[test]
+fn on_192_segments_no_host_passes_on_more_of_a_filter_than_its_rows_would_take() {
+    let freight = grown_freight(KESTREL, 20.0).with(|it| it.segments = 192);
+    let (_, sql) = queries().into_iter().find(|(name, _)| name == "unbilled_deliveries").unwrap();
+    let plan = freight.plan(&sql).unwrap().plan;
+    let mut sizes = Vec::new();
+    plan.root.visit(&mut |node| {
+        let Operator::Join(join) = &node.operator else { return };
+        let exchanged = join.runtime_filters.iter().filter(|filter| filter.exchange.is_some());
+        sizes.extend(exchanged.filter_map(|filter| Some(filter.enlargement?.most_bytes)));
+    });
+    // A segment has 2.5 million invoice lines to filter, whose keys take eight bytes.
+    assert!(sizes.iter().max().unwrap() * u64::from(plan.grid.height()) < 20_000_000, "{sizes:?}");
+}
+
+#[test]
 fn with_20_million_shippers_on_192_segments_no_segment_is_sent_more_rows_by_a_broadcast_than_it_would_have_moved() {
     for schema in [KESTREL, SCATTERED] {
         let freight = grown_freight(schema, 200.0).with(|it| it.segments = 192);
