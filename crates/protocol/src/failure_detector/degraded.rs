@@ -37,7 +37,7 @@ impl DegradedHosts {
     pub fn review(&mut self, now: Duration, sightings: &Sightings) {
         let reports = reports_by_host(now, sightings);
         let links = Links::of(&reports);
-        let (slow_links, _) = links.count(LinkSpeed::Slow, |_| true);
+        let mostly_slow = links.mostly_slow_hosts();
         let earlier = std::mem::take(&mut self.contrast_since);
         let lasting_contrast = sightings.hosts.leaders_timeout_scale().stretch(FRESH);
         for (&host, its) in &reports {
@@ -45,8 +45,7 @@ impl DegradedHosts {
             let long_streak =
                 if is_known { SHARED_SLOW_STREAK } else { sightings.timeout_scale().stretch(SHARED_SLOW_STREAK) };
             // A network that is full of traffic is slow for each, and would be on whichever host took over the work.
-            let has_slow_network =
-                slow_links > 0 && links.are_mostly_slow_at(host) && !its.iter().any(|report| report.is_network_busy);
+            let has_slow_network = mostly_slow.contains(&host) && !its.iter().any(|report| report.is_network_busy);
             // The copies on one of several disks lose their roles one by one.
             let on_its_disk = || its.iter().filter(|report| !report.has_separate_disk);
             let has_slow_disk = on_its_disk().filter(|report| report.slow_streak > long_streak).count() >= 2;
@@ -133,9 +132,15 @@ impl Links {
     }
 
     /// One slow link could be the fault of either end.
-    fn are_mostly_slow_at(&self, host: HostId) -> bool {
-        let (slow, all) = self.count(LinkSpeed::Slow, |ends| ends.contains(&host));
-        slow >= 2 && 2 * slow > all
+    fn mostly_slow_hosts(&self) -> BTreeSet<HostId> {
+        let mut tallies = BTreeMap::<HostId, (usize, usize)>::new();
+        for host in self.0.iter().filter(|(_, speed)| **speed == LinkSpeed::Slow).flat_map(|(ends, _)| ends) {
+            tallies.entry(*host).or_default().0 += 1;
+        }
+        for host in self.0.keys().flatten() {
+            tallies.entry(*host).and_modify(|(_, all)| *all += 1);
+        }
+        tallies.into_iter().filter(|(_, (slow, all))| *slow >= 2 && 2 * slow > *all).map(|(host, _)| host).collect()
     }
 
     fn are_mostly_quick_without(&self, host: HostId) -> bool {
