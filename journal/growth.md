@@ -94,7 +94,20 @@ and for 112 s of that one primary waited for a gap between writers, some of whic
 The writers of 40 s were [calling `setval`](sequences.md#setval-of-a-new-sequence). But the others had medians of 1 to 3 s, and a drain began only if none was older than 2 s.
 A forced switchover would break the promise that it costs no write. Commit 7f7841f6 doubled a drain after 20 s of waiting and again after 40 s.
 That lets writers of 6 s through in a unit test. But beside 15 writers that queue for rows, `rebalance` gave up after 200 s both without it and, at a load average of over 400, with it.
-It made writers wait longer for no gain that was seen, and was removed. It is worth trying on a quiet machine.
+It made writers wait longer for no gain that was seen, and was removed.
+
+## A gap between long writers
+
+Three writers of 4 s, out of step, held off a drain until it gave up after 150 s.
+
+| Design | Outcome |
+| --- | --- |
+| Switch over beneath open transactions, as a failover does | Nobody waits, however long the writers. But a lone statement is not mirrored, one with effects is not run again, and a transaction outlasts only one change of members. Each would get 40001, and a drain promises none. Not built. |
+| Longer drains for every switchover | After each failure, writers would stall again just so that a primary could go home. |
+| **Longer drains while a command asks for them** | Chosen. The same drain ended after 11 of those transactions, and rolled none back. |
+
+The limit is half of the time for which that switchover has been blocked, so a transaction that merely stays open is always too old to start a drain. The allowance is in the leader's memory, and lapses 10 s after the command dies.
+A client that commits on one connection only after it has begun on another still leaves no gap, however long the drain. Only transactions that outlive their leader could mend that.
 
 ## Writers that overlap
 
