@@ -17,4 +17,5 @@ The protocol is unchanged: the copy is promoted like any other with known damage
 **The copy with the same damage.** A scan took a bad block from the first copy that answered, which was now the salvaged one, though a third had it sound. It now tries each until the checksum matches.
 
 **A last copy that restarts.** Without one of its files it was not whole, so the segment had no primary from which to salvage, and refused every table. While there is no primary, a copy now salvages from itself, on the same terms.
+At first a copy that was being rebuilt did so too, which would have turned the 57P03 of a second failure into XX001. So such a copy now keeps a marker in its folder, and waits.
 It must still have every commit to be promoted, and a copy that returns with the file repairs it: `damage::a_last_copy_that_restarts_without_a_file_serves_the_other_tables`.

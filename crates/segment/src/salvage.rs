@@ -5,11 +5,13 @@
 //! The file is marked as damaged, so its repair is still tried, and no other copy is dropped on the strength of this one.
 //!
 //! A file that the primary has lost, wholly or mostly, is filled with zeros in the same way. That waits until it is one of the last few.
-//! If the last copy restarts without a file, the segment has no primary. Each copy then stands for the primary itself.
+//! If the last copy restarts without a file, the segment has no primary. It then salvages from itself. One that
+//! was still being filled does not, since nothing was lost and its source has only to return.
 //!
 //! Invariant: files are taken from no other copy than the primary, and only while their source can read most of them. So a dead disk, or
 //! a mirror that lacks the file too, never makes this one look whole.
 
+use std::fs;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -41,15 +43,38 @@ pub async fn salvage(server: &Server, file: &Arc<FileRecord>) -> Result<()> {
     copy(server, source).await
 }
 
-/// The few files that backfill has been unable to get, with their source, and since when it has been just those.
-#[derive(Default)]
-pub struct LostFiles(Option<((Place, Vec<FileId>), Instant)>);
+/// The few files that backfill has been unable to get.
+pub struct LostFiles {
+    /// With their source, and since when it has been just those.
+    unobtainable: Option<((Place, Vec<FileId>), Instant)>,
+    /// Only another copy's manifest can name files that this one has never had.
+    adoptions_seen: u64,
+    is_backfilling: bool,
+}
 
 impl LostFiles {
+    pub fn at_start(server: &Server) -> LostFiles {
+        LostFiles { unobtainable: None, adoptions_seen: 0, is_backfilling: server.store.backfill_marker().exists() }
+    }
+
+    /// Called before each pass of backfill. The marker is not flushed, since it decides only which error a query gets.
+    pub async fn note_backfill(&mut self, server: &Server) {
+        let adoptions = server.store.adoptions();
+        let has_adopted = std::mem::replace(&mut self.adoptions_seen, adoptions) < adoptions;
+        let is_backfilling = (self.is_backfilling || has_adopted) && server.store.file_counts().missing > 0;
+        if std::mem::replace(&mut self.is_backfilling, is_backfilling) != is_backfilling {
+            let marker = server.store.backfill_marker();
+            let mark = move || Ok(if is_backfilling { fs::write(marker, "") } else { fs::remove_file(marker) }?);
+            if let Err(error) = blocking(mark).await {
+                tracing::debug!(%error, "could not note whether this copy is being filled");
+            }
+        }
+    }
+
     /// Called after each pass of backfill. Takes whatever the primary still has of the files that nobody supplies.
     pub async fn review(&mut self, server: &Server) -> Result<()> {
-        let before = self.0.take();
-        let is_needed = primary_of(server).is_none() || server.replica.borrow().is_member();
+        let before = self.unobtainable.take();
+        let is_needed = (primary_of(server).is_none() && !self.is_backfilling) || server.replica.borrow().is_member();
         if !(1..=MAX_LOST_FILES).contains(&server.store.file_counts().missing) || !is_needed {
             return Ok(());
         }
@@ -58,7 +83,7 @@ impl LostFiles {
         let lost = (primary, missing.iter().map(|file| file.id).collect());
         let since = before.filter(|(known, _)| *known == lost).map_or_else(Instant::now, |(_, since)| since);
         if since.elapsed() < LOST_AFTER {
-            self.0 = Some((lost, since));
+            self.unobtainable = Some((lost, since));
         } else if has_other_files(primary, server, missing.len()).await? {
             for file in &missing {
                 copy(server, Source::on(primary, server, file, file.length)).await?;

@@ -116,12 +116,14 @@ async fn adopt_a_manifest(server: &Server) -> bool {
 }
 
 async fn backfill(server: &Server) -> Infallible {
-    let mut lost_files = LostFiles::default();
+    let mut lost_files = LostFiles::at_start(server);
     let mut changes = server.replica.subscribe();
     loop {
         let _ = changes.changed().await;
         let is_deferred = server.defers_backfill.load(Ordering::Relaxed);
-        if !is_deferred && !changes.borrow().needs_manifest(server.store.applied()) {
+        let has_manifest = !changes.borrow().needs_manifest(server.store.applied());
+        lost_files.note_backfill(server).await;
+        if !is_deferred && has_manifest {
             fetch_all(server, Condition::Missing).await;
             if let Err(error) = lost_files.review(server).await {
                 tracing::debug!(%error, "could not salvage the files that are lost");

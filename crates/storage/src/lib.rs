@@ -4,6 +4,7 @@
 //! log          a checkpoint of the manifest, then what was prepared and committed since
 //! files/       immutable column files, each complete and flushed, under the same names on every copy
 //! history/     the undo log: what the horizon has passed, for reading old snapshots
+//! backfilling  empty; present while files are missing that the copy has never had
 //! incoming/    files being written or fetched; emptied at each start
 //! scrub        how far the scrub has come, and when it last finished
 //! damaged/     logs that were found damaged, with the files that they may name

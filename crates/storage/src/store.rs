@@ -165,6 +165,16 @@ impl Store {
         Ok((Arc::new(store), task))
     }
 
+    /// How many manifests it has taken from other copies since it was opened.
+    pub fn adoptions(&self) -> u64 {
+        self.state.lock().adoptions
+    }
+
+    /// A file that its owner keeps for as long as this copy lacks files that it has never had.
+    pub fn backfill_marker(&self) -> PathBuf {
+        self.folder.join("backfilling")
+    }
+
     /// From now on, refuses the statements that would leave a process of this size without room for queries.
     pub fn keep_within(&self, memory_cap_bytes: usize) {
         let mut state = self.state.lock();

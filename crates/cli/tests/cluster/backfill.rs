@@ -49,6 +49,7 @@ async fn backfill_runs_between_many_hosts_at_once_and_keeps_to_its_rate_without_
     let have_begun = |status: &Status| tails_of(status).iter().filter(|tail| !data_files(tail).is_empty()).count() == 4;
     let status = cluster.await_status("four tails have begun", |it| it.takes_writes && have_begun(it)).await;
     let tails = tails_of(&status);
+    assert!(tails.iter().all(|tail| tail.dir.join("backfilling").exists()));
     let sources = tails.iter().map(|tail| copy(&status, tail.segment.unwrap(), Role::Primary).host);
     assert_eq!(sources.collect::<BTreeSet<_>>().len(), 4);
     assert_eq!(tails.iter().map(|tail| &tail.host).collect::<BTreeSet<_>>().len(), 4);
