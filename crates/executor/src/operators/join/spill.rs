@@ -27,6 +27,7 @@ use super::probe::{Prober, emit_build_rows};
 use super::spec::JoinSpec;
 use super::sweep::{Extent, Locator, SortedSide};
 use super::table::{BuildRows, Table};
+use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
 use crate::rowset::spool::compact;
 use crate::stream::Output;
@@ -56,6 +57,12 @@ struct Partition {
     probe: PartitionRows,
     depth: u64,
     parent_bytes: u64,
+}
+
+impl Partition {
+    fn chunks(&self, chunk_rows: usize) -> u64 {
+        self.build.rows().div_ceil(chunk_rows.max(1) as u64)
+    }
 }
 
 impl PartitionedJoin {
@@ -155,7 +162,7 @@ impl Joiner<'_> {
             let (rows, held) = self.load(&mut build).await?;
             let is_last = build.peek().is_none();
             if std::mem::take(&mut is_first) && !is_last && has_many_chunks(&partition, rows.rows()) {
-                if self.can_split(&partition) {
+                if self.can_split(&partition) && !(self.spec.band.is_some() && self.has_one_key(&rows)) {
                     drop((rows, held));
                     return self.split(&partition).await.map(Some);
                 }
@@ -167,8 +174,9 @@ impl Joiner<'_> {
                     return by_arms.join(self.spec, sides, self.memory, self.output).await.map(|()| None);
                 }
                 if let Some(band) = &self.spec.band {
+                    let chunks = partition.chunks(rows.rows());
                     drop((rows, held, build));
-                    return self.sweep(&partition, band).await.map(|()| None);
+                    return self.sweep(&partition, band, chunks).await.map(|()| None);
                 }
             }
             let table = self.reloading(|| rows.into_table(self.spec, held))?;
@@ -220,6 +228,14 @@ impl Joiner<'_> {
         !self.spec.nulls_equal.is_empty() && bytes < partition.parent_bytes / 10 * 9
     }
 
+    /// A split would leave such a key's rows together, to be sorted all the same.
+    fn has_one_key(&self, chunk: &BuildRows) -> bool {
+        let hashes = |batch: &Batch| hash_comparable_keys(&self.spec.build.keys_of(batch), 0, batch.rows());
+        let mut hashes = chunk.batches().iter().flat_map(hashes);
+        let first = hashes.next();
+        hashes.all(|hash| Some(hash) == first)
+    }
+
     async fn can_compute_arms(&self, partition: &Partition) -> Result<bool> {
         let sides =
             [(Side::Probe, &self.spec.probe, &partition.probe), (Side::Build, &self.spec.build, &partition.build)];
@@ -236,12 +252,13 @@ impl Joiner<'_> {
     }
 
     /// Joins each chunk of the sorted build side with the stripes of the probe side that it meets.
-    async fn sweep(&self, partition: &Partition, band: &Band) -> Result<()> {
+    async fn sweep(&self, partition: &Partition, band: &Band, chunks: u64) -> Result<()> {
         let locator = Locator::of_build_side(self.spec, band);
-        let build = locator.sort(&partition.build, self.memory, self.output).await?.batches();
-        let mut build = build.peekable();
-        let mut probe =
-            Locator::of_probe_side(self.spec, band).sort(&partition.probe, self.memory, self.output).await?;
+        let build = locator.sort(&partition.build, self.memory, self.output).await?;
+        let mut probe = Locator::of_probe_side(self.spec, band)
+            .sort_if_scattered(&partition.probe, (&build, chunks), self.memory, self.output)
+            .await?;
+        let mut build = build.into_batches().peekable();
         while build.peek().is_some() {
             let (rows, held) = self.load(&mut build).await?;
             let mut extent = Extent::default();
@@ -301,6 +318,5 @@ impl Joiner<'_> {
 /// A split or a sort writes and reads both sides once more. Chunks read the probe side once more for each.
 fn has_many_chunks(partition: &Partition, chunk_rows: usize) -> bool {
     let probe = partition.probe.flat_bytes();
-    let chunks = partition.build.rows().div_ceil(chunk_rows.max(1) as u64);
-    chunks.saturating_sub(1).saturating_mul(probe) > 2 * (partition.build.flat_bytes() + probe)
+    partition.chunks(chunk_rows).saturating_sub(1).saturating_mul(probe) > 2 * (partition.build.flat_bytes() + probe)
 }
