@@ -30,7 +30,19 @@ Every exhaustive match had to say what it does with `Barrier`, and a rule that d
 Leakproof is what the planner already knew as "cannot fail and is not volatile", so there is no second list of functions to keep right.
 
 The barrier is then removed wherever nothing could leak, and the search for a join order sees a plain filter or semi-join.
-Under three policies on the three largest tables, one of them with a subquery, no query of the close has a higher estimated cost than with the same WHERE. A test keeps that so. The close has not been timed under a policy.
+Under three policies on the three largest tables, one of them with a subquery, no query of the close has a higher estimated cost than with the same WHERE. A test keeps that so.
+
+`policy_cost.py` timed it at 0743f936, with 10 million events on 4 x 1 segments of a busy machine. These are processor milliseconds for a deck, from medians of five runs.
+
+| `shipper_id` | Policy | WHERE |
+| --- | ---: | ---: |
+| `> 500` | 2,558 | 2,602 |
+| `% 4 = 1` | 3,341 | 3,349 |
+| `= 77` | 1,520 | 1,527 |
+| `IN` a subquery | 3,460 | 3,522 |
+| `IN` a subquery that reads `current_user` | 2,428 | 2,410 |
+
+Of the 80 pairs of plans, 79 have the same operators. In the other, the policy's has one more Gather Motion, and takes as long.
 
 Removal is the risky part. Its first version leaked: a harmless `number = 20` above a view became `note::int = 20` beneath the view's join, since the search puts projections into conditions.
 It showed only under some statistics. So a test now runs 26 shapes of query over tables whose hidden rows make any evaluation fail.

@@ -28,6 +28,11 @@ pub fn statement(dice: &Dice) -> String {
     )
 }
 
+/// The query that calls the function, if this text ends in a [`statement`].
+pub fn query_of(sql: &str) -> Option<&str> {
+    Some(sql.split_once("FUNCTION made(")?.1.split_once("END $$; ")?.1)
+}
+
 fn steps(dice: &Dice, place: Place) -> String {
     dice.several(4, || step(dice, place)).join(" ")
 }

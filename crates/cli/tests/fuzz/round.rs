@@ -370,7 +370,8 @@ impl Round {
                 }
                 if statement.is_explained {
                     must(&mut self.ours, "BEGIN").await;
-                    tally.count_rules(self.ours.rules_fired_by(&statement.sql).await);
+                    let sql = crate::programs::query_of(&statement.sql).unwrap_or(&statement.sql);
+                    tally.count_rules(self.ours.rules_fired_by(sql).await);
                     must(&mut self.ours, "ROLLBACK").await;
                 }
             }
@@ -489,6 +490,7 @@ impl Round {
             return Statement {
                 purpose: if is_in_order { Purpose::OrderedAnswer } else { Purpose::Answer },
                 parts: dice.parts(),
+                is_explained: crate::programs::query_of(&sql).is_some(),
                 ..Statement::plain(format!("{}; {sql}", ordered::RESET), Some(ordered::CHECK.to_owned()))
             };
         }
