@@ -178,6 +178,25 @@ mod tests {
     }
 
     #[test]
+    fn after_a_recall_those_that_overflow_the_short_lane_cannot_starve_look_ups() {
+        let measured = Demand { shape: Some(0), ..demand(13, 1) };
+        let mut queue = queue_of(&[]);
+        queue.learn(0, measured.work, measured.work);
+        (0..3).for_each(|_| _ = queue.join(measured, "measured"));
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now).len(), 3);
+        (0..5).for_each(|_| _ = queue.join(demand(1, 1), "look-up"));
+        queue.is_rarests_turn = Some(true);
+        let mut has_started = || {
+            queue.join(measured, "measured");
+            let oldest = *queue.running.keys().next().unwrap();
+            queue.leave(oldest);
+            started(&mut queue, now).contains(&"look-up")
+        };
+        assert!((0..4).any(|_| has_started()));
+    }
+
+    #[test]
     fn early_starts_cannot_starve_a_large_query() {
         for early in [of_shape(1, 20), Demand { is_write: true, ..demand(20, 60_000) }] {
             let (mut queue, now) = busy();

@@ -318,17 +318,25 @@ impl<T> Queue<T> {
         if !short.iter().chain(&long_or_load).any(can_start)
             && let Some((place, reason)) = self.next_early(short, long_or_load, tally)
         {
+            if Some(place) == short {
+                self.end_short_turn();
+            }
             return self.start(place, Some(reason), now);
         }
         let firsts = [short, long_or_load, long_or_load.and_then(|first| self.first_to_pass(first, tally))];
         let probes = self.waiting.iter().filter(|(_, (demand, _))| demand.is_probe).map(|(place, _)| *place);
         let place = firsts.into_iter().flatten().chain(probes).find(can_start)?;
         if Some(place) == short {
-            self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
+            self.end_short_turn();
         } else if Some(place) == long_or_load && load.is_none() {
             self.just_started = Some(self.waiting[&place].0);
         }
         self.start(place, None, now)
+    }
+
+    /// A query that overflows a full lane has had its turn too. Otherwise the rarest would pass the oldest for as long as it was full.
+    fn end_short_turn(&mut self) {
+        self.is_rarests_turn = self.is_rarests_turn.map(|was_rarests_turn| !was_rarests_turn);
     }
 
     fn start(&mut self, place: u64, early: Option<Reason>, now: Instant) -> Option<T> {
