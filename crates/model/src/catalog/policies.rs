@@ -5,8 +5,8 @@
 
 use std::sync::Arc;
 
-use super::{Access, Catalog, Definition};
-use crate::{ObjectId, RoleId};
+use super::{Access, Catalog, Definition, QualifiedName, Relation};
+use crate::{ObjectId, Result, RoleId, SqlError};
 
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct RowSecurity {
@@ -70,6 +70,16 @@ impl Access {
 }
 
 impl Catalog {
+    /// A policy that uses something temporary would go with the session, and a restrictive one would then leave its rows open.
+    pub fn check_policy_outlives_session(&self, table: &QualifiedName, policy: &Policy) -> Result<()> {
+        let name_of = |id| self.get(id).map(Relation::name).or_else(|| Some(&self.routine(id)?.name));
+        let mut used = policy.definitions().flat_map(Definition::objects).filter_map(name_of);
+        if !table.is_temporary() && used.any(QualifiedName::is_temporary) {
+            return Err(SqlError::unsupported("a permanent table's policy that uses something temporary"));
+        }
+        Ok(())
+    }
+
     pub fn row_security(&self, table: ObjectId) -> Option<&RowSecurity> {
         self.access(table)?.row_security.as_deref()
     }

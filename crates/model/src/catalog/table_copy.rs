@@ -14,6 +14,17 @@ use super::{Access, Catalog, CatalogChange, CheckConstraint, Definition, Grants,
 use super::{Subject, Table, Term};
 use crate::{MAX_NAME_BYTES, ObjectId, Registry, Result, RoleId, SqlError, SqlState, Type, Value};
 
+/// What a catalog is to the one in which its table is made anew.
+#[derive(Clone, Copy, PartialEq)]
+enum Origin {
+    /// Only names mean the same in both.
+    OtherCluster,
+    /// So do the ids of roles.
+    OwnArchive,
+    /// So do all ids.
+    History,
+}
+
 impl Catalog {
     /// Finds a table that can be restored by itself.
     pub fn restorable_table(&self, name: &QualifiedName) -> Result<&Arc<Table>> {
@@ -36,6 +47,7 @@ impl Catalog {
         table: &Table,
         target: &Catalog,
         name: &QualifiedName,
+        is_own_archive: bool,
         mut fresh_id: impl FnMut() -> ObjectId,
     ) -> Result<Vec<CatalogChange>> {
         if target.is_name_taken(name) {
@@ -47,7 +59,8 @@ impl Catalog {
         if name.is_temporary() {
             return Err(SqlError::unsupported("restoring into a temporary schema"));
         }
-        self.table_changes(table, target, name, false, |_| fresh_id())
+        let origin = if is_own_archive { Origin::OwnArchive } else { Origin::OtherCluster };
+        self.table_changes(table, target, name, origin, |_| fresh_id())
     }
 
     /// The same within one cluster, with the id that `new_id` gives for each object's old one.
@@ -58,7 +71,7 @@ impl Catalog {
         name: &QualifiedName,
         new_id: impl FnMut(ObjectId) -> ObjectId,
     ) -> Result<Vec<CatalogChange>> {
-        self.table_changes(table, target, name, true, new_id)
+        self.table_changes(table, target, name, Origin::History, new_id)
     }
 
     fn table_changes(
@@ -66,7 +79,7 @@ impl Catalog {
         table: &Table,
         target: &Catalog,
         name: &QualifiedName,
-        shares_ids: bool,
+        origin: Origin,
         mut new_id: impl FnMut(ObjectId) -> ObjectId,
     ) -> Result<Vec<CatalogChange>> {
         let sequences = table.sequences.iter().map(|owned| owned.sequence);
@@ -83,7 +96,7 @@ impl Catalog {
             }
         }
         let names = BTreeSet::from([name.clone()]);
-        let mut copy = TableCopy { source: self, target, shares_ids, table, name, ids, names };
+        let mut copy = TableCopy { source: self, target, origin, table, name, ids, names };
         let mut changes = Vec::new();
         for relation in family {
             let new = copy.relation(relation)?;
@@ -104,8 +117,7 @@ impl Catalog {
 struct TableCopy<'a> {
     source: &'a Catalog,
     target: &'a Catalog,
-    /// Whether an id means the same object in both catalogs.
-    shares_ids: bool,
+    origin: Origin,
     table: &'a Table,
     name: &'a QualifiedName,
     /// The new id of each object that is copied.
@@ -195,7 +207,7 @@ impl TableCopy<'_> {
 
     /// Whether the target has this very object, which is no part of the table.
     fn lives_on(&self, id: ObjectId) -> bool {
-        self.shares_ids && !self.ids.contains_key(&id) && self.target.access(id).is_some()
+        self.origin == Origin::History && !self.ids.contains_key(&id) && self.target.access(id).is_some()
     }
 
     /// The id in the target of an object that is copied or lives on, or else of the one that has the same name and form there.
@@ -241,7 +253,7 @@ impl TableCopy<'_> {
     }
 
     fn is_clone(&self) -> bool {
-        self.shares_ids && self.table.name != *self.name
+        self.origin == Origin::History && self.table.name != *self.name
     }
 
     /// What lay in the table's schema follows the table, as does all of a clone. A name that is taken gets a number, as
@@ -272,7 +284,8 @@ impl TableCopy<'_> {
     }
 
     fn role(&self, id: RoleId) -> Option<RoleId> {
-        if id == RoleId::PUBLIC {
+        // A role that has been renamed must not escape its restrictive policies.
+        if id == RoleId::PUBLIC || (self.origin != Origin::OtherCluster && self.target.roles().get(id).is_some()) {
             return Some(id);
         }
         Some(self.target.roles().find(&self.source.roles().get(id)?.name)?.id)
@@ -296,6 +309,7 @@ impl TableCopy<'_> {
             policy.definitions_mut().try_for_each(|definition| self.rewrite(definition))?;
         }
         policies.retain(|policy| !policy.roles.is_empty());
+        policies.iter().try_for_each(|policy| self.target.check_policy_outlives_session(self.name, policy))?;
         let mut copy = access.with_row_security(|security| security.policies = policies);
         for (column, grants) in access.columns {
             copy.set_column_grants(column, renumber(grants));

@@ -12,7 +12,6 @@ use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState};
 use crate::Statement;
 use crate::define::Definer;
 use crate::policy_command::{PolicyAction, PolicyClauses, PolicyStatement};
-use crate::refusal::refuse;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{RoleName, syntax_error};
 
@@ -87,11 +86,7 @@ impl Definer<'_> {
                 *stored = Some(self.define_policy(table, condition)?);
             }
         }
-        // The policy would go with the session, and a restrictive one would then leave its rows open.
-        let name_of = |id| self.catalog.get(id).map(Relation::name).or_else(|| Some(&self.catalog.routine(id)?.name));
-        let is_fleeting =
-            policy.definitions().flat_map(Definition::objects).filter_map(name_of).any(|it| it.is_temporary());
-        refuse(is_fleeting && !table.name().is_temporary(), "a permanent table's policy that uses something temporary")
+        self.catalog.check_policy_outlives_session(table.name(), policy)
     }
 
     pub(super) fn edit_row_security(&mut self, table: ObjectId, edit: impl FnOnce(&mut RowSecurity)) -> Result<()> {

@@ -227,9 +227,9 @@ async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
     assert_eq!(session.value("SELECT count(*), count(DISTINCT n) FROM many").await, "1800|1800");
     succeeds(&cluster, &[&restore("days")[..], &["--as", "\"Old days\""]].concat()).await;
     assert_eq!(session.rows("SELECT count(*) FROM \"Old days\"; SELECT count(*) FROM late1").await, ["500", "250"]);
-    session.run("ALTER TABLE books.payment RENAME TO emptied").await;
+    session.run("ALTER TABLE books.payment RENAME TO emptied; ALTER ROLE clerk RENAME TO renamed").await;
     assert!(succeeds(&cluster, &restore("books.payment")).await.contains("\"same\" is left out"));
-    session.run("DROP TABLE books.emptied CASCADE").await;
+    session.run("DROP TABLE books.emptied CASCADE; ALTER ROLE renamed RENAME TO clerk").await;
     assert_eq!(session.value("INSERT INTO books.payment (cents) VALUES (1) RETURNING id > 100").await, "t");
     assert!(session.error("INSERT INTO books.payment (cents) VALUES (500)").await.starts_with("23514"));
     assert!(session.error("INSERT INTO books.payment VALUES (7, 1)").await.starts_with("23505"));

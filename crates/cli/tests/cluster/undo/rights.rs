@@ -85,4 +85,8 @@ async fn a_policy_that_comes_back_reads_its_own_table_and_no_strangers_namesake(
     db.run("DROP TABLE listed; ALTER TABLE allowed ADD note text; ALTER TABLE allowed RENAME TO listed").await;
     assert_eq!(state_of(&db, "UNDROP TABLE payment").await, "42501");
     db.run("ALTER TABLE listed OWNER TO CURRENT_USER; UNDROP TABLE payment").await;
+
+    db.run("CREATE TEMP TABLE own CLONE payment; CREATE TEMP TABLE ids (id int)").await;
+    db.run("CREATE POLICY fleeting ON own AS RESTRICTIVE USING (id IN (TABLE ids))").await;
+    assert_eq!(state_of(&db, "CREATE TABLE lasting CLONE own").await, "0A000");
 }
