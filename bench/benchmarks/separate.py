@@ -40,6 +40,7 @@ from benchmarks.round_trips import lone_works, timed
 
 CLOSE = Path(__file__).resolve().parents[1] / "robustness/close_amid_faults.py"
 HEALTH_TIMEOUT = 300
+PORTS_A_HOST = 100
 # Longer than a small cluster keeps an idle connection.
 PAUSE_SECONDS = 8
 PAUSED_REPEATS = 3
@@ -51,7 +52,8 @@ def prepare(args: argparse.Namespace) -> None:
     coordinators = [f"h{racks.index(rack)}" for rack in range(3)]
     text = f"cluster_id = {random.getrandbits(62)}\nsegments_per_host = {args.segments_per_host}\ncoordinators = {json.dumps(coordinators)}\n"
     for number, rack in enumerate(racks):
-        text += f'[[hosts]]\nname = "h{number}"\naddress = "{args.machines.format(args.first + number)}"\nport = {args.port}\n'
+        turn, machine = divmod(number, args.hosts // args.hosts_per_machine)
+        text += f'[[hosts]]\nname = "h{number}"\naddress = "{args.machines.format(args.first + machine)}"\nport = {args.port + PORTS_A_HOST * turn}\n'
         text += f'rack = "r{rack}"\n' if args.racks else ""
     args.kit.mkdir(parents=True)
     (args.kit / "cluster.toml").write_text(text)
@@ -173,6 +175,7 @@ def main() -> None:
     options[prepare].add_argument("--machines", required=True, help="a machine's address, with {} for its number")
     options[prepare].add_argument("--first", type=int, default=0, help="the first machine's number")
     options[prepare].add_argument("--hosts", type=int, required=True)
+    options[prepare].add_argument("--hosts-per-machine", type=int, default=1)
     options[prepare].add_argument("--racks", type=int)
     options[prepare].add_argument("--segments-per-host", type=int, default=4)
     options[prepare].add_argument("--port", type=int, default=5432)

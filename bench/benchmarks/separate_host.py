@@ -58,13 +58,14 @@ def main() -> None:
     parser.add_argument("kit", type=Path, help="the folder that `separate.py prepare` made")
     parser.add_argument("--ledgerline", required=True, help="the program")
     parser.add_argument("--address", required=True, help="this machine's")
+    parser.add_argument("--nth", type=int, default=0, help="which of its hosts, from 0, if it has several")
     parser.add_argument("--dir", type=Path, required=True, help="a folder for the host's data")
     parser.add_argument("--record", type=Path, required=True)
     args = parser.parse_args()
 
     config = shutil.copytree(args.kit, args.dir / "settings", dirs_exist_ok=True) / "cluster.toml"
     (config.parent / "secrets/member.toml").chmod(0o600)
-    name = next(host["name"] for host in tomllib.loads(config.read_text())["hosts"] if host["address"] == args.address)
+    name = [host["name"] for host in tomllib.loads(config.read_text())["hosts"] if host["address"] == args.address][args.nth]
     host = subprocess.Popen([args.ledgerline, "host", "--config", config, "--name", name, "--dir", args.dir / "host"])
     signal.signal(signal.SIGTERM, lambda *_: host.terminate())
     processes = Processes(host.pid)
