@@ -67,7 +67,11 @@ impl Scope<'_> {
             ),
             4 => format!("{id}, {few_id} FROM {from} {join} {} ON {few_id} IN ({}, {}){filter}", few.sql, key(), key()),
             5 => {
-                let band = format!("{} BETWEEN {few_id} AND {few_id} + {}", key(), dice.below(3));
+                let key = key();
+                let band = match dice.below(3) {
+                    1 => format!("{key} >= {few_id} AND {key} < {few_id} + 1"),
+                    width => format!("{key} BETWEEN {few_id} AND {few_id} + {width}"),
+                };
                 format!("{id}, {few_id} FROM {from} {join} {} ON {band}{filter}", few.sql)
             }
             6 => format!(
