@@ -12,7 +12,7 @@ No other client was running: [the fault checks](checking-the-promises.md) cover 
 | growth.md | 4 hosts to 6, retire, pause, grow again, retire the leader's host | As written |
 | racks.md | A cluster made by `up`, and real hosts with and without an added one; then a rack of two hosts was killed | A commit after 5.9 s. Two faults, below. |
 | deploy.md | The page's own file, secrets, TLS, metrics, a lost disk, a drain, an added host, an empty replacement, `retire`, `declare-lost` | As written. The systemd unit was not run. |
-| upgrading.md | From 7e1e6aaf forward, back, forward and raised, with that commit's own `examples/nightly` run between the steps | Every night loaded. The console was broken, below. The migration from versions 1 and 2 was left to its tests. |
+| upgrading.md | From 7e1e6aaf forward, back, forward and raised, with that commit's own `examples/nightly` run between the steps | Every night loaded. The console was broken, below. The stopped folder of release 0.1 migrated as written. |
 
 ## What was wrong in the program
 
