@@ -23,7 +23,7 @@ Each was where two features met.
 | Between `upgrade` and `raise-version`, the console showed only an error. | Its first page reads `pg_locks`, which needs version 4. | It leaves the locks out until then. The test of version 3 now asks the console too. |
 | The console drew a retired host in red, and counted "5 of 6" hosts up. | It listed every name in the layout. | It lists the hosts that have a process. |
 | A row's lock looked like a table's `ExclusiveLock`. No list named the database, and the archive's gaps were not shown. | | Mended in the page |
-| `up --racks` was refused for a cluster that `up --hosts` had grown. | The added hosts got no rack. | See [the known issues](../docs/known-issues.md), unless it has gone from there. |
+| `up --racks` was refused for a cluster that `up --hosts` had grown. | The added hosts got no rack. | They get one too. |
 | A host would not restart with a file whose hosts were in two racks, though an added host made the third. | The file is judged by itself. | racks.md says to give every rack by `--rack` instead, which was run. |
 
 ## Does an old program still work?
@@ -37,3 +37,8 @@ ON CONFLICT on one partition, the order of two `nextval`s in a row, and a volati
 Names, links and defaults were right: no link was broken, and every setting that the pages name exists. The false sentences were all on pages about *another* feature.
 greenplum.md still said that PL/pgSQL runs on the coordinator and that two writers of one key do not wait; compatibility.md that there is no CREATE DATABASE; and guide.md that the leader runs all sessions.
 So when a limit is lifted, search every page for it.
+
+## Installing without a checkout
+
+The README's `cargo install --git` ran once, from a `file://` clone of 124d661f, in a folder with no Cargo configuration above it. It took an hour of processor time.
+The program that it installed ran the demo and the README's SQL, and stayed healthy after a query that cannot fit in memory.
