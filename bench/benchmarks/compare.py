@@ -123,7 +123,7 @@ class Comparison:
         except subprocess.SubprocessError as error:
             print(label, type(error).__name__, flush=True)
             return False
-        checked = subprocess.run(check, stdout=subprocess.PIPE, text=True)
+        checked = subprocess.run([*map(str, check)], stdout=subprocess.PIPE, text=True)
         output = checked.stdout + output
         figures = [form.format(found[1]) for form, pattern in FIGURES.items() if (found := re.search(pattern, output, re.M))]
         trouble = re.findall(TROUBLE, output, re.M)
