@@ -23,6 +23,8 @@ const SAFE_HINT_BYTES: u64 = 128 << 10;
 const SYS_CACHESTAT: libc::c_long = 451;
 
 const WARY_READS_AFTER_A_MISS: i32 = 4096;
+/// A slow read may only have lost its processor, as many do on a busy machine. So many are asked about to find out.
+const WARY_READS_AFTER_A_SLOW_READ: i32 = 64;
 
 /// How many more reads will first ask whether their bytes are cached.
 static WARY_READS: AtomicI32 = AtomicI32::new(0);
@@ -184,6 +186,13 @@ pub fn bytes_read_from_disk() -> u64 {
     getrusage(UsageWho::RUSAGE_SELF).map_or(0, |usage| usage.block_reads() as u64 * SECTOR_BYTES)
 }
 
+/// How many pages of files the kernel has ever evicted because the machine, or some cgroup, was short of memory.
+/// Before Linux 5.8 it does not say.
+pub fn pages_reclaimed() -> Option<u64> {
+    let counters = std::fs::read_to_string("/proc/vmstat").ok()?;
+    counters.lines().find_map(|line| line.strip_prefix("pgsteal_file ")?.parse().ok())
+}
+
 /// Returns the stretches from one missing page to another in which no more than `longest` pages on end are cached.
 fn islands(is_cached: &[bool], longest: usize) -> Vec<Range<usize>> {
     let missing: Vec<usize> = (0..is_cached.len()).filter(|&page| !is_cached[page]).collect();
@@ -216,8 +225,10 @@ pub fn read_exact_at(file: &Arc<File>, buffer: &mut [u8], offset: u64) -> io::Re
     if is_missing && outcome.is_ok() {
         disk_traffic::note_read();
     }
-    if time_waited_for_disk() > waited_before && (is_missing || !is_wary) {
+    if is_missing {
         note_miss();
+    } else if !is_wary && time_waited_for_disk() > waited_before {
+        WARY_READS.fetch_max(WARY_READS_AFTER_A_SLOW_READ, Relaxed);
     }
     outcome
 }
