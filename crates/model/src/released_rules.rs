@@ -1,4 +1,4 @@
-//! The rules that each release had. Any other rule is off until the cluster version reaches [`NEWEST`].
+//! The rules that each release added. Any other rule is off until the cluster version reaches [`NEWEST`].
 //!
 //! A list is added when a release is made, and a new rule goes in none of them.
 
@@ -34,9 +34,21 @@ const IN_V3: RuleSet = RuleSet::of(&[
     DeferredMotionWakeups, MotionCollectors, LargeMotionAllowances, CommonSubexpressions, RegexShortcuts,
 ]);
 
+#[rustfmt::skip]
+const IN_V4: RuleSet = RuleSet::of(&[
+    EqualitiesToList, CompiledFunctions, AsOfJoin, RunningAggregate, ExistsToExtreme, RowInByNullPatterns, SplitScales,
+    SharedDistinctArgument, BarrierRemoval, NullSafeEquality, ArrayJoin, LimitBeforeJoin, LimitBeforeUnion,
+    WindowMerging, ScanHandover, NullableKeyColocation, OuterJoinReassociation, MagicSets, UnreadJoinReduction,
+    HashedTableBroadcast, TableBroadcastFallback, ObservedHotKeys, PartitionedJoinRounds, StageMirroring,
+    RecursionKeepsTable, DescriptionsLast, CommonKeyGroupSplit, ReadAhead, SharedScans, ScanEviction,
+    DisjointBandLookup, UnreadJoinBypass, GroupKeyRuns, ConditionalAggregates, PackedIdentifiers, HostRouting,
+    WeightedRedistribution,
+]);
+
 impl Rule {
     /// The cluster version that introduced the rule.
     pub fn since(self) -> FormatVersion {
-        if IN_V3.contains(self) { FormatVersion::V3 } else { NEWEST }
+        let releases = [(IN_V3, FormatVersion::V3), (IN_V4, FormatVersion::V4)];
+        releases.into_iter().find(|(rules, _)| rules.contains(self)).map_or(NEWEST, |(_, version)| version)
     }
 }

@@ -49,7 +49,7 @@ pub const OLDEST_SERVED: FormatVersion = FormatVersion::V3;
 /// The version of whatever no release has.
 pub const NEWEST: FormatVersion = FormatVersion::V4;
 /// The forms of this version and earlier ones are frozen, and have golden bytes.
-pub const LAST_RELEASED: FormatVersion = FormatVersion::V3;
+pub const LAST_RELEASED: FormatVersion = FormatVersion::V4;
 
 #[cfg(not(feature = "next-format"))]
 pub const SUPPORTED: VersionRange = VersionRange { oldest: OLDEST, newest: NEWEST };

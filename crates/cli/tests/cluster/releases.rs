@@ -78,14 +78,15 @@ fn edit_config(cluster: &Cluster, edit: impl FnOnce(&mut ClusterConfig)) {
 /// `answers.txt` has each query, and then the rows that the release itself gave.
 pub async fn check_contents(session: &Session, release: &str) {
     let answers = fs::read_to_string(folder_of(release).join("answers.txt")).unwrap();
+    // Below version 4 every foreign key was a hint, and did not say so.
+    let had_only_hints = release.starts_with("crashed/") || ["0.1", "220bd883", "0.2"].contains(&release);
     for paragraph in answers.trim_end().split("\n\n") {
         let lines: Vec<_> = paragraph.lines().collect();
-        // Below version 4 every foreign key was a hint, and did not say so.
-        let rows = session.rows(lines[0]).await;
-        for key in rows.iter().filter(|row| row.contains("FOREIGN KEY")) {
+        let mut rows = session.rows(lines[0]).await;
+        for key in rows.iter_mut().filter(|row| had_only_hints && row.contains("FOREIGN KEY")) {
             assert!(key.contains(" NOT ENFORCED"), "{release}: {key}");
+            *key = key.replace(" NOT ENFORCED", "");
         }
-        let rows: Vec<_> = rows.iter().map(|row| row.replace(" NOT ENFORCED", "")).collect();
         assert_eq!(rows, lines[1..], "{release}: {}", lines[0]);
     }
 }

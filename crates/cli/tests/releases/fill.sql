@@ -105,3 +105,22 @@ CREATE TABLE freight.share (shipper int, part numeric CHECK (part > 0) NO INHERI
 ALTER TABLE freight.share ADD FOREIGN KEY (shipper) REFERENCES freight.shipper ON DELETE SET NULL (shipper) NOT VALID;
 INSERT INTO freight.share SELECT n, (n / 7.0) * (n / 11.0) * (n / 13.0) FROM generate_series(1, 20) n;
 CREATE WRITABLE EXTERNAL TABLE freight.outbox (n int) LOCATION ('outbox') FORMAT 'CSV';
+
+-- What format version 4 added.
+CREATE DATABASE sales OWNER alice;
+CREATE RESOURCE GROUP adhoc WITH (CPU_WEIGHT = 50, CONCURRENCY = 10, STATEMENT_TIMEOUT = '20min');
+CREATE ROLE bob BYPASSRLS RESOURCE GROUP adhoc;
+CREATE TABLE freight.parcel (
+    id bigint PRIMARY KEY, label bigint UNIQUE, shipper int REFERENCES freight.shipper ON DELETE CASCADE DEFERRABLE,
+    depot int UNIQUE NOT ENFORCED, booked date, note text CHECK (TRIM(note) <> '')
+) DISTRIBUTED BY (id);
+INSERT INTO freight.parcel
+SELECT n, n * 7919 % 50021, n % 20 + 1, CASE WHEN n % 100 = 0 THEN n ELSE 1 END, date '2024-01-01' + n / 5000, 'ok'
+FROM generate_series(1, 50000) n;
+ALTER TABLE freight.parcel ENABLE ROW LEVEL SECURITY;
+CREATE POLICY first_shippers ON freight.parcel TO readers USING (shipper IN (SELECT id FROM freight.shipper WHERE id < 3));
+GRANT SELECT (id, shipper) ON freight.parcel TO readers;
+CREATE VIEW freight.few_parcels WITH (security_barrier) AS SELECT id FROM freight.parcel WHERE id < 3;
+SELECT ledgerline.keep_snapshot('released') \g /dev/null
+DELETE FROM freight.parcel WHERE id % 2 = 0;
+CREATE TABLE freight.twin CLONE freight.parcel FOR SYSTEM_TIME AS OF 'released';
