@@ -141,6 +141,7 @@ class Lane:
     def adopt_rows(self) -> None:
         """Begins anew from what the cluster has."""
         self.db = self.connect_to(self.run.dsn)
+        self.model.rollback()
         self.model.execute(f"TRUNCATE {', '.join(TABLES)}")
         for table in TABLES:
             columns = {"hot": f"id, c{self.number}", "claim": "lane, ref"}.get(table, COLUMNS)

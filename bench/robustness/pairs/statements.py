@@ -75,8 +75,10 @@ class Statements:
         low, high = self.span()
         rows: list[tuple[object, ...]] = [(key, self.lane, None, key % DAYS, low % 90, "given") for key in {self.key() for _ in range(4)}]
         upsert = "" if table == "bag" else f"ON CONFLICT (id) DO UPDATE SET v = {table}.v + excluded.v, day = excluded.day"
+        # PostgreSQL checks a key row by row, so a MERGE must not both free a value and take it.
+        frees_no_other = " AND coalesce(t.ref, t.id) = t.id" * (table == "parent")
         merge = (
-            f"MERGE INTO {table} t USING ({self.source(table)}) s ON t.id = s.id WHEN MATCHED AND t.v % 3 = 0 THEN DELETE "
+            f"MERGE INTO {table} t USING ({self.source(table)}) s ON t.id = s.id WHEN MATCHED AND t.v % 3 = 0{frees_no_other} THEN DELETE "
             "WHEN MATCHED THEN UPDATE SET v = t.v + 1, day = s.day "
             f"WHEN NOT MATCHED THEN INSERT ({COLUMNS}) VALUES (s.id, s.lane, s.ref, s.day, s.v, s.note)"
         )
