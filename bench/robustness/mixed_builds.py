@@ -34,6 +34,8 @@ import rig
 HOSTS = ["h0", "h1", "h2"]
 RETRYABLE = {"40001", "57P01", "57P03"}
 STAGE_SECONDS = 4
+# 7e1e6aaf mostly refuses this, but by itself gave these right rows in 2 runs of 18.
+OLD_ALSO_GIVES = {"SELECT * FROM (SELECT id, stop(-id) FROM t) q WHERE id IN (SELECT n FROM leg);": [repr((n, False)) for n in range(1, 9)]}
 numbers = itertools.count(1)
 acknowledged = set()
 drawn = []
@@ -278,6 +280,8 @@ def by_scripts(old, new, pattern):
                 if through == "new" and "pg_get_constraintdef" in sql and isinstance(mixed, list):
                     # Until the raise a foreign key is a hint, and only the new program says so.
                     mixed = [row.replace(" NOT ENFORCED", "") if "FOREIGN KEY" in row else row for row in mixed]
+                if through == "old" and sql in OLD_ALSO_GIVES and mixed == OLD_ALSO_GIVES[sql]:
+                    continue
                 # What both refuse may instead have to wait for the raise. Any other outcome is a fault.
                 if mixed == HUNG or was == will_be != mixed and (was, mixed) != ("0A000", "55000"):
                     if isinstance(mixed, list) and isinstance(was, list):
