@@ -369,8 +369,9 @@ impl Round {
                     self.try_as_view(&statement.sql, tally).await;
                 }
                 if statement.is_explained {
-                    must(&mut self.ours, "BEGIN").await;
                     let sql = crate::programs::query_of(&statement.sql).unwrap_or(&statement.sql);
+                    let definition = &statement.sql[..statement.sql.len() - sql.len()];
+                    must(&mut self.ours, &format!("BEGIN; {definition}")).await;
                     tally.count_rules(self.ours.rules_fired_by(sql).await);
                     must(&mut self.ours, "ROLLBACK").await;
                 }
