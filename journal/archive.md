@@ -85,4 +85,7 @@ There is one, of a development build on a busy machine, with everything in the p
 A segment's peak resident size was 51 MiB before the copy and 68 MiB after it. The restore took 2.1 s, and peaked at 74 MiB.
 
 `archiving.py --rows 30000000 --via sql --decks 3` was later run once, on a release build and an idle machine of 32 cores. The close kept 95.3% of its rate, but its two runs without an archive differed by 4%.
-A backup of 510 MB reached 92% of a plain copy's speed, and a restore 68%. Both took half a second or less, so they say little. Nothing has been measured at the target's size.
+A backup of 510 MB reached 92% of a plain copy's speed, and a restore 68%. Both took half a second or less, so they say little.
+
+At 100 million events, 124d661f restored 1,683 MB in 1.41 s, which was 65% of a plain copy's speed. A restore ended by waiting for the timeline's first page, which a task wrote at its next check, up to 250 ms later.
+It now writes that page itself, and took 1.17 s. [The manual](../docs/backup.md#speed) has the figures. Fetching several files at once was not tried.

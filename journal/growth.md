@@ -8,7 +8,7 @@ segments, so 12 segments on 5 hosts left two hosts with three primaries, and eve
 The least that can move from *n* segments to *m* is (*m* − *n*) / *m* of the rows, which the consistent hash already gave. One unpartitioned table may have a terabyte on each
 segment, so a table cannot move in one transaction, and nor can a partition.
 
-All figures are from single runs on one 32-core machine with a load average of 100 to 220. Processor time and bytes can be compared. Rates show only large effects.
+Unless a section says otherwise, figures are from single runs on one 32-core machine with a load average of 100 to 220. Processor time and bytes can be compared. Rates show only large effects.
 
 ## Tablets, or re-hashing
 
@@ -116,6 +116,22 @@ A move began under an exclusive lock, and gave up on that after 2 s. Loads that 
 After that wait has failed, the table now changes state under a lock that only DDL conflicts with, and the mover waits for the transactions that held a lock on it then, as an online change of schema does.
 Going straight to the new width would be wrong: an open writer checks a key only on the segment where it put the row, and a new one puts the same key elsewhere. So the table first becomes `Moving` to the width that it has.
 The exclusive lock is still tried first, since under it no open REPEATABLE READ writer fails.
+
+## At 100 million events
+
+`growth.py --rows 100000000` ran three times on an idle machine of 32 cores. The aims were 70% of the close's rate during a move, and the rate of a loaded cluster after it.
+
+| | Growing | Shrinking | At the end, of the loaded cluster's rate | Cores at work then |
+| --- | ---: | ---: | ---: | ---: |
+| 124d661f, `--seconds 12` | 77% | 64% | 73% | 23 |
+| 124d661f, `--seconds 30 --faults` | 61% | 62% | 64% | 22 |
+| 0743f936, the same | 68% | 71% | 88% | 28 |
+
+The first guess was that moved rows prune worse. But a query took about the same processor time, and cores were idle. A copy's threads were the cores over the machine's primaries, rounded down: 32 / 12 gave two, where the loaded cluster had three.
+The share is now rounded up. The last row has other changes too, which sped up both clusters.
+
+Both aims are still missed. The newer copies now have three threads against four, which probably explains the end, but no run has had equal numbers. That needs a pool that follows the layout, and matters only where hosts share a machine.
+A move at the default throttle of 50% adds about a third to a query's processor time, which leaves 76% before any fault. A lower throttle was not measured.
 
 ## What is left
 
