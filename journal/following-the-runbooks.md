@@ -26,6 +26,9 @@ Each was where two features met.
 | `up --racks` was refused for a cluster that `up --hosts` had grown. | The added hosts got no rack. | They get one too. |
 | A host would not restart with a file whose hosts were in two racks, though an added host made the third. | The file is judged by itself. | racks.md says to give every rack by `--rack` instead, which was run. |
 
+A later change had `restore --table` match roles by id if the archive bore the cluster's own id, so that a renamed role keeps its policies. But an operator who rebuilds a lost cluster
+uses the same file, and so the same id. There a table's grant went to whichever role was created first. An archive is now the cluster's own only if the log knows the term that wrote the record.
+
 ## Does an old program still work?
 
 The 6,877 statements of 7e1e6aaf's SQL scripts were sent to a new cluster of each build. Of the 5,400 that the old one accepts, 248 gave other rows or an error.

@@ -215,9 +215,12 @@ impl Leader {
         let last = archive.last_record(state.last.map(|last| last.record)).await?;
         // A deposed leader must not take its successor for another cluster.
         self.require_current_log().await?;
-        let is_known =
-            |last: &Record| self.applied().state.knows(Watermark { applied: last.through, txn: last.writer });
-        if last.as_ref().is_none_or(is_known) { Ok((archive, last)) } else { Err(archive.taken()) }
+        if last.as_ref().is_none_or(|last| self.has_written(last)) { Ok((archive, last)) } else { Err(archive.taken()) }
+    }
+
+    /// The cluster's id cannot tell this, since a cluster that is founded anew from the same file has the same id.
+    pub(crate) fn has_written(&self, record: &Record) -> bool {
+        self.applied().state.knows(Watermark { applied: record.through, txn: record.writer })
     }
 
     async fn run_round(&self, wants_base: bool, may_be_retry: bool) -> Result<Archived> {

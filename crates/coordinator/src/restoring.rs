@@ -210,7 +210,7 @@ impl Leader {
             let catalog = archive.snapshot(&source).await?.catalog;
             if let Some(choice) = &call.table {
                 // This finds now whatever would keep the table from being created at the end.
-                self.table_definition(&source, &catalog, choice).await?;
+                self.table_definition(archive, &source, &catalog, choice).await?;
             }
             let mut id_count = catalog.restored_id_count().max(1);
             let mut kept = Vec::new();
@@ -270,7 +270,7 @@ impl Leader {
                 let archived = plan.catalog.within_named(&choice.database)?;
                 let foreign_keys = &archived.restorable_table(&choice.name)?.foreign_keys;
                 report.foreign_keys_left_out = foreign_keys.iter().map(|key| key.name.clone()).collect();
-                let definition = self.table_definition(&restore.source, &plan.catalog, choice).await?;
+                let definition = self.table_definition(archive, &restore.source, &plan.catalog, choice).await?;
                 self.create_table(restore, definition, run).await?;
             }
             None => {
@@ -334,11 +334,13 @@ impl Leader {
     /// The changes that create a table of the archive's catalog here, and what they take for granted.
     async fn table_definition(
         self: &Arc<Self>,
+        archive: &Archive,
         source: &RestoreSource,
         archived: &Catalog,
         choice: &TableChoice,
     ) -> Result<(Vec<CatalogChange>, Vec<Premise>)> {
-        let is_own_archive = source.cluster == self.log.peers.config.cluster_id;
+        let is_own_archive = source.cluster == self.log.peers.config.cluster_id
+            && self.has_written(&archive.record(source.record).await?);
         let leader = self.clone();
         let archived = archived.within_named(&choice.database)?;
         let TableChoice { name, new_name, database } = choice.clone();

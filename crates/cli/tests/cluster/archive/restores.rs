@@ -249,6 +249,19 @@ async fn one_table_comes_back_beside_the_others_and_overwrites_none() {
     assert_eq!(session.value(facts).await, "101|EUR|What was paid|t");
     assert_eq!(session.value("SELECT has_table_privilege('stranger', 'books.payment', 'SELECT')").await, "f");
     assert!(session.error("DROP FUNCTION twice").await.starts_with("2BP01"));
+
+    // So has a cluster that is founded anew from the first one's file.
+    cluster.down().await;
+    for host in &cluster.config().hosts {
+        fs::remove_dir_all(cluster.dir().join(&host.name)).unwrap();
+    }
+    cluster.up().await;
+    let session = cluster.connect().await;
+    session.run("CREATE ROLE stranger; CREATE ROLE clerk; CREATE SCHEMA books").await;
+    session.run("CREATE FUNCTION twice(n bigint) RETURNS bigint LANGUAGE sql AS 'SELECT 2 * n'").await;
+    succeeds(&cluster, &latest).await;
+    assert_eq!(session.value(facts).await, "101|EUR|What was paid|t");
+    assert_eq!(session.value("SELECT has_table_privilege('stranger', 'books.payment', 'SELECT')").await, "f");
 }
 
 #[tokio::test]
