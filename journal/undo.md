@@ -75,4 +75,9 @@ A table of 100 million rows of two integers was cloned in 27 ms, and came back f
 
 With 128 MiB a segment, 6,000 commits of 20 files each went on beside an idle snapshot. There is room for 85,000 files.
 
-These have not been measured: three million commits in a real undo log, the cost to the close, and the time to rebuild a copy with a large history.
+On a release build of 124d661f and an idle machine, `undo.py --rows 100000000` cloned that table in 10 ms, and brought it back in 11 ms.
+
+`long_history.py --days 35 --writers 24` ran on that build, on a machine with a load of 150 to 400. After 30 "days", which are 2.6 million commits, history took 3.7 GB on all copies.
+A segment had peaked at 79 MiB of its 256, and a coordinator at 153 MiB. After three days those were 74 and 142.
+
+These have not been measured: the cost to the close and the time to rebuild a copy with a large history.
