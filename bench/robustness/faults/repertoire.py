@@ -408,7 +408,9 @@ class Fault:
         fault = self.rig.without_free_ports(host) if how == "no ports" else self.rig.failing_new_connections(host, how)
 
         def is_relieved():
-            return all(it["host"] != host for it in self.rig.status()["processes"] if it["role"] in ("coordinator", "primary"))
+            """Having no role is not enough to show that it was found out, since writers may have kept its roles away after the last fault."""
+            status = self.rig.status()
+            return not status["healthy"] and all(it["host"] != host for it in status["processes"] if it["role"] in ("coordinator", "primary"))
 
         with self.serving_everyone(workload), fault:
             if not wait_for(is_relieved, PROMISED_RECOVERY, every=0.5):
