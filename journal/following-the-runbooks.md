@@ -39,7 +39,7 @@ ON CONFLICT on one partition, the order of two `nextval`s in a row, and a volati
 
 Names, links and defaults were right: no link was broken, and every setting that the pages name exists. The false sentences were all on pages about *another* feature.
 greenplum.md still said that PL/pgSQL runs on the coordinator and that two writers of one key do not wait; compatibility.md that there is no CREATE DATABASE; and guide.md that the leader runs all sessions.
-So when a limit is lifted, search every page for it.
+So when a limit is lifted, search every page for it. compatibility.md also had no list of the types, and lacked some twenty statements that are refused, such as renaming a schema.
 
 ## Installing without a checkout
 
