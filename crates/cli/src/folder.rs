@@ -111,11 +111,17 @@ impl ClusterFolder {
         let folders = |config: &ClusterConfig| -> Vec<_> {
             config.host_ids().map(|host| (host, HostFolder(dir.join(&config.host(host).name)))).collect()
         };
-        let founders = ClusterFolder::with_hosts(dir, config.clone(), folders(&config));
-        // `up` makes the folder of each host that it adds. One that `gp_add_host` has added may be anywhere.
-        let mut hosts = folders(&founders.config);
-        hosts.retain(|(host, folder)| usize::from(host.0) < config.hosts.len() || folder.0.is_dir());
-        ClusterFolder::with_hosts(dir, config, hosts)
+        let mut cluster = ClusterFolder::with_hosts(dir, config.clone(), folders(&config));
+        // An added host may have heard of a later one before any founder has.
+        loop {
+            // `up` makes the folder of each host that it adds. One that `gp_add_host` has added may be anywhere.
+            let mut hosts = folders(&cluster.config);
+            hosts.retain(|(host, folder)| usize::from(host.0) < config.hosts.len() || folder.0.is_dir());
+            if hosts.len() <= cluster.hosts.len() {
+                return cluster;
+            }
+            cluster = ClusterFolder::with_hosts(dir, config.clone(), hosts);
+        }
     }
 
     fn with_hosts(dir: &Path, file: ClusterConfig, hosts: Vec<(HostId, HostFolder)>) -> ClusterFolder {
@@ -390,4 +396,24 @@ pub fn replace_file(path: &Path, text: &str) -> Result<()> {
     file.sync_all()?;
     fs::rename(draft, path)?;
     Ok(File::open(dir)?.sync_all()?)
+}
+
+#[cfg(test)]
+mod tests {
+    use protocol::VersionedLayout;
+
+    use super::*;
+
+    #[test]
+    fn a_host_is_played_though_only_another_added_one_has_heard_of_it() {
+        let dir = tempfile::tempdir().unwrap();
+        let config = |hosts| ClusterConfig::loopback(model::ClusterId(1), hosts, 1, 5432).unwrap();
+        ["h0", "h3", "h4"].iter().try_for_each(|host| std::fs::create_dir(dir.path().join(host))).unwrap();
+        for (host, hosts_known) in [("h0", 4), ("h3", 5)] {
+            let known =
+                VersionedLayout { version: u64::from(hosts_known), layout: Arc::new((&config(hosts_known)).into()) };
+            layout_file::write(&dir.path().join(host), &known).unwrap();
+        }
+        assert_eq!(ClusterFolder::with_every_host(dir.path(), config(3)).hosts.len(), 5);
+    }
 }
