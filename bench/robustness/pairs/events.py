@@ -20,6 +20,7 @@ from .schema import OWN_TABLES
 MAX_HOSTS = 8
 COMMAND_SECONDS = 300
 SECOND_PORT = 14000
+OUTCOME_UNKNOWN = "before a failover or a time-out"
 GROUPS = "SELECT rolname, rsgname FROM pg_roles r JOIN pg_resgroup g ON g.oid = rolresgroup ORDER BY 1"
 
 
@@ -29,6 +30,8 @@ class Failed(Exception):
 
 def command(cluster: Cluster, *words: str) -> None:
     done = cluster.command(*words, timeout=COMMAND_SECONDS)
+    if done.returncode and OUTCOME_UNKNOWN in done.stderr:
+        done = cluster.command(*words, timeout=COMMAND_SECONDS)
     if done.returncode:
         raise Failed(f"{' '.join(words)}: {done.stderr}")
 

@@ -321,7 +321,9 @@ class Lane:
         deadline = time.monotonic() + STATEMENT_SECONDS
         while time.monotonic() < deadline:
             try:
-                if self.db.closed:
+                # A batch that fails as it ends can leave psycopg in pipeline mode for good.
+                if self.db.closed or self.db.pgconn.pipeline_status:
+                    self.db.close()
                     self.db = self.connect_to(self.run.dsn)
                 self.db.rollback()
                 self.db.execute("RESET ROLE" + "; RESET ledgerline.as_of" * (not self.run.is_version_3))
