@@ -4,6 +4,7 @@
 //! before fetching it has a *partial* chunk. Damage becomes one or the other. An index comes first, since reads can take
 //! the files from the other copy.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Read, Seek, SeekFrom};
 use std::sync::Arc;
@@ -124,11 +125,31 @@ impl Store {
 
     /// Gives a partial chunk the files that this copy has elsewhere, and returns the others. If there are none, it is whole.
     pub fn complete_chunk(&self, chunk: &Chunk) -> Result<Vec<Arc<FileRecord>>> {
+        let mut lacking = self.link_into_chunk(chunk, false)?;
+        if lacking.is_empty() {
+            // No scrub has read a file that came from a chunk whose index was damaged.
+            lacking = self.link_into_chunk(chunk, true)?;
+        }
+        if lacking.is_empty() {
+            chunk.note_whole(self.files().disk())?;
+        }
+        Ok(lacking)
+    }
+
+    /// Returns the files that are still missing, or damaged.
+    fn link_into_chunk(&self, chunk: &Chunk, verifies: bool) -> Result<Vec<Arc<FileRecord>>> {
         let mut lacking = Vec::new();
+        let mut verified = BTreeSet::new();
         for frame in chunk.frames()? {
             for file in frame?.data_files()? {
                 let path = chunk.path_of(file.id);
                 let is_here = path.try_exists()? || self.files().link(file.id, &path).is_ok();
+                if verifies
+                    && verified.insert(file.id)
+                    && !files::is_sound_on_disk(&path, file.length, file.checksum, &mut |_| {})
+                {
+                    chunk.damaged_files.lock().insert(file.id);
+                }
                 if !is_here || chunk.damaged_files.lock().contains(&file.id) {
                     file.summary.place(self.pages());
                     lacking.push(file);
@@ -137,9 +158,6 @@ impl Store {
         }
         lacking.sort_by_key(|file| file.id);
         lacking.dedup_by_key(|file| file.id);
-        if lacking.is_empty() {
-            chunk.note_whole(self.files().disk())?;
-        }
         Ok(lacking)
     }
 
