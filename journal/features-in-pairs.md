@@ -41,3 +41,8 @@ would make a table impossible to undrop once a function of its checks had been d
 
 **A damaged file** is fetched by the archive's round itself. A first version waited five seconds for the background repair, which fails on a busy machine and
 wastes that time when both copies are damaged.
+
+## On feba0023
+
+The driver found two more. `up --hosts` returned without starting a host that only another added host had heard of, which is mended.
+And a clone of the past gave XX001 for a file that was damaged on one copy. That is open: `storage::statement` copies a file that it cannot link, and then checks it without asking the other copy.
