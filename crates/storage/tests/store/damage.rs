@@ -7,9 +7,10 @@ use std::path::Path;
 
 use ledgerline_storage::{FileCounts, Store, last_scrub};
 use model::CommitNumber;
+use protocol::{ClusterLayout, ClusterState, HistoryOrder, LiveStorages};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
-use crate::folder::{Folder, IDENTITY, compact, delete, insert, many_rows};
+use crate::folder::{Folder, IDENTITY, TABLE, compact, delete, insert, many_rows};
 
 fn with_files(count: i64) -> (Folder, Vec<u8>) {
     let folder = Folder::new();
@@ -173,4 +174,42 @@ async fn a_log_that_is_moved_into_place_under_a_running_copy_is_not_replaced() {
     folder.store.refresh_log();
     assert!(folder.store.flushed().await.is_err());
     assert_eq!(folder.restart_after(|_| {}).store.applied(), CommitNumber(1));
+}
+
+#[test]
+fn history_whose_index_is_fetched_again_is_not_whole_until_its_damaged_files_are_too() {
+    let (folder, _) = with_files(2);
+    let store = &folder.store;
+    let log = store.files().undo_log();
+    let mut heartbeat =
+        ClusterState::new(ClusterLayout::regular(3, 1, 3)).heartbeat(IDENTITY.segment, Default::default(), None, None);
+    let retired = folder.data_files().remove(0);
+    let sound = fs::read(&retired).unwrap();
+    heartbeat.horizon = folder.autocommit(|it| compact(it, 1_000_000));
+    flip_a_bit(&retired, 100);
+    heartbeat.live_storages = Some(LiveStorages { sweep: 1, storages: vec![TABLE], ..LiveStorages::default() });
+    heartbeat.history = Some(HistoryOrder { sweep: 1, floor: CommitNumber(0) });
+    store.follow_horizon(&heartbeat, true);
+    store.tidy().unwrap();
+    let [chunk] = log.offered()[..] else { panic!("the compacted files were not kept") };
+    let index = log.read_index(chunk, 0, 1 << 20).unwrap();
+    let chunk_folder = fs::read_dir(folder.dir.path().join("history"))
+        .unwrap()
+        .map(|entry| entry.unwrap().path())
+        .find(|path| path.is_dir());
+    flip_a_bit(&chunk_folder.unwrap().join("index"), index.len() as u64 / 2);
+    store.scrub(&mut |_| {}).unwrap();
+    assert!(log.offered().is_empty());
+
+    let draft_of = |bytes: &[u8]| {
+        let mut draft = store.files().draft().unwrap();
+        draft.append(bytes).map(|()| draft).unwrap()
+    };
+    store.adopt_chunk(chunk, &draft_of(&index)).unwrap();
+    let repaired = log.partial_chunks().remove(0);
+    let lacking = store.complete_chunk(&repaired).unwrap();
+    assert_eq!(lacking.len(), 1);
+    store.add_to_chunk(&repaired, &lacking[0], &draft_of(&sound)).unwrap();
+    assert!(store.complete_chunk(&repaired).unwrap().is_empty());
+    assert!(log.partial_chunks().is_empty());
 }
