@@ -13,7 +13,7 @@ One machine of 32 cores cannot answer these: its hosts share caches and cores, n
 The first four take 54 machines of 2 cores, two for clients, and a few that work out DuckDB's answers and are then given back. The last takes machines of one core.
 
 [docs/scale.md](../../docs/scale.md) has the final figures and the commands. **The first four aims were missed**: 61% and 58%; 1.25 times; 1.6 to 2.2 times; and 18.2 s.
-The close was right on 192 machines. A request for 1,000 was refused, and 500 were the most to be had. In all this took 314 core-hours.
+The close was right on 192 machines. A request for 1,000 was refused, and 500 were the most to be had. In all this took 332 core-hours.
 
 ## At first, 48 machines were slower than with 0.2.2
 
@@ -27,7 +27,7 @@ This was another set of machines than the final one, and a slower one. Each figu
 | and without `large_key_filter` | | 14,438 | |
 | and without `host_routing` | | 15,301 | |
 
-The answers on 48 machines of the first two lines were checked, and right. The others were not checked.
+Every answer that was kept was right. The records of three of the runs on 6 machines were overwritten.
 
 **The cluster believed that its page cache was full, with 6 GB free.** These VMs' kernel gives back pages that have been idle. A segment took that loss for the cache's limit, and began to evict its own data.
 One such segment of 192 puts the coordinator in its mode for data on disk: no mirror is read, and admission stops learning which queries are short. The clue was that the slowest machine sent as many bytes as any other, where under 0.2.2 it sent a quarter fewer.
@@ -63,7 +63,7 @@ Not tried: a quicker balancer, packing a table on several segments, and a narrow
 
 ## Racks: a failure, twice
 
-Each rack of 8 was cut off from the other machines and the clients, in the order 5, 0, 1, 2, 3, 4. The close's 1,200 answers were right in each run, and no commit was lost, of 832 and 472 that were acknowledged or rolled back on purpose.
+Each rack of 8 was cut off from the other machines and the clients, in the order 5, 0, 1, 2, 3, 4. The close's 1,200 answers were right in each run, and no commit was lost.
 
 | Seconds without a commit | r5 | r0 | r1 | r2 | r3 | r4 |
 | --- | ---: | ---: | ---: | ---: | ---: | ---: |
@@ -83,7 +83,7 @@ Nothing had to change for the close to finish on 1,000 hosts, with half a core e
 All 2,800, 2,500 and 1,300 answers were right. `status` took 5.8 s among 1,000 hosts, and named just the two that were down.
 
 **On 192 machines, look-ups waited for up to 13 s** while other short queries took 0.7. After a recall, the short lane starts its oldest and its rarest query in turn. One that overflowed the full lane did not end its turn, so the oldest never had one.
-That is mended, with a unit test. 16 hosts on one machine did not show it, and the runs on hundreds of machines were all before the mend.
+That cause was read in the code, and is mended, with a unit test. 16 hosts on one machine did not show the waits, and the runs on hundreds of machines were all before the mend, so it is not confirmed.
 
 **A live host lost its four primaries there**, for 12 s, half a minute after the leader's loss. Its one core was full, and it was a neighbour of the machine that had been destroyed. The leader does not log why it gives a copy up, so that is not explained.
 
@@ -92,3 +92,6 @@ That is mended, with a unit test. 16 hosts on one machine did not show it, and t
 ## One more question
 
 Is the rebuild really what holds up commits when a rack is lost? If so, a `backfill_rate` that suits these machines should end the long gaps, and operators can be told so. That takes the 48 machines for a quarter of an hour.
+
+With 16 MiB/s and feba0023, commits stopped for 5.0, 3.8, 10.1, 10.2, 5.4 and 4.3 s, and reads for 1.5 to 2.9 s. Two whole copies were back within 22 to 27 s, no promise was broken, and the 1,200 answers were right.
+That supports the cause, but does not prove it: it is one run, on fresh machines that were nearer each other and gave 23,053 queries an hour against 21,101. It does not replace the failures, which had the default.
