@@ -65,7 +65,7 @@ pub async fn clone_storages(server: Arc<Server>, call: CloneStorages) -> Result<
     let cloned = blocking(move || Ok(Cloned { rows: statement.clone_storages(&pairs)?, wrote: statement.finish()? }));
     let cloned = cloned.await?;
     if let Some(own) = stamp.own.filter(|own| own.is_mirrored && cloned.wrote) {
-        mirroring::mirror_work(&server, stamp.epoch, own.txn).await;
+        mirroring::mirror_work(&server, stamp.epoch, own.txn).await?;
     }
     Ok(cloned)
 }

@@ -226,7 +226,16 @@ async fn send_write_set(
 ///
 /// It gives up if there is no mirror or the mirror's disk is full, and the next statement tries again. The transaction
 /// then depends on this process alone, and is lost with it.
-pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) {
+/// It fails if this copy was deposed meanwhile. Its successor may lack the statement, which must then be run again.
+pub async fn mirror_work(server: &Server, tenure: Epoch, txn: TxnId) -> Result<()> {
+    send_work(server, tenure, txn).await;
+    match server.replica.borrow().tenure() == Some(tenure) {
+        true => Ok(()),
+        false => Err(SqlError::interrupted(format!("segment {} lost its primary", server.segment))),
+    }
+}
+
+async fn send_work(server: &Server, tenure: Epoch, txn: TxnId) {
     let through = server.store.last_change(txn);
     let mut changes = server.replica.subscribe();
     while let Some(update) = server.store.work_update(tenure, txn, through) {

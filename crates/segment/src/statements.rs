@@ -85,7 +85,7 @@ async fn run_share(
     if wrote {
         compaction::bundle_if_crowded(server, broker, stamp.clone()).await?;
         if let Some(own) = stamp.own.filter(|own| own.is_mirrored) {
-            mirroring::mirror_work(server, stamp.epoch, own.txn).await;
+            mirroring::mirror_work(server, stamp.epoch, own.txn).await?;
         }
     }
     Ok(JobReport { wrote, ..report })
