@@ -155,6 +155,7 @@ impl Sides<'_> {
                 let tests = |part: &Expr, end: &End| matches!(part, Expr::IsNull(it) if is_null_with(&end.value, it));
                 let is_unknown = |arm: &[Expr]| arm.iter().any(|part| ends.iter().any(|end| tests(part, end)));
                 *second != stated_limit
+                    && self.are_opposite(&second.lower.value, &second.upper.value)
                     && tied.iter().all(|(arm, own)| own.contains(second) || is_unknown(arm))
                     && ends.iter().all(|end| end.unless.is_empty())
                     && [lower, ends[0]]
