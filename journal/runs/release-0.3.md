@@ -1,0 +1,102 @@
+# The figures of release 0.3.0
+
+Taken with `bench/benchmarks/compare.py`, apart from the tuning, on fresh VMs of 32 AMD EPYC threads that ran nothing else. Each part had a VM of its own,
+on which each build was made by `cargo build --release`. [docs/performance.md](../../docs/performance.md) has the commands and the ratios.
+Runs are in the order in which they ran, and none is left out. Times are in seconds, and a run's are rounded down.
+
+## In memory: feba0023, seed 193, draw 9193
+
+Ledgerline also had 260 idle sessions. DuckDB had 64 GiB, Hyper 80% of the 128, and each had 40 clients.
+No run of Ledgerline or DuckDB had a wrong or failed answer or a retry. No process passed its cap or restarted.
+In each of Hyper's closes the 96 answers of `carrier_scorecard` differed. At a small size, the difference is an average that it rounds to six decimals.
+
+| Workload | System | Decks | Queries an hour | Run | Short p95 | Writer p95 | Load |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| kestrel, 100 million | feba0023 | 120 | 331,938 | 130 | .021 | .215 | 4.8 |
+| | 7e1e6aaf | 20 | 351,786 | 20 | .025 | .254 | 4.5 |
+| | f58a84e | 4 | 96,922 | 14 | .031 | 5.346 | 3.7 |
+| | DuckDB | 8 | 123,920 | 23 | .364 | | |
+| | Hyper | 8 | 72,676 | 39 | .124 | | |
+| marts_aside, 20 million | feba0023 | 2 | 69,476 | 10 | .641 | .249 | 8.3 |
+| | DuckDB | 2 | 58,112 | 12 | 1.755 | | |
+| | Hyper | 2 | 40,951 | 17 | .895 | | |
+| reconciliation_aside, 20 million | feba0023 | 4 | 177,286 | 8 | .187 | .823 | 4.9 |
+| | DuckDB | 4 | 121,135 | 11 | .719 | | |
+| | Hyper | 4 | 82,264 | 17 | .467 | | |
+| wide_aside, 1 million | feba0023 | 3 | 371,154 | 2 | .252 | .767 | 7.1 |
+| | DuckDB | 3 | 119,976 | 7 | 1.127 | | |
+| | Hyper | 3 | stopped, and not run again | 80 | | | |
+| kestrel | feba0023 | 120 | 275,624 | 156 | .027 | .288 | 5.6 |
+| | 7e1e6aaf | 20 | 308,590 | 23 | .032 | .250 | 6.2 |
+| | f58a84e | 4 | 80,063 | 18 | .033 | 5.852 | 4.3 |
+| | DuckDB | 8 | 97,495 | 29 | .417 | | |
+| | Hyper | 8 | 56,346 | 51 | .780 | | |
+| marts_aside | feba0023 | 2 | 58,109 | 12 | .581 | .238 | 9.5 |
+| | DuckDB | 2 | 43,784 | 16 | 2.299 | | |
+| | Hyper | 2 | 31,752 | 22 | 1.579 | | |
+| reconciliation_aside | feba0023 | 4 | 147,390 | 9 | .202 | .755 | 5.4 |
+| | DuckDB | 4 | 110,303 | 13 | .765 | | |
+| | Hyper | 4 | 79,644 | 18 | .631 | | |
+| wide_aside | feba0023 | 3 | 357,776 | 2 | .247 | .725 | 9.3 |
+| | DuckDB | 3 | 111,080 | 8 | 1.131 | | |
+| kestrel | feba0023 | 120 | 296,367 | 145 | .024 | .239 | 5.2 |
+| | 7e1e6aaf | 20 | 335,726 | 21 | .026 | .186 | 5.2 |
+| | f58a84e | 4 | 93,269 | 15 | .037 | 5.628 | 3.9 |
+| | DuckDB | 8 | 110,883 | 26 | .419 | | |
+
+The VM's processors waited for the host's for 1, 211 and 17 s in the three rounds of `kestrel`, and for 1 and 32 s in those of the others.
+By rounds, the close is 0.94, 0.89 and 0.88 of 7e1e6aaf's, and 2.68, 2.83 and 2.67 times DuckDB's. The goal of 3 by the geometric mean, with no workload under 2, is missed: these four give 1.96.
+`marts_aside` is not wholly unseen: its waits were used to judge [fair shares](../fair-shares.md).
+Time ran out before Hyper's third close, the third round of the others, and `scattered`, `marts`, `skewed` and `dashboards`.
+
+## From disk: 5036e5d5, seed 194, draw 9194
+
+`scattered`, 100 million events, `--ratio 5`. A peer had six clients; no other number was tried. A shorter run has the first decks of the longer one's deal.
+
+| Disk | System | Decks | Queries an hour | Run | MB a query | KB a request | Short p95 | Writer p95 | Load | Run again |
+| --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| 2,000 IOPS | 5036e5d5 | 20 | 44,846 | 160 | 25.1 | 157 | .582 | 3.173 | 10.8 | 0 |
+| 2,000 IOPS | DuckDB | 4 | 36,576 | 39 | 45.4 | 253 | .665 | | | |
+| 150 MB/s | 5036e5d5 | 9 | 29,699 | 109 | 18.1 | 90 | 1.311 | 7.294 | 10.7 | 2 |
+| 150 MB/s | DuckDB | 2 | 10,700 | 67 | 50.3 | 243 | 2.936 | | | |
+| 2,000 IOPS | Hyper | 1 | stopped | 130 | | | | | | |
+| 150 MB/s | Hyper | 1 | stopped | 130 | | | | | | |
+| 150 MB/s | 7e1e6aaf | 1 | 6,801 | 52 | 81.3 | 45 | 3.969 | 29.202 | 29.0 | 0 |
+| 2,000 IOPS | 7e1e6aaf | 1 | 4,006 | 89 | 80.7 | 45 | 8.974 | 54.252 | 29.2 | 0 |
+| 150 MB/s | f58a84e | 1 | 3,710 | 97 | 156.1 | 31 | 55.260 | 96.610 | 24.8 | |
+| 2,000 IOPS | f58a84e | 1 | stopped | 252, with its load | | | | | | |
+| 2,000 IOPS | 5036e5d5 | 20 | 45,282 | 159 | 25.5 | 161 | .493 | 3.705 | 14.1 | 1 |
+| 2,000 IOPS | DuckDB | 4 | 32,753 | 44 | 50.6 | 247 | .795 | | | |
+| 150 MB/s | 5036e5d5 | 9 | 27,311 | 118 | 19.7 | 95 | 1.257 | 9.094 | 10.5 | 6 |
+| 150 MB/s | DuckDB | 2 | 13,334 | 54 | 40.5 | 262 | 2.205 | | | |
+| 2,000 IOPS | 5036e5d5 | 20 | 44,984 | 160 | 25.7 | 161 | .519 | 3.890 | 11.3 | 0 |
+| 2,000 IOPS | DuckDB | 4 | 29,554 | 48 | 54.6 | 243 | .700 | | | |
+| 150 MB/s | 5036e5d5 | 9 | 27,889 | 116 | 19.3 | 90 | 1.213 | 7.599 | 11.2 | 3 |
+| 2,000 IOPS, `--ratio 10` | DuckDB | 3 | 28,364 | 38 | 60.0 | 247 | .998 | | | |
+
+No run of Ledgerline that ended had a wrong or failed answer, a retry, a change of role or a process over its cap. "Run again" counts statements that the server restarted, all because other copies could finish the scan sooner.
+DuckDB's first run failed 4 queries for lack of memory. The medians are 1.37 and 2.32 times DuckDB's; against its best runs, 1.23 and 2.09. The goal is 2, and the writer's p95 misses its goal of 2 s in all six runs.
+[Runs of under a minute](close-from-disk.md), of an earlier build on another seed and mostly on a restarted cluster, gave up to 62,608 on the first disk and a writer's p95 of 1.3 to 3.9. The cause of the difference was not sought.
+
+The four runs of earlier builds were at the same time, each on its own throttled disk, and the VM's processors waited 2,695 s for the host's during those and Hyper's.
+The three that ended were at their disks' limits all the same. f58a84e needs `--scrub-rate=` among the options of `--cold`.
+Time ran out before DuckDB's last run, further rounds of the earlier builds, and Ledgerline at `--ratio 10`.
+
+## Deep segments and wide rows from disk: 5296b10e, seed 187, draw 9187
+
+One run each, with `--ratio 5`, of a build from before the last work on joins, loads and the page cache.
+The guess was that 400 million events would run at a quarter of the rate of 100 million. The one run that ended was far slower than that, so the time limits ended the other three, and there is no ratio.
+DuckDB's first limit includes copying its file to the disk, and Ledgerline's includes the load.
+
+| Data | Disk | System | Decks | Queries an hour | Run | MB a query | KB a request | Short p95 | Writer p95 | Load |
+| --- | --- | --- | ---: | ---: | ---: | ---: | ---: | ---: | ---: | ---: |
+| scattered, 400 million | 2,000 IOPS | DuckDB | 2 | stopped | 220 | | | | | |
+| | 150 MB/s | DuckDB | 1 | stopped | 200 | | | | | |
+| | 2,000 IOPS | 3 hosts of 1 segment | 4 | stopped | 330 | | | | | |
+| | 150 MB/s | 3 hosts of 1 segment | 2 | 3,538 | 203 | 139.9 | 89 | 7.583 | 5.247 | 111.6 |
+| wide_aside, 2 million | 2,000 IOPS | Ledgerline | 2 | 6,394 | 93 | 135.6 | 119 | 44.195 | 18.483 | 30.6 |
+| | | DuckDB | 2 | 7,192 | 73 | 179.8 | 216 | 2.290 | | |
+| | 150 MB/s | Ledgerline | 1 | 8,170 | 36 | 66.3 | 41 | 12.990 | 16.401 | 19.2 |
+
+In the runs that ended, Ledgerline's answers were all right and no role changed. At 400 million, three statements were run again inside the server: two for lack of memory, and one because other copies could finish its scan sooner.
+Of DuckDB's 166 wide queries, 20 were not right. The errors that were seen were for lack of memory, and its rate counts only the queries that it answered.
