@@ -6,12 +6,80 @@
 
 A seed repeats a run only at that run's commit, since each new fault changes the deal.
 
+### da112d48
+
+This is release 0.3.0, but for two small fixes: of a statement whose primary is deposed (48951198), and of a range join's ties (d78cce04). An independent review ran release builds of it and of three earlier commits, at a load of 50 to 400.
+Each run had one cluster and a new seed, and none was repeated. **No row of a live table was lost, doubled or wrong, and no process passed its cap. One file of history was lost, at feba0023, and that is mended.**
+
+*All clients* means those of `--features`, `--undo`, `--policies` and `--audit` at once, with an archive that is then restored. That combination is not in the repository. *Racers* are 15 writers of six hot rows, where `--features` has three.
+
+| Commit | `faults` | Seed | Faults | Worst seconds without reads, and commits | Outcome |
+| --- | --- | ---: | ---: | ---: | --- |
+| da112d48 | `--undo`, with only damaged and emptied disks | 413633 | 11 | 1.9, 3.0 | passed |
+| | `--features` | 279505 | 8 | 1.2, 3.4 | passed |
+| | `--archive`, with ten restores | 810582 | 9 | 2.1, 3.0 | passed |
+| | `--policies` | 839315 | 7 | 1.3, 3.2 | passed |
+| | `--audit` | 715520 | 7 | 1.8, 3.1 | passed |
+| | `--racks --features --only 'lose_rack\|stay_down'` | 534635 | 6 | 1.7, 6.1 | passed |
+| | `--growth` | 436933 | 5 | 1.2, 2.3 | passed |
+| | `--follower` | 590653 | 6 | 5.0, 3.3 | passed |
+| | `--growth`, all clients | 767459 | 5 | 1.2, 2.3 | passed, at a load of 100 |
+| feba0023 | `--soak 60` | 534489 | 116 | 11.3, 12.6 | **failed** (1) |
+| | `--undo` | 535488 | 11 | 4.4, 4.3 | **failed** (2) |
+| | `--archive` | 679685 | 13 | 2.2, 3.8 | passed |
+| | `--follower` | 207737 | 9 | 4.4, 10.4 | passed |
+| | `--growth` | 733821 | 7 | 3.3, 3.8 | passed |
+| 0743f936 | `--cold-scans`, all clients and racers | 445324 | 6 | 3.3, 4.1 | **failed** (3, 4) |
+| | `--growth`, all clients | 646544 | 3 | 3.3, 3.7 | **failed** (5, 6) |
+| | `--audit` | 639733 | 11 | 3.0, 3.8 | passed |
+| | `--features`, mostly with damage and double failures | 790688 | 11 | 5.2, 4.4 | passed |
+| 124d661f | `--cold-scans`, all clients and racers | 955466 | 15 | 5.5, 6.3 | **failed** (4) |
+| | `--growth`, all clients | 105296 | 1 | 1.3, 1.8 | **failed** (5) |
+| | `--growth` | 476894 | 12 | 3.1, 4.6 | **failed** (6) |
+| | `--growth` | 143560 | 9 | 1.7, 2.5 | passed |
+| | `--features` | 633346 | | | no verdict: its disks were deleted by mistake |
+| | `--features` | 358818 | 23 | 11.7, 11.2 | passed |
+| | `--follower` | 964407 | 10 | 2.3, 3.2 | passed |
+| | `--undo` | 558721 | 15 | 2.8, 3.3 | passed |
+| | `--archive` | 461064 | 13 | 2.9, 3.3 | passed |
+| | `--policies` | 753918 | 13 | 3.7, 4.4 | passed |
+| | `--audit` | 457511 | 13 | 2.4, 4.4 | passed |
+| | `--racks --features`, with lost hosts and racks | 898702 | 15 | 2.8, 6.3 | passed |
+| | `--paged --grid-width 3` | 919056 | 11 | 8.3, 3.3 | passed |
+| | `--stalls every_link` | 916506 | | | passed |
+
+Ten faults of `--growth` missed their moment, and struck while the watched table was not moving.
+
+| Other runs | Commits | Outcome |
+| --- | --- | --- |
+| `power_cuts.py`, with 14 cuts and 8 | 124d661f, da112d48 | passed |
+| `failing_bucket.py`, 246 failed requests | The same | passed. It replaces [the scene that failed](#7d264f49), and fails on release 0.2.2 for the same cause. |
+| `caps.py --generated 20 --clients 10` | The same | passed |
+| `caps.py --clients 8` | 124d661f | **one of 72 trials failed** (7). The peaks were 233 MiB and 836. |
+| A primary down for 40 s while its mirror is half rebuilt | 0743f936 | `57P03` throughout, and then every row, in the archive too |
+| The records of [separate machines](separate-machines.md), on 48 to 1,000 hosts | 124d661f to feba0023 | Nothing was lost or wrong. **Both runs of lost racks failed** their limit of 15 s once, with 15.3 and 18.2. |
+
+1. **The soak counts the logbook as creep.** The files rose from 273 to 608, and the disk from 372 MiB to 520. Nothing else crept, and none of 236,000 queries, 1,359 posts and 258 loads was wrong or failed.
+   Near the end, the logbook had 465 files of 220 MiB, which is within its limits. The rest had 260 of 358 MiB, where everything had 251 of 332 MiB after two minutes. The rig is not mended, so no soak of this release has passed.
+2. **History was lost while `healthy` was true** (P6, P71, P85). A host came back with a chunk's index and one of its data files damaged. The scrub passed over the chunk, whose index was then fetched again, and the damaged file was linked into it unchecked.
+   The next pass came 30 s later, just after the other copy's disk had been emptied. d5f501f9 checks every file before it calls a chunk whole. A staged reproduction lost a named snapshot before it, and does not since.
+3. **A fault of the rig.** `fail_new_connections` took a host without roles to have been found out, though writers had kept its roles away since the last fault. So it wanted `healthy` to be false after 6 s, where the cluster took 22. It now waits for both, within the same 60 s.
+4. **A statement that changes several hot rows starves** (P42). It waited for over 40 s while some 65 others committed. By the code, it gives up its rows to end each cycle, and goes to the back of every queue. It now locks the table after four such tries and not 32, but the second run still had waits of 40 s. This is open.
+5. **`rebalance` passed 240 s.** At first, writers that overlapped kept two primaries from going home, which `--max-write-pause` has mended. In the second run, tables were still moving. Commits then took 0.4 s at a load of 335, and the clients had added 91 tables, which is the likely cause.
+6. **A cursor that calls `setval` for hundreds of rows passed 40 s.** Each call waited for a quorum, even on the transaction's own sequence. It no longer does, but at a load of 335 a row still took 27 ms, and one cursor timed out.
+7. **A neighbour's prepared statement got `53200`** beside sessions full of savepoints (P52). By the code, a newcomer may keep nothing once unaccounted memory fills the coordinator's last eighth. Twenty more trials each of 0743f936 and release 0.2.2 did not show it. This is open.
+
+The tests that had changed most since release 0.2.2 were read for weakening, and none had to be restored. The lists of excused differences had become shorter.
+
+- Some statements were dropped from 17 mended reproductions. Nearly all pin PostgreSQL's exact draws, or an error that is not needed, which [the rules of volatile calls](../../docs/volatile-calls.md) do not promise. Two about SELECT INTO are in `sql/as_written.rs`.
+- `time_order.rs` no longer wants blocks to be put together within 8 MiB, since compression now comes first. `long_inserts.rs` checks the stored order only of an INSERT with RETURNING. Both tests are newer than that release.
+
 ### 7d264f49
 
 This is the code of release 0.2.2. An independent review ran the recorded clients and the staged scenes once on a release build of it, with seed 172931: 36,748 commits, 5,064 reads of everything and 58 faults, besides 8 power cuts and 11 faults of `faults --features`.
 **No row of a table was lost, doubled or wrong.** The longest time without a read was 17.3 s, and without a commit 10.0 s. Each record was doctored in 23 ways, and each was caught.
 
-**One scene failed.** Its bucket publishes an export's file and then answers 400, so the export gives 58030 although the file is there. Two reviews judged that the scene's fault, since [a store's outright refusal is believed](../bugs/a-refused-export-of-one-object-is-said-to-be-in-doubt.md). It was not replaced.
+**One scene failed.** Its bucket publishes an export's file and then answers 400, so the export gives 58030 although the file is there. Two reviews judged that the scene's fault, since [a store's outright refusal is believed](../bugs/a-refused-export-of-one-object-is-said-to-be-in-doubt.md). It was [replaced later](#da112d48).
 
 The open bugs of the [README](../../docs/known-issues.md) still break P20, P24, P29, P30, P32, P36, P37, P42, P43, P46, P52 and P57. On an upgraded cluster they break P47 too, and until `raise-version` P3, P17, P18, P25 and P33.
 Every other promise held as it did [at be577a22](#be577a22), whose column in [the list](promises-by-commit.md) is the last. A replayed handshake and passwords across a failover were not checked.
