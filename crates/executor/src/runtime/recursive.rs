@@ -89,7 +89,11 @@ impl Step {
             {
                 self.constant.insert(node.id, Prepared::Join(Arc::new(kept)));
                 self.settled.insert(node.id);
-                input.visit(&mut |below| self.settled.extend([below.id]));
+                input.visit(&mut |below| {
+                    self.settled.insert(below.id);
+                    // No round reads it again, so its memory and files are freed.
+                    self.constant.remove(&below.id);
+                });
             }
         }
         Ok(run.open(&self.plan, self.gang, 1)?.remove(0))
@@ -97,7 +101,8 @@ impl Step {
 
     /// Whether `node` is sure to output the same rows in every round.
     fn is_constant(&self, node: &Node) -> bool {
-        let is_constant_cte = matches!(node.operator, Operator::CteScan { .. }) && self.constant.contains_key(&node.id);
+        let is_constant_cte = matches!(node.operator, Operator::CteScan { .. })
+            && (self.constant.contains_key(&node.id) || self.settled.contains(&node.id));
         let varies = node.operator.properties().varies_between_rounds && !is_constant_cte;
         !varies && node.inputs.iter().all(|input| self.is_constant(input))
     }

@@ -1,7 +1,8 @@
 //! A spilled build side that many small probe sides use in turn, as the rounds of a recursion do.
 //!
 //! To read a whole partition for a few probe rows would make each round cost a fixed share of the table. So the first
-//! such round divides the partition into *pages* by another hash, and it and later ones read only the pages that they need.
+//! such round sorts the partition into *buckets* by another hash, and cuts it into *pages*. It and later rounds read only
+//! the pages that hold their buckets. No page is larger than a batch, so a round's cost does not grow with the table.
 
 use std::ops::Range;
 use std::sync::{Arc, OnceLock};
@@ -9,6 +10,7 @@ use std::sync::{Arc, OnceLock};
 use arrow::array::{ArrayRef, AsArray, Int32Array};
 use arrow::datatypes::Int32Type;
 use memory::{Account, Reservation, SpillBlocks};
+use model::batch::BATCH_ROWS;
 use model::{Batch, Result};
 
 use super::partitions::{Partitions, Splitter};
@@ -18,10 +20,11 @@ use crate::rowset::key::hash_comparable_keys;
 use crate::rowset::partition_store::PartitionRows;
 use crate::stream::Output;
 
-/// One for each bit of a word.
-const PAGES: u32 = u64::BITS;
-/// A smaller partition is as quickly read whole.
-const MIN_PAGED_ROWS: u64 = 2048;
+/// Few enough that most buckets lie within one page.
+const BUCKET_ROWS: u64 = 128;
+const MIN_PAGE_ROWS: u64 = 256;
+/// A partition's pages grow rather than be more than this, until each is a whole batch.
+const MAX_SMALL_PAGES: u64 = 512;
 /// Neither a table nor a split uses this one.
 const SEED: u64 = 1 << 32;
 
@@ -32,9 +35,14 @@ pub struct KeptPartitions {
 }
 
 struct Pages {
-    /// Each block's page, and its place in the file.
-    blocks: Vec<(i32, Range<u64>)>,
+    in_order: Vec<Page>,
     _held: Reservation,
+}
+
+struct Page {
+    first_bucket: i32,
+    last_bucket: i32,
+    place: Range<u64>,
 }
 
 impl KeptPartitions {
@@ -54,7 +62,7 @@ impl KeptPartitions {
         (spec, memory, output): (&JoinSpec, &Account, &Output),
     ) -> Result<PartitionRows> {
         let whole = &self.partitions[partition];
-        if probe.rows() > u64::from(PAGES) / 2 || whole.rows() < MIN_PAGED_ROWS || spec.nulls_equal.is_empty() {
+        if 2 * probe.rows().max(1) * page_rows(whole) > whole.rows() || spec.nulls_equal.is_empty() {
             return Ok(whole.clone());
         }
         let pages = match self.pages[partition].get() {
@@ -64,14 +72,19 @@ impl KeptPartitions {
                 self.pages[partition].get_or_init(|| pages)
             }
         };
-        let mut wanted = 0u64;
+        let pages = &pages.in_order;
+        let mut is_wanted = vec![false; pages.len()];
         for batch in probe.batches() {
-            pages_of(&spec.probe, &batch?).values().iter().for_each(|page| wanted |= 1 << page);
+            for &bucket in buckets_of(&spec.probe, &batch?, whole).values() {
+                let first = pages.partition_point(|page| page.last_bucket < bucket);
+                is_wanted[first..pages.partition_point(|page| page.first_bucket <= bucket)].fill(true);
+            }
+            output.still_working().await;
         }
         let rows = Partitions::new(1, 1, memory);
         let mut splitter = Splitter::new(rows.clone(), memory)?;
-        for (_, place) in pages.blocks.iter().filter(|(page, _)| wanted & 1 << page != 0) {
-            splitter.push(&spec.build, &self.file.read(place.clone())?.widen()?, 0)?;
+        for (page, _) in pages.iter().zip(is_wanted).filter(|(_, is_wanted)| *is_wanted) {
+            splitter.push(&spec.build, &self.file.read(page.place.clone())?.widen()?, 0)?;
             splitter.flush_if_full()?;
             output.still_working().await;
         }
@@ -84,32 +97,39 @@ impl KeptPartitions {
         let mut sorter = Sorter::ascending([width], memory);
         for batch in rows.batches() {
             let batch = batch?;
-            let pages: ArrayRef = Arc::new(pages_of(side, &batch));
-            sorter.push(&Batch::new([batch.columns(), &[pages]].concat(), batch.rows()))?;
+            let buckets: ArrayRef = Arc::new(buckets_of(side, &batch, rows));
+            sorter.push(&Batch::new([batch.columns(), &[buckets]].concat(), batch.rows()))?;
             output.still_working().await;
         }
         let mut sorted = sorter.finish()?;
-        let mut blocks = Vec::new();
+        let page_rows = page_rows(rows) as usize;
+        let mut in_order = Vec::new();
         while let Some(batch) = sorted.next()? {
             output.still_working().await;
-            let Some(pages) = batch.columns().get(width) else { continue };
+            let Some(buckets) = batch.columns().get(width) else { continue };
+            let buckets = buckets.as_primitive::<Int32Type>().values();
             let rows = Batch::new(batch.columns()[..width].to_vec(), batch.rows()).flatten()?;
             let mut packed = Vec::new();
-            let mut places = Vec::new();
-            let mut first = 0;
-            for page in pages.as_primitive::<Int32Type>().values().chunk_by(|a, b| a == b) {
-                places.push((page[0], self.file.pack(&rows.slice(first, page.len()).into(), &mut packed)?));
-                first += page.len();
+            let mut pages = Vec::new();
+            for (buckets, first) in buckets.chunks(page_rows).zip((0..).step_by(page_rows)) {
+                let place = self.file.pack(&rows.slice(first, buckets.len()).into(), &mut packed)?;
+                pages.push(Page { first_bucket: buckets[0], last_bucket: buckets[buckets.len() - 1], place });
             }
             let start = self.file.append(&packed)?;
-            blocks.extend(places.into_iter().map(|(page, place)| (page, start + place.start..start + place.end)));
+            let in_file = |page: Page| Page { place: start + page.place.start..start + page.place.end, ..page };
+            in_order.extend(pages.into_iter().map(in_file));
         }
-        blocks.shrink_to_fit();
-        Ok(Pages { _held: memory.require(size_of_val(blocks.as_slice()))?, blocks })
+        in_order.shrink_to_fit();
+        Ok(Pages { _held: memory.require(size_of_val(in_order.as_slice()))?, in_order })
     }
 }
 
-fn pages_of(side: &Side, batch: &Batch) -> Int32Array {
+fn page_rows(partition: &PartitionRows) -> u64 {
+    (partition.rows() / MAX_SMALL_PAGES).next_power_of_two().clamp(MIN_PAGE_ROWS, BATCH_ROWS as u64)
+}
+
+fn buckets_of(side: &Side, batch: &Batch, partition: &PartitionRows) -> Int32Array {
+    let count = partition.rows().div_ceil(BUCKET_ROWS).min(i32::MAX as u64);
     let hashes = hash_comparable_keys(&side.keys_of(batch), SEED, batch.rows());
-    Int32Array::from_iter_values(hashes.into_iter().map(|hash| (hash >> (u64::BITS - PAGES.ilog2())) as i32))
+    Int32Array::from_iter_values(hashes.into_iter().map(|hash| (((hash >> 32) * count) >> 32) as i32))
 }

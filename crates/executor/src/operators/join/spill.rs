@@ -264,10 +264,8 @@ impl Joiner<'_> {
             let mut extent = Extent::default();
             rows.batches().iter().for_each(|batch| locator.include(batch, &mut extent));
             let table = self.reloading(|| rows.into_table(self.spec, held))?;
-            for stripe in 0..probe.stripes.len() {
-                if probe.stripes[stripe].extent.meets(&extent) {
-                    self.probe_stripe(&table, &mut probe, stripe, false).await?;
-                }
+            for stripe in probe.stripes_meeting(&extent)? {
+                self.probe_stripe(&table, &mut probe, stripe, false).await?;
             }
             emit_build_rows(self.spec, &table, self.output).await?;
         }

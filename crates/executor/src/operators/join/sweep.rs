@@ -4,6 +4,7 @@
 //! end of its band, each after the hash of its keys. The sides are sorted by the lower. A chunk of the build side then
 //! covers a short [`Extent`], and so does each [`Stripe`] of the probe side, and only those that meet are joined.
 //! A probe side whose stripes are short as it lies, as when it is stored in the order of time, is not sorted.
+//! Only the start of a long string stays in memory. The rest is read back when that cannot tell a stripe from a chunk.
 //!
 //! Invariant: a chunk and a stripe whose extents do not meet have no pair of rows for which the condition is true.
 
@@ -28,7 +29,7 @@ const MAX_STRIPES: u64 = 2048;
 const MIN_STRIPES: u64 = 512;
 /// A sort costs about as much as reading and probing a side so many more times.
 const MAX_CHUNKS_MET: u64 = 3;
-/// Longer strings are told apart by only so many of their first bytes.
+/// A stripe holds only so many bytes of each end in memory.
 const MAX_STRING_BYTES: usize = 96;
 
 /// The hash of a row's keys, and then a number or a string.
@@ -58,10 +59,14 @@ impl Positions {
 }
 
 /// Some consecutive batches of a sorted side.
+#[derive(Default)]
 pub struct Stripe {
     position: u64,
     batches: usize,
-    pub extent: Extent,
+    /// With its strings cut short. It has none once every chunk that could meet it has come.
+    extent: Extent,
+    /// Where the whole strings are noted, if either was cut.
+    whole_strings: Option<Range<u64>>,
     /// Where it is noted which of its rows have matched, once it has met a chunk.
     marks: Option<Range<u64>>,
 }
@@ -70,7 +75,9 @@ pub struct Stripe {
 pub struct SortedSide {
     file: SpillFile,
     pub stripes: Vec<Stripe>,
-    marks: SpillBlocks,
+    /// Whether the stripes are in the order of their lower ends.
+    is_in_order: bool,
+    notes: SpillBlocks,
     _held: Reservation,
 }
 
@@ -115,8 +122,7 @@ impl<'a> Locator<'a> {
         let Some(ends) = lower.rows().min().zip(upper.rows().max()) else { return };
         let [least, greatest] = <[_; 2]>::from(ends).map(|(hash, number, string)| {
             // The string beside an end that has no value could be anything.
-            let length = if number == 0 { string.len().min(MAX_STRING_BYTES) } else { 0 };
-            (hash, number, string[..length].to_vec())
+            (hash, number, if number == 0 { string.to_vec() } else { Vec::new() })
         });
         extent.0 = Some(match extent.0.take() {
             Some((lower, upper)) => (lower.min(least), upper.max(greatest)),
@@ -138,7 +144,8 @@ impl<'a> Locator<'a> {
             output.still_working().await;
         }
         let mut sorted = sorter.finish_grouped(0, width)?;
-        self.cut_into_stripes(std::iter::from_fn(|| sorted.next().transpose()), rows.rows(), memory, output).await
+        let batches = std::iter::from_fn(|| sorted.next().transpose());
+        Ok(SortedSide { is_in_order: true, ..self.cut_into_stripes(batches, rows.rows(), memory, output).await? })
     }
 
     /// Sorts a probe side, unless each stripe would meet only a few of the build side's `chunks` without that.
@@ -155,7 +162,7 @@ impl<'a> Locator<'a> {
         };
         let mut first = Extent::default();
         rows.batches().next().transpose()?.inspect(|batch| self.include(batch, &mut first));
-        if chunks_met(&first) <= MAX_CHUNKS_MET {
+        if chunks_met(&first.shortened()) <= MAX_CHUNKS_MET {
             let unsorted = self.cut_into_stripes(rows.batches(), rows.rows(), memory, output).await?;
             let met: u64 = unsorted.stripes.iter().map(|stripe| chunks_met(&stripe.extent)).sum();
             if met <= MAX_CHUNKS_MET * unsorted.stripes.len() as u64 {
@@ -178,6 +185,7 @@ impl<'a> Locator<'a> {
         let is_granted = held.try_resize(MAX_STRIPES as usize * (size_of::<Stripe>() + 2 * MAX_STRING_BYTES));
         let stripe_count = if is_granted { MAX_STRIPES } else { MIN_STRIPES };
         let mut stripes: Vec<Stripe> = Vec::new();
+        let notes = memory.spill_blocks()?;
         let mut room = 0;
         for batch in batches {
             let batch = batch?;
@@ -186,7 +194,8 @@ impl<'a> Locator<'a> {
                 continue;
             }
             if room == 0 {
-                stripes.push(Stripe { position: file.position(), batches: 0, extent: Extent::default(), marks: None });
+                stripes.last_mut().map(|stripe| stripe.finish(&notes)).transpose()?;
+                stripes.push(Stripe { position: file.position(), ..Stripe::default() });
                 room = rows.div_ceil(stripe_count);
             }
             let batch = Batch::new(batch.columns()[..width].to_vec(), batch.rows());
@@ -196,13 +205,55 @@ impl<'a> Locator<'a> {
             room = room.saturating_sub(batch.rows() as u64);
             file.write(&batch)?;
         }
-        Ok(SortedSide { file: file.finish(), stripes, marks: memory.spill_blocks()?, _held: held })
+        stripes.last_mut().map(|stripe| stripe.finish(&notes)).transpose()?;
+        Ok(SortedSide { file: file.finish(), stripes, is_in_order: false, notes, _held: held })
     }
 }
 
+impl Stripe {
+    fn finish(&mut self, notes: &SpillBlocks) -> Result<()> {
+        if let Some((lower, upper)) = &self.extent.0
+            && lower.2.len().max(upper.2.len()) > MAX_STRING_BYTES
+        {
+            let strings = BinaryArray::from_iter_values([&lower.2, &upper.2]);
+            self.whole_strings = Some(write_note(notes, Arc::new(strings))?);
+            self.extent = self.extent.shortened();
+        }
+        Ok(())
+    }
+
+    fn whole_ends(&self, notes: &SpillBlocks) -> Result<Option<(Position, Position)>> {
+        let mut ends = self.extent.0.clone();
+        if let Some(((lower, upper), place)) = ends.as_mut().zip(self.whole_strings.clone()) {
+            let strings = read_note(notes, place)?;
+            [lower.2, upper.2] = [0, 1].map(|end| strings.as_binary::<i32>().value(end).to_vec());
+        }
+        Ok(ends)
+    }
+}
+
+fn write_note(notes: &SpillBlocks, note: ArrayRef) -> Result<Range<u64>> {
+    let rows = note.len();
+    let mut block = Vec::new();
+    notes.pack(&Batch::new(vec![note], rows).into(), &mut block)?;
+    let start = notes.append(&block)?;
+    Ok(start..start + block.len() as u64)
+}
+
+fn read_note(notes: &SpillBlocks, place: Range<u64>) -> Result<ArrayRef> {
+    Ok(notes.read(place)?.widen()?.column(0).clone())
+}
+
 impl Extent {
-    /// The two must be of different sides.
-    pub fn meets(&self, other: &Extent) -> bool {
+    fn shortened(&self) -> Extent {
+        let shorten = |(hash, number, string): &Position| {
+            (*hash, *number, string[..string.len().min(MAX_STRING_BYTES)].to_vec())
+        };
+        Extent(self.0.as_ref().map(|(lower, upper)| (shorten(lower), shorten(upper))))
+    }
+
+    /// The two must be of different sides, and both be shortened.
+    fn meets(&self, other: &Extent) -> bool {
         self.0.as_ref().zip(other.0.as_ref()).is_some_and(|(own, other)| own.0 <= other.1 && other.0 <= own.1)
     }
 }
@@ -216,19 +267,31 @@ impl SortedSide {
         self.file.reader_at(self.stripes[stripe].position).take(self.stripes[stripe].batches)
     }
 
+    /// The stripes that a chunk meets. Chunks must come in the order of their lower ends.
+    pub fn stripes_meeting(&mut self, chunk: &Extent) -> Result<Vec<usize>> {
+        let shortened = chunk.shortened();
+        let mut met = Vec::new();
+        for (number, stripe) in self.stripes.iter_mut().enumerate().filter(|(_, it)| it.extent.meets(&shortened)) {
+            let Some((own, chunk)) = stripe.whole_ends(&self.notes)?.zip(chunk.0.as_ref()) else { continue };
+            if own.1 < chunk.0 {
+                stripe.extent = Extent::default();
+            } else if own.0 <= chunk.1 {
+                met.push(number);
+            } else if self.is_in_order {
+                break;
+            }
+        }
+        Ok(met)
+    }
+
     /// Which rows of a stripe have matched.
     pub fn marks_of(&self, stripe: usize) -> Result<Option<BooleanBuffer>> {
-        let read = |place| Ok(self.marks.read(place)?.widen()?.column(0).as_boolean().values().clone());
+        let read = |place| Ok(read_note(&self.notes, place)?.as_boolean().values().clone());
         self.stripes[stripe].marks.clone().map(read).transpose()
     }
 
     pub fn set_marks(&mut self, stripe: usize, marks: BooleanBuffer) -> Result<()> {
-        let marks = BooleanArray::new(marks, None);
-        let rows = marks.len();
-        let mut block = Vec::new();
-        self.marks.pack(&Batch::new(vec![Arc::new(marks)], rows).into(), &mut block)?;
-        let start = self.marks.append(&block)?;
-        self.stripes[stripe].marks = Some(start..start + block.len() as u64);
+        self.stripes[stripe].marks = Some(write_note(&self.notes, Arc::new(BooleanArray::new(marks, None)))?);
         Ok(())
     }
 }
