@@ -246,9 +246,8 @@ fn read_note(notes: &SpillBlocks, place: Range<u64>) -> Result<ArrayRef> {
 
 impl Extent {
     fn shortened(&self) -> Extent {
-        let shorten = |(hash, number, string): &Position| {
-            (*hash, *number, string[..string.len().min(MAX_STRING_BYTES)].to_vec())
-        };
+        let shorten =
+            |(hash, number, string): &Position| (*hash, *number, string[..string.len().min(MAX_STRING_BYTES)].to_vec());
         Extent(self.0.as_ref().map(|(lower, upper)| (shorten(lower), shorten(upper))))
     }
 

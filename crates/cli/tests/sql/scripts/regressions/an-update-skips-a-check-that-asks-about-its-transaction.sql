@@ -1,5 +1,5 @@
 -- An UPDATE of another column passes a CHECK that has become false, since the check calls txid_current().
--- Cause: the call is bound as a constant, so row_checks in crates/sql/src/write.rs took the check for plain arithmetic.
+-- Cause: the call is bound as a constant, so row_checks in crates/sql/src/write/store.rs took the check for plain arithmetic.
 CREATE TABLE stamped (id int PRIMARY KEY, stamp numeric CHECK (stamp * 1 >= txid_current()), note text);
 INSERT INTO stamped VALUES (1, txid_current(), 'a');
 UPDATE stamped SET note = 'b';

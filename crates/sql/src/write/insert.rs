@@ -1,0 +1,236 @@
+//! The rows of an INSERT: which columns they fill, and the order in which their values and defaults are computed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use expr::{Column, Expr, SortKey};
+use model::catalog::{Privileges, Table};
+use model::{Result, Type};
+use plan::logical::Logical;
+use plan::{RowOrder, WindowFunction};
+
+use super::value::{assign, generated_always, is_always_generated};
+use crate::binder::Binder;
+use crate::column_names::column_positions;
+use crate::feed::FeedRow;
+use crate::query::Rows;
+use crate::scalar::is_expansion;
+use crate::scope::{Clause, Level};
+use crate::syntax::ast::Overriding;
+use crate::syntax::{ast, syntax_error};
+
+/// The rows of an INSERT.
+pub(crate) struct NewRows {
+    pub plan: Logical,
+    /// One for each of the table's columns.
+    pub values: Vec<Column>,
+    /// The order in which PostgreSQL would take them, if that is known and matters. Each key is a column.
+    pub order: Vec<SortKey>,
+}
+
+/// Whether a column's default comes from a sequence.
+fn takes_default_in_turn(table: &Table, position: usize, default: &Expr) -> bool {
+    table.identity(table.columns[position].number).is_some() || default.moves_sequence()
+}
+
+/// Whether a value that an INSERT gives for a column is stored. If not, the column gets its default.
+fn takes_value(table: &Table, position: usize, overriding: Option<Overriding>) -> Result<bool> {
+    let column = &table.columns[position];
+    if overriding.is_none() && is_always_generated(table, position) {
+        let message = format!("cannot insert a non-DEFAULT value into column \"{}\"", column.name);
+        return Err(generated_always(message, column).hint("Use OVERRIDING SYSTEM VALUE to override."));
+    }
+    Ok(overriding != Some(Overriding::UserValue) || table.identity(column.number).is_none())
+}
+
+impl Binder<'_> {
+    pub(super) fn new_rows(
+        &mut self,
+        table: &Arc<Table>,
+        columns: &ast::InsertColumns,
+        rows: Option<&ast::Query>,
+        needs_order: bool,
+    ) -> Result<NewRows> {
+        column_positions(table, &columns.names)?;
+        let mut order = Vec::new();
+        let (plan, given) = match rows {
+            None => (Logical::unit(), Vec::new()),
+            Some(query @ ast::Query { identity: _, with: None, body: ast::Body::Values(values), ordering })
+                if ordering.is_empty() =>
+            {
+                let mut positions = self.inserted_positions(table, columns, values[0].len())?;
+                let mut early = match &values[..] {
+                    [row]
+                        if self.writes.feed.is_none()
+                            && self.may_call_after_defaults()
+                            && !row.iter().any(is_expansion) =>
+                    {
+                        self.in_column_order(table, columns, &positions, row)?
+                    }
+                    _ => BTreeMap::new(),
+                };
+                let repeats = self.writes.feed.as_ref().map_or(1, |feed| feed.rows);
+                let takes_defaults = values.len() * repeats > 1 && self.may_use_sequences(query)?;
+                let written = positions.clone();
+                let mut rows = Vec::new();
+                for repeat in 0..repeats {
+                    self.set_feed_row(|| FeedRow::At(repeat));
+                    positions.clone_from(&written);
+                    rows.extend(if takes_defaults {
+                        self.rows_with_their_defaults(table, columns, &mut positions, values)?
+                    } else {
+                        self.value_rows(values, |binder, n, value| match early.remove(&positions[n]) {
+                            Some(bound) => Ok(bound),
+                            None => binder.inserted_value(table, positions[n], columns.overriding, value),
+                        })?
+                    });
+                }
+                let mut given = Vec::from_iter(early);
+                let stored = positions.iter().map(|position| &table.columns[*position]);
+                let mut made: Vec<_> = stored.map(|column| self.columns.add(&column.name, column.ty)).collect();
+                given.extend(positions.into_iter().zip(made.iter().map(|column| Expr::Column(*column))));
+                if needs_order && rows.len() > 1 {
+                    let ordinal = self.columns.add("ordinal", Type::Int8);
+                    made.push(ordinal);
+                    rows.iter_mut().zip(0..).for_each(|(row, number)| row.push(Expr::bigint(number)));
+                    order.push(SortKey { expr: ordinal.into(), descending: false, nulls_first: false });
+                }
+                (self.plan_values(made, rows)?, given)
+            }
+            Some(query) => {
+                let Rows { mut plan, outputs } = self.query(query)?;
+                let mut given = Vec::new();
+                for (position, (_, value)) in
+                    self.inserted_positions(table, columns, outputs.len())?.into_iter().zip(outputs)
+                {
+                    let value = assign(value, &table.columns[position], "expression")?;
+                    given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
+                }
+                if needs_order && plan.row_order() != RowOrder::Unspecified {
+                    let ordinal;
+                    (plan, ordinal) = self.number_rows(plan, WindowFunction::RowNumber, Vec::new(), Vec::new());
+                    order.push(SortKey { expr: ordinal, descending: false, nulls_first: false });
+                }
+                (plan, given)
+            }
+        };
+        let row = table.columns.iter().map(|column| column.name.as_str()).zip(self.with_defaults(table, given)?);
+        let (plan, mut values) =
+            self.project(plan, row.chain(order.iter().map(|key| ("ordinal", key.expr.clone()))))?;
+        let ordinals = values.split_off(table.columns.len());
+        order.iter_mut().zip(ordinals).for_each(|(key, ordinal)| key.expr = ordinal.into());
+        Ok(NewRows { plan, values, order })
+    }
+
+    /// The positions of the columns that an INSERT of rows this wide fills.
+    fn inserted_positions(&mut self, table: &Table, columns: &ast::InsertColumns, width: usize) -> Result<Vec<usize>> {
+        let mut positions = column_positions(table, &columns.names)?;
+        if width > positions.len() {
+            return Err(syntax_error("INSERT has more expressions than target columns"));
+        }
+        if width < columns.names.len() {
+            return Err(syntax_error("INSERT has more target columns than expressions"));
+        }
+        positions.truncate(width);
+        self.require_on_positions(table, Privileges::INSERT, positions.iter().copied());
+        Ok(positions)
+    }
+
+    /// The positions that one row of VALUES fills, with its values.
+    pub fn inserted_row(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        values: &[ast::Expr],
+    ) -> Result<Vec<(usize, Expr)>> {
+        let positions = self.inserted_positions(table, columns, values.len())?;
+        let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
+        positions.into_iter().zip(values).map(bind).collect()
+    }
+
+    fn inserted_value(
+        &mut self,
+        table: &Table,
+        position: usize,
+        overriding: Option<Overriding>,
+        value: &ast::Expr,
+    ) -> Result<Expr> {
+        let is_taken = value.kind != ast::ExprKind::Default && takes_value(table, position, overriding)?;
+        let default = ast::ExprKind::Default.into();
+        self.assigned(if is_taken { value } else { &default }, table, &table.columns[position])
+    }
+
+    /// Binds the only row of VALUES and the defaults between its values in the order of the table's columns, which is
+    /// the order in which PostgreSQL makes their calls.
+    fn in_column_order(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        positions: &[usize],
+        row: &[ast::Expr],
+    ) -> Result<BTreeMap<usize, Expr>> {
+        let written: BTreeMap<_, _> = positions.iter().copied().zip(row).collect();
+        let end = written.keys().last().map_or(0, |last| last + 1);
+        let mut bound = BTreeMap::new();
+        self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
+            for position in 0..end {
+                let default = ast::ExprKind::Default.into();
+                let written = written.get(&position).copied().unwrap_or(&default);
+                bound.insert(position, binder.value_in_turn(table, position, columns.overriding, written)?);
+            }
+            Ok(bound)
+        })
+    }
+
+    /// Binds several rows of VALUES, each followed by the defaults that it takes from sequences, as PostgreSQL computes
+    /// them. The columns of those are added to `positions`.
+    fn rows_with_their_defaults(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        positions: &mut Vec<usize>,
+        values: &[Vec<ast::Expr>],
+    ) -> Result<Vec<Vec<Expr>>> {
+        let mut omitted = Vec::new();
+        for position in (0..table.columns.len()).filter(|position| !positions.contains(position)) {
+            let default = self.default_in(table, &table.columns[position])?;
+            omitted.extend(takes_default_in_turn(table, position, &default).then_some(position));
+        }
+        let mut defaults = Vec::new();
+        let mut rows = self.value_rows(values, |binder, n, value| {
+            let value = binder.value_in_turn(table, positions[n], columns.overriding, value)?;
+            if n + 1 == positions.len() {
+                let default =
+                    |position: &usize| binder.value_in_turn(table, *position, None, &ast::ExprKind::Default.into());
+                defaults.push(omitted.iter().map(default).collect::<Result<Vec<_>>>()?);
+            }
+            Ok(value)
+        })?;
+        rows.iter_mut().zip(defaults).for_each(|(row, defaults)| row.extend(defaults));
+        positions.extend(omitted);
+        Ok(rows)
+    }
+
+    /// A value of VALUES. If it is a default that moves a sequence, it is computed before the interpreted calls that follow.
+    fn value_in_turn(
+        &mut self,
+        table: &Table,
+        position: usize,
+        overriding: Option<Overriding>,
+        written: &ast::Expr,
+    ) -> Result<Expr> {
+        let value = self.inserted_value(table, position, overriding, written)?;
+        let is_effect = written.kind == ast::ExprKind::Default
+            && takes_default_in_turn(table, position, &value)
+            && !self.writes.has_any_in_with;
+        if is_effect { self.as_earlier_effect(value) } else { Ok(value) }
+    }
+
+    /// A value for each column, given those at some positions.
+    pub fn with_defaults(&mut self, table: &Table, given: Vec<(usize, Expr)>) -> Result<Vec<Expr>> {
+        let mut values = vec![None; table.columns.len()];
+        given.into_iter().for_each(|(position, value)| values[position] = Some(value));
+        let complete = |(column, value): (_, Option<_>)| value.map_or_else(|| self.default_in(table, column), Ok);
+        table.columns.iter().zip(values).map(complete).collect()
+    }
+}

@@ -1,0 +1,46 @@
+//! A value for one column of a table: converted to its type, or else its default.
+
+use expr::{Coercion, Expr};
+use model::catalog::{Identity, Table, TableColumn};
+use model::{Result, SqlError, SqlState};
+
+use crate::binder::Binder;
+use crate::scalar::{coerce_or, round_time};
+use crate::syntax::ast;
+
+pub(super) fn is_always_generated(table: &Table, position: usize) -> bool {
+    matches!(table.identity(table.columns[position].number), Some((_, Identity::Always)))
+}
+
+pub(super) fn generated_always(message: String, column: &TableColumn) -> SqlError {
+    SqlError::new(SqlState::GENERATED_ALWAYS, message)
+        .detail(format!("Column \"{}\" is an identity column defined as GENERATED ALWAYS.", column.name))
+}
+
+pub(crate) fn assign(value: Expr, column: &TableColumn, what: &str) -> Result<Expr> {
+    let value = coerce_or(value, column.ty, Coercion::Assignment, |from| {
+        let message = format!("column \"{}\" is of type {} but {what} is of type {from}", column.name, column.ty);
+        SqlError::new(SqlState::DATATYPE_MISMATCH, message).hint("You will need to rewrite or cast the expression.")
+    })?;
+    round_time(value, column.second_digits)
+}
+
+impl Binder<'_> {
+    /// A value for a column, which may be the word DEFAULT.
+    pub(super) fn assigned(&mut self, value: &ast::Expr, table: &Table, column: &TableColumn) -> Result<Expr> {
+        if value.kind == ast::ExprKind::Default {
+            self.default_in(table, column)
+        } else {
+            assign(self.scalar(value)?, column, "expression")
+        }
+    }
+
+    /// A column's default, or its next identity.
+    pub fn default_in(&mut self, table: &Table, column: &TableColumn) -> Result<Expr> {
+        // Only a partition can have a default for an identity column.
+        match table.identity(column.number).filter(|_| column.default.is_none()) {
+            Some((sequence, _)) => assign(self.next_identity(sequence)?, column, "expression"),
+            None => self.default_of(column),
+        }
+    }
+}
