@@ -12,4 +12,12 @@
 The load then fails, and does not load the files again. A staging table that is emptied into another each night looks just like one that was truncated for a reload,
 and so does a table that was rebuilt by `CREATE TABLE AS` and a rename. Loading again would double their rows.
 
+**SPLIT PARTITION** keeps all rows, but in two new storages.
+
+| How to follow it | Verdict |
+| --- | --- |
+| Both halves keep the old name | If one were then truncated, the other would still vouch for its rows, and their files would be skipped. |
+| The same, and losing one half renames the other | Where each day is split off the default partition, dropping the oldest day would make every entry stale. |
+| **One half records the split** | Chosen. A name lasts while both halves' do. It takes three ids for each split, and the default partition holds none. |
+
 A `DELETE` of some rows goes unnoticed. Rows do not record their files.

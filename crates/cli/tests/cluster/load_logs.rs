@@ -285,6 +285,7 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
         CREATE TABLE low PARTITION OF p FOR VALUES FROM (0) TO (10);
         CREATE TABLE high PARTITION OF p FOR VALUES FROM (10) TO (20)";
     let attach = "ALTER TABLE p ATTACH PARTITION low FOR VALUES FROM (0) TO (10)";
+    let splits = "ALTER TABLE p SPLIT PARTITION FOR (1) AT (5); ALTER TABLE p SPLIT PARTITION FOR (1) AT (2)";
     let refill = "INSERT INTO p VALUES (2), (12)";
     for (change, [low_stays, high_stays]) in [
         (format!("TRUNCATE p; {refill}"), [false, false]),
@@ -294,6 +295,9 @@ async fn a_file_log_that_has_outlived_its_rows_fails_the_load() {
         ("ALTER TABLE p DETACH PARTITION low".to_owned(), [false, true]),
         (format!("{rewrite}; TRUNCATE low; {refill}; {rewrite}"), [false, true]),
         (format!("{rewrite}; ALTER TABLE p ALTER note TYPE char(5)"), [true, true]),
+        (format!("{splits}; {rewrite}"), [true, true]),
+        (format!("{splits}; ALTER TABLE p TRUNCATE PARTITION FOR (1)"), [false, true]),
+        (format!("{splits}; ALTER TABLE p DROP PARTITION FOR (7)"), [false, true]),
         ("BEGIN; TRUNCATE p; ROLLBACK".to_owned(), [true, true]),
         (format!("{rewrite}; ALTER TABLE p DETACH PARTITION high"), [true, true]),
         (format!("{rewrite}; ALTER TABLE p DETACH PARTITION low; {attach}"), [true, true]),

@@ -14,7 +14,7 @@ use crate::catalog::keys::{ForeignKey, ForeignKeyOptions, Key, KeyKind, Referent
 use crate::catalog::named_partitions::{NamedPartition, Relations, Repartition};
 use crate::catalog::numbering::Newest;
 use crate::catalog::own_columns::OwnColumns;
-use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Strategy, Template};
+use crate::catalog::partitions::{Bounds, Branch, Partition, Partitioning, RangeBound, Split, Strategy, Template};
 use crate::catalog::policies::{Policy, PolicyCommand, RowSecurity};
 use crate::catalog::resource_groups::{ResourceGroup, ServiceTerms, Tenant};
 use crate::catalog::roles::{Role, RoleMembership, Roles};
@@ -375,7 +375,10 @@ crate::formats! {
         #[since(V2)] 2 => id: Option<ObjectId>,
         #[since(V2)] 3 => parent: Option<ObjectId>,
         #[since(V4)] 4 => rewritten_from: Option<StorageId>,
+        #[since(V4)] 5 => splits: Vec<Split>,
     }
+
+    struct Split { 0 => whole: StorageId, 1 => first: StorageId, 2 => rest: StorageId }
 
     enum Strategy { 0 => Range, 1 => List }
 

@@ -45,7 +45,9 @@ pub use keys::{Constraint, ForeignKey, ForeignKeyOptions, Key, KeyKind, Referent
 pub use named_partitions::{NamedPartition, Repartition};
 pub use numbering::{LAST_ID, Numbering};
 pub use own_columns::OwnColumns;
-pub use partitions::{Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Strategy, Template};
+pub use partitions::{
+    Bounds, Branch, Member, Partition, PartitionIndex, Partitioning, RangeBound, Split, Strategy, Template,
+};
 pub use past::{Moment, Past};
 pub use policies::{Policy, PolicyCommand, RowSecurity};
 pub use premises::Premise;

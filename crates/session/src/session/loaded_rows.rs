@@ -1,15 +1,16 @@
 //! Finds the entries of a file log that have outlived their rows.
 //!
 //! An entry names the storages that its round wrote to. A rewrite of the table keeps those names (see
-//! [`Partition::first_storage`](model::catalog::Partition::first_storage)), and TRUNCATE, DROP, DETACH and EXCHANGE do not.
+//! [`Partition::first_storage`]), and TRUNCATE, DROP, DETACH and EXCHANGE do not. A partition that was split keeps its
+//! name for as long as both halves keep theirs.
 //!
 //! To skip such a file would lose its rows. To load it again would double them if they had been moved on first, as from a
 //! staging table. So the load fails, and the user says which is meant.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use itertools::Itertools;
-use model::catalog::Table;
+use model::catalog::{Partition, Table};
 use model::{Result, SqlError, SqlState};
 
 use super::file_log::{Entry, literal};
@@ -26,7 +27,20 @@ pub(super) struct TableContents {
 
 impl TableContents {
     pub fn new(table: &Table, is_empty: bool) -> Self {
-        Self { storages: table.partitioning.partitions.iter().map(|it| it.first_storage().0).collect(), is_empty }
+        let partitions = &table.partitioning.partitions;
+        let splits = partitions.iter().flat_map(|partition| &partition.splits);
+        let made_by: HashMap<_, _> = splits.flat_map(|split| [(split.first, split), (split.rest, split)]).collect();
+        let mut storages = HashSet::new();
+        let mut found: Vec<_> = partitions.iter().map(Partition::first_storage).collect();
+        while let Some(storage) = found.pop() {
+            if storages.insert(storage.0)
+                && let Some(split) = made_by.get(&storage)
+                && [split.first, split.rest].iter().all(|half| storages.contains(&half.0))
+            {
+                found.push(split.whole);
+            }
+        }
+        Self { storages, is_empty }
     }
 
     /// Whether rows are known to be gone of a file of this size, whose entry has these `storages`.
@@ -55,7 +69,7 @@ pub(super) fn check_rows_remain(entry: &Entry, log: &str) -> Result<()> {
     }
     let message = format!("{} no longer has all the rows that were loaded with file \"{}\"", entry.table, entry.key.1);
     Err(SqlError::new(SqlState::OBJECT_NOT_IN_PREREQUISITE_STATE, message)
-        .detail("The table or one of its partitions has since been emptied, removed, split or replaced.")
+        .detail("The table or one of its partitions has since been emptied, removed or replaced.")
         .hint(format!(
             "To skip such files, set storages to '' in {log}. To load them again, delete their entries there, \
              and any of their rows that the table still has."

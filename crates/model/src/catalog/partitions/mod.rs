@@ -44,10 +44,20 @@ pub struct Partition {
     pub storage: StorageId,
     /// The storage that its rows were in before the first rewrite that kept them all, if there has been one.
     pub rewritten_from: Option<StorageId>,
+    /// Some of the splits that it came from. Only one of a split's descendants records it.
+    pub splits: Vec<Split>,
     /// That of its [`NamedPartition`].
     pub id: Option<ObjectId>,
     /// The branch that it is directly in, if any.
     pub parent: Option<ObjectId>,
+}
+
+/// Where SPLIT PARTITION put a partition's rows. Each is named by its [first storage](Partition::first_storage).
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Split {
+    pub whole: StorageId,
+    pub first: StorageId,
+    pub rest: StorageId,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -78,7 +88,7 @@ pub struct Member<'a> {
 
 impl Partition {
     pub fn unnamed(bounds: Bounds, storage: StorageId) -> Self {
-        Self { bounds, storage, rewritten_from: None, id: None, parent: None }
+        Self { bounds, storage, rewritten_from: None, splits: Vec::new(), id: None, parent: None }
     }
 
     /// Names the partition's contents. It changes when the partition is truncated, but not when it is rewritten.
@@ -89,7 +99,7 @@ impl Partition {
     /// The partition with a new storage that begins empty.
     #[must_use]
     pub fn truncated_to(&self, storage: StorageId) -> Self {
-        Self { storage, rewritten_from: None, ..self.clone() }
+        Self { storage, rewritten_from: None, splits: Vec::new(), ..self.clone() }
     }
 
     /// The partition with a new storage, into which all its rows are copied.

@@ -6,9 +6,10 @@ use std::sync::Arc;
 
 use expr::MAX_NAME_BYTES;
 use model::catalog::{
-    Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Strategy, Table,
-    TableColumn, changed_meanwhile,
+    Bounds, Branch, CatalogChange, NamedPartition, ObjectClass, QualifiedName, RangeBound, Relation, Split, Strategy,
+    Table, TableColumn, changed_meanwhile,
 };
+use model::version::{self, FormatVersion};
 use model::{LockMode, ObjectId, Result, SqlError, SqlState};
 
 use super::bounds::{Planned, check_count, close_at_neighbours};
@@ -278,9 +279,13 @@ impl Definer<'_> {
         self.replace(Relation::Partition(bare), Relation::Partition(Arc::new(twin)))?;
         self.comment_on_checks(new, self.comments_on_checks(id))?;
         edit.change.removed.push(id);
-        for (id, bounds) in [(new, first), (id, rest)] {
-            edit.change.partitions.push(parent.leaf(id, bounds, self.fresh_storage()));
+        let [mut first, rest] = [(new, first), (id, rest)].map(|(id, it)| parent.leaf(id, it, self.fresh_storage()));
+        if version::allows(FormatVersion::V4) {
+            let whole = &old.partitioning.partitions[0];
+            first.splits.clone_from(&whole.splits);
+            first.splits.push(Split { whole: whole.first_storage(), first: first.storage, rest: rest.storage });
         }
+        edit.change.partitions.extend([first, rest]);
         self.apply_edit(edit)?;
         let mut halves = Table::clone(&*self.partition_as_table(parent.id())?);
         halves.partitioning.partitions.retain(|partition| [Some(new), Some(id)].contains(&partition.id));
