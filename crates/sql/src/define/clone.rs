@@ -170,6 +170,9 @@ impl Definer<'_> {
             }
         }
         let table = created.ok_or_else(|| SqlError::internal("a duplicate has no table"))?;
+        if past.is_some() {
+            self.check_policies_still_bind(table.id)?;
+        }
         let pair = |(from, to)| Ok((past.map_or(Ok(from), |past| past.storage(from))?, to));
         let storages = source.storages().zip(table.storages()).map(pair).collect::<Result<_>>()?;
         Ok((table, storages))
