@@ -28,6 +28,9 @@ The leader numbers the aliases, at one request for each batch of a result that s
 | **The next value of a count in the leader's memory** | Each term begins at its multiple of the golden ratio, so *n* terms in a row begin at least 2³⁰ / 3*n* apart. A hundred elections leave each leader 3.5 million aliases. |
 
 No choice makes 46 bits last for ever. PostgreSQL gives a `ctid` to another row after the next VACUUM.
+Wrapping cannot mislead the session that read an alias: it passes over a number that it holds already, and a leader that restarts has a new term.
+It weakens only the refusal of an alias that was carried to another session. That session must hold the very same number, at least a wrap or an overlap of terms later,
+and a program that carries aliases gets 22023 every other time.
 
 Aliases go to the segments only with a query that casts text to `tid`. Every block number is above 2³⁰, so zones rule out all but the last of DuckDB's ranges: its scan is right, but not parallel.
 

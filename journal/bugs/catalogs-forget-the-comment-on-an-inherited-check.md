@@ -13,4 +13,4 @@
   A coordinator of release 0.2 takes a copy for the partition's own check, so it leaves that behind when it drops or renames the original.
   An independent review kept the fix even so: it takes a cluster of mixed builds, no row is lost, and the check that is left is listed and can be dropped.
 - **Left:** For the sake of dumps, a copy is listed as local, and one that is NOT VALID can be dropped by itself. Listed as inherited, such a one had its comment restored before the check.
-  A partition can have [no comment on an inherited key](catalogs-forget-the-comment-on-an-inherited-key.md). ALTER COLUMN TYPE keeps the comment on a copy, which PostgreSQL loses.
+  [A comment on an inherited key](catalogs-forget-the-comment-on-an-inherited-key.md) came later. ALTER COLUMN TYPE keeps the comment on a copy, which PostgreSQL loses.

@@ -51,5 +51,6 @@ pub fn no_partition(table: &str, key: &Batch, types: &[Type], context: &Context)
     }
     let message = format!("no partition of relation \"{table}\" found for row");
     Ok(SqlError::new(SqlState::CHECK_VIOLATION, message)
+        .table("", table)
         .detail(format!("Partition key of the failing row contains ({}).", values.join(", "))))
 }

@@ -44,6 +44,11 @@ impl Expr {
         resolved(name, args)?.meaning
     }
 
+    /// Whether it is a call whose result is the same wherever the subscripts of its arrays start.
+    pub fn ignores_subscripts(&self) -> bool {
+        matches!(self, Expr::Call { name, args, .. } if resolved(name, args).is_some_and(|it| it.ignores_subscripts))
+    }
+
     /// Whether it is a call that runs a regular expression over its first argument.
     pub fn uses_regex(&self) -> bool {
         matches!(self, Expr::Call { name, args, .. } if resolved(name, args).is_some_and(|it| it.uses_regex()))

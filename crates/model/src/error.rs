@@ -268,6 +268,12 @@ impl SqlError {
     }
 
     #[must_use]
+    pub fn about(mut self, subject: Subject) -> Self {
+        self.0.subject = (subject != Subject::default()).then_some(subject);
+        self
+    }
+
+    #[must_use]
     pub fn table(mut self, schema: &str, table: &str) -> Self {
         let subject = self.0.subject.get_or_insert_default();
         subject.schema = (!schema.is_empty()).then(|| schema.to_owned());

@@ -38,7 +38,7 @@ pub mod xxh3;
 
 pub use batch::Batch;
 pub use byte_size::ByteSize;
-pub use error::{Position, Result, Retry, SqlError, SqlState};
+pub use error::{Position, Result, Retry, SqlError, SqlState, Subject};
 pub use ids::*;
 pub use lock::{LockMode, Lockable};
 pub use notice::{Notice, Severity};

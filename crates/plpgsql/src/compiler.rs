@@ -554,7 +554,8 @@ impl<'p> Compiler<'_, 'p> {
                     SqlState::NULL_VALUE_NOT_ALLOWED,
                     "RAISE statement option cannot be null",
                 )?;
-                let position = ["message", "detail"].iter().position(|name| name == option).unwrap_or(2);
+                let position =
+                    ["message", "detail", "hint"].iter().position(|name| name == option).ok_or_else(unfit)?;
                 texts[position].replace(value).is_some()
             };
             if was_given {

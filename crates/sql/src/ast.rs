@@ -7,7 +7,7 @@
 
 use std::sync::Arc;
 
-use model::{Position, SqlError, SqlState};
+use model::Position;
 use plan::{FrameExclusion, FrameUnits};
 
 use crate::command::Name;
@@ -39,27 +39,9 @@ impl Expr {
         Self { identity: Identity::at(position), kind }
     }
 
-    /// Points an error from binding this expression at it, if the fault lies in how it is written.
-    pub fn blame(&self, error: SqlError) -> SqlError {
-        if !error.state.is_caused_by_data() {
-            let is_of_text = matches!(&error.state.as_str()[..2], "42" | "3F" | "0A");
-            let is_of_rights = error.state == SqlState::INSUFFICIENT_PRIVILEGE;
-            return if is_of_text && !is_of_rights { error.at(self.identity.position()) } else { error };
-        }
-        let operands = match &self.kind {
-            ExprKind::Cast(operand, _) => vec![&**operand],
-            ExprKind::Infix(left, _, right) => vec![&**left, &**right],
-            ExprKind::Between { low, high, .. } => vec![&**low, &**high],
-            ExprKind::InList { items, .. } => items.iter().collect(),
-            ExprKind::Call(call) => call.args.iter().collect(),
-            _ => Vec::new(),
-        };
-        let is_quoted = |operand: &&Expr| match &operand.kind {
-            ExprKind::Literal(Literal::Text(text)) => error.message.contains(&format!("\"{text}\"")),
-            _ => false,
-        };
-        let position = operands.into_iter().find(is_quoted).map(|literal| literal.identity.position());
-        error.at(position.unwrap_or_default())
+    /// That of its operator, if it has one.
+    pub fn position(&self) -> Position {
+        self.identity.position()
     }
 }
 
@@ -159,6 +141,7 @@ pub(crate) struct TypeName {
     pub has_quoted_dot: bool,
     /// The schema that was written before such a name.
     pub schema: Option<String>,
+    pub position: Position,
 }
 
 #[derive(Clone, PartialEq)]
@@ -209,7 +192,7 @@ pub(crate) struct Call {
 #[derive(Clone, PartialEq)]
 pub(crate) enum Over {
     /// `OVER w`, which unlike `OVER (w)` takes the window's frame too.
-    Named(String),
+    Named(String, Position),
     Defined(Window),
 }
 
@@ -228,6 +211,7 @@ pub(crate) struct Window {
     pub partition_by: Arc<[Expr]>,
     pub order_by: Arc<[OrderKey]>,
     pub frame: Option<Arc<Frame>>,
+    pub position: Position,
 }
 
 #[derive(Clone, PartialEq)]
@@ -262,6 +246,7 @@ pub(crate) struct With {
 
 #[derive(PartialEq)]
 pub(crate) struct Cte {
+    pub position: Position,
     pub alias: Alias,
     pub query: Query,
     /// `None` if it says neither MATERIALIZED nor NOT MATERIALIZED.
@@ -447,7 +432,7 @@ pub(crate) struct Write {
     pub alias: Option<Alias>,
     pub action: WriteAction,
     /// The first target that is written `column.field`. No column has fields, but which error it is depends on the table.
-    pub assigned_field: Option<(String, String)>,
+    pub assigned_field: Option<(ColumnName, String)>,
     pub returning: Option<Vec<Output>>,
 }
 
@@ -467,10 +452,17 @@ pub(crate) enum WriteAction {
     Merge(Merge),
 }
 
+/// A column of the table that is written to.
+#[derive(PartialEq)]
+pub(crate) struct ColumnName {
+    pub name: String,
+    pub position: Position,
+}
+
 #[derive(PartialEq)]
 pub(crate) struct InsertColumns {
     /// No names means all.
-    pub names: Vec<String>,
+    pub names: Vec<ColumnName>,
     pub overriding: Option<Overriding>,
 }
 
@@ -492,7 +484,7 @@ pub(crate) struct OnConflict {
 #[derive(PartialEq)]
 pub(crate) enum Arbiter {
     Any,
-    Columns(Vec<String>),
+    Columns(Vec<ColumnName>),
     Constraint(String),
 }
 
@@ -539,6 +531,6 @@ pub(crate) struct Search {
 
 #[derive(PartialEq)]
 pub(crate) enum Assignment {
-    Column(String, Expr),
-    Row(Vec<String>, Expr),
+    Column(ColumnName, Expr),
+    Row(Vec<ColumnName>, Expr),
 }

@@ -78,6 +78,8 @@ pub(crate) struct Binder<'a> {
     pub sequence_uses: SequenceUses,
     /// The outputs of queries that have one value in all their rows.
     pub constant_columns: std::collections::HashSet<ColumnId>,
+    /// The columns in which arms of set operations give arrays that start at 0 as plain ones.
+    pub united_vectors: Vec<ColumnId>,
     /// Set while a view, default or check is being defined.
     pub recorder: Option<Box<Recorder>>,
     pub modifiers: Modifiers,
@@ -138,6 +140,7 @@ impl<'a> Binder<'a> {
             ctes: Vec::new(),
             deferred: HashMap::new(),
             only_exists: None,
+            united_vectors: Vec::new(),
             taken_apart: None,
             row_reading: Default::default(),
             unshared_calls: 0,
@@ -361,10 +364,11 @@ impl<'a> Binder<'a> {
         convert: impl FnOnce(Expr) -> Result<Expr>,
     ) -> Result<Expr> {
         let first_reference = self.referenced_levels.len();
-        let bound = convert(self.in_clause(clause, |binder| binder.standalone(clause, expr))?)?;
+        let bound = convert(self.in_clause(clause, |binder| binder.standalone(clause, expr))?)
+            .map_err(|error| expr.blame_value(error))?;
         if self.referenced_levels[first_reference..].contains(&(self.levels.len() - 1)) {
             let message = format!("a limit or an offset in {} must not contain variables", clause.name());
-            return Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+            return Err(expr.blame_value(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)));
         }
         Ok(bound)
     }

@@ -4,6 +4,30 @@ use itertools::Itertools;
 use model::catalog::Table;
 use model::{Result, SqlError, SqlState};
 
+use crate::ast::{ColumnName, InsertColumns};
+
+impl ColumnName {
+    pub fn position_in(&self, table: &Table) -> Result<usize> {
+        column_position(table, &self.name).map_err(|error| error.at(self.position))
+    }
+}
+
+impl InsertColumns {
+    pub fn positions_in(&self, table: &Table) -> Result<Vec<usize>> {
+        if let Some(repeated) = self.names.iter().duplicates_by(|column| &column.name).next() {
+            return Err(repeated_column(&repeated.name).at(repeated.position));
+        }
+        match &self.names[..] {
+            [] => column_positions(table, &[]),
+            names => names.iter().map(|name| name.position_in(table)).collect(),
+        }
+    }
+}
+
+fn repeated_column(name: &str) -> SqlError {
+    SqlError::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once"))
+}
+
 pub(crate) fn no_such_column(table: &Table, name: &str) -> SqlError {
     SqlError::new(
         SqlState::UNDEFINED_COLUMN,
@@ -16,12 +40,7 @@ pub(crate) fn column_position(table: &Table, name: &str) -> Result<usize> {
 }
 
 pub(crate) fn check_distinct_columns<'n>(names: impl IntoIterator<Item = &'n String>) -> Result<()> {
-    match names.into_iter().duplicates().next() {
-        Some(name) => {
-            Err(SqlError::new(SqlState::DUPLICATE_COLUMN, format!("column \"{name}\" specified more than once")))
-        }
-        None => Ok(()),
-    }
+    names.into_iter().duplicates().next().map_or(Ok(()), |name| Err(repeated_column(name)))
 }
 
 /// The positions of the columns in a list, or of all if there is none.

@@ -4,7 +4,7 @@ use std::fmt;
 use std::sync::Arc;
 
 use model::catalog::{ForeignKeyOptions, Identity, Key, ObjectClass, Privileges, Timing};
-use model::{LockMode, ObjectId, RoleId, SqlError, Type};
+use model::{LockMode, ObjectId, Position, RoleId, SqlError, Type};
 
 use crate::database_command::DatabaseAction;
 use crate::invocation::CallResult;
@@ -244,6 +244,7 @@ pub(crate) struct CloneTable {
 
 pub(crate) struct CreateTable {
     pub name: Name,
+    pub position: Position,
     pub temporary: bool,
     pub unlogged: bool,
     pub if_not_exists: bool,
@@ -260,7 +261,7 @@ pub(crate) enum TableContent {
 pub(crate) enum TableElement {
     Column(ColumnDefinition),
     Constraint(ConstraintDefinition),
-    Like(Name, Including),
+    Like(Name, Including, Position),
 }
 
 /// What LIKE copies besides the columns.
@@ -308,6 +309,7 @@ pub(crate) struct SequenceClauses {
 }
 
 pub(crate) struct ConstraintDefinition {
+    pub position: Position,
     pub name: Option<String>,
     pub rule: ConstraintRule,
 }

@@ -16,6 +16,7 @@
 mod assertion;
 mod ast;
 mod binder;
+mod blame;
 mod branches;
 mod calls;
 mod column_names;
@@ -80,6 +81,7 @@ pub use binder::Parameters;
 pub use command::Parsed;
 pub use command::Summary;
 pub use database_command::Vacancy;
+pub use define::inherited_keys::{inherited_key_id, inherited_keys};
 pub use dispatch::{Bound, bind};
 pub use environment::{Environment, Survey};
 pub use for_update::search_for_locked_rows;

@@ -23,7 +23,6 @@ use crate::ProposedKeys;
 use crate::assertion::{can_conflict, conflict, of_key};
 use crate::binder::Binder;
 use crate::branches::{action_number, first_of};
-use crate::column_names::column_position;
 use crate::earlier_writes::Keys;
 use crate::feed::FeedRow;
 use crate::refusal::{after_checks, fail, refuse, refuse_rows};
@@ -56,7 +55,7 @@ fn arbiters<'t>(table: &'t Table, arbiter: &Arbiter) -> Result<Vec<&'t Index>> {
     let named: Vec<_> = match arbiter {
         Arbiter::Any => table.keys().sorted_by_key(|key| !table.enforces(key)).collect(),
         Arbiter::Columns(names) => {
-            let number = |name: &String| Ok(table.columns[column_position(table, name)?].number);
+            let number = |name: &ast::ColumnName| Ok(table.columns[name.position_in(table)?].number);
             let numbers = names.iter().map(number).collect::<Result<std::collections::BTreeSet<_>>>()?;
             let keys = table.keys().filter(|key| key.columns.iter().sorted().dedup().eq(&numbers));
             let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";

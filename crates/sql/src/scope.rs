@@ -7,7 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
-use model::{ObjectId, Result, SqlError, SqlState, Type};
+use model::{ObjectId, Position, Result, SqlError, SqlState, Type};
 use plan::Window;
 use plan::logical::CteId;
 
@@ -152,6 +152,8 @@ pub(crate) struct Level {
     /// The volatile conditions that a LATERAL item has on earlier items alone, with the column for their verdict.
     pub lateral_tests: Vec<(Column, Vec<Expr>)>,
     pub written_keys: Vec<WrittenKey>,
+    /// Where columns of FROM are named outside any aggregate or key, in the clauses that come after a grouping.
+    pub ungrouped_uses: Vec<(ColumnId, Position)>,
     pub mentions: MentionLog,
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.

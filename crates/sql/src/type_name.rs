@@ -61,7 +61,7 @@ pub(crate) fn schema_of_missing_type(error: &SqlError) -> Option<&str> {
 }
 
 pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
-    let ast::TypeName { name, modifiers, is_array, has_quoted_dot, schema } = written;
+    let ast::TypeName { name, modifiers, is_array, has_quoted_dot, schema, position } = written;
     refuse(name == "interval" && !modifiers.is_empty(), "an interval type with fields or a precision")?;
     let unsigned = |modifier: &i32| {
         // A type that takes no modifier at all says so first.
@@ -74,7 +74,8 @@ pub(crate) fn resolve(written: &ast::TypeName) -> Result<NamedType> {
         None if *has_quoted_dot => error.hint(QUOTED_DOT_HINT),
         None => error,
     };
-    let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?).map_err(explain)?;
+    let named = by_name(name, &modifiers.iter().map(unsigned).collect::<Result<Vec<_>>>()?)
+        .map_err(|error| explain(error).at(*position))?;
     if *is_array { named.into_array() } else { Ok(named) }
 }
 

@@ -1,11 +1,12 @@
 //! What the formulas read: the users' objects and the system's, as one collection.
 
 use std::borrow::Cow;
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 
 use model::catalog::{
-    Catalog, Constraint, Identity, Index, Privileges, QualifiedName, Relation, Role, RoleMembership, TableColumn,
+    Catalog, Constraint, Identity, Index, Part, Privileges, QualifiedName, Relation, Role, RoleMembership, Subject,
+    TableColumn,
 };
 use model::{ColumnNumber, ObjectId, Result, RoleId, SqlError, SqlState, Type, Value};
 
@@ -38,6 +39,8 @@ pub struct Snapshot {
     indexed: OnceLock<HashMap<ObjectId, ObjectId>>,
     /// The tables at either end of a foreign key.
     linked: OnceLock<HashSet<ObjectId>>,
+    /// Each key on which a partition has a comment, by the oid under which it is shown, with that comment's subject.
+    commented_keys: OnceLock<BTreeMap<ObjectId, (Subject, Index)>>,
 }
 
 impl Snapshot {
@@ -50,6 +53,7 @@ impl Snapshot {
             constrained: OnceLock::new(),
             indexed: OnceLock::new(),
             linked: OnceLock::new(),
+            commented_keys: OnceLock::new(),
         }
     }
 
@@ -85,7 +89,31 @@ impl Snapshot {
         self.catalog.find(name).or_else(|| self.listing.relations.iter().find(|system| system.name() == name))
     }
 
+    fn commented_keys(&self) -> &BTreeMap<ObjectId, (Subject, Index)> {
+        let shown = |(subject, _)| {
+            let Subject::Object(partition, Part::Constraint(key)) = subject else { return None };
+            let index = sql::inherited_keys(&self.catalog, partition).into_iter().find(|index| index.id == key)?;
+            let id = sql::inherited_key_id(partition, key);
+            Some((id, (subject, Index { id, ..index })))
+        };
+        self.commented_keys.get_or_init(|| self.catalog.comments().filter_map(shown).collect())
+    }
+
+    /// Of a partition's keys, only those on which it has a comment are listed.
+    pub(crate) fn constraints(&self) -> impl Iterator<Item = (&Relation, Constraint<'_>)> {
+        constraints(self.catalog.relations()).chain(self.commented_keys().keys().filter_map(|id| self.constraint(*id)))
+    }
+
+    /// What a comment on this constraint is kept under.
+    pub(crate) fn constraint_subject(&self, id: ObjectId) -> Option<Subject> {
+        let inherited = self.commented_keys().get(&id).map(|(subject, _)| *subject);
+        inherited.or_else(|| Some(Subject::Object(self.constraint(id)?.0.id(), Part::Constraint(id))))
+    }
+
     pub(crate) fn constraint(&self, id: ObjectId) -> Option<(&Relation, Constraint<'_>)> {
+        if let Some((Subject::Object(partition, _), key)) = self.commented_keys().get(&id) {
+            return self.catalog.get(*partition).zip(key.as_constraint());
+        }
         let tables = || constraints(self.catalog.relations()).map(|(table, it)| (it.id(), table.id())).collect();
         let table = self.catalog.get(*self.constrained.get_or_init(tables).get(&id)?)?;
         Some((table, table.constraints().find(|constraint| constraint.id() == id)?))

@@ -84,12 +84,12 @@ pub const FUNCTIONS: &[Overload] = &[
     })
     .means(Meaning::Containment)
     .ignores_subscripts(),
-    function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq)).sees_nulls(),
-    function("<>any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::NotEq)).sees_nulls(),
-    function("<any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Lt)).sees_nulls(),
-    function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls(),
-    function(">any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Gt)).sees_nulls(),
-    function(">=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::GtEq)).sees_nulls(),
+    function("=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Eq)).sees_nulls().ignores_subscripts(),
+    function("<>any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::NotEq)).sees_nulls().ignores_subscripts(),
+    function("<any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Lt)).sees_nulls().ignores_subscripts(),
+    function("<=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::LtEq)).sees_nulls().ignores_subscripts(),
+    function(">any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::Gt)).sees_nulls().ignores_subscripts(),
+    function(">=any", &[ANY, ANY_ARRAY], Bool, |r| any(r, CompareOp::GtEq)).sees_nulls().ignores_subscripts(),
     writer("array_to_string", &[ANY_ARRAY, Text, Text], Text, to_string)
         .ignores_subscripts()
         .stable()

@@ -1,6 +1,6 @@
 //! What COMMENT ON keeps. Like a grant, a comment lies beside its object, so writing one disturbs no load.
 //!
-//! Invariant: the subject of every comment that can be read exists. A partition loses a column when its table does, with
+//! Invariant: the subject of every comment that can be read exists. A partition loses a column or a key when its table does, with
 //! no change of its own. DROP COLUMN takes off the comments that it sees, and any other lies hidden.
 
 use std::sync::Arc;
@@ -19,6 +19,7 @@ pub enum Subject {
 pub enum Part {
     Whole,
     Column(ColumnNumber),
+    /// A partition has its table's keys, under their ids.
     Constraint(ObjectId),
     /// No comment, but the label that a table is to have once it is attached as a partition.
     PartitionLabel,
@@ -94,6 +95,7 @@ impl Catalog {
             }
             Subject::Object(object, Part::Constraint(id)) => {
                 self.get(object).is_some_and(|relation| relation.constraints().any(|constraint| constraint.id() == id))
+                    || self.root_table(object).is_some_and(|table| table.keys().any(|key| key.id == id))
             }
         }
     }

@@ -4,7 +4,7 @@ use std::sync::Arc;
 
 use grammar::syntax_error;
 use model::catalog::{Language, Returns};
-use model::{Notice, Result, Severity, SqlError, SqlState, Type, Value};
+use model::{Notice, Result, Severity, SqlError, SqlState, Subject, Type, Value};
 use sql::{DeclaredType, Parsed};
 
 use super::cursor::Cursor;
@@ -264,6 +264,10 @@ impl Interpreter<'_> {
                     "message_text" => Some(error.message.as_str()),
                     "pg_exception_detail" => error.detail.as_deref(),
                     "pg_exception_hint" => error.hint.as_deref(),
+                    "schema_name" => error.subject.as_ref().and_then(|it| it.schema.as_deref()),
+                    "table_name" => error.subject.as_ref().and_then(|it| it.table.as_deref()),
+                    "column_name" => error.subject.as_ref().and_then(|it| it.column.as_deref()),
+                    "constraint_name" => error.subject.as_ref().and_then(|it| it.constraint.as_deref()),
                     _ => error.context.as_deref(),
                 };
                 (Value::Text(text.unwrap_or_default().to_owned()), Type::Text)
@@ -320,6 +324,7 @@ impl Interpreter<'_> {
         let mut condition = condition.clone();
         let mut detail = None;
         let mut hint = None;
+        let mut subject = Subject::default();
         for (option, value) in options {
             let null = || SqlError::new(SqlState::NULL_VALUE_NOT_ALLOWED, "RAISE statement option cannot be null");
             let text = self.text(value).await?.ok_or_else(null)?;
@@ -330,6 +335,10 @@ impl Interpreter<'_> {
                 }
                 "message" => message.replace(text).is_some(),
                 "detail" => detail.replace(text).is_some(),
+                "schema" => subject.schema.replace(text).is_some(),
+                "table" => subject.table.replace(text).is_some(),
+                "column" => subject.column.replace(text).is_some(),
+                "constraint" => subject.constraint.replace(text).is_some(),
                 _ => hint.replace(text).is_some(),
             };
             if was_given {
@@ -342,7 +351,7 @@ impl Interpreter<'_> {
             Level::Report(_) => SqlState::SUCCESSFUL_COMPLETION,
         };
         let (state, name) = condition.unwrap_or_else(|| (usual, usual.as_str().to_owned()));
-        let report = SqlError::new(state, message.unwrap_or(name));
+        let report = SqlError::new(state, message.unwrap_or(name)).about(subject);
         Ok(hint.into_iter().fold(detail.into_iter().fold(report, SqlError::detail), SqlError::hint))
     }
 }

@@ -205,7 +205,9 @@ fn raise(tokens: &mut Tokens) -> Result<Raise> {
     if tokens.eat("using") {
         raise.options = tokens.list(|tokens| {
             let option = tokens.identifier()?;
-            if !["errcode", "message", "detail", "hint"].contains(&option.as_str()) {
+            if !["errcode", "message", "detail", "hint", "schema", "table", "column", "constraint"]
+                .contains(&option.as_str())
+            {
                 return Err(SqlError::unsupported(format!("RAISE with the option {option}")));
             }
             if !tokens.eat(":=") {
@@ -218,8 +220,17 @@ fn raise(tokens: &mut Tokens) -> Result<Raise> {
 }
 
 fn diagnostics(tokens: &mut Tokens) -> Result<Statement> {
-    const STACKED: [&str; 5] =
-        ["returned_sqlstate", "message_text", "pg_exception_detail", "pg_exception_hint", "pg_exception_context"];
+    const STACKED: [&str; 9] = [
+        "returned_sqlstate",
+        "message_text",
+        "pg_exception_detail",
+        "pg_exception_hint",
+        "pg_exception_context",
+        "schema_name",
+        "table_name",
+        "column_name",
+        "constraint_name",
+    ];
     let is_stacked = !tokens.eat("current") && tokens.eat("stacked");
     tokens.expect("diagnostics")?;
     let items = tokens.list(|tokens| {

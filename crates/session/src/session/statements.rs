@@ -738,7 +738,11 @@ impl Session {
 /// The segments quote the key of a row that fits no partition, and they know nothing of rights.
 fn without_partition_key(error: SqlError) -> SqlError {
     let quotes_key = error.state == SqlState::CHECK_VIOLATION && error.message.starts_with("no partition of relation");
-    if quotes_key { SqlError::new(error.state, &error.message) } else { error }
+    if quotes_key {
+        SqlError::new(error.state, &error.message).about(error.subject.clone().unwrap_or_default())
+    } else {
+        error
+    }
 }
 
 fn no_such_cursor(name: &str) -> SqlError {

@@ -1,12 +1,13 @@
 //! COMMENT ON. Only an owner may write a comment, and anyone may read it.
 
 use model::catalog::{CatalogChange, Part, Relation, Subject, no_such_schema};
+use model::version::{self, FormatVersion};
 use model::{Result, SqlError, SqlState};
 
-use crate::Statement;
 use crate::define::Definer;
 use crate::relation::{no_such_relation, wrong_kind};
 use crate::syntax::{Commented, ObjectKind, syntax_error};
+use crate::{Statement, inherited_keys};
 
 /// Every coordinator keeps all comments in memory.
 const MAX_BYTES: usize = 64 << 10;
@@ -80,6 +81,10 @@ impl Definer<'_> {
                     relation = self.catalog.get(relation.id()).cloned().unwrap_or(relation);
                 }
                 let found = relation.constraints().find(|constraint| constraint.name() == name);
+                if let Some(key) = inherited_keys(&self.catalog, relation.id()).iter().find(|key| key.name == *name) {
+                    version::require(FormatVersion::V4, "a comment on a partition's key")?;
+                    return Ok(Subject::Object(relation.id(), Part::Constraint(key.id)));
+                }
                 let missing =
                     || missing(SqlState::UNDEFINED_OBJECT, &format!("constraint \"{name}\" for table"), &relation);
                 Subject::Object(relation.id(), Part::Constraint(found.ok_or_else(missing)?.id()))

@@ -9,6 +9,7 @@ use model::{ColumnNumber, Result, SqlError, SqlState};
 
 use super::derived_name;
 use crate::Statement;
+use crate::blame::blame;
 use crate::column_names::{check_distinct_columns, column_position};
 use crate::define::Definer;
 use crate::scalar::check_comparable;
@@ -111,7 +112,7 @@ impl Definer<'_> {
             _ => 0,
         };
         for definition in given.into_iter().sorted_by_key(rank) {
-            if let ConstraintDefinition { name: None, rule: ConstraintRule::Key(names, key) } = definition
+            if let ConstraintDefinition { name: None, rule: ConstraintRule::Key(names, key), .. } = definition
                 && key.kind == KeyKind::Unique
             {
                 let is_same = |index: &Index| {
@@ -122,7 +123,10 @@ impl Definer<'_> {
                     continue;
                 }
             }
-            self.add_constraint(table, definition)?;
+            self.add_constraint(table, definition).map_err(|error| match definition.rule {
+                ConstraintRule::Key(..) => blame(definition.position, error),
+                _ => error,
+            })?;
         }
         // A new table has no rows to validate.
         table.checks.iter_mut().for_each(|check| check.is_unvalidated = false);

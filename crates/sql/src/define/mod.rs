@@ -13,6 +13,7 @@ mod external;
 mod foreign_keys;
 mod grants;
 mod index;
+pub(crate) mod inherited_keys;
 mod keys;
 mod materialized;
 mod ownership;

@@ -13,6 +13,7 @@ use model::{ObjectId, Result, SqlError, SqlState, StorageId, Type, Value};
 
 use super::keys::distribution_for_keys;
 use super::sequence::clauses_of;
+use crate::blame::blame;
 use crate::column_names::check_distinct_columns;
 use crate::define::Definer;
 use crate::query::Rows;
@@ -94,14 +95,15 @@ pub(super) fn declared_distribution(table: &Table, given: &DistributedBy) -> Res
 
 impl Definer<'_> {
     pub fn create_table(&mut self, create: &CreateTable) -> Result<Statement> {
-        let CreateTable { name, temporary, unlogged, if_not_exists, drops_at_commit, content, distribution } = create;
+        let CreateTable { name, position, temporary, unlogged, if_not_exists, drops_at_commit, content, distribution } =
+            create;
         if *drops_at_commit && !temporary {
             return Err(SqlError::new(
                 SqlState::INVALID_TABLE_DEFINITION,
                 "ON COMMIT can only be used on temporary tables",
             ));
         }
-        let name = self.place(name, *temporary)?;
+        let name = self.place(name, *temporary).map_err(|error| blame(*position, error))?;
         let tag = if matches!(content, TableContent::Query { .. }) { "CREATE TABLE AS" } else { "CREATE TABLE" };
         if *if_not_exists && self.catalog.is_name_taken(&name) {
             self.notice(SqlState::DUPLICATE_TABLE, format!("relation \"{}\" already exists, skipping", name.name));
@@ -205,7 +207,9 @@ impl Definer<'_> {
                     constraints.extend(&column.constraints);
                 }
                 TableElement::Constraint(constraint) => constraints.push(constraint),
-                TableElement::Like(model, including) => self.add_like(&mut table, model, *including)?,
+                TableElement::Like(model, including, position) => {
+                    self.add_like(&mut table, model, *including).map_err(|error| blame(*position, error))?
+                }
             }
         }
         // A default may name the sequence of any column.
@@ -225,7 +229,7 @@ impl Definer<'_> {
     fn comments_of_models(&mut self, table: &Table, elements: &[TableElement]) -> Result<Vec<CatalogChange>> {
         let mut comments = Vec::new();
         for element in elements {
-            let TableElement::Like(model, including @ Including { comments: true, .. }) = element else { continue };
+            let TableElement::Like(model, including @ Including { comments: true, .. }, _) = element else { continue };
             let model = self.table_for("LIKE", model)?;
             let columns = model.columns.iter().filter_map(|original| {
                 let copy = table.columns.iter().find(|it| it.name == original.name)?;

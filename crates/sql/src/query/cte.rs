@@ -35,9 +35,9 @@ impl Binder<'_> {
     ) -> Result<Rows> {
         let may_write = std::mem::take(&mut self.writes.are_allowed_in_with);
         let Some(ast::With { recursive, ctes }) = with else { return bind(self) };
-        if let Some(name) = ctes.iter().map(|cte| &cte.alias.name).duplicates().next() {
-            let message = format!("WITH query name \"{name}\" specified more than once");
-            return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message));
+        if let Some(repeated) = ctes.iter().duplicates_by(|cte| &cte.alias.name).next() {
+            let message = format!("WITH query name \"{}\" specified more than once", repeated.alias.name);
+            return Err(SqlError::new(SqlState::DUPLICATE_ALIAS, message).at(repeated.position));
         }
         let in_scope = self.ctes.len();
         for cte in ctes.iter().filter(|_| *recursive) {
@@ -46,7 +46,7 @@ impl Binder<'_> {
         let mut definitions = Vec::new();
         let puts_unread_last = may_write && with.into_iter().flat_map(unread_upserts).next().is_some();
         let mut last_writes = Vec::new();
-        for cte @ ast::Cte { alias, query, materialized } in ctes {
+        for cte @ ast::Cte { position, alias, query, materialized } in ctes {
             self.count_join()?;
             if let Some(write) = unread_write(cte).filter(|_| puts_unread_last) {
                 last_writes.push((write, self.ctes.len()));
@@ -66,7 +66,7 @@ impl Binder<'_> {
             let (plan, mut fields) = self.materialize(rows)?;
             let id = self.columns.add_cte();
             self.writes.earlier.define(id, &plan, &mut fields);
-            rename_fields(&mut fields, alias, "WITH query")?;
+            rename_fields(&mut fields, alias, "WITH query").map_err(|error| error.at(*position))?;
             plan.visit(&mut |node| {
                 if let Logical::CteScan { cte: read, .. } = node
                     && let Some(cte) = self.ctes.iter_mut().rfind(|cte| matches!(cte.rows, Ok((id, _)) if id == *read))
@@ -196,7 +196,7 @@ impl Binder<'_> {
                                 _ => Reference::Nested,
                             };
                             check_recursion(&step.plan, id, name, reference)?;
-                            binder.recursive_union(name, id, fields, [seed, step], distinct)
+                            binder.recursive_union(name, id, fields, [seed, step], first, distinct)
                         }
                         _ => Err(invalid_recursion(name, "more than once")),
                     }
@@ -238,6 +238,7 @@ impl Binder<'_> {
         cte: CteId,
         fields: Vec<Field>,
         [seed, step]: [Rows; 2],
+        written_seed: &ast::Query,
         distinct: bool,
     ) -> Result<Rows> {
         if step.outputs.len() != fields.len() {
@@ -252,7 +253,8 @@ impl Binder<'_> {
                 let message = format!(
                     "recursive query \"{name}\" column {number} has type {ty} in non-recursive term but type {overall} overall"
                 );
-                return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message)
+                return Err(written_seed
+                    .blame_output(number - 1, SqlError::new(SqlState::DATATYPE_MISMATCH, message))
                     .hint("Cast the output of the non-recursive term to the correct type."));
             }
         }

@@ -52,7 +52,10 @@ impl Binder<'_> {
 
     pub(super) fn table_reference(&mut self, item: &ast::FromItem) -> Result<FromItem> {
         let item = self.bind_item(item).map_err(|error| match error.state {
-            SqlState::UNDEFINED_TABLE | SqlState::UNDEFINED_FUNCTION => error.at(item.identity.position()),
+            SqlState::UNDEFINED_TABLE
+            | SqlState::UNDEFINED_FUNCTION
+            | SqlState::INVALID_RECURSION
+            | SqlState::FEATURE_NOT_SUPPORTED => error.at(item.identity.position()),
             _ => error,
         })?;
         if let Logical::CteScan { columns, .. } = &item.plan {

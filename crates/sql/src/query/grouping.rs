@@ -9,7 +9,7 @@ use std::sync::Arc;
 use expr::{Aggregate, AggregateFunction, Coercion, Column, ColumnId, CompareOp, Expr};
 use itertools::{Itertools, izip};
 use model::catalog::Table;
-use model::{Result, SqlError, SqlState, Type, Value};
+use model::{Position, Result, SqlError, SqlState, Type, Value};
 use plan::Window;
 use plan::logical::{Logical, ScanColumn};
 
@@ -160,14 +160,30 @@ impl Binder<'_> {
     /// since output names and stored definitions are made from what binding notes about each node.
     pub fn sharing_keys(&mut self, node: &ast::Expr, value: Expr) -> Expr {
         let keys = self.levels.last().map_or(&[][..], |level| &level.written_keys);
-        match keys.iter().position(|key| key.syntax == *node) {
-            Some(key) if self.has_deferred(&value) => {
-                let (first, value) = self.level().written_keys[key].first.get_or_insert((node.id(), value)).clone();
-                self.record_shared_key(node, first);
-                value
-            }
-            _ => value,
+        let Some(key) = keys.iter().position(|key| key.syntax == *node) else { return value };
+        // The columns within a key, which were noted last, are not ungrouped.
+        while self.level().ungrouped_uses.pop_if(|(_, position)| position.0 >= node.start().0).is_some() {}
+        if !self.has_deferred(&value) {
+            return value;
         }
+        let (first, value) = self.level().written_keys[key].first.get_or_insert((node.id(), value)).clone();
+        self.record_shared_key(node, first);
+        value
+    }
+
+    /// Call when a column's name, or a call of `GROUPING()`, has just been bound.
+    pub fn note_ungrouped_use(&mut self, name: &ast::Expr, value: &Expr) {
+        let level = self.referenced_levels.last().and_then(|depth| self.levels.get_mut(*depth));
+        if let Some((level, column)) = level.zip(value.as_column())
+            && let Clause::Select | Clause::Having | Clause::WindowArgument | Clause::WindowDefinition = level.clause
+        {
+            level.ungrouped_uses.push((column.id, name.position()));
+        }
+    }
+
+    fn first_ungrouped_use(&mut self, column: ColumnId) -> Position {
+        let first_use = self.level().ungrouped_uses.iter().find(|(used, _)| *used == column);
+        first_use.map(|(_, position)| *position).unwrap_or_default()
     }
 
     /// Finds the copies of keys with subqueries that are spelled in another way, and makes them the keys themselves.
@@ -279,7 +295,7 @@ impl Binder<'_> {
         if let ast::ExprKind::Row(items) = &item.kind {
             return items.iter().map(|item| self.grouping_set(item, keys, targets)).flatten_ok().collect();
         }
-        let key = self.grouping_key(item, targets)?;
+        let key = self.grouping_key(item, targets).map_err(|error| item.blame_value(error))?;
         Ok(vec![keys.iter().position(|existing| *existing == key).unwrap_or_else(|| {
             keys.push(key);
             keys.len() - 1
@@ -302,6 +318,7 @@ impl Binder<'_> {
         targets.settle_type(output)?;
         let mentions = self.level().mentions.of_targets.get(&output).cloned().unwrap_or_default();
         self.check_key(Key { expr: targets.exprs[output].clone(), target: Some(output), mentions })
+            .map_err(|error| self.blame_output(output, error))
     }
 
     /// A key may have been bound in the select list, where more is allowed.
@@ -380,7 +397,8 @@ impl Binder<'_> {
                 let is_it = |key: &Key| key.expr == *arg && key.mentions == *mentions;
                 written.iter().position(is_it).or_else(|| keys.iter().position(|key| key == arg))
             });
-            replacements.push((column.into(), grouping_function(positions.collect(), &sets, set_number)?));
+            let value = grouping_function(positions.collect(), &sets, set_number);
+            replacements.push((column.into(), value.map_err(|error| error.at(self.first_ungrouped_use(column.id)))?));
         }
         let mut key_targets = Vec::new();
         let mut window_keys = Vec::new();
@@ -549,9 +567,10 @@ impl Binder<'_> {
                     expr.replace(&mut |part| part.as_column().filter(|column| column.id == id).map(|_| value.clone()));
                 } else if grouped.lost.contains(&id) {
                     let name = self.columns.name(id);
-                    return Err(grouping_error(format!(
+                    let message = format!(
                         "column \"{name}\" must appear in the GROUP BY clause or be used in an aggregate function"
-                    )));
+                    );
+                    return Err(grouping_error(message).at(self.first_ungrouped_use(id)));
                 }
                 if let Some(mut deferred) = self.deferred.remove(&id) {
                     self.rewrite_deferred(grouped, &mut deferred)?;
@@ -583,7 +602,8 @@ impl Binder<'_> {
             plan.visit_mut(&mut |node| node.exprs_mut().into_iter().for_each(|expr| expr.replace(&mut replacement)));
             if let Some(column) = plan.free_columns().into_iter().find(|column| grouped.lost.contains(&column.id)) {
                 let name = self.columns.name(column.id);
-                return Err(grouping_error(format!("subquery uses ungrouped column \"{name}\" from outer query")));
+                let message = format!("subquery uses ungrouped column \"{name}\" from outer query");
+                return Err(grouping_error(message).at(self.first_ungrouped_use(column.id)));
             }
         }
         self.rewrite_over_groups(grouped, deferred.exprs_mut())

@@ -16,14 +16,16 @@ mod sample;
 mod select;
 mod set_operation;
 mod sets;
+mod unread_subscripts;
 
 use std::collections::HashSet;
 
 use expr::{Column, Expr};
-use model::{Result, Type};
+use model::{Result, SqlError, Type};
 use plan::logical::{Logical, Query};
 
 use crate::binder::Binder;
+use crate::blame::blame_mismatch;
 use crate::deferred::Deferred;
 use crate::modifiers::agreed;
 use crate::refusal::refuse;
@@ -68,10 +70,13 @@ impl Binder<'_> {
             let Rows { plan, outputs } = Rows::new(plan, fields);
             let targets = binder.targets(outputs, ordering, None)?;
             let is_set_operation = matches!(body, ast::Body::SetOperations(..));
-            refuse(
-                is_set_operation && targets.exprs.len() > targets.names.len(),
-                "ordering a set operation by an expression",
-            )?;
+            if is_set_operation && targets.exprs.len() > targets.names.len() {
+                let error = SqlError::unsupported("ordering a set operation by an expression");
+                let is_name =
+                    |key: &ast::Expr| matches!(key.kind, ast::ExprKind::Column(_) | ast::ExprKind::Literal(_));
+                let computed = ordering.order_by.iter().filter(|key| !is_name(&key.expr));
+                return Err(computed.fold(error, |error, key| key.expr.blame_value(error)));
+            }
             binder.deliver(plan, targets, ordering)
         })
     }
@@ -83,7 +88,10 @@ impl Binder<'_> {
         })?;
         let mut fields = Vec::new();
         for position in 0..rows[0].len() {
-            let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect())?;
+            let typed: Vec<_> =
+                values.iter().zip(&rows).map(|(written, row)| (&written[position], row[position].ty())).collect();
+            let ty = unify_in_place("VALUES", rows.iter_mut().map(|row| &mut row[position]).collect());
+            let ty = ty.map_err(|error| blame_mismatch(typed, error))?;
             fields.push(self.field(format!("column{}", position + 1), ty));
             let modifier = agreed(values.iter().map(|row| self.modifier_of(&row[position])));
             self.columns.set_modifier(fields[position].column, modifier);
@@ -104,8 +112,8 @@ impl Binder<'_> {
         rows: &[Vec<ast::Expr>],
         mut bind: impl FnMut(&mut Self, usize, &ast::Expr) -> Result<Expr>,
     ) -> Result<Vec<Vec<Expr>>> {
-        if rows.iter().any(|row| row.len() != rows[0].len()) {
-            return Err(syntax_error("VALUES lists must all be the same length"));
+        if let Some(row) = rows.iter().find(|row| row.len() != rows[0].len()) {
+            return Err(row[0].blame_value(syntax_error("VALUES lists must all be the same length")));
         }
         refuse(rows.iter().flatten().any(is_expansion), "expanding a row with .* in VALUES")?;
         self.in_level(Level { clause: Clause::Values, ..Level::default() }, |binder| {
@@ -166,6 +174,7 @@ impl Binder<'_> {
     pub fn finish(&mut self, rows: Rows) -> Result<Query> {
         let (mut root, fields) = self.materialize(rows)?;
         self.prepared_literals.read_in_plan(&mut root)?;
+        unread_subscripts::drop_from(&mut root, &self.united_vectors)?;
         debug_assert!(fields.iter().all(|field| field.column.ty != Type::Unknown));
         for field in &fields {
             self.columns.row_types.extend(self.row_type_oid(field.column.ty).map(|oid| (field.column.id, oid)));

@@ -8,6 +8,7 @@ use plan::{Frame, Window, WindowCall, WindowFunction};
 
 use super::Rows;
 use crate::binder::Binder;
+use crate::blame::blame_output;
 use crate::deferred::Deferred;
 use crate::scalar::{comparable, is_null, not};
 use crate::scope::Clause;
@@ -142,8 +143,10 @@ impl Binder<'_> {
         let mut targets = Targets { exprs, names, order_by: Vec::new(), distinct: Distinct::No };
         // Each copy of a subquery, or of a call that becomes one, has a column of its own, so only its syntax tells.
         let mut subqueries = Vec::new();
+        let mut first_unlisted = None;
         for &ast::OrderKey { ref expr, descending, nulls_first } in &ordering.order_by {
             let target = self.target(&mut targets, expr, "ORDER BY")?;
+            first_unlisted = first_unlisted.or((target >= targets.names.len()).then_some(expr));
             if self.has_deferred(&targets.exprs[target]) {
                 subqueries.push((expr, target));
             }
@@ -153,17 +156,21 @@ impl Binder<'_> {
                 targets.order_by.push(TargetKey { target, descending, nulls_first, has_order_key });
             }
         }
-        let invalid = |message: &str| Err(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message));
+        let invalid = |item: &ast::Expr, message: &str| {
+            Err(item.blame_value(SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message)))
+        };
         targets.distinct = match distinct {
             None => Distinct::No,
             Some(ast::Distinct::Rows) if targets.names.is_empty() => {
                 return Err(syntax_error("SELECT DISTINCT must have at least one column"));
             }
-            Some(ast::Distinct::Rows) if targets.exprs.len() > targets.names.len() => {
-                return invalid("for SELECT DISTINCT, ORDER BY expressions must appear in select list");
+            Some(ast::Distinct::Rows) if let Some(item) = first_unlisted => {
+                return invalid(item, "for SELECT DISTINCT, ORDER BY expressions must appear in select list");
             }
             Some(ast::Distinct::Rows) => {
-                (0..targets.exprs.len()).try_for_each(|target| targets.settle_type(target))?;
+                (0..targets.exprs.len()).try_for_each(|target| {
+                    targets.settle_type(target).map_err(|error| self.blame_output(target, error))
+                })?;
                 Distinct::Rows
             }
             Some(ast::Distinct::On(items)) => {
@@ -174,8 +181,13 @@ impl Binder<'_> {
                 let on = on.collect::<Result<Vec<_>>>()?;
                 let leading: Vec<_> =
                     targets.order_by.iter().map(|key| key.target).take_while(|key| on.contains(key)).collect();
-                if leading.len() < targets.order_by.len() && on.iter().any(|target| !leading.contains(target)) {
-                    return invalid("SELECT DISTINCT ON expressions must match initial ORDER BY expressions");
+                if leading.len() < targets.order_by.len()
+                    && let Some(item) = on.iter().position(|target| !leading.contains(target))
+                {
+                    return invalid(
+                        &items[item],
+                        "SELECT DISTINCT ON expressions must match initial ORDER BY expressions",
+                    );
                 }
                 Distinct::On(on)
             }
@@ -200,8 +212,13 @@ impl Binder<'_> {
         Ok(())
     }
 
+    pub(super) fn blame_output(&mut self, output: usize, error: SqlError) -> SqlError {
+        blame_output(self.level().aliases.as_ref().map_or(&[], |(outputs, _)| outputs), output, error)
+    }
+
     fn target(&mut self, targets: &mut Targets, item: &ast::Expr, clause: &str) -> Result<usize> {
-        let target = match targets.output(item, clause)?.or_else(|| self.output_spelled_like(item)) {
+        let blame = |error| item.blame_value(error);
+        let target = match targets.output(item, clause).map_err(blame)?.or_else(|| self.output_spelled_like(item)) {
             Some(output) => {
                 self.record_output(item, output);
                 output
@@ -220,7 +237,7 @@ impl Binder<'_> {
                 })
             }
         };
-        targets.settle_type(target)?;
+        targets.settle_type(target).map_err(blame)?;
         Ok(target)
     }
 

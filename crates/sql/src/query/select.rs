@@ -93,6 +93,7 @@ impl Binder<'_> {
                 mut groupings,
                 merged_columns,
                 mentions,
+                ungrouped_uses,
                 mut windows,
                 earlier_windows,
                 mut sets,
@@ -102,7 +103,7 @@ impl Binder<'_> {
                 uncorrelated_volatile_items,
                 ..
             } = std::mem::take(binder.level());
-            *binder.level() = Level { sources, merged_columns, mentions, ..Level::default() };
+            *binder.level() = Level { sources, merged_columns, mentions, ungrouped_uses, ..Level::default() };
             windows.splice(..0, earlier_windows);
             let counts_rows =
                 having.is_some() || qualify.is_some() || ordering.offset.is_some() || !aggregates.is_empty();
@@ -246,7 +247,7 @@ impl Binder<'_> {
         for (earlier, ast::Output { expr: item, alias, excluded }) in items.iter().enumerate() {
             self.show_aliases(earlier);
             if let ast::ExprKind::Star(qualifier) = &item.kind {
-                let fields = self.wildcard(item, qualifier, excluded)?;
+                let fields = self.wildcard(item, qualifier, excluded).map_err(|error| item.blame(error))?;
                 let record = self.calls.variables.find(qualifier).map(|(variable, _)| variable);
                 modifiers.extend(fields.iter().enumerate().map(|(field, (_, value))| match value {
                     Expr::Column(column) => (self.columns.modifier(*column), self.modifiers.folded(*column)),
@@ -315,6 +316,7 @@ impl Binder<'_> {
             }
         }
         self.record_star(star, &fields);
+        self.level().ungrouped_uses.extend(fields.iter().map(|field| (field.column.id, star.position())));
         self.use_columns(fields.iter().map(|field| field.column));
         Ok(fields.into_iter().map(|field| (field.name, field.column.into())).collect())
     }

@@ -29,11 +29,11 @@ impl Binder<'_> {
         let mut arms = vec![self.query(first)?];
         let mut distinct = false;
         let mut types: Vec<_> = arms[0].outputs.iter().map(|(_, output)| output.ty().unconstrained()).collect();
-        for &ast::SetOperation { operator, all, ref right } in operations {
-            let mut right = self.query(right)?;
+        for &ast::SetOperation { operator, all, right: ref written } in operations {
+            let mut right = self.query(written)?;
             let agree = |a: Type, b: Type| a == Type::Unknown || b == Type::Unknown || a.oid() == b.oid();
             is_merged &= types.iter().zip(&right.outputs).all(|(ty, (_, output))| agree(*ty, output.ty()));
-            let is_retyped = resolve_pair(operator, &mut types, &mut right)? && arms.len() > 1;
+            let is_retyped = resolve_pair(operator, &mut types, &mut right, written)? && arms.len() > 1;
             if operator == SetOperator::Union && !(all && distinct) && !is_retyped {
                 distinct = !all;
                 arms.push(right);
@@ -91,7 +91,11 @@ impl Binder<'_> {
             exprs.push((field.name.as_str(), expr::coerce(output, field.column.ty, Coercion::Implicit)?));
         }
         self.record_row(exprs.iter_mut().map(|(_, output)| output))?;
-        self.project(arm.plan, exprs)
+        let is_vector = |value: &Expr| matches!(value, Expr::Cast { input, to: Type::Array(_), .. } if input.ty().lower_bound() == 0);
+        let vectors: Vec<_> = exprs.iter().positions(|(_, value)| is_vector(value)).collect();
+        let (plan, columns) = self.project(arm.plan, exprs)?;
+        self.united_vectors.extend(vectors.into_iter().map(|position| columns[position].id));
+        Ok((plan, columns))
     }
 
     fn compare_counts(&mut self, mut left: Rows, mut right: Rows, operator: SetOperator, all: bool) -> Result<Rows> {
@@ -153,16 +157,21 @@ pub(super) fn only_appends(query: &ast::Query) -> bool {
 }
 
 /// Advances `types`, those of the arms so far, over one more arm, and says whether any changed.
-fn resolve_pair(operator: SetOperator, types: &mut [Type], right: &mut Rows) -> Result<bool> {
+fn resolve_pair(operator: SetOperator, types: &mut [Type], right: &mut Rows, written: &ast::Query) -> Result<bool> {
     if types.len() != right.outputs.len() {
-        return Err(syntax_error(format!("each {} query must have the same number of columns", operator.name())));
+        let message = format!("each {} query must have the same number of columns", operator.name());
+        return Err(written.blame_output(0, syntax_error(message)));
     }
     let mut has_changed = false;
-    for (ty, (_, output)) in types.iter_mut().zip(&mut right.outputs) {
+    for (position, (ty, (_, output))) in types.iter_mut().zip(&mut right.outputs).enumerate() {
+        let blame = |error| written.blame_output(position, error);
         if *ty == Type::Unknown {
             *output = resolve_unknown(std::mem::replace(output, Expr::TRUE))?;
         }
-        let common = expr::common_type(operator.name(), &[*ty, output.ty()])?.unconstrained();
+        let common = expr::common_type(operator.name(), &[*ty, output.ty()]).map_err(blame)?.unconstrained();
+        if let Expr::Literal(_, Type::Unknown) = output {
+            expr::coerce(output.clone(), common, Coercion::Implicit).map_err(blame)?;
+        }
         has_changed |= std::mem::replace(ty, common) != common;
     }
     Ok(has_changed)

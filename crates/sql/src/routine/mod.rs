@@ -180,7 +180,9 @@ impl Binder<'_> {
     pub fn call_procedure(&mut self, call: &ast::Call) -> Result<Statement> {
         self.in_level(crate::scope::Level { clause: Clause::Argument, ..Default::default() }, |binder| {
             let name = if call.is_built_in { &format!("pg_catalog.{}", call.name) } else { &call.name };
-            let lookup::Resolved::Routine(call) = binder.resolve_call(call.id(), name, &call.args, true)? else {
+            let resolved = binder.resolve_call(call.id(), name, &call.args, true);
+            let resolved = resolved.map_err(|error| crate::blame::blame(call.identity.position(), error))?;
+            let lookup::Resolved::Routine(call) = resolved else {
                 return Err(SqlError::new(SqlState::WRONG_OBJECT_TYPE, format!("{} is not a procedure", call.name)));
             };
             let call = lookup::Call { is_made_once: true, ..call };

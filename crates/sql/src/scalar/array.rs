@@ -11,6 +11,7 @@ use super::comparison::{any, compare_op, opposite};
 use super::function::wrong_use;
 use super::{coerce_or, not_if};
 use crate::binder::Binder;
+use crate::blame::blame_mismatch;
 use crate::refusal::refuse;
 use crate::syntax::{ast, syntax_error};
 
@@ -31,12 +32,12 @@ pub(super) fn array_agg(value: Expr, distinct: bool, order_by: Vec<SortKey>) -> 
 
 impl Binder<'_> {
     /// `element` is given when a cast follows, which then applies to each item.
-    pub(super) fn array(&mut self, items: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
+    pub(super) fn array(&mut self, written: &[ast::Expr], element: Option<Type>) -> Result<Expr> {
         refuse(
-            items.iter().any(|item| matches!(&item.kind, ast::ExprKind::Array(_))),
+            written.iter().any(|item| matches!(&item.kind, ast::ExprKind::Array(_))),
             "an array of more than one dimension",
         )?;
-        let items = self.scalars(items)?;
+        let items = self.scalars(written)?;
         match element {
             Some(element) if items.is_empty() => Ok(expr::empty_array(expr::array_type(element)?)),
             Some(element) => {
@@ -47,7 +48,10 @@ impl Binder<'_> {
                 Err(SqlError::new(SqlState::INDETERMINATE_DATATYPE, "cannot determine type of empty array")
                     .hint("Explicitly cast to the desired type, for example ARRAY[]::integer[]."))
             }
-            None => expr::call("array", items),
+            None => {
+                let types: Vec<_> = items.iter().map(Expr::ty).collect();
+                expr::call("array", items).map_err(|error| blame_mismatch(written.iter().zip(types), error))
+            }
         }
     }
 

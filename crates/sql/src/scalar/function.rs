@@ -9,6 +9,7 @@ use super::json::path_operator;
 use super::literal::round_time;
 use super::{aggregate, unify, window};
 use crate::binder::{Binder, is_reserved};
+use crate::blame::blame_mismatch;
 use crate::refusal::refuse;
 use crate::sequence_uses::uses_sequence;
 use crate::set_functions::{has_defined_columns, returns_set};
@@ -121,7 +122,10 @@ impl Binder<'_> {
             _ => {
                 let follows_call = self.calls.has_any && !self.calls.sets_path;
                 let args = self.arguments(name, &call.args)?;
-                let value = self.scalar_function(name, args)?;
+                let shares_type = matches!(name, "coalesce" | "greatest" | "least");
+                let types: Vec<_> = args.iter().filter(|_| shares_type).map(Expr::ty).collect();
+                let value = self.scalar_function(name, args);
+                let value = value.map_err(|error| blame_mismatch(call.args.iter().zip(types), error))?;
                 self.calls.sets_path_after_call |= follows_call && self.calls.sets_path && !self.is_made_once(call);
                 self.in_order_of_calls(call, value)
             }

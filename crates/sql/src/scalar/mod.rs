@@ -22,6 +22,7 @@ use model::{Result, SqlError, SqlState, Type};
 pub(crate) use record::is_expansion;
 
 use crate::binder::Binder;
+use crate::blame::blame_mismatch;
 use crate::scope::Clause;
 use crate::syntax::{ast, syntax_error};
 use crate::type_name::{check_collatable, knows_unicode};
@@ -146,6 +147,7 @@ impl Binder<'_> {
 
     pub fn boolean(&mut self, construct: &str, expr: &ast::Expr) -> Result<Expr> {
         argument_of(construct, self.scalar(expr)?, Type::Bool, Coercion::Implicit)
+            .map_err(|error| expr.blame_value(error))
     }
 
     fn is_in_default(&mut self) -> bool {
@@ -169,7 +171,7 @@ impl Binder<'_> {
                 Err(error) if error.state == SqlState::UNDEFINED_COLUMN && name.len() == 1 => {
                     self.aliased_output(node, &name[0])?.ok_or(error)
                 }
-                value => value,
+                value => value.inspect(|value| self.note_ungrouped_use(node, value)),
             },
             Node::Star(name) if name.is_empty() => Err(syntax_error("* is not allowed here")),
             Node::Star(name) => self.whole_row_value(node, name),
@@ -209,7 +211,7 @@ impl Binder<'_> {
             Node::Row(items) => self.row_value(items),
             Node::Access(root, path) => self.access(root, path),
             Node::Call(call) => self.function(call),
-            Node::Grouping(args) => self.grouping_call(args),
+            Node::Grouping(args) => self.grouping_call(args).inspect(|value| self.note_ungrouped_use(node, value)),
             Node::NamedArgument(..) => Err(SqlError::unsupported("a named argument")),
             Node::Variadic(_) => Err(SqlError::unsupported("VARIADIC in this call")),
         }
@@ -309,12 +311,16 @@ impl Binder<'_> {
         let mut results = vec![otherwise.map_or(Ok(Expr::null(Type::Unknown)), |otherwise| self.scalar(otherwise))?];
         for (condition, result) in branches {
             conditions.push(match &operand {
-                Some(operand) => expr::compare(CompareOp::Eq, self.copy_of(operand)?, self.scalar(condition)?)?,
+                Some(operand) => expr::compare(CompareOp::Eq, self.copy_of(operand)?, self.scalar(condition)?)
+                    .map_err(|error| condition.blame_value(error))?,
                 None => self.boolean("CASE/WHEN", condition)?,
             });
             results.push(self.scalar(result)?);
         }
-        let mut results = unify("CASE", results)?;
+        let types: Vec<_> = results.iter().map(Expr::ty).collect();
+        let written = otherwise.into_iter().chain(branches.iter().map(|(_, result)| result));
+        let typed = written.zip(types.into_iter().skip(usize::from(otherwise.is_none())));
+        let mut results = unify("CASE", results).map_err(|error| blame_mismatch(typed, error))?;
         let otherwise = Box::new(results.remove(0));
         self.without_sets("CASE", Expr::Case { branches: conditions.into_iter().zip(results).collect(), otherwise })
     }

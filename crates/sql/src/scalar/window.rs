@@ -7,6 +7,7 @@ use plan::{Frame, FrameBound, FrameUnits, OfValues, Window, WindowCall, WindowFu
 use super::function::{no_such_function, wrong_use};
 use super::{coerce_or, comparable, unify};
 use crate::binder::Binder;
+use crate::blame::blame;
 use crate::refusal::refuse;
 use crate::scope::Clause;
 use crate::syntax::ast::{self, Call};
@@ -62,12 +63,12 @@ impl Binder<'_> {
     pub fn define_windows(&mut self, definitions: &[(String, ast::Window)]) -> Result<()> {
         for (name, definition) in definitions {
             if self.named_window(name).is_ok() {
-                return Err(windowing_error(format!("window \"{name}\" is already defined")));
+                return Err(windowing_error(format!("window \"{name}\" is already defined")).at(definition.position));
             }
-            let window = self.inherit(definition)?;
+            let window = self.inherit(definition).map_err(|error| error.at(definition.position))?;
             // A mistake in a definition is reported before one in a call, and even if there is no call.
             if let Some(frame) = &window.frame {
-                self.check_frame(frame, window.order_by.len())?;
+                self.check_frame(frame, window.order_by.len()).map_err(|error| blame(window.position, error))?;
             }
             self.level().named_windows.push((name.clone(), window));
         }
@@ -102,6 +103,7 @@ impl Binder<'_> {
                 partition_by: base.partition_by,
                 order_by: if window.order_by.is_empty() { base.order_by } else { window.order_by.clone() },
                 frame: window.frame.clone(),
+                position: window.position,
             })
         }
     }
@@ -243,16 +245,16 @@ impl Binder<'_> {
             clause => return Err(windowing_error(format!("window functions are not allowed in {}", clause.name()))),
         }
         let window = match over {
-            ast::Over::Named(name) => Ok(self.named_window(name)?),
+            ast::Over::Named(name, position) => Ok(self.named_window(name).map_err(|error| error.at(*position))?),
             // As in Greenplum, `OVER (w)` is `OVER w`. PostgreSQL refuses it if `w` has a frame.
-            ast::Over::Defined(ast::Window { base: Some(name), partition_by, order_by, frame: None })
+            ast::Over::Defined(ast::Window { base: Some(name), partition_by, order_by, frame: None, position: _ })
                 if partition_by.is_empty() && order_by.is_empty() =>
             {
                 self.named_window(name)
             }
             ast::Over::Defined(window) => self.inherit(window),
         };
-        if let ast::Over::Named(name) | ast::Over::Defined(ast::Window { base: Some(name), .. }) = over {
+        if let ast::Over::Named(name, _) | ast::Over::Defined(ast::Window { base: Some(name), .. }) = over {
             self.level().used_windows.push(name.clone());
         }
         let defined = self.in_clause(Clause::WindowDefinition, |binder| {
@@ -266,14 +268,15 @@ impl Binder<'_> {
             let frame = window.frame.as_ref().map(|frame| binder.frame(frame, &mut order_by)).transpose()?;
             Ok(Over { partition_by, order_by, frame: frame.unwrap_or_default() })
         });
-        if let (ast::Over::Named(name), Ok(Over { partition_by, order_by, .. })) = (over, &defined)
+        if let (ast::Over::Named(name, _), Ok(Over { partition_by, order_by, .. })) = (over, &defined)
             && let Some(position) = self.level().named_windows.iter().position(|(defined, _)| defined == name)
         {
             let keys = order_by.iter().map(|key| &key.expr).chain(partition_by).cloned().collect();
             self.level().keys_of_named_windows.insert(position, keys);
         }
         Ok(defined.unwrap_or_else(|error| {
-            self.level().window_error.get_or_insert(error);
+            let (ast::Over::Named(_, position) | ast::Over::Defined(ast::Window { position, .. })) = over;
+            self.level().window_error.get_or_insert(blame(*position, error));
             Over::default()
         }))
     }

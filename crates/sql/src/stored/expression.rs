@@ -63,6 +63,7 @@ pub(super) fn spell_type(ty: Type) -> Result<String> {
         is_array: element != ty,
         has_quoted_dot: false,
         schema: None,
+        position: Default::default(),
     }))
 }
 
@@ -490,7 +491,7 @@ impl Writer {
         }
         match over {
             None => {}
-            Some(ast::Over::Named(name)) => {
+            Some(ast::Over::Named(name, _)) => {
                 self.sql(" OVER ");
                 self.term(Term::Name(name.clone()));
             }
@@ -499,7 +500,10 @@ impl Writer {
         Ok(())
     }
 
-    pub(super) fn window(&mut self, ast::Window { base, partition_by, order_by, frame }: &ast::Window) -> Result<()> {
+    pub(super) fn window(
+        &mut self,
+        ast::Window { base, partition_by, order_by, frame, position: _ }: &ast::Window,
+    ) -> Result<()> {
         if let Some(base) = base {
             self.term(Term::Name(base.clone()));
         }

@@ -264,6 +264,7 @@ fn cast(node: &mut Expr, from: Type, to: Type) {
             is_array: element != to,
             has_quoted_dot: false,
             schema: None,
+            position: Default::default(),
         };
         let operand = std::mem::replace(node, ExprKind::Default.into());
         *node = ExprKind::Cast(Box::new(operand), Box::new(target)).into();

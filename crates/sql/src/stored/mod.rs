@@ -138,7 +138,7 @@ impl<'a> Binder<'a> {
             return Ok(None);
         };
         let bind = |binder: &mut Self| binder.record_literals(|binder| binder.default_value(default, column));
-        let (_, mut binder) = self.define(bind, |_| true)?;
+        let (_, mut binder) = self.define(bind, |_| true).map_err(|error| default.blame_value(error))?;
         let mut writer = Writer::new(&mut binder);
         writer.default_value(default, column.ty)?;
         Ok(Some(writer.finish()))

@@ -44,7 +44,7 @@ impl Writer {
         })
     }
 
-    fn cte(&mut self, ast::Cte { alias, query, materialized }: &ast::Cte) -> Result<()> {
+    fn cte(&mut self, ast::Cte { position: _, alias, query, materialized }: &ast::Cte) -> Result<()> {
         self.term(Term::Alias(alias.name.clone()));
         self.column_names(&alias.columns)?;
         let opening = match materialized {

@@ -5,13 +5,12 @@ use std::sync::Arc;
 
 use expr::{Column, Expr, SortKey};
 use model::catalog::{Privileges, Table};
-use model::{Result, Type};
+use model::{Result, SqlError, Type};
 use plan::logical::Logical;
 use plan::{RowOrder, WindowFunction};
 
 use super::value::{assign, generated_always, is_always_generated};
 use crate::binder::Binder;
-use crate::column_names::column_positions;
 use crate::feed::FeedRow;
 use crate::query::Rows;
 use crate::scalar::is_expansion;
@@ -51,14 +50,15 @@ impl Binder<'_> {
         rows: Option<&ast::Query>,
         needs_order: bool,
     ) -> Result<NewRows> {
-        column_positions(table, &columns.names)?;
+        columns.positions_in(table)?;
         let mut order = Vec::new();
         let (plan, given) = match rows {
             None => (Logical::unit(), Vec::new()),
             Some(query @ ast::Query { identity: _, with: None, body: ast::Body::Values(values), ordering })
                 if ordering.is_empty() =>
             {
-                let mut positions = self.inserted_positions(table, columns, values[0].len())?;
+                let mut positions =
+                    self.inserted_positions(table, columns, values[0].len(), |n, error| query.blame_output(n, error))?;
                 let mut early = match &values[..] {
                     [row]
                         if self.writes.feed.is_none()
@@ -100,10 +100,11 @@ impl Binder<'_> {
             Some(query) => {
                 let Rows { mut plan, outputs } = self.query(query)?;
                 let mut given = Vec::new();
-                for (position, (_, value)) in
-                    self.inserted_positions(table, columns, outputs.len())?.into_iter().zip(outputs)
-                {
-                    let value = assign(value, &table.columns[position], "expression")?;
+                let blame = |n, error| query.blame_output(n, error);
+                let positions = self.inserted_positions(table, columns, outputs.len(), blame)?;
+                for (n, (position, (_, value))) in positions.into_iter().zip(outputs).enumerate() {
+                    let value =
+                        assign(value, &table.columns[position], "expression").map_err(|error| blame(n, error))?;
                     given.extend(takes_value(table, position, columns.overriding)?.then_some((position, value)));
                 }
                 if needs_order && plan.row_order() != RowOrder::Unspecified {
@@ -123,13 +124,19 @@ impl Binder<'_> {
     }
 
     /// The positions of the columns that an INSERT of rows this wide fills.
-    fn inserted_positions(&mut self, table: &Table, columns: &ast::InsertColumns, width: usize) -> Result<Vec<usize>> {
-        let mut positions = column_positions(table, &columns.names)?;
+    fn inserted_positions(
+        &mut self,
+        table: &Table,
+        columns: &ast::InsertColumns,
+        width: usize,
+        blame_value: impl FnOnce(usize, SqlError) -> SqlError,
+    ) -> Result<Vec<usize>> {
+        let mut positions = columns.positions_in(table)?;
         if width > positions.len() {
-            return Err(syntax_error("INSERT has more expressions than target columns"));
+            return Err(blame_value(positions.len(), syntax_error("INSERT has more expressions than target columns")));
         }
-        if width < columns.names.len() {
-            return Err(syntax_error("INSERT has more target columns than expressions"));
+        if let Some(extra) = columns.names.get(width) {
+            return Err(syntax_error("INSERT has more target columns than expressions").at(extra.position));
         }
         positions.truncate(width);
         self.require_on_positions(table, Privileges::INSERT, positions.iter().copied());
@@ -143,7 +150,8 @@ impl Binder<'_> {
         columns: &ast::InsertColumns,
         values: &[ast::Expr],
     ) -> Result<Vec<(usize, Expr)>> {
-        let positions = self.inserted_positions(table, columns, values.len())?;
+        let positions =
+            self.inserted_positions(table, columns, values.len(), |n, error| values[n].blame_value(error))?;
         let bind = |(position, value)| Ok((position, self.inserted_value(table, position, columns.overriding, value)?));
         positions.into_iter().zip(values).map(bind).collect()
     }

@@ -16,7 +16,6 @@ use model::{LockMode, Result, SqlError, SqlState, Type};
 use plan::logical::Logical;
 
 use crate::binder::Binder;
-use crate::column_names::column_position;
 use crate::earlier_writes::unread_upserts;
 use crate::partitions::holder_of;
 use crate::query::Rows;
@@ -81,11 +80,12 @@ impl Binder<'_> {
             _ => self.table(name)?,
         };
         if let Some((column, field)) = assigned_field {
-            let ty = table.columns[column_position(&table, column)?].ty;
+            let ty = table.columns[column.position_in(&table)?].ty;
+            let ast::ColumnName { name: column, position } = column;
             let message = format!(
                 "cannot assign to field \"{field}\" of column \"{column}\" because its type {ty} is not a composite type"
             );
-            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message));
+            return Err(SqlError::new(SqlState::DATATYPE_MISMATCH, message).at(*position));
         }
         let mode = match action {
             ast::WriteAction::Insert { .. } => LockMode::Append,

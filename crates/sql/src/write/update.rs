@@ -15,7 +15,6 @@ use plan::logical::{Logical, ScanColumn};
 use super::value::{assign, generated_always, is_always_generated};
 use crate::binder::Binder;
 use crate::branches::Branch;
-use crate::column_names::column_position;
 use crate::scope::{Clause, Source, WholeRow};
 use crate::syntax::{ast, syntax_error};
 
@@ -193,8 +192,8 @@ impl Binder<'_> {
                 ));
             }
         };
-        let positions: Vec<_> = names.iter().map(|name| column_position(table, name)).try_collect()?;
-        let mismatch = || Err(syntax_error("number of columns does not match number of values"));
+        let positions: Vec<_> = names.iter().map(|name| name.position_in(table)).try_collect()?;
+        let mismatch = || Err(value.blame(syntax_error("number of columns does not match number of values")));
         let columns = positions.iter().map(|position| &table.columns[*position]);
         let values: Vec<_> = match fields {
             Some(fields) if fields.iter().any(|field| matches!(&field.kind, ast::ExprKind::Star(_))) => {

@@ -31,7 +31,7 @@ impl Binder<'_> {
         if value.kind == ast::ExprKind::Default {
             self.default_in(table, column)
         } else {
-            assign(self.scalar(value)?, column, "expression")
+            assign(self.scalar(value)?, column, "expression").map_err(|error| value.blame_value(error))
         }
     }
 

@@ -50,7 +50,11 @@ impl Address {
         match subject {
             Subject::Role(role) => whole(&PG_AUTHID, ObjectId(role.0)),
             Subject::Object(id, _) if snapshot.catalog.database(id).is_some() => whole(&PG_DATABASE, id),
-            Subject::Object(_, Part::Constraint(id)) => whole(&PG_CONSTRAINT, id),
+            Subject::Object(holder, Part::Constraint(id)) => {
+                let is_inherited =
+                    snapshot.catalog.partition(holder).is_some_and(|it| it.checks.iter().all(|own| own.id != id));
+                whole(&PG_CONSTRAINT, if is_inherited { sql::inherited_key_id(holder, id) } else { id })
+            }
             Subject::Object(_, Part::Policy(id)) => whole(&PG_POLICY, id),
             Subject::Object(object, Part::Column(number)) => {
                 let column = snapshot.catalog.get(object).map_or(number, |relation| relation.attribute_number(number));
@@ -82,7 +86,7 @@ fn comments(snapshot: &Snapshot, shared: bool) -> impl Iterator<Item = (Address,
 /// The arguments are an oid, and perhaps the name of the catalog that lists it.
 fn description(snapshot: &Snapshot, args: Args, shared: bool) -> Result<Value> {
     let id = args.object(0);
-    let constraint = snapshot.constraint(id).map(|(table, _)| Subject::Object(table.id(), Part::Constraint(id)));
+    let constraint = snapshot.constraint_subject(id);
     let may_be_policy = args.values.len() == 2 && args.text(1) == PG_POLICY.heading.name;
     let policy = may_be_policy.then(|| snapshot.catalog.policies().find(|(_, policy)| policy.id == id)).flatten();
     let policy = policy.map(|(table, _)| Subject::Object(table, Part::Policy(id)));

@@ -6,7 +6,7 @@ use model::catalog::{CheckConstraint, Constraint, ForeignKey, Index, KeyKind, Re
 use model::{ColumnNumber, Result, Value};
 
 use super::{NO_OID, expression};
-use crate::snapshot::{constraints, shown_numbers};
+use crate::snapshot::shown_numbers;
 use crate::{Args, IntoValue, Module, NULL, Snapshot, array, function, relation};
 
 type System = crate::Relation<Snapshot>;
@@ -24,7 +24,10 @@ fn as_foreign(constraint: Constraint<'_>) -> Option<&ForeignKey> {
 }
 
 fn is_inherited(snapshot: &Snapshot, table: &Relation, constraint: Constraint<'_>) -> bool {
-    matches!(constraint, Constraint::Check(check) if snapshot.catalog.original_check(table.id(), check).is_some())
+    match constraint {
+        Constraint::Check(check) => snapshot.catalog.original_check(table.id(), check).is_some(),
+        Constraint::Key(..) | Constraint::Foreign(_) => table.as_partition().is_some(),
+    }
 }
 
 fn numbers(columns: Vec<ColumnNumber>) -> Option<Value> {
@@ -50,7 +53,7 @@ pub fn referenced_key<'a>(snapshot: &'a Snapshot, foreign: &ForeignKey) -> Optio
 }
 
 pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |snapshot|
-    for &(table, constraint) in constraints(snapshot.catalog.relations()) => {
+    for &(table, constraint) in snapshot.constraints() => {
         oid: Oid = constraint.id(),
         conname: Name = constraint.name(),
         connamespace: Oid = snapshot.schema_of(table),
@@ -71,6 +74,7 @@ pub const PG_CONSTRAINT: System = relation!(pg_catalog.pg_constraint(2606), |sna
         contypid: Oid = NO_OID,
         conindid: Oid = match constraint {
             Constraint::Check(_) => NO_OID,
+            Constraint::Key(..) if table.as_partition().is_some() => NO_OID,
             Constraint::Key(index, _) => index.id.0,
             Constraint::Foreign(foreign) => referenced_key(snapshot, foreign).map_or(NO_OID, |(_, key)| key.id.0),
         },

@@ -88,8 +88,9 @@ async fn odbc_finds_keys_and_indexes() {
 }
 
 #[tokio::test]
-async fn libpq_gets_the_fields_of_errors_and_text_in_its_own_encoding() {
-    assert_sees_the_same_of_both(async |dsn| python(&format!("{PROGRAMS}/with_libpq.py"), &[dsn]).await).await;
+async fn libpq_gets_the_fields_of_errors_its_own_encoding_and_what_duckdb_asks_for() {
+    let run = async |program, dsn: &str| python(&format!("{PROGRAMS}/{program}"), &[dsn]).await;
+    assert_sees_the_same_of_both(async |dsn| run("with_libpq.py", dsn).await + &run("like_duckdb.py", dsn).await).await;
 }
 
 #[tokio::test]

@@ -3,6 +3,7 @@
 import sys
 from collections.abc import Iterator
 from contextlib import contextmanager
+from pathlib import Path
 
 import psycopg
 
@@ -29,6 +30,7 @@ MISTAKES = [
     "DELETE FROM lane",
     "ALTER TABLE lane ADD CONSTRAINT far CHECK (id > 5)",
     "ALTER TABLE trip ALTER id SET NOT NULL",
+    *Path(__file__).with_name("mistakes.txt").read_text().splitlines(),
 ]
 SAMPLES = {"LATIN1": "Århus ÿ", "WIN1252": "€5 – Œ", "LATIN2": "Łódź", "WIN1251": "Київ", "SJIS": "表ソ東京", "GBK": "北京", "BIG5": "臺北"}
 
@@ -74,7 +76,8 @@ def speak(dsn: str, encoding: str, text: str) -> None:
 
 session = psycopg.connect(sys.argv[1], autocommit=True)
 session.execute("""CREATE TABLE lane (id int PRIMARY KEY CHECK (id > 0), name text NOT NULL); INSERT INTO lane VALUES (1, 'a');
-                   CREATE TABLE trip (id int REFERENCES lane); INSERT INTO trip VALUES (1), (NULL)""")
+                   CREATE TABLE trip (id int REFERENCES lane); INSERT INTO trip VALUES (1), (NULL);
+                   CREATE TABLE t (a int, b text, d date, j json); CREATE TABLE u (a int PRIMARY KEY, c int)""")
 for mistake in MISTAKES:
     with reporting(mistake):
         session.execute(mistake)

@@ -175,10 +175,17 @@ FROM generate_series(1, 60000) i;
 SELECT count(*) = 60000 AND count(b.id) = 59998 AND sum(b.id - a.id) = 59998 FROM big a LEFT JOIN big b ON b.lo > a.id AND b.lo <= a.id + 1;
 -- expect: true
 SELECT count(*) = 6000 FROM big a WHERE NOT EXISTS (SELECT FROM big b WHERE b.id % 10 > 0 AND a.code BETWEEN b.code AND b.code || '0');
+-- These texts differ in their first byte, and then not for 120.
+CREATE TABLE paths AS SELECT id, repeat((id % 3)::text, 120) || code AS path FROM big WHERE id <= 18000;
+-- expect: true
+SELECT (count(*), count(b.id), sum(b.id - a.id)) = (18000, 16200, 0) FROM paths a LEFT JOIN paths b ON b.id % 10 > 0 AND a.path BETWEEN b.path AND b.path || '0';
 -- expect: true
 SELECT sum((SELECT count(*) FROM big b WHERE b.k = a.k AND b.id <= a.id)) = (SELECT sum(n * (n + 1) / 2) FROM (SELECT count(*) AS n FROM big GROUP BY k) q) FROM big a;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0::bigint AS total UNION ALL SELECT big.id, total + big.k FROM t JOIN big ON big.id = t.id * 2 + 1) SELECT * FROM t;
 WITH RECURSIVE t AS (SELECT 1 AS id UNION ALL SELECT g + 7 FROM t JOIN (SELECT generate_series(1, 700000) AS g) many ON g = t.id WHERE g < 30) SELECT * FROM t;
+-- One key fills many pages. Then a step whose table is itself a join.
+WITH RECURSIVE t AS (SELECT 0 AS k, 0 AS id UNION ALL SELECT big.id, big.id FROM t JOIN big ON big.k = t.k WHERE t.id = 0) SELECT count(*), sum(id) FROM t;
+WITH RECURSIVE t AS (SELECT 1 AS id UNION ALL SELECT b.id * 3 FROM t JOIN (big a JOIN big b ON b.id = a.id + 1) ON a.id = t.id) SELECT * FROM t;
 WITH RECURSIVE t AS (SELECT 1 AS id, 0 AS n UNION ALL SELECT big.lo, n + 1 FROM t LEFT JOIN big ON big.id = t.id + 19 WHERE n < 9) SELECT * FROM t;
 -- expect: true
 SELECT (count(*), count(a.id), count(b.id)) = (60001, 60000, 60000)

@@ -99,9 +99,11 @@ impl Definer<'_> {
             own: OwnColumns::between(&incoming.columns(), &parent.root.columns),
             ..parent.named(table.id, table.name.clone(), label)
         };
+        let on_keys = self.moved_comments_on_keys(table.id, table, &parent.root);
         self.replace(Relation::Table(table.clone()), Relation::Partition(Arc::new(named)))?;
         self.hand_partitions(&within, table, &parent.root, |number| incoming.numbers[&number])?;
-        self.take_in(&incoming, table.id, edit)
+        self.take_in(&incoming, table.id, edit)?;
+        on_keys.into_iter().try_for_each(|comment| self.change(comment))
     }
 
     /// A dump gives the label before it attaches the table.
@@ -124,11 +126,13 @@ impl Definer<'_> {
         let within = self.catalog.descendants(id);
         let table = Arc::new(self.standing_alone(id, id, &detached.name)?);
         let comments = self.comments_on_leaving_checks(id, &table);
+        let on_keys = self.moved_comments_on_keys(id, &parent.root, &table);
         self.replace(Relation::Partition(self.named_partition(id)?), Relation::Table(table.clone()))?;
         self.comment_on_checks(id, comments)?;
         self.hand_partitions(&within, &parent.root, &table, |number| number)?;
         edit.change.removed.push(id);
         self.apply_edit(edit)?;
+        on_keys.into_iter().try_for_each(|comment| self.change(comment))?;
         self.check_referrers_after_loss(parent.root.id, &detached, edit)
     }
 
@@ -283,9 +287,10 @@ impl Definer<'_> {
     fn standing_alone(&mut self, partition: ObjectId, id: ObjectId, name: &QualifiedName) -> Result<Table> {
         let mut table = Table { id, name: name.clone(), ..Table::clone(&*self.partition_as_table(partition)?) };
         if let Some(storage) = table.partitioning.only_storage() {
-            let rewritten_from = table.partitioning.partitions[0].rewritten_from;
+            let Partition { rewritten_from, splits, .. } = table.partitioning.partitions[0].clone();
             table.partitioning = Partitioning::single(storage);
             table.partitioning.partitions[0].rewritten_from = rewritten_from;
+            table.partitioning.partitions[0].splits = splits;
         }
         table.checks = self.checks_of(partition);
         table.checks.iter_mut().for_each(|check| check.id = self.fresh_object());

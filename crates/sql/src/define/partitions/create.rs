@@ -99,7 +99,7 @@ impl Definer<'_> {
         &self,
         elements: &[TableElement],
     ) -> Result<Option<Distribution>> {
-        let Some(TableElement::Like(table, _)) = elements.first() else { return Ok(None) };
+        let Some(TableElement::Like(table, ..)) = elements.first() else { return Ok(None) };
         Ok(self.partitioned_root(self.any_table(table)?.id).map(|root| root.distribution.clone()))
     }
 }

@@ -3,11 +3,13 @@
 use std::collections::HashMap;
 use std::sync::Arc;
 
-use model::catalog::{ForeignKey, Index, Table, changed_meanwhile};
+use model::catalog::{CatalogChange, ForeignKey, Index, Part, Subject, Table, changed_meanwhile};
+use model::version::{self, FormatVersion};
 use model::{ColumnNumber, LockMode, ObjectId, Result};
 
 use super::Edit;
 use crate::define::Definer;
+use crate::define::keys::column_names;
 use crate::{Assertion, Reference};
 
 /// For each column of a table that becomes a partition, the number that the partitioned table has for it.
@@ -19,6 +21,19 @@ pub(super) fn is_same_reference(own: &ForeignKey, numbers: &Numbers, of_root: &F
 }
 
 impl Definer<'_> {
+    /// The changes that put back the comments on the keys of a relation and its partitions, once they pass from one table to another.
+    pub(super) fn moved_comments_on_keys(&self, id: ObjectId, from: &Table, to: &Table) -> Vec<CatalogChange> {
+        let form = |table, index: &Index| (index.is_primary(), column_names(table, &index.columns));
+        let moved = |(holder, old): (ObjectId, &Index)| {
+            let text = self.catalog.comment(Subject::Object(holder, Part::Constraint(old.id)))?;
+            let new = to.keys().find(|new| form(to, new) == form(from, old))?;
+            Some(CatalogChange::Comment(Subject::Object(holder, Part::Constraint(new.id)), Some(text.into())))
+        };
+        let holders =
+            self.catalog.descendants(id).into_iter().chain([id]).filter(|_| version::allows(FormatVersion::V4));
+        itertools::iproduct!(holders, &from.indexes).filter_map(moved).collect()
+    }
+
     /// Has the edit check whatever the rows of `source`, which are now those of the partition `id`, are not known to keep.
     pub(super) fn check_keys_of_new_partition(
         &mut self,

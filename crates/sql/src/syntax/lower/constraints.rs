@@ -57,7 +57,7 @@ impl Lowering<'_> {
             ConstrType::ConstrGenerated => return Err(SqlError::unsupported("a generated column")),
             _ => return Err(SqlError::unsupported("this form of constraint")),
         };
-        Ok(ConstraintDefinition { name: non_empty(&given.conname), rule })
+        Ok(ConstraintDefinition { name: non_empty(&given.conname), rule, position: self.position_at(given.location) })
     }
 
     fn says_not_valid(&self, given: &raw::Constraint) -> bool {

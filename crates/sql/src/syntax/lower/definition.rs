@@ -5,7 +5,6 @@ use model::catalog::{Key, KeyKind, Timing};
 use model::{Result, SqlError};
 
 use super::constraints::{alter_constraint, has_hint_option, set_enforced, set_timing};
-use super::expression::type_name;
 use super::policies::{self, view_options};
 use super::roles::role_name;
 use super::routines::{is_routine, routine_name};
@@ -125,6 +124,7 @@ impl Lowering<'_> {
             return Err(SqlError::new(model::SqlState::INVALID_TABLE_DEFINITION, message));
         }
         Ok(Command::CreateTable(CreateTable {
+            position: self.position_at(relation.location),
             name: relation_name(relation),
             temporary: is_temporary(relation),
             unlogged: relation.relpersistence == "u",
@@ -152,7 +152,8 @@ impl Lowering<'_> {
                     identity: like.options & LIKE_IDENTITY != 0,
                     indexes: like.options & LIKE_INDEXES != 0,
                 };
-                TableElement::Like(relation_name(required(&like.relation)?), including)
+                let model = required(&like.relation)?;
+                TableElement::Like(relation_name(model), including, self.position_at(model.location))
             }
             _ => return Err(malformed()),
         })
@@ -163,8 +164,7 @@ impl Lowering<'_> {
         refuse(!definition.storage_name.is_empty(), "STORAGE")?;
         refuse(!definition.fdwoptions.is_empty(), "OPTIONS")?;
         let name = definition.colname.clone();
-        let conflict = |problem: &str| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)));
-        let mut written = type_name(required(&definition.type_name)?)?;
+        let mut written = self.located_type(required(&definition.type_name)?)?;
         let sequence = sequences::take_serial(&mut written)?;
         let NamedType { ty, second_digits } = resolve(&written)?;
         if let Some(collate) = &definition.coll_clause {
@@ -179,6 +179,9 @@ impl Lowering<'_> {
         let mut nullable = false;
         for constraint in &definition.constraints {
             let constraint = contents!(constraint, Constraint)?;
+            let position = self.position_at(constraint.location);
+            let conflict =
+                |problem| Err(syntax_error(format!("{problem} for column \"{}\"", definition.colname)).at(position));
             match constraint.contype() {
                 ConstrType::ConstrNotnull => column.not_null = true,
                 ConstrType::ConstrNull => nullable = true,
@@ -197,9 +200,12 @@ impl Lowering<'_> {
                 ConstrType::ConstrAttrNotEnforced => set_enforced(column.constraints.last_mut(), false)?,
                 _ => column.constraints.push(self.constraint(constraint, Some(&definition.colname))?),
             }
+            if nullable && (column.not_null || column.sequence.is_some()) {
+                return conflict("conflicting NULL/NOT NULL declarations");
+            }
         }
         column.not_null |= column.sequence.is_some();
-        if nullable && column.not_null { conflict("conflicting NULL/NOT NULL declarations") } else { Ok(column) }
+        Ok(column)
     }
 
     pub(super) fn alter_table(&mut self, alter: &raw::AlterTableStmt) -> Result<Command> {

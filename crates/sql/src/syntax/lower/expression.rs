@@ -4,13 +4,14 @@ use std::sync::Arc;
 
 use grammar::raw::a_const::Val;
 use grammar::raw::{self, AExprKind, BoolExprType, BoolTestType, Node, SqlValueFunctionOp, SubLinkType};
-use model::{Result, SqlError};
+use model::{Position, Result, SqlError};
 use plan::{FrameExclusion, FrameUnits};
 
 use super::{Kind, Lowering, builtin_name, contents, items, kind, malformed, non_empty, required, string, strings};
 use crate::ast::{
     Access, Call, Expr, ExprKind, Frame, FrameBound, Literal, OrderKey, Over, QuantifiedSet, TypeName, Window,
 };
+use crate::blame::blame;
 use crate::node_id::Identity;
 use crate::refusal::refuse;
 use crate::syntax::syntax_error;
@@ -31,7 +32,14 @@ mod frame_option {
 
 impl Lowering<'_> {
     pub(super) fn expr(&mut self, node: &Node) -> Result<Expr> {
-        self.nested(|lowering| lowering.expr_node(node)).map(|kind| Expr::at(self.position_of(node), kind))
+        let position = self.position_of(node);
+        let kind = self.nested(|lowering| lowering.expr_node(node)).map_err(|error| blame(position, error))?;
+        Ok(Expr::at(position, kind))
+    }
+
+    /// A [`type_name`] that its errors point at.
+    pub(super) fn located_type(&self, name: &raw::TypeName) -> Result<TypeName> {
+        Ok(TypeName { position: self.position_at(name.location), ..type_name(name)? })
     }
 
     pub(super) fn exprs(&mut self, nodes: &[Node]) -> Result<Vec<Expr>> {
@@ -48,7 +56,7 @@ impl Lowering<'_> {
 
     fn cast(&mut self, cast: &raw::TypeCast) -> Result<ExprKind> {
         let operand = self.operand(&cast.arg)?;
-        let target = type_name(required(&cast.type_name)?)?;
+        let target = self.located_type(required(&cast.type_name)?)?;
         // Unlike PostgreSQL, the library reads `date $1` as a cast, with no location. After any other name an operator is missing.
         if let ExprKind::Parameter(number) = operand.kind
             && cast.location < 0
@@ -197,7 +205,7 @@ impl Lowering<'_> {
 
     pub(super) fn call(&mut self, call: &raw::FuncCall) -> Result<ExprKind> {
         let mut lowered = Call {
-            identity: Identity::new(),
+            identity: Identity::at(self.position_at(call.location)),
             name: builtin_name(&call.funcname)?,
             is_built_in: matches!(strings(&call.funcname)?.as_slice(), [schema, _] if schema == "pg_catalog"),
             is_sql_syntax: call.funcformat() == raw::CoercionForm::CoerceSqlSyntax,
@@ -219,7 +227,7 @@ impl Lowering<'_> {
         }
         if let Some(over) = &call.over {
             lowered.over = Some(match non_empty(&over.name) {
-                Some(name) => Over::Named(name),
+                Some(name) => Over::Named(name, self.position_at(over.location)),
                 None => Over::Defined(self.window(over)?),
             });
         }
@@ -249,6 +257,7 @@ impl Lowering<'_> {
     pub(super) fn window(&mut self, window: &raw::WindowDef) -> Result<Window> {
         let has_frame = window.frame_options & frame_option::GIVEN != 0;
         Ok(Window {
+            position: self.position_at(window.location),
             base: non_empty(&window.refname),
             partition_by: self.exprs(&window.partition_clause)?.into(),
             order_by: self.order_keys(&window.order_clause)?.into(),
@@ -339,5 +348,12 @@ pub(super) fn type_name(name: &raw::TypeName) -> Result<TypeName> {
     let parts = strings(&name.names)?;
     let has_quoted_dot = parts.iter().any(|part| part.contains('.'));
     let schema = parts.into_iter().nth_back(1).filter(|_| has_quoted_dot);
-    Ok(TypeName { name: spelling, modifiers, is_array: !name.array_bounds.is_empty(), has_quoted_dot, schema })
+    Ok(TypeName {
+        name: spelling,
+        modifiers,
+        is_array: !name.array_bounds.is_empty(),
+        has_quoted_dot,
+        schema,
+        position: Position::default(),
+    })
 }

@@ -30,6 +30,7 @@ use super::text::Text;
 use super::too_complex;
 use crate::Statement;
 use crate::ast::MAX_DEPTH;
+use crate::blame::blame;
 use crate::command::{Command, Name};
 
 struct Lowering<'a> {
@@ -180,6 +181,20 @@ impl Lowering<'_> {
             Some(Kind::AExpr(it)) => it.location,
             Some(Kind::FuncCall(it)) => it.location,
             Some(Kind::SubLink(it)) => it.location,
+            Some(Kind::BoolExpr(it)) => it.location,
+            Some(Kind::NullTest(it)) => it.location,
+            Some(Kind::BooleanTest(it)) => it.location,
+            Some(Kind::CaseExpr(it)) => it.location,
+            Some(Kind::AArrayExpr(it)) => it.location,
+            Some(Kind::RowExpr(it)) => it.location,
+            Some(Kind::CoalesceExpr(it)) => it.location,
+            Some(Kind::MinMaxExpr(it)) => it.location,
+            Some(Kind::SqlvalueFunction(it)) => it.location,
+            Some(Kind::GroupingFunc(it)) => it.location,
+            Some(Kind::CollateClause(it)) => it.location,
+            Some(Kind::SetToDefault(it)) => it.location,
+            Some(Kind::Constraint(it)) => it.location,
+            Some(Kind::RangeTableSample(it)) => it.location,
             Some(Kind::RangeVar(it)) => it.location,
             Some(Kind::RangeFunction(it)) if let Some([call, ..]) = it.functions.first().map(items) => {
                 return self.position_of(call);
@@ -212,7 +227,7 @@ impl Lowering<'_> {
     fn each<T>(&mut self, nodes: &[Node], lower: impl Fn(&mut Self, &Node) -> Result<T>) -> Result<Vec<T>> {
         let mut lowered = Vec::with_capacity(nodes.len());
         for node in nodes {
-            lowered.push(lower(self, node)?);
+            lowered.push(lower(self, node).map_err(|error| blame(self.position_of(node), error))?);
         }
         Ok(lowered)
     }

@@ -160,6 +160,7 @@ impl Lowering<'_> {
             let cte = contents!(cte, CommonTableExpr)?;
             refuse(cte.search_clause.is_some() || cte.cycle_clause.is_some(), "SEARCH or CYCLE after a WITH query")?;
             Ok(Cte {
+                position: lowering.position_at(cte.location),
                 alias: Alias { name: cte.ctename.clone(), columns: strings(&cte.aliascolnames)? },
                 query: lowering.with_query(required(&cte.ctequery)?)?,
                 materialized: match cte.ctematerialized() {

@@ -6,8 +6,8 @@ use model::{Result, SqlError, SqlState};
 use super::query::alias;
 use super::{Kind, Lowering, contents, kind, malformed, non_empty, relation_name, required, string};
 use crate::ast::{
-    Arbiter, Assignment, InsertColumns, Merge, MergeAction, MergeRows, OnConflict, Overriding, Search, When, Write,
-    WriteAction,
+    Arbiter, Assignment, ColumnName, InsertColumns, Merge, MergeAction, MergeRows, OnConflict, Overriding, Search,
+    When, Write, WriteAction,
 };
 use crate::command::Command;
 use crate::refusal::refuse;
@@ -15,7 +15,7 @@ use crate::syntax::syntax_error;
 
 impl Lowering<'_> {
     pub(super) fn insert(&mut self, insert: &raw::InsertStmt) -> Result<Command> {
-        let columns = insert_columns(&insert.cols, insert.r#override())?;
+        let columns = self.insert_columns(&insert.cols, insert.r#override())?;
         let rows = insert.select_stmt.as_deref().map(|query| self.query(query)).transpose()?;
         let clause = insert.on_conflict_clause.as_deref();
         let on_conflict = clause.map(|clause| self.on_conflict(clause)).transpose()?;
@@ -30,9 +30,11 @@ impl Lowering<'_> {
 
     /// No index is partial, so a condition on the arbiter can rule none out.
     fn on_conflict(&mut self, clause: &raw::OnConflictClause) -> Result<OnConflict> {
+        let position = self.position_at(clause.infer.as_ref().map_or(clause.location, |infer| infer.location));
         let column = |node: &Node| {
             let message = "there is no unique or exclusion constraint matching the ON CONFLICT specification";
             non_empty(&contents!(node, IndexElem)?.name)
+                .map(|name| ColumnName { name, position })
                 .ok_or_else(|| SqlError::new(SqlState::INVALID_COLUMN_REFERENCE, message))
         };
         let arbiter = match &clause.infer {
@@ -44,7 +46,9 @@ impl Lowering<'_> {
             return Ok(OnConflict { arbiter, update: None });
         }
         if arbiter == Arbiter::Any {
-            return Err(syntax_error("ON CONFLICT DO UPDATE requires inference specification or constraint name"));
+            return Err(
+                syntax_error("ON CONFLICT DO UPDATE requires inference specification or constraint name").at(position)
+            );
         }
         let update = (self.assignments(&clause.target_list)?, self.optional_expr(&clause.where_clause)?);
         Ok(OnConflict { arbiter, update: Some(update) })
@@ -83,7 +87,7 @@ impl Lowering<'_> {
             CmdType::CmdDelete => MergeAction::Delete,
             CmdType::CmdUpdate => MergeAction::Update(self.assignments(&clause.target_list)?),
             CmdType::CmdInsert => MergeAction::Insert(
-                insert_columns(&clause.target_list, clause.r#override())?,
+                self.insert_columns(&clause.target_list, clause.r#override())?,
                 self.exprs(&clause.values)?,
             ),
             _ => return Err(malformed()),
@@ -125,7 +129,7 @@ impl Lowering<'_> {
             only: !table.inh,
             alias: alias(&table.alias)?,
             action,
-            assigned_field: targets.into_iter().find_map(assigned_field),
+            assigned_field: targets.into_iter().find_map(|target| self.assigned_field(target)),
             returning: returning.as_ref().map(|clause| self.outputs(&clause.exprs)).transpose()?,
         })))
     }
@@ -138,7 +142,7 @@ impl Lowering<'_> {
     fn assignments(&mut self, targets: &[Node]) -> Result<Vec<Assignment>> {
         let mut assignments = Vec::new();
         for target in targets {
-            let column = target_column(target)?;
+            let column = self.target_column(target)?;
             let value = required(&contents!(target, ResTarget)?.val)?;
             match (kind(value)?, assignments.last_mut()) {
                 (Kind::MultiAssignRef(part), _) if part.colno == 1 => {
@@ -151,26 +155,29 @@ impl Lowering<'_> {
         }
         Ok(assignments)
     }
-}
 
-fn insert_columns(targets: &[Node], overriding: OverridingKind) -> Result<InsertColumns> {
-    let overriding = match overriding {
-        OverridingKind::OverridingSystemValue => Some(Overriding::SystemValue),
-        OverridingKind::OverridingUserValue => Some(Overriding::UserValue),
-        _ => None,
-    };
-    Ok(InsertColumns { names: targets.iter().map(target_column).collect::<Result<_>>()?, overriding })
-}
+    fn insert_columns(&self, targets: &[Node], overriding: OverridingKind) -> Result<InsertColumns> {
+        let overriding = match overriding {
+            OverridingKind::OverridingSystemValue => Some(Overriding::SystemValue),
+            OverridingKind::OverridingUserValue => Some(Overriding::UserValue),
+            _ => None,
+        };
+        Ok(InsertColumns {
+            names: targets.iter().map(|target| self.target_column(target)).collect::<Result<_>>()?,
+            overriding,
+        })
+    }
 
-fn target_column(target: &Node) -> Result<String> {
-    let target = contents!(target, ResTarget)?;
-    let is_subscript = |step: &Node| matches!(step.node, Some(Kind::AIndices(_)));
-    refuse(target.indirection.first().is_some_and(is_subscript), "assigning to a part of an array")?;
-    Ok(target.name.clone())
-}
+    fn target_column(&self, target: &Node) -> Result<ColumnName> {
+        let target = contents!(target, ResTarget)?;
+        let is_subscript = |step: &Node| matches!(step.node, Some(Kind::AIndices(_)));
+        refuse(target.indirection.first().is_some_and(is_subscript), "assigning to a part of an array")?;
+        Ok(ColumnName { name: target.name.clone(), position: self.position_at(target.location) })
+    }
 
-fn assigned_field(target: &Node) -> Option<(String, String)> {
-    let Some(Kind::ResTarget(target)) = &target.node else { return None };
-    let field = string(target.indirection.first()?).unwrap_or_else(|_| "*".to_owned());
-    Some((target.name.clone(), field))
+    fn assigned_field(&self, node: &Node) -> Option<(ColumnName, String)> {
+        let Some(Kind::ResTarget(target)) = &node.node else { return None };
+        let field = string(target.indirection.first()?).unwrap_or_else(|_| "*".to_owned());
+        Some((self.target_column(node).ok()?, field))
+    }
 }
