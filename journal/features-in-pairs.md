@@ -45,4 +45,4 @@ wastes that time when both copies are damaged.
 ## On feba0023
 
 The driver found two more. `up --hosts` returned without starting a host that only another added host had heard of, which is mended.
-And a clone of the past gave XX001 for a file that was damaged on one copy. That is open: `storage::statement` copies a file that it cannot link, and then checks it without asking the other copy.
+And a clone of the past gave XX001 for a file that was damaged on one copy. `storage::statement` copied a file that it could not link, and then checked it without asking the other copy. It now asks.

@@ -3,23 +3,32 @@
 //! A restarted coordinator waits for both of its peers, since either may be the only other holder of a commit. This
 //! command tells it to make do with one. That is safe unless its own disk has gone back in time as well.
 //!
+//! A coordinator that has just moved may still run on its old host. That process and the one that is declared lost could be a
+//! second majority. So if the old host may be silent too, the operator must say the same of it.
+//!
 //! Coordinators that have all restarted also wait for every host to vouch for their log, and this command excuses one.
 //! That is safe unless the other hosts were restored from a backup.
 
+use std::future::ready;
 use std::path::Path;
+use std::sync::Arc;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
-use coordinator::{DeclareLost, ExcuseHost};
+use coordinator::{ClusterStatus, DeclareLost, ExcuseHost, GetClusterStatus, SupportedVersions};
+use futures::{StreamExt, stream};
+use interconnect::Network;
 use model::CoordinatorId;
 
 use crate::folder::ClusterFolder;
 use crate::leader;
+use crate::status::HOSTS_ASKED_AT_ONCE;
 
+const HOST_TIMEOUT: Duration = Duration::from_secs(3);
 const CALL_TIMEOUT: Duration = Duration::from_secs(5);
 const LEADER_TIMEOUT: Duration = Duration::from_secs(20);
 
-pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
+pub async fn declare_lost(dir: &Path, name: &str, old_hosts_too: bool) -> Result<()> {
     let cluster = ClusterFolder::open(dir)?;
     let config = &cluster.config;
     let lost = match config.coordinators_on(config.host_named(name)?).collect::<Vec<_>>()[..] {
@@ -36,12 +45,42 @@ pub async fn declare_lost(dir: &Path, name: &str) -> Result<()> {
     if let Ok(Ok(()) | Err(interconnect::CallError::Refused(_))) = tell(lost).await {
         bail!("the coordinator on {name} is running, so it is not lost");
     }
+    if !old_hosts_too {
+        require_old_hosts(&cluster, &network, lost).await?;
+    }
     for peer in config.coordinator_ids().filter(|peer| *peer != lost) {
         let unreachable = || format!("start {} first", config.host(config.coordinator_host(peer)).name);
         tell(peer).await.with_context(unreachable)?.map_err(model::SqlError::from).with_context(unreachable)?;
     }
     println!("The coordinators no longer wait for {name}. A machine started under that name will take its place.");
     Ok(())
+}
+
+/// The layout does not say where a coordinator was, so any silent host may be the one. None is retired in the middle of a move.
+async fn require_old_hosts(cluster: &ClusterFolder, network: &Arc<Network>, lost: CoordinatorId) -> Result<()> {
+    let ClusterFolder { config, layout, .. } = cluster;
+    let remaining = || config.coordinator_ids().filter(|id| *id != lost);
+    let Some(moved) = remaining().find(|id| config.generations().of(*id) > 0) else { return Ok(()) };
+    let name_if_silent = async |host| {
+        let address = config.host_process_address(host);
+        let answer = tokio::time::timeout(HOST_TIMEOUT, network.call(&address, &SupportedVersions)).await;
+        (!matches!(answer, Ok(Ok(_)))).then(|| config.host(host).name.as_str())
+    };
+    let hosts = layout.host_ids().filter(|host| *host != config.coordinator_host(lost));
+    let silent: Vec<_> =
+        stream::iter(hosts).map(name_if_silent).buffered(HOSTS_ASKED_AT_ONCE).filter_map(ready).collect().await;
+    let have_joined =
+        |status: ClusterStatus| remaining().all(|id| status.leader == id || status.standbys.contains(&id));
+    if silent.is_empty() || leader::ask(network, config, &GetClusterStatus, HOST_TIMEOUT).await.is_some_and(have_joined)
+    {
+        return Ok(());
+    }
+    bail!(
+        "a coordinator has moved to {}, and the host that it left may be one that does not answer: {}. \
+         Start those, or if they are not running either, add --old-hosts-too",
+        config.host(config.coordinator_host(moved)).name,
+        silent.join(", ")
+    )
 }
 
 async fn excuse_witness(cluster: &ClusterFolder, name: &str) -> Result<()> {

@@ -134,6 +134,9 @@ enum Command {
         /// The host that is gone
         #[arg(long)]
         host: String,
+        /// Also promise that no other silent host still runs a coordinator that has moved away from it
+        #[arg(long)]
+        old_hosts_too: bool,
     },
     /// Started by a host process
     #[command(hide = true)]
@@ -142,6 +145,9 @@ enum Command {
         parent: server::Parent,
         #[arg(long)]
         id: u8,
+        /// It has just moved here, and has had no other process since
+        #[arg(long)]
+        first: bool,
     },
     /// Started by a host process
     #[command(hide = true)]
@@ -194,8 +200,10 @@ fn run(command: Command) -> Result<()> {
             secrets::make(&config, &also_named, &no_longer_named)
         }
         Command::Demo(options) => block_on(demo::run(&options)),
-        Command::DeclareLost { dir, host } => block_on(declare_lost::declare_lost(&dir, &host)),
-        Command::Coordinator { parent, id } => server::run_coordinator(&parent, CoordinatorId(id)),
+        Command::DeclareLost { dir, host, old_hosts_too } => {
+            block_on(declare_lost::declare_lost(&dir, &host, old_hosts_too))
+        }
+        Command::Coordinator { parent, id, first } => server::run_coordinator(&parent, CoordinatorId(id), first),
         Command::Segment { parent, segment, slot } => server::run_segment(&parent, SegmentId(segment), Slot(slot)),
     }
 }

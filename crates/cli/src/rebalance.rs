@@ -88,13 +88,19 @@ pub async fn retire(options: &maintenance::Options, name: &str) -> Result<()> {
     let host = maintenance.cluster.config.host_named(name)?;
     let status = await_status(options, "a leader", |_| Vec::new()).await?;
     replan(&maintenance, &status, Vec::new(), Some(host)).await?;
-    let status = await_status(options, &format!("{name} to retire"), |status| status.placement.moving.clone()).await?;
+    let obstacles = |Status { placement, .. }: &Status| {
+        if placement.awaits_only_absent_hosts { Vec::new() } else { placement.moving.clone() }
+    };
+    let status = await_status(options, &format!("{name} to retire"), obstacles).await?;
     match maintenance.cluster.host(host).filter(|_| maintenance.cluster.hosts.len() > 1) {
         Some(folder) => {
             down::stop(&[folder]).await?;
             println!("{name} is retired and has been stopped. {} can be deleted.", folder.0.display());
         }
         None => println!("{name} is retired, and can be stopped."),
+    }
+    if !status.placement.moving.is_empty() {
+        println!("Every segment has two whole copies, but {}.", status.placement.moving.join("; "));
     }
     announce_new_dsn(&maintenance, &status);
     Ok(())

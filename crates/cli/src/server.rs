@@ -102,7 +102,7 @@ pub fn run_segment(parent: &Parent, segment: SegmentId, slot: Slot) -> Result<()
     Err(error.into())
 }
 
-pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
+pub fn run_coordinator(parent: &Parent, id: CoordinatorId, is_first_of_generation: bool) -> Result<()> {
     let process = Process::Coordinator(id);
     let (config, secrets, host, folder) = parent.enrol(process)?;
     ensure!(config.coordinator_host(id) == host, "coordinator {id} has moved to another host");
@@ -137,7 +137,11 @@ pub fn run_coordinator(parent: &Parent, id: CoordinatorId) -> Result<()> {
         let logbook = dir.join("logbook");
         let shared = config.clone();
         let coordinator =
-            control.spawn(async move { Coordinator::start(shared, directory, credentials, id, &dir).await }).await??;
+            control
+                .spawn(async move {
+                    Coordinator::start(shared, directory, credentials, id, is_first_of_generation, &dir).await
+                })
+                .await??;
         let warehouse = session::Warehouse::new(coordinator.clone(), network, broker, config, motions, entry, &logbook);
         tokio::spawn(frontend::serve(listener, sql_port, warehouse));
         tokio::spawn(shrink_after_leading(coordinator.clone()));

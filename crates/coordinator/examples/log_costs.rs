@@ -24,7 +24,8 @@ fn main() -> Result<(), Box<dyn Error>> {
         let runtime = Builder::new_multi_thread().worker_threads(2).enable_all().build()?;
         let (credentials, dir) = (Credentials::new(config.cluster_id, b"key", None), dir.path().join(id.to_string()));
         let directory = model::directory::Directory::new(config.clone());
-        let coordinator = runtime.block_on(Coordinator::start(config.clone(), directory, credentials, id, &dir))?;
+        let coordinator =
+            runtime.block_on(Coordinator::start(config.clone(), directory, credentials, id, false, &dir))?;
         // The others would take a closed port for a blocked one.
         let results = Network::new(Credentials::new(config.cluster_id, b"key", None));
         runtime.block_on(results.listen(&config.motion_address(id)))?;

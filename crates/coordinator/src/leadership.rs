@@ -51,6 +51,7 @@ impl Coordinator {
         directory: Directory,
         credentials: Credentials,
         me: CoordinatorId,
+        is_first_of_generation: bool,
         dir: &Path,
     ) -> io::Result<Arc<Coordinator>> {
         let network = Network::new(credentials);
@@ -62,6 +63,7 @@ impl Coordinator {
             punctuality: Punctuality::new(),
             check_soon: Default::default(),
             is_retired: false.into(),
+            is_first_of_generation,
         });
         let joining = Joining::open(peers.clone(), dir)?;
         let leadership = watch::Sender::new(Leadership::Unknown);

@@ -360,7 +360,7 @@ mod tests {
         let mut founding = ClusterConfig::loopback(model::ClusterId(1), 3, 1, 5432).unwrap();
         // A coordinator listens for the others on the second port of its host.
         founding.hosts[0].port = port - 1;
-        let moved = founding.amended(2, [].into_iter(), &[0, 1, 2].map(HostId), Generations([0, 1, 0]));
+        let moved = founding.amended(2, [].into_iter(), &[0, 1, 2].map(HostId), Generations([0, 1, 0]), [].into());
         let peers = |me, config: &ClusterConfig| {
             let config = Arc::new(config.clone());
             let network = Network::new(Credentials::new(config.cluster_id, b"key", None));
@@ -368,6 +368,7 @@ mod tests {
             Arc::new(Peers {
                 check_soon: Default::default(),
                 is_retired: false.into(),
+                is_first_of_generation: false,
                 me: CoordinatorId(me),
                 directory,
                 config,

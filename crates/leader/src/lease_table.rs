@@ -179,7 +179,8 @@ mod tests {
             let directory = Directory::new(config.clone());
             let folder = folder.join(id.to_string());
             std::fs::create_dir(&folder).unwrap();
-            coordinators.push(Coordinator::start(config.clone(), directory, credentials, id, &folder).await.unwrap());
+            coordinators
+                .push(Coordinator::start(config.clone(), directory, credentials, id, false, &folder).await.unwrap());
         }
         loop {
             for coordinator in &coordinators {

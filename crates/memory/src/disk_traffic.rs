@@ -24,6 +24,7 @@ pub(crate) const SECTOR_BYTES: u64 = 512;
 
 static DEVICE_COUNTERS: OnceLock<PathBuf> = OnceLock::new();
 static OWN_READS: AtomicU64 = AtomicU64::new(0);
+static SCAN_READS: AtomicU64 = AtomicU64::new(0);
 
 /// Says that the process's disk is the one that holds this folder.
 pub(crate) fn use_device_of(folder: &Path) {
@@ -35,6 +36,17 @@ pub(crate) fn use_device_of(folder: &Path) {
 /// Notes that the disk has answered a read that missed the cache.
 pub(crate) fn note_read() {
     OWN_READS.fetch_add(1, Relaxed);
+}
+
+/// The same, for a scan.
+pub(crate) fn note_scan_read() {
+    note_read();
+    SCAN_READS.fetch_add(1, Relaxed);
+}
+
+/// How many reads that missed the cache the disk has answered for this process's scans.
+pub fn scan_reads() -> u64 {
+    SCAN_READS.load(Relaxed)
 }
 
 /// The requests that have been completed so far.

@@ -67,6 +67,7 @@ mod weighing;
 
 pub use broker::{Account, Broker, QuerySpeed, Reservation, lendable_bytes};
 pub use caching::{CacheRoom, measured, room_to_cache};
+pub use disk_traffic::scan_reads;
 pub use disk_waits::{lock_behind_reader, time_waited_for_disk, wait_for_disk};
 pub use disk_watch::{DiskWork, disk_stuck_for, disk_trouble, is_disk_busy, is_disk_in_doubt, keep_watching, watched};
 pub use fair_queue::{FairQueue, Flow, ServiceClass};

@@ -404,7 +404,7 @@ fn serve() {
         let gaps = range.cold_gaps();
         range.load();
         if !was_cached {
-            disk_traffic::note_read();
+            disk_traffic::note_scan_read();
         }
         let took = (!was_cached).then(|| start.elapsed());
         if took >= Some(CONGESTED) {

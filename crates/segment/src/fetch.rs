@@ -8,7 +8,7 @@
 use std::collections::HashMap;
 use std::pin::pin;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -21,6 +21,7 @@ use protocol::Place;
 use storage::{Draft, FileId, FileRecord, Recovered, Store};
 use tokio::sync::Semaphore;
 
+use crate::congestion::Window;
 use crate::peers::{CHUNK_BYTES, Peers};
 use crate::{blocking, stripes};
 
@@ -28,7 +29,7 @@ const TRANSFERS_AT_ONCE: usize = 3;
 /// Backfill and repair have so many turns of their own. Each has a connection, since a full link is shared out by those.
 pub const BACKGROUND_TRANSFERS: usize = 4;
 /// How many chunks a transfer in the background asks for ahead, so that the peer's disk, the link and this disk all work at once.
-const CHUNKS_AHEAD: usize = 3;
+pub const CHUNKS_AHEAD: usize = 3;
 /// Files up to this size take turns of their own, so that a small commit never queues behind a load.
 const SMALL_FILE_BYTES: u64 = 4 << 20;
 
@@ -45,7 +46,9 @@ pub enum Urgency {
 pub struct Fetcher {
     store: Arc<Store>,
     peers: Arc<Peers>,
-    under_way: Mutex<HashMap<FileId, Transfer>>,
+    pub window: Window,
+    /// Each with whether a commit waits for it. If one does, it ignores the window.
+    under_way: Mutex<HashMap<FileId, (Transfer, Arc<AtomicBool>)>>,
     small_turns: Semaphore,
     large_turns: Semaphore,
     background_turns: Semaphore,
@@ -61,6 +64,7 @@ impl Fetcher {
         Arc::new(Fetcher {
             store,
             peers,
+            window: Window::new(),
             under_way: Mutex::default(),
             small_turns,
             large_turns,
@@ -81,14 +85,19 @@ impl Fetcher {
         let start = || {
             let fetcher = self.clone();
             let file = file.clone();
+            let is_urgent = Arc::new(AtomicBool::new(urgency == Urgency::Commit));
+            let flag = is_urgent.clone();
             let task = tokio::spawn(async move {
-                let result = fetcher.fetch_from_any(&file, urgency).await;
+                let result = fetcher.fetch_from_any(&file, urgency, &flag).await;
                 fetcher.under_way.lock().remove(&file.id);
                 result
             });
-            task.map(|ended| ended.map_err(interconnect::task_failed)?).boxed().shared()
+            (task.map(|ended| ended.map_err(interconnect::task_failed)?).boxed().shared(), is_urgent)
         };
-        self.under_way.lock().entry(file.id).or_insert_with(start).clone()
+        let mut under_way = self.under_way.lock();
+        let (transfer, is_urgent) = under_way.entry(file.id).or_insert_with(start);
+        is_urgent.fetch_or(urgency == Urgency::Commit, Ordering::Relaxed);
+        transfer.clone()
     }
 
     /// Reads another copy's log by way of the disk.
@@ -114,7 +123,7 @@ impl Fetcher {
         blocking(move || Recovered::from_log(draft.path(), &store)).await
     }
 
-    async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency) -> Result<()> {
+    async fn fetch_from_any(&self, file: &FileRecord, urgency: Urgency, is_urgent: &AtomicBool) -> Result<()> {
         let mut prefers_mirror = false;
         let (turns, traffic_class) = match urgency {
             // On the traffic class for files, a small commit would wait behind the chunks of a load.
@@ -139,7 +148,7 @@ impl Fetcher {
         }
         let mut result = Err(SqlError::interrupted("no other copy is known"));
         for place in if prefers_mirror { self.peers.places_from_mirror() } else { self.peers.places() } {
-            result = self.fetch_from(place, traffic_class, file).await;
+            result = self.fetch_from(place, traffic_class, file, is_urgent).await;
             if result.as_ref().map_or_else(|error| error.state == SqlState::DISK_FULL, |()| true) {
                 break;
             }
@@ -147,17 +156,32 @@ impl Fetcher {
         result
     }
 
-    async fn fetch_from(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<()> {
-        let draft = self.download(place, traffic_class, file).await?;
+    async fn fetch_from(
+        &self,
+        place: Place,
+        traffic_class: TrafficClass,
+        file: &FileRecord,
+        is_urgent: &AtomicBool,
+    ) -> Result<()> {
+        let draft = self.download(place, traffic_class, file, is_urgent).await?;
         let id = file.id;
         blocking(move || Ok(draft.publish(id)?)).await
     }
 
     /// Fails unless the draft has the file's checksum.
-    pub async fn download(&self, place: Place, traffic_class: TrafficClass, file: &FileRecord) -> Result<Draft> {
+    pub async fn download(
+        &self,
+        place: Place,
+        traffic_class: TrafficClass,
+        file: &FileRecord,
+        is_urgent: &AtomicBool,
+    ) -> Result<Draft> {
         let mut draft = self.new_draft().await?;
         let chunks_ahead = if matches!(traffic_class, TrafficClass::Manifest(_)) { CHUNKS_AHEAD } else { 1 };
-        let read = |offset| self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
+        let read = |offset| async move {
+            let chunk = self.peers.file_chunk(place, traffic_class, file.id, offset, file.length);
+            if is_urgent.load(Ordering::Relaxed) { chunk.await } else { self.window.admit(place, chunk).await }
+        };
         let mut chunks = stream::iter((0..file.length).step_by(CHUNK_BYTES)).map(read).buffered(chunks_ahead);
         while let Some(chunk) = chunks.try_next().await? {
             draft = self.append(draft, chunk).await?;

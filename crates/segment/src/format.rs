@@ -10,6 +10,7 @@ use storage::{FileId, FileRecord, WorkUpdate, WriteSet, WriteSetPart};
 use crate::history::{ListChunks, ReadIndex};
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Mirrored, Offer};
 use crate::peers::{ReadFile, ReadLog};
+use crate::pressure::{MeasurePressure, Pressure};
 use crate::probes::{BandwidthProbe, Probe};
 
 model::formats! {
@@ -32,6 +33,8 @@ model::formats! {
     call ReadLog { 0 => segment: SegmentId, 1 => offset: u64, #[since(V2)] 2 => length: Option<usize> }
     #[since(V4)] call ListChunks { 0 => segment: SegmentId }
     #[since(V4)] call ReadIndex { 0 => segment: SegmentId, 1 => chunk: storage::ChunkId, 2 => offset: u64 }
+    #[since(V4)] call MeasurePressure {}
+    struct Pressure { 0 => cores: u32, 1 => are_cores_full: bool, 2 => is_disk_wanted: bool }
     call Probe {}
     call BandwidthProbe(0 => bytes: Bytes)
 }

@@ -2,7 +2,7 @@
 
 use std::convert::Infallible;
 use std::sync::Arc;
-use std::sync::atomic::Ordering;
+use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use arrow::array::{AsArray, BinaryArray};
@@ -264,7 +264,7 @@ async fn fetch_files(server: &Server) -> Result<Attempt> {
 async fn fetch_file(server: &Server, chunk: &Arc<Chunk>, file: &Arc<FileRecord>) -> Result<()> {
     let mut outcome = Err(SqlError::interrupted("no other copy is known"));
     for place in server.peers.places() {
-        outcome = server.fetcher.download(place, TrafficClass::Files, file).await;
+        outcome = server.fetcher.download(place, TrafficClass::Files, file, &AtomicBool::new(false)).await;
         if outcome.is_ok() {
             break;
         }

@@ -14,6 +14,7 @@
 //! | `history` | clones tables, keeps the timeline's pages, and fetches and prunes the undo log |
 //! | `mirroring` | gives the mirror a transaction's statements, and prepares it on both members |
 //! | `peers`, `fetch`, `salvage` | moves files between copies |
+//! | `backfill`, `congestion`, `pressure` | keeps a rebuild to what both machines and their link can spare |
 //! | `probes`, `blocked`, `traffic` | checks that this host can reach the others, and how fast |
 //! | `upkeep` | catches up, repairs, scrubs, removes garbage and tries the disk |
 //! | `load` | measures how busy its queries keep it |
@@ -23,6 +24,7 @@ mod archiving;
 mod backfill;
 mod blocked;
 mod compaction;
+mod congestion;
 mod download;
 mod fetch;
 mod following;
@@ -36,6 +38,7 @@ mod next_format;
 mod old_files;
 mod orphans;
 mod peers;
+mod pressure;
 mod probes;
 mod restoring;
 mod row_names;
@@ -49,6 +52,7 @@ mod upkeep;
 use std::convert::Infallible;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::time::Duration;
 
 use executor::{CopyStageRows, Executor, GetTimeSpent, IsDiskBound, ListJobs, ObserveJob, RunJob};
 use futures::TryFutureExt;
@@ -65,8 +69,11 @@ pub use storage::{Identity, SET_ASIDE_FOLDER, last_scrub, watermark_in};
 
 use crate::mirroring::{Mirror, MirrorPart, MirrorWork, Offer};
 use crate::peers::{ReadFile, ReadLog};
+use crate::pressure::MeasurePressure;
 use crate::probes::{BandwidthProbe, Probe};
 use crate::server::Server;
+
+const RESIZE_INTERVAL: Duration = Duration::from_secs(2);
 
 pub struct Settings {
     pub directory: Directory,
@@ -87,6 +94,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     let server = Server::open(&directory, segment, Place { host, slot }, &dir, &network)?;
     let cores = std::thread::available_parallelism().map_or(1, usize::from);
     let executor = Executor::new(config.worker_threads(host, cores), broker.clone(), network.clone());
+    let resizing = follow_share_of_cores(executor.clone(), &directory, host, cores);
 
     let watched = executor.clone();
     answer(&network, &server, move |server, call: Heartbeat| {
@@ -120,6 +128,7 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
     });
     #[cfg(feature = "next-format")]
     next_format::serve(&network);
+    answer(&network, &server, |server, MeasurePressure| async move { Ok(pressure::measure(&server.store).await) });
     network.handle(|Probe| std::future::ready(Ok(())));
     network.handle(|_: BandwidthProbe| std::future::ready(Ok(())));
     let lender = broker.clone();
@@ -164,6 +173,24 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
         never = network.keep_redialling(|address| Peer::at(&directory.current(), address).is_some()) => Ok(never),
         never = server.blocked.run(&network, &directory) => Ok(never),
         never = server.traffic.watch() => Ok(never),
+        never = server.fetcher.window.steer(&server.store, &server.peers) => Ok(never),
+        never = resizing => Ok(never),
+    }
+}
+
+/// Where a machine plays several hosts, a copy's share of the cores changes as they come and go. One that kept fewer threads
+/// than the others would hold up every query.
+async fn follow_share_of_cores(
+    executor: Arc<Executor>,
+    directory: &Directory,
+    host: HostId,
+    cores: usize,
+) -> Infallible {
+    loop {
+        tokio::time::sleep(RESIZE_INTERVAL).await;
+        if let Err(error) = executor.set_threads(directory.current().worker_threads(host, cores)) {
+            tracing::warn!("cannot start another worker thread: {error}");
+        }
     }
 }
 

@@ -560,17 +560,28 @@ impl FileBuilder {
             return Ok(Arc::new(clone));
         }
         let reader = files.reader(&Arc::new(FileRecord { base: None, ..FileRecord::clone(original) }));
-        let mut buffer = vec![0; COPY_BYTES.min(original.length as usize)];
+        let read_here = |offset, length| {
+            let mut part = vec![0; length];
+            reader.read_at(offset, &mut part).map(|()| Bytes::from(part))
+        };
+        let read_other_copy = |offset, length| reader.read_other_copy(offset, length, None);
+        if !self.copy_bytes_of(original, read_here)? && !self.copy_bytes_of(original, read_other_copy)? {
+            return Err(SqlError::corrupted(format!("file {} is damaged on every copy", original.id)));
+        }
+        self.finish_copy(original.summary.clone(), base)
+    }
+
+    /// Replaces whatever has been written, and returns whether the new bytes have the checksum of `original`.
+    fn copy_bytes_of(&mut self, original: &FileRecord, read: impl Fn(u64, usize) -> Result<Bytes>) -> Result<bool> {
+        self.draft = None;
+        self.buffer.clear();
+        let mut hasher = crc32fast::Hasher::new();
         for offset in (0..original.length).step_by(COPY_BYTES) {
-            let part = &mut buffer[..COPY_BYTES.min((original.length - offset) as usize)];
-            reader.read_at(offset, part)?;
-            self.write_all(part)?;
+            let part = read(offset, COPY_BYTES.min((original.length - offset) as usize))?;
+            hasher.update(&part);
+            self.write_all(&part)?;
         }
-        let copy = self.finish_copy(original.summary.clone(), base)?;
-        if copy.checksum != original.checksum {
-            return Err(SqlError::corrupted(format!("file {} is damaged", original.id)));
-        }
-        Ok(copy)
+        Ok(hasher.finalize() == original.checksum)
     }
 
     fn drain(&mut self) -> io::Result<Draft> {

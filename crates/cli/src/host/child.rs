@@ -21,14 +21,21 @@ const MAX_DELAY: Duration = Duration::from_secs(3);
 /// A child that gives up with an error sooner than this has died young. Reading a long log to its end takes a while.
 const MAX_START: Duration = Duration::from_secs(60);
 
+pub struct Arguments {
+    /// The subcommand, and the flags that are particular to it.
+    pub always: Vec<String>,
+    /// A flag that no restart gets.
+    pub once: Option<&'static str>,
+}
+
 pub struct Child {
     stop: CancellationToken,
     supervisor: JoinHandle<()>,
 }
 
 impl Child {
-    /// `arguments` are the subcommand and the flags that are particular to it. A child whose `pulse` stops is killed, and started again.
-    pub fn start(folder: &HostFolder, process: Process, arguments: Vec<String>, pulse: Option<Pulse>) -> Child {
+    /// A child whose `pulse` stops is killed, and started again.
+    pub fn start(folder: &HostFolder, process: Process, arguments: Arguments, pulse: Option<Pulse>) -> Child {
         let stop = CancellationToken::new();
         Child { supervisor: tokio::spawn(supervise(folder.clone(), process, arguments, pulse, stop.clone())), stop }
     }
@@ -43,7 +50,7 @@ impl Child {
 async fn supervise(
     folder: HostFolder,
     process: Process,
-    arguments: Vec<String>,
+    mut arguments: Arguments,
     pulse: Option<Pulse>,
     stop: CancellationToken,
 ) {
@@ -51,7 +58,7 @@ async fn supervise(
     while !stop.is_cancelled() {
         let began = Instant::now();
         let has_given_up =
-            run_once(&folder, process, &arguments, pulse.as_ref(), &stop).await.unwrap_or_else(|error| {
+            run_once(&folder, process, &mut arguments, pulse.as_ref(), &stop).await.unwrap_or_else(|error| {
                 tracing::error!("cannot run {process}: {error}");
                 false
             });
@@ -65,14 +72,14 @@ async fn supervise(
 async fn run_once(
     folder: &HostFolder,
     process: Process,
-    arguments: &[String],
+    arguments: &mut Arguments,
     pulse: Option<&Pulse>,
     stop: &CancellationToken,
 ) -> io::Result<bool> {
     let log = folder.open_log(process)?;
     // This very program, even if an upgrade or a rebuild has since replaced its file.
     let mut command = Command::new("/proc/self/exe");
-    command.arg0("ledgerline").args(arguments).arg("--dir").arg(&folder.0);
+    command.arg0("ledgerline").args(&arguments.always).args(arguments.once.take()).arg("--dir").arg(&folder.0);
     command.arg("--parent").arg(std::process::id().to_string());
     let mut child = command.stdin(Stdio::null()).stdout(log.try_clone()?).stderr(log).kill_on_drop(true).spawn()?;
     tracing::info!(pid = child.id(), "started {process}");

@@ -94,7 +94,7 @@ pub async fn await_being_added(network: &Arc<Network>, file: &ClusterConfig, nam
 }
 
 /// Returns the latest layout that some of the hosts know.
-async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<VersionedLayout> {
+pub async fn ask_hosts(network: &Arc<Network>, config: &ClusterConfig) -> Option<VersionedLayout> {
     let mut hosts = config.host_ids().choose_multiple(&mut rand::rng(), RANDOM_HOSTS);
     hosts.extend(config.coordinator_ids().map(|id| config.coordinator_host(id)));
     hosts.sort_unstable();

@@ -21,18 +21,20 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
 use coordinator::{
-    AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, Predecessors, SupportedVersions,
+    Arrivals, AwaitAssignment, CheckWatermark, GetClusterStatus, HostVersions, PinFolder, Predecessors,
+    SupportedVersions,
 };
 use futures::future::join_all;
 use interconnect::Network;
 use model::call::{Address, Call, TrafficClass};
-use model::config::ClusterConfig;
+use model::config::{ClusterConfig, FOUNDING_LAYOUT_VERSION};
 use model::directory::Directory;
 use model::{CoordinatorId, HostId, SegmentId, Slot, SqlError, version};
 use nix::sys::stat::{Mode, umask};
+use protocol::VersionedLayout;
 use tokio::signal::unix::{SignalKind, signal};
 
-use self::child::Child;
+use self::child::{Arguments, Child};
 use self::discovery::Discovery;
 use self::frozen::Pulse;
 use crate::disks::Disks;
@@ -91,10 +93,23 @@ pub async fn run(options: Options) -> Result<()> {
         layout_file::forget_unconfirmed(&folder.0).context("cannot record the layout")?;
     }
     let mut layout = layout_file::read(&folder.0);
+    let connect = || {
+        anyhow::Ok(Network::new(secrets::for_host(secrets.clone(), &config_file, &file, &folder)?.credentials(&file)?))
+    };
     if join && layout.is_none() && file.host_named(&name).is_err() {
-        let secrets = secrets::for_host(secrets.clone(), &config_file, &file, &folder)?;
+        let network = connect()?;
         println!("Waiting until the cluster has a host named {name}.");
-        layout = Some(discovery::await_being_added(&Network::new(secrets.credentials(&file)?), &file, &name).await);
+        layout = Some(discovery::await_being_added(&network, &file, &name).await);
+    }
+    if let Err(too_few) = file.check_founding_racks() {
+        // Added hosts may make up the rest, and a new disk has not heard of them.
+        let has_added_hosts = |known: &VersionedLayout| known.amend(&file).hosts.len() > file.hosts.len();
+        if !layout.as_ref().is_some_and(has_added_hosts)
+            && let Ok(network) = connect()
+        {
+            layout = discovery::ask_hosts(&network, &file).await;
+        }
+        anyhow::ensure!(layout.as_ref().is_some_and(has_added_hosts), too_few);
     }
     let config = layout.as_ref().map_or_else(|| file.clone(), |layout| layout.amend(&file));
     let host = config.host_named(&name)?;
@@ -156,7 +171,13 @@ pub async fn run(options: Options) -> Result<()> {
 
     tokio::spawn(keep_logs_short(folder.clone()));
     let predecessors = Predecessors::serve(&network);
-    let mut children = Children { folder, predecessors, coordinators: BTreeMap::new(), running: BTreeMap::new() };
+    let mut children = Children {
+        folder,
+        predecessors,
+        arrivals: Arrivals::default(),
+        coordinators: BTreeMap::new(),
+        running: BTreeMap::new(),
+    };
     tokio::select! {
         followed = children.follow_the_leader(&discovery, host) => followed?,
         signalled = told_to_stop() => signalled?,
@@ -207,6 +228,7 @@ struct Children {
     /// Each with its generation, since one that has moved away and back must start afresh, and with its address.
     coordinators: BTreeMap<(CoordinatorId, u32), (Child, Address)>,
     predecessors: Predecessors,
+    arrivals: Arrivals,
     running: BTreeMap<(SegmentId, Slot), Child>,
 }
 
@@ -239,6 +261,7 @@ impl Children {
                 version::check_served("the leader", assigned.version)?;
                 version::activate(assigned.version)?;
             }
+            self.arrivals.note_confirmed(assigned.layout_version.unwrap_or(FOUNDING_LAYOUT_VERSION));
             self.conform_to(&assigned.copies).await;
             question.known = Some(assigned);
         }
@@ -246,6 +269,7 @@ impl Children {
 
     /// The folder of a coordinator that has moved away is kept. It does no harm, and may be the last copy of the log.
     async fn conform_coordinators(&mut self, network: &Arc<Network>, config: &ClusterConfig, host: HostId) {
+        self.arrivals.note_layout(config.layout_version(), config.generations());
         let wanted: Vec<_> = config.coordinators_on(host).map(|id| (id, config.generations().of(id))).collect();
         let moved = self.coordinators.extract_if(.., |coordinator, _| !wanted.contains(coordinator));
         for (coordinator, (child, address)) in moved.collect::<Vec<_>>() {
@@ -254,7 +278,10 @@ impl Children {
                 .await;
         }
         for (id, generation) in wanted {
-            let arguments = vec!["coordinator".into(), format!("--id={id}")];
+            let arguments = Arguments {
+                always: vec!["coordinator".into(), format!("--id={id}")],
+                once: self.arrivals.is_new(id, generation).then_some("--first"),
+            };
             let ports = vec![
                 (config.coordinator_address(id), CONTROL_THREAD_NAME),
                 (config.motion_address(id), SESSION_THREAD_NAME),
@@ -269,7 +296,8 @@ impl Children {
         // First, since a new copy may be given the slot of one that has gone.
         join_all(self.running.extract_if(.., |copy, _| !assigned.contains(copy)).map(|(_, child)| child.stop())).await;
         for &(segment, slot) in assigned {
-            let arguments = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
+            let always = vec!["segment".into(), format!("--segment={segment}"), format!("--slot={slot}")];
+            let arguments = Arguments { always, once: None };
             let start = || Child::start(&self.folder, Process::Segment(segment), arguments, None);
             self.running.entry((segment, slot)).or_insert_with(start);
         }

@@ -38,7 +38,7 @@ const HOST_TIMEOUT: Duration = Duration::from_secs(1);
 /// A host whose copies answer the leader is up, however busy.
 const LIVE_HOST_TIMEOUT: Duration = Duration::from_secs(5);
 /// Dialling every host at once would make the dials time out, and use up this process's descriptors.
-const HOSTS_ASKED_AT_ONCE: usize = 64;
+pub const HOSTS_ASKED_AT_ONCE: usize = 64;
 
 #[derive(Serialize)]
 #[cfg_attr(test, derive(Default))]

@@ -29,6 +29,9 @@ pub struct Placement {
     /// The part of that which concerns coordinators.
     #[serde(skip)]
     pub moving_coordinators: Vec<String>,
+    /// Whether all that is left is for stand-ins, which are whole, to be relieved by hosts that are down.
+    #[serde(skip)]
+    pub awaits_only_absent_hosts: bool,
     #[serde(skip)]
     pub has_rows_to_move: bool,
 }
@@ -63,6 +66,7 @@ impl Placement {
         let availability = availability(cluster, processes);
         let moving_coordinators = moving_coordinators(config, cluster);
         let mut moving = moving_copies(cluster, &availability);
+        let lines_on_copies = moving.len();
         let rebuilding = rebuilds(cluster);
         moving.extend(summary_of(&rebuilding));
         moving.extend(moving_rows(cluster));
@@ -74,6 +78,7 @@ impl Placement {
             spare_segments,
             rebuilding,
             would_not_survive: Some(layout.fatal_losses(&availability)),
+            awaits_only_absent_hosts: moving.len() == lines_on_copies && can_no_copy_move(cluster, &availability),
             moving,
             moving_coordinators,
             has_rows_to_move: cluster.spreading.is_some(),
@@ -128,9 +133,21 @@ fn availability(cluster: &ClusterStatus, processes: &[ProcessStatus]) -> Availab
     }
 }
 
+fn is_at_home(copy: &CopyStatus) -> bool {
+    copy.is_in_sync && copy.is_primary == copy.is_preferred
+}
+
+fn can_no_copy_move(cluster: &ClusterStatus, availability: &Availability) -> bool {
+    let has_whole_stand_in = |copies: &[CopyStatus]| {
+        copies.iter().filter(|copy| copy.is_in_sync).count() == 2
+            && cluster.layout.homes(copies[0].segment).iter().any(|home| !availability.hosts.contains(&home.host))
+    };
+    cluster.layout.planned_moves().is_empty()
+        && by_segment(cluster).all(|copies| copies.iter().all(is_at_home) || has_whole_stand_in(copies))
+}
+
 fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<String> {
     let layout = &cluster.layout;
-    let is_at_home = |copy: &CopyStatus| copy.is_in_sync && copy.is_primary == copy.is_preferred;
     let unsettled: Vec<_> = by_segment(cluster).filter(|copies| !copies.iter().all(is_at_home)).collect();
     let segments: Vec<_> = unsettled.iter().map(|copies| copies[0].segment).collect();
     let mut lines = Vec::new();

@@ -108,16 +108,15 @@ async fn the_leaders_host_is_retired_under_writers() {
 }
 
 #[tokio::test]
-async fn a_retirement_can_be_finished_as_it_advises_after_the_new_home_of_a_copy_has_died() {
+async fn a_retirement_ends_although_the_new_home_of_a_copy_has_died() {
     // Fewer hosts would lack the slots to do without two.
     let cluster = Cluster::start(LEDGERLINE, 8, 1).await;
     let workload = Workload::start(&cluster).await;
     cluster.status().await.on_host("h3").kill();
     cluster.connect().await.run("SELECT gp_move_home(6, 'h7', 'h3')").await;
 
-    let complaint = cluster.ledgerline(&["retire", "--host=h7", "--timeout=0"]).await.unwrap_err();
-    assert!(complaint.contains("needs h3 to be started, or h7 to be drained"), "{complaint}");
-    cluster.ledgerline(&["drain", "--host=h7"]).await.unwrap();
+    let output = cluster.ledgerline(&["retire", "--host=h7", "--timeout=120"]).await.unwrap();
+    assert!(output.contains("h7 is retired") && output.contains("needs h3 to be started or retired"), "{output}");
     cluster.await_status("h7 is retired", |status| status.on_host("h7").0.is_empty()).await;
     cluster.ledgerline(&["retire", "--host=h3", "--timeout=120"]).await.unwrap();
 

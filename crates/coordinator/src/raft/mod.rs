@@ -53,7 +53,7 @@ pub use self::lost::DeclareLost;
 pub use self::machine::Applied;
 use self::machine::Machine;
 use self::predecessor::FirstCallers;
-pub use self::predecessor::Predecessors;
+pub use self::predecessor::{Arrivals, Predecessors};
 pub use self::rejoin::Continuity;
 pub use self::scrub::last_scrub;
 use self::store::Store;
@@ -110,6 +110,8 @@ pub struct Peers {
     pub check_soon: [Notify; model::config::COORDINATORS],
     /// Set when this coordinator has moved, and its host is about to stop it.
     pub is_retired: AtomicBool,
+    /// Whether this coordinator has just moved, and its host is sure that it has had no other process since.
+    pub is_first_of_generation: bool,
 }
 
 impl Peers {

@@ -7,10 +7,9 @@
 //!   its log. The host keeps the report in memory, and gives it out only once the process has gone. So the silent peer, even if it is
 //!   merely cut off and knows nothing of the move, has nobody left with whom to make a second majority.
 //! - The new process takes the remaining peer's log, which must be as recent as the predecessor's, and a vote that contradicts neither.
-//! - It must be the first of its generation. Any process that has joined was answered by two of the three: the two peers and the old host.
-//!   So it is the first if two of them say that no other has asked. Each says so only if it cannot have forgotten ([`FirstCallers`]).
-//!   A process that joins on one peer's answer and an operator's declaration therefore asks the old host too. If that is silent as
-//!   well, the declaration has to hold for it also, since the usual reason for a move is that the old host is dead.
+//! - It must be the first of its generation. Its own host starts them all, so it knows, provided that it has been running since before
+//!   the move ([`Arrivals`]). No other is sure to know: a process that joins on an operator's declaration is heard by only one peer.
+//! - The remaining peer ([`FirstCallers`]) and the old host must agree, in case two machines have run under the new host's name.
 //!
 //! Invariant: at most one process joins on a predecessor's word, and only if no other of its generation has joined before.
 
@@ -63,6 +62,33 @@ impl Call for InspectPredecessor {
     const TRAFFIC_CLASS: TrafficClass = TrafficClass::Control;
     /// The caller has no log yet from which to learn the cluster version. A host of an earlier build refuses the call.
     const IS_NEGOTIATED: bool = true;
+}
+
+/// What a host process knows of the coordinators that move to it. It trusts no disk, since that may be new or old.
+#[derive(Default)]
+pub struct Arrivals {
+    /// A version of the layout that was the latest at some moment in the life of this process.
+    confirmed_version: Option<u64>,
+    /// The generations in a layout that is no older. Any of them may have been started by an earlier host process.
+    inherited: Option<Generations>,
+}
+
+impl Arrivals {
+    /// Takes the version that a leader has named, after confirming that it still leads.
+    pub fn note_confirmed(&mut self, version: u64) {
+        self.confirmed_version.get_or_insert(version);
+    }
+
+    pub fn note_layout(&mut self, version: u64, generations: Generations) {
+        if self.confirmed_version.is_some_and(|confirmed| confirmed <= version) {
+            self.inherited.get_or_insert(generations);
+        }
+    }
+
+    /// Whether this generation is sure to have begun after the host process did.
+    pub fn is_new(&self, coordinator: CoordinatorId, generation: u32) -> bool {
+        self.inherited.is_some_and(|inherited| inherited.of(coordinator) < generation)
+    }
 }
 
 /// For each generation of a peer, the first process that inspected this one.
@@ -174,6 +200,21 @@ mod tests {
     use super::*;
 
     const MOVED: CoordinatorId = CoordinatorId(1);
+
+    #[test]
+    fn a_host_calls_a_generation_new_only_if_it_was_running_before_the_move() {
+        let [before, after] = [[0, 0, 0], [0, 1, 0]].map(Generations);
+        // The move makes version 2. A host with a new or an old disk sees it come, whenever it was made.
+        for (confirmed, is_new) in [(None, false), (Some(1), true), (Some(2), false)] {
+            let mut arrivals = Arrivals::default();
+            confirmed.inspect(|version| arrivals.note_confirmed(*version));
+            arrivals.note_layout(1, before);
+            arrivals.note_confirmed(2);
+            arrivals.note_layout(2, after);
+            assert_eq!(arrivals.is_new(MOVED, 1), is_new, "first confirmed: {confirmed:?}");
+            assert!(arrivals.is_new(MOVED, 2));
+        }
+    }
 
     #[test]
     fn a_peer_calls_a_process_the_first_only_if_it_would_remember_any_other() {

@@ -150,7 +150,7 @@ pub async fn recover_memory(peers: &Peers, store: &Store, had_a_log: bool, conti
     let incarnation = Incarnation(rand::random());
     let mut ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
     loop {
-        let asks_predecessor = Instant::now() >= ask_predecessor_at;
+        let asks_predecessor = peers.is_first_of_generation && Instant::now() >= ask_predecessor_at;
         if asks_predecessor {
             ask_predecessor_at = Instant::now() + PREDECESSOR_RETRY_INTERVAL;
         }

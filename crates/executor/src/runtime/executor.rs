@@ -50,6 +50,10 @@ impl Executor {
         Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default(), stage_copies })
     }
 
+    pub fn set_threads(&self, threads: usize) -> std::io::Result<()> {
+        self.scheduler.resize(threads)
+    }
+
     /// Keeps some rows for the segment's other copy.
     pub fn copy_stage_rows(&self, rows: CopyStageRows) -> impl Future<Output = Result<()>> + use<> {
         let copies = self.stage_copies.clone();

@@ -105,7 +105,8 @@ pub struct Scheduler {
 }
 
 struct Pool {
-    threads: usize,
+    /// It changes only under the queue's lock.
+    threads: AtomicUsize,
     queue: Mutex<Queue>,
     work: Condvar,
     /// The threads that have left it, and are still at their tasks.
@@ -126,13 +127,15 @@ struct Queue {
     running: Vec<Flow>,
     arrivals: u64,
     sleeping: usize,
+    /// How many threads are to end, since the pool has shrunk.
+    surplus: usize,
     closed: bool,
 }
 
 impl Scheduler {
     pub fn new(threads: usize) -> Self {
         let pool = Arc::new(Pool {
-            threads: threads.max(1),
+            threads: AtomicUsize::new(0),
             queue: Mutex::default(),
             work: Condvar::new(),
             absent: AtomicUsize::new(0),
@@ -140,15 +143,30 @@ impl Scheduler {
             next_handicap_nanos: AtomicU64::new(u64::MAX),
             owed_flow: AtomicU64::new(NO_FLOW),
         });
-        for _ in 0..pool.threads {
-            pool.start_thread().expect("a starting process can start threads");
+        let scheduler = Self { pool };
+        scheduler.resize(threads).expect("a starting process can start threads");
+        scheduler
+    }
+
+    /// A thread that is no longer wanted ends after its slice.
+    pub fn resize(&self, threads: usize) -> std::io::Result<()> {
+        let threads = threads.max(1);
+        let pool = &self.pool;
+        memory::allow_turns(threads);
+        let mut queue = pool.queue.lock();
+        while pool.threads() < threads {
+            pool.start_thread()?;
+            pool.threads.fetch_add(1, Relaxed);
         }
-        memory::allow_turns(pool.threads);
-        Self { pool }
+        queue.surplus += pool.threads.swap(threads, Relaxed) - threads;
+        if queue.surplus > 0 {
+            pool.work.notify_all();
+        }
+        Ok(())
     }
 
     pub fn threads(&self) -> usize {
-        self.pool.threads
+        self.pool.threads()
     }
 
     pub fn task_time(&self) -> Duration {
@@ -184,7 +202,7 @@ struct Workers {
 impl ThreadPool for Workers {
     fn timeout(&self) -> Duration {
         // Hundreds of long tasks would together keep every thread for seconds.
-        if self.pool.absent.load(Relaxed) < CROWD_PER_THREAD * self.pool.threads { TIMEOUT } else { MIN_SLICE }
+        if self.pool.absent.load(Relaxed) < CROWD_PER_THREAD * self.pool.threads() { TIMEOUT } else { MIN_SLICE }
     }
 
     fn leave(&self, wait: &mut dyn FnMut()) {
@@ -204,6 +222,10 @@ impl ThreadPool for Workers {
 }
 
 impl Pool {
+    fn threads(&self) -> usize {
+        self.threads.load(Relaxed)
+    }
+
     fn replace_this_thread(self: &Arc<Self>) {
         if !HAS_LEFT.get() && self.start_thread().is_ok() {
             HAS_LEFT.set(true);
@@ -217,7 +239,9 @@ impl Pool {
     }
 
     fn serve(self: Arc<Self>) {
-        memory::share_thread_caches(self.threads);
+        // The pool has its size once whoever is starting its threads has let go.
+        drop(self.queue.lock());
+        memory::share_thread_caches(self.threads());
         let mut worked_before = memory::processor_time();
         while let Some((flow, task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
@@ -245,12 +269,18 @@ impl Pool {
         let mut queue = self.queue.lock();
         let position = queue.running.iter().position(|running| *running == flow);
         queue.running.swap_remove(position.expect("a slice ends once"));
-        queue.ready.charge(flow, worked / self.threads as u32);
+        queue.ready.charge(flow, worked / self.threads() as u32);
     }
 
     fn next(&self) -> Option<(Flow, Runnable, Instant)> {
         let mut queue = self.queue.lock();
         loop {
+            if queue.surplus > 0 {
+                queue.surplus -= 1;
+                // A task may have counted on this thread.
+                self.work.notify_one();
+                return None;
+            }
             if let Some((flow, key)) = queue.ready.head().map(|head| (head.flow, head.key)) {
                 let (task, ready_since) = queue.ready.remove(flow, key);
                 queue.running.push(flow);
@@ -262,7 +292,7 @@ impl Pool {
             }
             queue.sleeping += 1;
             let is_idle = self.work.wait_for(&mut queue, IDLE_AFTER).timed_out();
-            if is_idle && queue.ready.is_empty() && !queue.closed {
+            if is_idle && queue.ready.is_empty() && queue.surplus == 0 && !queue.closed {
                 memory::flush_thread_cache();
                 self.work.wait(&mut queue);
             }
@@ -356,11 +386,12 @@ impl Spawner {
     /// own flow that is one, since more would only hold more memory.
     pub fn width(&self) -> usize {
         let queue = self.pool.queue.lock();
-        let contenders = self.pool.threads - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
+        let contenders =
+            self.pool.threads() + queue.surplus - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
         let flow = self.usage.service.flow();
         let peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| **running == flow).count();
-        let due = self.pool.threads as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
-        self.pool.threads.div_ceil(contenders.max(1)).max(due.ceil() as usize)
+        let due = self.pool.threads() as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
+        self.pool.threads().div_ceil(contenders.max(1)).max(due.ceil() as usize)
     }
 }
 
@@ -376,6 +407,22 @@ mod tests {
         let error = scheduler.admit(Account::standalone(0)).spawn::<()>(async { panic!("planted") }).await.unwrap_err();
         assert_eq!((error.state, error.message.as_str()), (SqlState::INTERNAL_ERROR, "the executor failed: planted"));
         assert_eq!(scheduler.admit(Account::standalone(0)).spawn(async { Ok(7) }).await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn a_pool_grows_and_shrinks() {
+        let scheduler = Scheduler::new(1);
+        let query = scheduler.admit(Account::standalone(0));
+        for threads in [3, 1, 2] {
+            scheduler.resize(threads).unwrap();
+            let barrier = Arc::new(std::sync::Barrier::new(threads));
+            let meet = |barrier: Arc<std::sync::Barrier>| query.spawn(async move { Ok(barrier.wait()) });
+            futures::future::try_join_all(std::iter::repeat_n(barrier, threads).map(meet)).await.unwrap();
+            let has_settled = |queue: &Queue| (queue.sleeping, queue.surplus) == (threads, 0);
+            while !has_settled(&scheduler.pool.queue.lock()) {
+                std::thread::yield_now();
+            }
+        }
     }
 
     #[tokio::test]

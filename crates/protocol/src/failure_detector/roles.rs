@@ -371,8 +371,13 @@ impl<'a> Roles<'a> {
         self.degraded.has(process.place.host) || self.sightings.keeps_dying(self.now, self.segment, process.place)
     }
 
+    /// A stand-in on a retiring host counts too, if the home that would relieve it is down.
     fn is_draining(&self, process: Member) -> bool {
-        self.state.draining() == Some(process.place.host)
+        let host = Some(process.place.host);
+        let is_down = |home: &Place| self.is_silent_for(*home, PRIMARY_SILENCE);
+        let is_stranded =
+            || self.membership().rank(process.place) == 2 && self.membership().copies[..2].iter().any(is_down);
+        self.state.draining() == host || (self.state.layout().retiring() == host && is_stranded())
     }
 
     fn is_trusted(&self, process: Member) -> bool {

@@ -53,7 +53,8 @@ impl VersionedLayout {
     pub fn amend(&self, config: &ClusterConfig) -> ClusterConfig {
         let layout = &self.layout;
         let hosts = layout.hosts.iter().map(HostConfig::from);
-        config.amended(self.version, hosts, &layout.coordinators, layout.generations())
+        let retired = (0..).map(HostId).zip(&layout.hosts).filter(|(_, host)| host.is_retired).map(|(id, _)| id);
+        config.amended(self.version, hosts, &layout.coordinators, layout.generations(), retired.collect())
     }
 
     /// For one that comes from a disk or from another process.

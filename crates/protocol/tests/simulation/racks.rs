@@ -195,3 +195,17 @@ fn a_dead_host_can_be_emptied() {
     run_until(&mut world, 120, assert_members_apart, is_in_place);
     assert_eq!(world.state.copies_on(HostId(5)), []);
 }
+
+#[test]
+fn a_retiring_host_is_emptied_while_any_other_is_down() {
+    for down in [3, 4, 6, 7] {
+        let mut world = start_in_racks(0, (8, 4, 2));
+        world.cut_power(HostId(down));
+        let mut aims =
+            Plan { layout_version: world.state.layout_version(), retiring: Some(HostId(5)), ..Plan::default() };
+        let answering = world.state.layout().host_ids().filter(|host| *host != HostId(down)).collect();
+        world.state.layout().complete_plan(&mut aims, &answering).unwrap();
+        world.append(&Command::ChangeLayout(LayoutChange::Plan(aims)));
+        run_until(&mut world, 120, assert_members_apart, |world| world.state.copies_on(HostId(5)).is_empty());
+    }
+}

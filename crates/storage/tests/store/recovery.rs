@@ -4,10 +4,10 @@ use std::fs;
 use std::sync::Arc;
 
 use ledgerline_storage::{Condition, FileCounts, Identity, Recovered, Store};
-use model::{ClusterId, CommitNumber, SegmentId, SqlState};
+use model::{ClusterId, CommitNumber, SegmentId, SqlState, StorageId};
 use protocol::CommitStore;
 
-use crate::folder::{Folder, IDENTITY, compact, delete, insert, many_rows, rows_of};
+use crate::folder::{Folder, IDENTITY, TABLE, compact, delete, insert, many_rows, rows_of};
 
 #[tokio::test]
 async fn a_prepared_transaction_survives_a_restart_and_can_then_commit() {
@@ -106,6 +106,23 @@ fn a_damaged_block_is_read_from_the_other_copy_and_is_an_error_without_one() {
     assert_eq!(mirrored.rows(), many_rows(1));
     let [file] = &mirrored.store.files_that_are(Condition::Damaged)[..] else { panic!("no repair was asked for") };
     assert!(!mirrored.store.files().verify(file));
+}
+
+#[test]
+fn a_file_that_is_damaged_and_cannot_be_linked_is_cloned_from_the_other_copy() {
+    let clone = StorageId(8);
+    let folder = Folder::new();
+    folder.autocommit(|it| insert(it, &many_rows(1)));
+    let path = folder.data_files().remove(0);
+    let sound = bytes::Bytes::from(fs::read(&path).unwrap());
+    let damaged = vec![0; sound.len() + 1];
+    let other_copy = move |_, offset, length, _| Ok(sound.slice(offset as usize..offset as usize + length));
+    let folder = Folder::open(folder.close(), Box::new(other_copy));
+    fs::write(&path, damaged).unwrap();
+
+    let commit = folder.autocommit(|it| _ = it.clone_storages(&[(TABLE, clone)]).unwrap());
+    assert_eq!(rows_of(folder.statement(commit, None).unwrap().files(clone).unwrap()).unwrap(), many_rows(1));
+    assert_eq!(folder.store.files_that_are(Condition::Damaged).len(), 1, "a repair is asked for");
 }
 
 #[test]

@@ -1,0 +1,18 @@
+# A rebuild gives way to statements
+
+## The problem
+
+On 48 machines of two cores, the loss of a rack [stopped commits for 15.3 and 18.2 s](runs/separate-machines.md#racks-a-failure-twice), against an aim of 15.
+The new leader's machine sent 50 to 113 MB/s for ten seconds, with no idle time. Machines with nothing else to do were full at 130 to 200 MB/s, so a byte cost them 10 to 15 ns.
+Yet a real segment needs 232 MB/s to be whole in half an hour, so no one `backfill_rate` suits both.
+
+## Options
+
+| Option | For | Against |
+| --- | --- | --- |
+| A lower default rate | 16 MiB/s gave at most 10.2 s there. | 417 GB would take seven hours. |
+| A lower priority for the threads that copy | No tuning | Half of the cost is the kernel's, and TLS runs on the threads that answer heartbeats. |
+| The source delays its answers | It knows its own load. | It cannot tell a rebuild's read from a commit's, and a delay looks like silence. |
+| The receiver keeps a window, steered by pressure at both ends | It needs no knowledge of a byte's cost, and serves for disks and links too. | One more call, five times a second during a rebuild |
+
+Only the last was built. A close keeps every core full for hours, so to take only what is idle would leave a segment with one copy for as long. So the window has a floor, of one chunk for each eight cores.
