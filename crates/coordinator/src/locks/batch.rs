@@ -9,11 +9,11 @@ use std::time::Duration;
 
 use model::{CommitNumber, LockMode, Lockable, Result, TxnId};
 
-use super::{LockManager, QueuePlace, is_row, withdrawn};
+use super::{LockManager, is_row};
 
 #[derive(Clone, Debug)]
 pub struct LockBatch {
-    /// They are taken in this order.
+    /// They are taken in this order, but for the rows, which are taken last and together.
     pub locks: Vec<(Lockable, LockMode)>,
     /// A transaction numbers its batches from one, and releases its rows by those numbers.
     pub number: u64,
@@ -86,17 +86,12 @@ impl LockManager {
     }
 
     async fn acquire_in_order(&self, txn: TxnId, batch: &LockBatch) -> Result<()> {
-        for &(object, mode) in &batch.locks {
-            let (ticket, granted) = {
-                let mut table = self.table.lock();
-                // A batch that was cancelled may go on for a moment after its rows have been released.
-                if is_row(&object) && !table.rows.has(txn, object) {
-                    return Err(withdrawn());
-                }
-                table.request(txn, object, mode)?
-            };
-            let _place = QueuePlace { manager: self, txn, ticket, object };
-            granted.await.unwrap_or_else(|_| Err(withdrawn()))?;
+        let (rows, others): (Vec<_>, Vec<_>) = batch.locks.iter().partition(|(object, _)| is_row(object));
+        for (object, mode) in others {
+            self.acquire(txn, object, mode).await?;
+        }
+        if !rows.is_empty() {
+            self.acquire_row_set(txn, &rows).await?;
         }
         Ok(())
     }

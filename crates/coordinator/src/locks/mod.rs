@@ -6,11 +6,12 @@
 //!
 //! Invariant: the waits-for graph has no cycle. Only a new wait can close one, so the search runs then, and no timer
 //! is needed. A cycle that exists only because of queue order is broken as in PostgreSQL, by letting a waiter jump
-//! the queue. A compaction that is part of one gives way, and so does a waiter that can spare the lock by which it is part
-//! of it. Any other cycle costs the newest waiter its transaction.
+//! the queue, or pass the [`row_sets`] in it. A compaction that is part of one gives way, and so does a waiter that can spare
+//! the lock by which it is part of it. Any other cycle costs the newest waiter its transaction.
 
 mod batch;
 mod held;
+mod row_sets;
 mod rows;
 #[cfg(test)]
 mod tests;
@@ -120,8 +121,7 @@ impl LockManager {
     /// Each object's holders, and then its waiters in their order. A row is listed only while somebody waits for it.
     pub fn list(&self) -> Vec<LockStatus> {
         let mut all = Vec::new();
-        for (&object, lock) in self.table.lock().locks.iter().filter(|(it, lock)| !is_row(it) || !lock.queue.is_empty())
-        {
+        for (&object, lock) in self.table.lock().locks.iter().filter(|(it, lock)| !is_row(it) || lock.is_awaited()) {
             for (&txn, modes) in &lock.holders {
                 all.extend(modes.iter().map(|&mode| LockStatus { txn, object, mode, is_granted: true }));
             }
@@ -238,7 +238,12 @@ struct Waiter {
     txn: TxnId,
     mode: LockMode,
     ticket: Ticket,
-    wake: oneshot::Sender<Result<()>>,
+    /// A row set has one in only one of its queues.
+    wake: Option<oneshot::Sender<Result<()>>>,
+    /// Whether it is one of a row set's places. When its turn comes it is woken, but not granted the lock.
+    is_of_set: bool,
+    /// Whether it waits only for the holders, and not for earlier waiters.
+    passes: bool,
 }
 
 type Request = (Ticket, oneshot::Receiver<Result<()>>);
@@ -246,9 +251,18 @@ type Request = (Ticket, oneshot::Receiver<Result<()>>);
 impl LockTable {
     fn enqueue(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Request {
         let (wake, granted) = oneshot::channel();
+        let ticket = self.next_ticket();
+        self.join_queue(object, Waiter { txn, mode, ticket, wake: Some(wake), is_of_set: false, passes: false });
+        (ticket, granted)
+    }
+
+    fn next_ticket(&mut self) -> Ticket {
         self.last_ticket.0 += 1;
-        let ticket = self.last_ticket;
-        let waiter = Waiter { txn, mode, ticket, wake };
+        self.last_ticket
+    }
+
+    fn join_queue(&mut self, object: Lockable, waiter: Waiter) {
+        let Waiter { txn, mode, .. } = waiter;
         self.objects_of.entry(txn).or_default().insert(object);
         self.update(object, |lock| {
             if let Some(earlier) = lock.queue.iter_mut().find(|other| other.txn == txn && other.mode == mode) {
@@ -266,19 +280,26 @@ impl LockTable {
             };
             lock.queue.insert(position.unwrap_or(lock.queue.len()), waiter);
         });
-        (ticket, granted)
     }
 
     fn request(&mut self, txn: TxnId, object: Lockable, mode: LockMode) -> Result<Request> {
         let (ticket, granted) = self.enqueue(txn, object, mode);
-        let is_waiting = self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn);
-        while is_waiting && let Some(cycle) = self.cycle_through(txn) {
-            if !cycle.iter().any(|member| self.jump_queue(*member)) && !self.fail_one_that_gives_way(&cycle) {
+        if self.locks[&object].queue.iter().any(|waiter| waiter.txn == txn) {
+            self.break_cycles(txn, ticket, object)?;
+        }
+        Ok((ticket, granted))
+    }
+
+    /// Ends the cycles that a new wait has closed, by ending that wait if there is no other way.
+    fn break_cycles(&mut self, txn: TxnId, ticket: Ticket, object: Lockable) -> Result<()> {
+        while let Some(cycle) = self.cycle_through(txn) {
+            let is_reordered = cycle.iter().any(|member| self.jump_queue(*member)) || self.let_one_pass(&cycle);
+            if !is_reordered && !self.fail_one_that_gives_way(&cycle) {
                 self.leave_queue(txn, ticket, object);
                 return Err(deadlock(&cycle));
             }
         }
-        Ok((ticket, granted))
+        Ok(())
     }
 
     fn leave_queue(&mut self, txn: TxnId, ticket: Ticket, object: Lockable) {
@@ -313,7 +334,7 @@ impl LockTable {
         if let Some(txn) = sparing_rows.map(|wait| waiter(*wait)) {
             self.spare_rows.remove(&txn);
         }
-        self.update(object, |lock| _ = lock.queue.remove(position).map(|it| it.wake.send(Err(deadlock(cycle)))));
+        self.update(object, |lock| _ = lock.queue.remove(position).map(|mut it| it.wake_with(Err(deadlock(cycle)))));
         true
     }
 
@@ -327,10 +348,13 @@ impl LockTable {
         }
         let mut position = 0;
         while position < lock.queue.len() {
-            if lock.blockers(position).next().is_none() {
-                lock.grant(position);
-            } else {
+            if lock.blockers(position).next().is_some() {
                 position += 1;
+            } else if lock.queue[position].is_of_set {
+                lock.queue[position].wake_with(Ok(()));
+                position += 1;
+            } else {
+                lock.grant(position);
             }
         }
         if lock.queue.is_empty() {
@@ -339,8 +363,10 @@ impl LockTable {
             self.awaited_rows.insert(object);
         }
         if lock.holders.is_empty() {
-            assert!(lock.queue.is_empty(), "nobody waits for a lock that nobody holds");
-            self.locks.remove(&object);
+            match lock.queue.front() {
+                Some(first) => assert!(first.is_of_set, "only a row set waits for a lock that nobody holds"),
+                None => _ = self.locks.remove(&object),
+            }
         }
     }
 
@@ -350,15 +376,17 @@ impl LockTable {
     }
 
     fn own_wait_of(&self, txn: TxnId) -> Option<(Lockable, usize)> {
-        self.objects_of.get(&txn)?.iter().find_map(|object| {
-            Some((*object, self.locks.get(object)?.queue.iter().position(|waiter| waiter.txn == txn)?))
-        })
+        let is_awake = |waiter: &Waiter| waiter.txn == txn && waiter.wake.is_some();
+        self.objects_of
+            .get(&txn)?
+            .iter()
+            .find_map(|object| Some((*object, self.locks.get(object)?.queue.iter().position(is_awake)?)))
     }
 
-    /// Grants a waiter its lock if only other waiters are in its way.
+    /// Grants a waiter its lock, other than a row's, if only other waiters are in its way.
     fn jump_queue(&mut self, txn: TxnId) -> bool {
         let Some((object, position)) = self.wait_of(txn) else { return false };
-        let may_jump = self.locks[&object].conflicting_holders(position).next().is_none();
+        let may_jump = !is_row(&object) && self.locks[&object].conflicting_holders(position).next().is_none();
         if may_jump {
             self.update(object, |lock| lock.grant(position));
         }
@@ -388,7 +416,24 @@ impl LockTable {
     }
 }
 
+impl Waiter {
+    /// A waiter that has just given up is not told. It may then hold the lock until its transaction ends, which harms nobody.
+    fn wake_with(&mut self, outcome: Result<()>) {
+        if let Some(wake) = self.wake.take() {
+            let _ = wake.send(outcome);
+        }
+    }
+}
+
 impl Lock {
+    fn is_awaited(&self) -> bool {
+        self.queue.iter().any(|waiter| waiter.wake.is_some())
+    }
+
+    fn position_of(&self, ticket: Ticket) -> Option<usize> {
+        self.queue.iter().position(|waiter| waiter.ticket == ticket)
+    }
+
     fn conflicting_holders(&self, position: usize) -> impl Iterator<Item = TxnId> {
         let waiter = &self.queue[position];
         let conflicts = |held: &[LockMode]| held.iter().any(|mode| mode.conflicts_with(waiter.mode));
@@ -397,8 +442,8 @@ impl Lock {
     }
 
     fn blockers(&self, position: usize) -> impl Iterator<Item = TxnId> {
-        let mode = self.queue[position].mode;
-        let earlier = self.queue.range(..position).filter(move |other| other.mode.conflicts_with(mode));
+        let Waiter { mode, passes, .. } = self.queue[position];
+        let earlier = self.queue.range(..position).filter(move |other| !passes && other.mode.conflicts_with(mode));
         self.conflicting_holders(position).chain(earlier.map(|other| other.txn))
     }
 
@@ -407,13 +452,12 @@ impl Lock {
             self.conflicting_holders(position).next().is_none(),
             "a lock must not be granted while another transaction holds it in a conflicting mode"
         );
-        let Some(waiter) = self.queue.remove(position) else { return };
+        let Some(mut waiter) = self.queue.remove(position) else { return };
         let held = self.holders.entry(waiter.txn).or_default();
         if !held.contains(&waiter.mode) {
             held.push(waiter.mode);
         }
-        // A waiter that has just given up holds the lock until its transaction ends, which harms nobody.
-        let _ = waiter.wake.send(Ok(()));
+        waiter.wake_with(Ok(()));
     }
 }
 

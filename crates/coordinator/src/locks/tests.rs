@@ -1,3 +1,5 @@
+use std::hash::Hasher;
+
 use futures::FutureExt;
 use futures::future::BoxFuture;
 use model::LockMode::{Append, Exclusive, Modify};
@@ -297,4 +299,107 @@ async fn row_locks_are_bounded_for_each_transaction_and_in_all_but_a_few_are_alw
     }
     assert_eq!(locks.acquire_all(txn(5), &many(5, 100)).await, Ok(Grant::TooMany));
     takes(&locks, 5, many(5, 10)).await;
+}
+
+type RowRequest<'a> = BoxFuture<'a, Result<Grant>>;
+
+fn asks_for_rows<'a>(locks: &'a LockManager, sequence: u64, hashes: &[u64]) -> RowRequest<'a> {
+    let rows = batch(1, hashes.iter().copied().map(row));
+    async move { locks.acquire_all(txn(sequence), &rows).await }.boxed()
+}
+
+fn has_rows(request: &mut RowRequest) -> bool {
+    let outcome = request.now_or_never();
+    assert!(matches!(outcome, None | Some(Ok(Grant::Granted { .. }))), "{outcome:?}");
+    outcome.is_some()
+}
+
+#[tokio::test]
+async fn a_statement_that_waits_for_several_rows_is_passed_only_by_those_for_which_it_waits() {
+    for hashes in [[1, 2], [2, 1]] {
+        let locks = LockManager::default();
+        assert!(has_rows(&mut asks_for_rows(&locks, 1, &[1])));
+        let mut both = asks_for_rows(&locks, 2, &hashes);
+        let mut newcomer = asks_for_rows(&locks, 3, &[2]);
+        assert!(!has_rows(&mut both) && !has_rows(&mut newcomer));
+        assert!(has_rows(&mut asks_for_rows(&locks, 1, &[2])));
+        locks.release_all(txn(1));
+        assert!(!has_rows(&mut newcomer) && has_rows(&mut both));
+        locks.release_all(txn(2));
+        assert!(has_rows(&mut newcomer));
+    }
+}
+
+#[tokio::test]
+async fn a_repeated_request_for_rows_keeps_its_places_and_a_dropped_one_leaves_them() {
+    let locks = LockManager::default();
+    assert!(has_rows(&mut asks_for_rows(&locks, 1, &[1])));
+    let mut first = asks_for_rows(&locks, 2, &[1, 2]);
+    let mut newcomer = asks_for_rows(&locks, 3, &[2]);
+    let mut repeated = asks_for_rows(&locks, 2, &[1, 2]);
+    assert!(!has_rows(&mut first) && !has_rows(&mut newcomer) && !has_rows(&mut repeated));
+    assert!(first.await.is_err() && !has_rows(&mut newcomer));
+    drop(repeated);
+    assert!(has_rows(&mut newcomer));
+}
+
+/// A dozen writers take three of six rows one by one, and two take several at once. Returns how many deadlocks there were,
+/// and the most transactions that began after one of those two and committed before it.
+fn race_for_hot_rows(seed: u64, is_in_order: bool) -> (usize, usize) {
+    let mut hasher = std::hash::DefaultHasher::new();
+    let mut below = |bound: u64| {
+        hasher.write_u64(seed);
+        hasher.finish() % bound
+    };
+    let locks = LockManager::default();
+    let mut writers: Vec<(u64, Vec<RowRequest>)> = (0..14).map(|_| (0, Vec::new())).collect();
+    let mut committed = Vec::new();
+    let mut deadlocks = 0;
+    let mut most_passers = 0;
+    for step in 1..8000 {
+        let number = below(14) as usize;
+        let (sequence, statements) = &mut writers[number];
+        match statements.last_mut().map(FutureExt::now_or_never) {
+            Some(None) => {}
+            Some(Some(Ok(_))) => _ = statements.pop(),
+            Some(Some(Err(error))) => {
+                assert_eq!(error.state, SqlState::DEADLOCK_DETECTED);
+                assert!(number >= 2, "a transaction that holds nothing is in no deadlock");
+                deadlocks += 1;
+                statements.clear();
+            }
+            None if *sequence > 0 => {
+                if number < 2 {
+                    most_passers = most_passers.max(committed.iter().filter(|other| **other > *sequence).count());
+                }
+                committed.push(*sequence);
+                locks.release_all(txn(std::mem::take(sequence)));
+            }
+            None if step < 5000 => {
+                let mut ids = [(); 3].map(|()| below(6));
+                if is_in_order {
+                    ids.sort_unstable();
+                }
+                *sequence = step;
+                *statements = match number {
+                    0 => vec![asks_for_rows(&locks, step, &[3, 0, 5, 1, 4, 2])],
+                    1 => vec![asks_for_rows(&locks, step, &ids)],
+                    _ => ids.map(|id| asks_for_rows(&locks, step, &[id])).into(),
+                };
+            }
+            None => {}
+        }
+    }
+    let table = locks.table.lock();
+    assert!(table.locks.is_empty() && table.objects_of.is_empty(), "with seed {seed}, somebody waits for ever");
+    (deadlocks, most_passers)
+}
+
+#[tokio::test]
+async fn a_dozen_writers_of_hot_rows_starve_no_statement_and_deadlock_only_if_their_orders_differ() {
+    for seed in 0..20 {
+        let (deadlocks, most_passers) = race_for_hot_rows(seed, true);
+        assert!(deadlocks == 0 && most_passers <= 12, "seed {seed}: {deadlocks} deadlocks, {most_passers} passers");
+        assert!(race_for_hot_rows(seed, false).0 > 0);
+    }
 }
