@@ -28,6 +28,11 @@ const HOARDERS_APPETITE: usize = 15;
 /// Once large clients have all that they may, a small one may keep this part of what is left for keeping. It is low so
 /// that something is still left after every connection has taken its part.
 const ROOM_PER_KEPT_BYTE: usize = 128;
+/// What no account covers may come to fill that room. A client may then still keep up to this much, which is enough for a
+/// few prepared statements, out of the pool's last eighth ...
+const FEW_KEPT_BYTES: usize = 128 << 10;
+/// ... of which it may have this part of what is left.
+const LAST_ROOM_PER_KEPT_BYTE: usize = 512;
 /// This part of the pool is left to superusers, so that they can end the sessions that hold the rest.
 const POOL_PER_SUPERUSERS_ROOM: usize = 16;
 /// A client's result up to this size is not worth spilling to a file.
@@ -204,7 +209,13 @@ impl Ledger {
                 }
                 Purpose::Hoard => as_large_client,
                 _ if holding.held() > MODEST_CLIENT_BYTES => as_large_client,
-                Purpose::Keep => as_large_client.max(really_free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE),
+                Purpose::Keep => {
+                    let as_small_client = really_free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE;
+                    let by_accounts = free_of(self.pool / 8 * 7) / ROOM_PER_KEPT_BYTE;
+                    let floor =
+                        FEW_KEPT_BYTES.min(by_accounts).min(really_free_of(self.pool) / LAST_ROOM_PER_KEPT_BYTE);
+                    as_large_client.max(as_small_client).max(floor)
+                }
                 _ => free_of(self.pool - for_superusers).saturating_mul(APPETITE),
             }
     }
@@ -242,6 +253,21 @@ mod tests {
         };
         assert!(!allows(400 << 20, 1 << 20, Purpose::Keep) && !allows(400 << 20, 1 << 20, Purpose::Hoard));
         assert!(allows(400 << 20, 100 << 20, Purpose::Require) && allows(0, 400 << 20, Purpose::Keep));
+    }
+
+    #[test]
+    fn newcomers_may_keep_a_little_within_the_pool_when_what_no_account_covers_has_filled_the_room_for_keeping() {
+        let keeping = |required| Holding { is_client: true, required, ..Holding::default() };
+        let little = keeping(64 << 10);
+        let mut ledger =
+            Ledger { unaccounted: 150 << 20, ..Ledger::new(800 << 20) }.with(keeping(0), keeping(560 << 20));
+        assert!(!ledger.with(keeping(0), keeping(1 << 20)).allows(keeping(1 << 20), Purpose::Keep));
+        let mut newcomers = 0;
+        while ledger.with(keeping(0), little).allows(little, Purpose::Keep) {
+            ledger = ledger.with(keeping(0), little);
+            newcomers += 1;
+        }
+        assert!(newcomers > 500 && ledger.claimed + ledger.unaccounted < ledger.pool);
     }
 
     #[test]
