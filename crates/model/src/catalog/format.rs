@@ -399,8 +399,8 @@ crate::formats! {
         2 => table: ObjectId,
         3 => label: Option<String>,
         4 => checks: Vec<CheckConstraint>,
-        #[since(V3)] 5 => own: Option<OwnColumns>,
-        #[since(V3)] 6 => skipped_indexes: Vec<String>;
+        #[since(V3)] 5 => own: Option<Box<OwnColumns>>,
+        #[since(V3)] 6 => skipped_indexes: Arc<[String]>;
         columns
     }
 

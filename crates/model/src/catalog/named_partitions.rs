@@ -27,9 +27,10 @@ pub struct NamedPartition {
     pub label: Option<String>,
     /// Those that it has besides its table's, and a copy of each inherited one on which it has a comment.
     pub checks: Vec<CheckConstraint>,
-    pub own: Option<OwnColumns>,
+    /// Boxed, since few partitions have any, and a transaction may make tens of thousands.
+    pub own: Option<Box<OwnColumns>>,
     /// It has only the indexes of its table. The names of any others are kept so that those can be dropped.
-    pub skipped_indexes: Vec<String>,
+    pub skipped_indexes: Arc<[String]>,
     /// Its table's. They are not stored: the catalog fills them in, and keeps them current.
     pub columns: Arc<[TableColumn]>,
 }
@@ -141,7 +142,7 @@ impl Relations {
                 let Some(table) = self.get(&partition.table).and_then(Relation::as_table) else { return };
                 let first =
                     table.partitioning.members().next().and_then(|member| self.get(&member.id?)?.as_partition());
-                let in_use = [first.map(|first| &first.columns), Some(&self.1)];
+                let in_use = [first.map(|first| &first.columns), Some(&partition.columns), Some(&self.1)];
                 let shared = in_use.into_iter().flatten().find(|shared| ***shared == *table.columns).cloned();
                 let columns = shared.unwrap_or_else(|| table.columns.as_slice().into());
                 self.set_columns(partition.id, &columns);
@@ -159,7 +160,9 @@ impl Relations {
     }
 
     fn set_columns(&mut self, id: ObjectId, columns: &Arc<[TableColumn]>) {
-        if let Some(Relation::Partition(partition)) = self.0.get_mut(&id) {
+        if let Some(Relation::Partition(partition)) = self.0.get_mut(&id)
+            && !Arc::ptr_eq(&partition.columns, columns)
+        {
             Arc::make_mut(partition).columns = columns.clone();
         }
     }

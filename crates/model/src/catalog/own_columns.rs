@@ -19,7 +19,7 @@ pub struct OwnColumns {
 
 impl OwnColumns {
     /// How `own` differs from a table's columns, which have the same numbers. It is `None` if they are alike.
-    pub fn between(own: &[TableColumn], of_table: &[TableColumn]) -> Option<Self> {
+    pub fn between(own: &[TableColumn], of_table: &[TableColumn]) -> Option<Box<Self>> {
         let numbers = |columns: &[TableColumn]| columns.iter().map(|column| column.number).collect::<Vec<_>>();
         let mut differences = Self::default();
         if numbers(own) != numbers(of_table) {
@@ -34,7 +34,7 @@ impl OwnColumns {
                 differences.not_null.push(column.number);
             }
         }
-        (differences != Self::default()).then_some(differences)
+        (differences != Self::default()).then(|| Box::new(differences))
     }
 
     pub fn applied_to(&self, of_table: &[TableColumn]) -> Vec<TableColumn> {

@@ -57,7 +57,9 @@ impl Definer<'_> {
         change: impl FnOnce(&mut Vec<String>),
     ) -> Result<()> {
         let mut new = NamedPartition::clone(&old);
-        change(&mut new.skipped_indexes);
+        let mut names = new.skipped_indexes.to_vec();
+        change(&mut names);
+        new.skipped_indexes = names.into();
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))
     }
 

@@ -78,7 +78,7 @@ impl<'a> Definer<'a> {
         Self { binder, changes: Vec::new(), continued_sequences: Vec::new(), dropped_at_commit: None, vacancy: None }
     }
 
-    fn change(&mut self, change: CatalogChange) -> Result<()> {
+    fn change(&mut self, mut change: CatalogChange) -> Result<()> {
         match &change {
             CatalogChange::Replace { old, .. } => self.lock(old.id(), LockMode::Exclusive),
             CatalogChange::Drop(id) | CatalogChange::DropRoutine(id) => self.lock(*id, LockMode::Exclusive),
@@ -107,6 +107,12 @@ impl<'a> Definer<'a> {
         }
         memory::checkpoint();
         self.catalog = self.catalog.with(std::slice::from_ref(&change))?;
+        // The catalog's copy has its columns, so no view of the transaction needs a copy of its own.
+        if let CatalogChange::Create(Relation::Partition(partition), _) = &mut change
+            && let Some(with_columns) = self.catalog.partition(partition.id)
+        {
+            *partition = with_columns.clone();
+        }
         self.changes.push(change);
         Ok(())
     }

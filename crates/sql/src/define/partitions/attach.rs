@@ -326,7 +326,7 @@ impl Definer<'_> {
     ) -> Result<()> {
         for &id in partitions {
             let old = self.named_partition(id)?;
-            let mut columns = columns_with(old.own.as_ref(), &from.columns);
+            let mut columns = columns_with(old.own.as_deref(), &from.columns);
             columns.iter_mut().for_each(|column| column.number = number(column.number));
             let own = OwnColumns::between(&columns, &to.columns);
             let mut new = NamedPartition { table: to.id, own, ..NamedPartition::clone(&old) };

@@ -44,7 +44,7 @@ struct Parent {
     key: Vec<TableColumn>,
     strategy: Strategy,
     /// What a new child takes from it.
-    own: Option<OwnColumns>,
+    own: Option<Box<OwnColumns>>,
     /// How many branches its children are in.
     depth: usize,
 }
@@ -104,7 +104,7 @@ impl Parent {
             label,
             checks: Vec::new(),
             own,
-            skipped_indexes: Vec::new(),
+            skipped_indexes: Arc::default(),
             columns: Arc::default(),
         }
     }
@@ -219,12 +219,15 @@ impl Definer<'_> {
     /// Makes the edit's change to the tree now, so that the rest of the statement sees it.
     fn apply_edit(&mut self, edit: &mut Edit) -> Result<()> {
         let nothing = Repartition { table: edit.change.table, ..Repartition::default() };
-        let change = std::mem::replace(&mut edit.change, nothing);
+        let mut change = std::mem::replace(&mut edit.change, nothing);
+        // The transaction keeps it until its end.
+        change.partitions.shrink_to_fit();
         if change == edit.change { Ok(()) } else { self.change(CatalogChange::Repartition(change)) }
     }
 
     fn reorganized(&mut self, tag: &'static str, mut edit: Edit) -> Result<Statement> {
         self.apply_edit(&mut edit)?;
+        self.changes.shrink_to_fit();
         let Edit { violations, assertions, validations, moves, .. } = edit;
         if violations.is_empty() && assertions.is_empty() && validations.is_empty() && moves.is_none() {
             return Ok(self.defined(tag));

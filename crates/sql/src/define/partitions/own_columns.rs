@@ -39,7 +39,7 @@ impl Definer<'_> {
             }
             Alteration::SetNotNull(name) if let Some(column) = named(&table.columns, name) => {
                 let has_it = |id: &ObjectId| {
-                    let own = self.catalog.partition(*id).and_then(|partition| partition.own.as_ref());
+                    let own = self.catalog.partition(*id).and_then(|partition| partition.own.as_deref());
                     column.not_null || own.is_some_and(|own| own.not_null.contains(&column.number))
                 };
                 if partitions.iter().all(has_it) {
@@ -83,9 +83,9 @@ impl Definer<'_> {
             let own = self.named_partition(id)?.own.clone();
             last.take_if(|(seen, _)| *seen != own);
             let is_new = last.is_none();
-            let (_, followed) = last.get_or_insert_with(|| (own.clone(), follow(own.as_ref())));
+            let (_, followed) = last.get_or_insert_with(|| (own.clone(), follow(own.as_deref())));
             if is_new {
-                self.check_own_defaults(followed.as_ref(), old, new)?;
+                self.check_own_defaults(followed.as_deref(), old, new)?;
             }
             if *followed != own {
                 self.lock(old.id, LockMode::Exclusive);
@@ -114,7 +114,7 @@ impl Definer<'_> {
         let table = self.partition_as_table(partition.id)?;
         let default = self.define_default(&table.columns[column_position(&table, column)?], default)?;
         let with_default = |partition: &NamedPartition| {
-            let mut columns = columns_with(partition.own.as_ref(), &partition.columns);
+            let mut columns = columns_with(partition.own.as_deref(), &partition.columns);
             columns.iter_mut().filter(|own| own.name == column).for_each(|own| own.default.clone_from(&default));
             OwnColumns::between(&columns, &partition.columns)
         };
@@ -125,7 +125,7 @@ impl Definer<'_> {
         Ok(())
     }
 
-    fn set_own_columns(&mut self, id: ObjectId, own: Option<OwnColumns>) -> Result<()> {
+    fn set_own_columns(&mut self, id: ObjectId, own: Option<Box<OwnColumns>>) -> Result<()> {
         let old = self.named_partition(id)?;
         let new = NamedPartition { own, ..NamedPartition::clone(&old) };
         self.replace(Relation::Partition(old), Relation::Partition(Arc::new(new)))
