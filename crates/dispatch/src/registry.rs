@@ -4,6 +4,7 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::task::Poll;
 use std::time::Duration;
 
 use executor::SLOW_QUERY;
@@ -40,6 +41,8 @@ struct Entries {
 pub(crate) struct OpenQuery<'a> {
     queries: &'a QueryRegistry,
     record: &'a Arc<QueryRecord>,
+    /// Whether it has ended once before, and so is in the totals.
+    is_counted: bool,
     pub outcome: Option<Result<(), SqlState>>,
 }
 
@@ -48,7 +51,36 @@ impl QueryRegistry {
         let number = record.id().number();
         let earlier = self.0.lock().open.insert(number, record.clone());
         assert!(earlier.is_none(), "two open queries have the same id");
-        OpenQuery { queries: self, record, outcome: None }
+        OpenQuery { queries: self, record, is_counted: false, outcome: None }
+    }
+
+    /// Lists a query that has finished as running again, while its statement waits for the locks on the rows that it
+    /// changed. It then ends as the wait does.
+    pub async fn reopen_during<T>(
+        &self,
+        record: &Arc<QueryRecord>,
+        wait: impl Future<Output = model::Result<T>>,
+    ) -> model::Result<T> {
+        let mut wait = std::pin::pin!(wait);
+        if let Poll::Ready(outcome) = futures::poll!(&mut wait) {
+            return outcome;
+        }
+        let Some(mut open) = self.reopen(record) else { return wait.await };
+        let outcome = wait.await;
+        open.outcome = Some(outcome.as_ref().map(|_| ()).map_err(|error| error.state));
+        outcome
+    }
+
+    fn reopen<'a>(&'a self, record: &'a Arc<QueryRecord>) -> Option<OpenQuery<'a>> {
+        if !record.reopen() {
+            return None;
+        }
+        let number = record.id().number();
+        let mut entries = self.0.lock();
+        entries.quick.retain(|kept| !Arc::ptr_eq(kept, record));
+        entries.notable.retain(|kept| !Arc::ptr_eq(kept, record));
+        entries.open.insert(number, record.clone());
+        Some(OpenQuery { queries: self, record, is_counted: true, outcome: None })
     }
 
     pub(crate) fn open_count(&self) -> usize {
@@ -80,6 +112,9 @@ impl Drop for OpenQuery<'_> {
             let kept = if is_notable { &mut entries.notable } else { &mut entries.quick };
             kept.truncate(KEPT - 1);
             kept.push_front(self.record.clone());
+            if self.is_counted {
+                return;
+            }
             let duration = DURATIONS.partition_point(|bound| *bound < elapsed.as_secs_f64());
             let total = entries.totals.entry((status.state, duration)).or_default();
             total.queries += 1;

@@ -280,6 +280,17 @@ impl QueryRecord {
         }
     }
 
+    /// Shows a query that has finished as running again. Returns whether it had finished.
+    pub(crate) fn reopen(&self) -> bool {
+        let mut status = self.status.lock();
+        let has_finished = status.state == QueryState::Finished;
+        if has_finished {
+            status.add_up_times();
+            status.state = QueryState::Running;
+        }
+        has_finished
+    }
+
     /// Ends the query. A query without an outcome was cancelled.
     pub(crate) fn end(&self, outcome: Option<Result<(), SqlState>>) -> QueryStatus {
         let state = match outcome {

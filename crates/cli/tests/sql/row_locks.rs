@@ -157,13 +157,18 @@ async fn waits_are_shown_and_can_end(first: &Session, second: &Session) {
     first.run(&format!("BEGIN; SELECT FROM t WHERE id = 50 FOR UPDATE; SAVEPOINT s; {sixty}")).await;
     tokio::join!(second.run(&sixty), once_awaited(first, "ROLLBACK TO s"));
     assert_fails(second, &format!("SET LOCAL lock_timeout = 10; {fifty}"), "55P03").await;
+    let latest = format!("SELECT state FROM gp_stat_queries WHERE pid = {waiter} ORDER BY query_id DESC LIMIT 1");
+    assert_eq!(first.value(&latest).await, "failed");
     let watch = async {
         once_awaited(first, "SELECT").await;
         let rows = "SELECT pid, relation::regclass, granted, pg_blocking_pids(pid) FROM pg_locks WHERE locktype = 'tuple' ORDER BY 3";
         assert_eq!(first.rows(rows).await, [format!("{waiter}|t|f|{{{holder}}}"), format!("{holder}|t|t|{{}}")]);
+        eventually("the waiter is shown as running", async || (first.value(&latest).await == "running").then_some(()))
+            .await;
         first.run(&format!("SELECT pg_cancel_backend({waiter})")).await;
     };
     tokio::join!(assert_fails(second, &fifty, "57014"), watch);
+    assert_eq!(first.value(&latest).await, "cancelled");
 
     second.run(&format!("BEGIN; {sixty}")).await;
     let close_the_cycle = async {

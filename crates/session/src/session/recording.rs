@@ -20,7 +20,7 @@ pub(super) struct Recording {
     pub summary: Arc<Summary>,
     calls: u32,
     started: Instant,
-    latest: Option<Arc<QueryRecord>>,
+    pub latest: Option<Arc<QueryRecord>>,
     /// The longest of the queries before the latest.
     longest: Option<QueryStatus>,
 }

@@ -252,7 +252,7 @@ impl Session {
         let mut grant = self.lock_named_rows(written, wait).await?;
         if counts(grant) && !written.met_rows.is_empty() {
             let kept = self.open_transaction().locks();
-            grant = self.lock_all(&row_locks(&written.met_rows), wait).await?;
+            grant = self.lock_rows_of_query(&row_locks(&written.met_rows), wait).await?;
             if counts(grant) {
                 self.open_transaction().writer().await?.release_locks_since(&kept);
             }
@@ -287,10 +287,21 @@ impl Session {
         let grant = match written.has_unnamed_rows {
             true => Grant::TooMany,
             false if rows.is_empty() => Grant::Granted { changed_at: Default::default(), moved_at: Default::default() },
-            false => self.lock_all(&rows, wait).await?,
+            false => self.lock_rows_of_query(&rows, wait).await?,
         };
         written.are_rows_locked = matches!(grant, Grant::Granted { .. });
         Ok(grant)
+    }
+
+    /// The query that named the rows is shown as running meanwhile.
+    async fn lock_rows_of_query(&mut self, rows: &[(Lockable, LockMode)], wait: Wait) -> Result<Grant> {
+        let dispatcher = self.warehouse.dispatcher.clone();
+        let record = self.recording.as_ref().and_then(|recording| recording.latest.clone());
+        let locked = self.lock_all(rows, wait);
+        match record {
+            Some(record) => dispatcher.queries.reopen_during(&record, locked).await,
+            None => locked.await,
+        }
     }
 
     /// Only a try comes back as timed out. A wait that does fails with 55P03.
