@@ -37,6 +37,21 @@ async fn every_regression_gives_exactly_postgresqls_answers() {
     assert_all_is_well(&cluster, &failures).await;
 }
 
+/// The scripts run side by side, and the two servers see their statements in different orders. So a script that finds
+/// another's table in a catalog would get different answers, but only now and then.
+#[test]
+fn a_script_that_looks_up_a_name_in_a_catalog_keeps_to_its_own_schema() {
+    let name_columns = ["relname", "conname", "attname", "proname", "tablename", "viewname", "indexname", "table_name"];
+    let scopes = ["namespace", "schema", "::reg", "_is_visible"];
+    for path in script_paths().filter(|path| path.parent().unwrap().ends_with("scripts")) {
+        for sql in std::fs::read_to_string(&path).unwrap().to_lowercase().split(";\n") {
+            let compares = |column| ["=", "like", "~", "in"].iter().any(|to| sql.contains(&format!("{column} {to} ")));
+            let is_scoped = scopes.iter().any(|scope| sql.replace("information_schema", "").contains(scope));
+            assert!(is_scoped || !name_columns.iter().any(compares), "{} reads every schema: {sql}", path.display());
+        }
+    }
+}
+
 /// Drops every schema and role that a script can have made.
 async fn empty_database(dsn: String) {
     let session = Session::open(&dsn).await.unwrap();
@@ -152,12 +167,16 @@ async fn run_scripts_with(hosts: u16, segments_per_host: u16, options: &str, que
     (cluster, postgres)
 }
 
+fn script_paths() -> impl Iterator<Item = PathBuf> {
+    let root = glob::Pattern::escape(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql"));
+    glob::glob(&format!("{root}/scripts/**/*.sql")).unwrap().map(Result::unwrap)
+}
+
 /// The names and texts of the scripts in a folder that `SCRIPT` picks.
 fn scripts_in(folder: &str) -> Vec<(String, String)> {
-    let root = glob::Pattern::escape(concat!(env!("CARGO_MANIFEST_DIR"), "/tests/sql"));
     let wanted = std::env::var("SCRIPT").unwrap_or_default();
-    let all = glob::glob(&format!("{root}/scripts/**/*.sql")).unwrap().map(Result::unwrap);
-    let picked: Vec<_> = all.filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted)).collect();
+    let picked: Vec<_> =
+        script_paths().filter(|path| path.file_name().unwrap().to_string_lossy().contains(&wanted)).collect();
     assert!(!picked.is_empty(), "there is no such script");
     let read = |path: PathBuf| {
         (path.file_stem().unwrap().to_string_lossy().into_owned(), std::fs::read_to_string(&path).unwrap())

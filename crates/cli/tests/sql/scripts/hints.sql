@@ -72,7 +72,7 @@ INSERT INTO remark VALUES (1);
 -- expect: 0A000
 DELETE FROM day_1;
 DELETE FROM day_1 WHERE part = 2;
-SELECT replace(pg_get_constraintdef(oid), ' NOT' || ' ENFORCED', ''), confdelsetcols, convalidated FROM pg_constraint WHERE conname = 'event_n_part_fkey';
+SELECT replace(pg_get_constraintdef(oid), ' NOT' || ' ENFORCED', ''), confdelsetcols, convalidated FROM pg_constraint WHERE conname = 'event_n_part_fkey' AND connamespace = 'script_hints'::regnamespace;
 SELECT relname, relhastriggers FROM pg_class WHERE oid IN ('event'::regclass, 'remark'::regclass, 'event_pkey'::regclass) ORDER BY 1;
 
 -- TRUNCATE follows foreign keys to any depth.

@@ -62,4 +62,4 @@ SELECT count(*), sum(amount), pg_typeof(min(id)) FROM sale_2;
 TRUNCATE sale_1 RESTART IDENTITY;
 INSERT INTO sale (id, day) VALUES (901, 1) RETURNING ticket > 200;
 DROP TABLE sale;
-SELECT count(*) FROM pg_class WHERE relname LIKE 'sale%';
+SELECT count(*) FROM pg_class WHERE relname LIKE 'sale%' AND relnamespace = 'script_partitioned_keys'::regnamespace;
