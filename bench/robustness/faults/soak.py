@@ -38,6 +38,8 @@ FAULTS_A_ROUND = 4
 KILLS_NOTHING = ("pause_process", "pause_host", "cut_host", "cut_link", "slow_mirror")
 SECONDS_BETWEEN_LOADS = 10
 REST_SECONDS = 8
+# One coordinator's four books, as docs/history.md gives them.
+MAX_LOGBOOK_MIB = 4 * 256
 # How much the last third's median may exceed the first's: by a factor, and then by an amount.
 CREEP = {"memory MiB": (1.25, 16), "descriptors": (1.25, 16), "threads": (1.25, 8), "disk MiB": (1.25, 0), "files": (1.5, 0), "CPU seconds": (1.25, 0)}
 
@@ -126,6 +128,12 @@ def processor_seconds(pids):
     return sum(int(stat[11]) + int(stat[12]) for stat in stats) / os.sysconf("SC_CLK_TCK")
 
 
+def file_kib(folder: Path, *tests: str) -> list[int]:
+    """The size of each file beneath the folder that passes these tests of `find`."""
+    listing = subprocess.run(["find", ".", "-type", "f", *tests, "-printf", "%k\n"], cwd=folder, capture_output=True)
+    return list(map(int, listing.stdout.split()))
+
+
 def measure(rig, office):
     """Returns the figures of the whole cluster, and of each process."""
     pids, waits = [it["pid"] for it in rig.await_health()["processes"]], []
@@ -134,9 +142,12 @@ def measure(rig, office):
         seconds = office.analyse(draw=1)
     whole = {"CPU seconds": processor_seconds(pids) - before, "seconds": seconds, "writer's median": statistics.median(waits)}
     time.sleep(REST_SECONDS)
-    listing = subprocess.run(["find", rig.folder / "disks", "-name", "logs", "-prune", "-o", "-type", "f", "-printf", "%k\n"], capture_output=True)
-    sizes = list(map(int, listing.stdout.split()))
-    figures = {"the cluster": whole | {"disk MiB": sum(sizes) / 1024, "files": len(sizes)}}
+    # These two grow by design, up to limits that an hour does not reach.
+    sizes = file_kib(rig.folder / "disks", "!", "-path", "*/logs/*", "!", "-path", "*/logbook/*")
+    logbook = max(sum(file_kib(disk, "-path", "*/logbook/*")) for disk in (rig.folder / "disks").iterdir())
+    figures = {"the cluster": whole | {"disk MiB": sum(sizes) / 1024, "files": len(sizes), "logbook MiB": logbook / 1024}}
+    if logbook / 1024 > MAX_LOGBOOK_MIB:
+        office.problems.append(f"a logbook has {logbook // 1024} MiB")
     for process in rig.await_health()["processes"]:
         folder = Path(f"/proc/{process['pid']}")
         resident, threads = map(int, re.findall(r"(?:VmRSS|Threads):\s*(\d+)", (folder / "status").read_text()))
