@@ -22,6 +22,7 @@
 mod advisory_calls;
 mod audit;
 mod commit;
+mod control;
 mod databases;
 mod definitions;
 mod environment;
