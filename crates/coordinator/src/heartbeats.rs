@@ -394,6 +394,8 @@ impl Leader {
                 continue;
             }
             for command in commands.iter().filter(|command| !matches!(command, Command::Tidy { .. })) {
+                let evidence = detector.lock().evidence(&applied.state, command);
+                evidence.iter().for_each(|evidence| tracing::info!("{evidence}"));
                 tracing::info!("proposing {command:?}");
             }
             // A rejected command was overtaken by events, which the next decision will see.

@@ -39,6 +39,10 @@ async fn kill_one(role: Role) -> Experience {
         cluster.await_health().await.one(role).alone().kill();
         workload.await_progress().await;
     }
+    if matches!(role, Role::Primary | Role::Mirror) {
+        let is_explained = cluster.logs().iter().any(|(_, log)| log.contains("is to lose its role: "));
+        assert!(is_explained, "no log says why a copy lost its role");
+    }
     recover(cluster, workload).await
 }
 

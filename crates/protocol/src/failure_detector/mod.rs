@@ -12,6 +12,7 @@ mod absence;
 mod culprits;
 mod cuts;
 mod degraded;
+mod evidence;
 mod failed_links;
 mod hosts;
 mod moves;
