@@ -135,7 +135,7 @@ impl Binder<'_> {
         for (value, stored) in values.iter().zip(&table.columns) {
             self.columns.set_modifier(*value, Some((stored.ty, stored.second_digits)));
         }
-        Ok((plan, crate::write::row_of(table, &values)))
+        Ok((plan, crate::scope::row_of(table, &values)))
     }
 
     /// Whoever may read the table adds to its log, by the right of the table's owner.

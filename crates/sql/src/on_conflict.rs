@@ -28,9 +28,9 @@ use crate::feed::FeedRow;
 use crate::refusal::{after_checks, fail, refuse, refuse_rows};
 use crate::row_security::CheckedRow;
 use crate::scalar::{is_null, not};
-use crate::scope::{Clause, Source, columns_of};
+use crate::scope::{Clause, Source, columns_of, row_of};
 use crate::syntax::ast::{self, Arbiter};
-use crate::write::{Found, NewRows, row_of};
+use crate::write::{Found, NewRows};
 
 const UPDATE: usize = 0;
 const INSERT: usize = 1;

@@ -10,7 +10,7 @@ use plan::partitions::{is_in_partition, negated, prune};
 
 use crate::binder::Binder;
 use crate::scalar::{is_null, not};
-use crate::write::row_of;
+use crate::scope::row_of;
 
 /// A statement that would lock more partitions than this locks their table instead.
 const MAX_LOCKED_PARTITIONS: usize = 100;

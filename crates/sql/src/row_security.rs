@@ -14,8 +14,7 @@ use plan::logical::{Check, Logical, Scan, ScanColumn};
 use crate::binder::Binder;
 use crate::relation::{Guarded, SEGMENT_ID};
 use crate::scalar::not;
-use crate::scope::{Field, Source, WholeRow};
-use crate::write::row_of;
+use crate::scope::{Field, Source, WholeRow, row_of};
 
 /// The row that a check is of, which decides how its failure is worded.
 #[derive(Clone, Copy, PartialEq)]

@@ -7,6 +7,7 @@
 use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
+use model::catalog::Table;
 use model::{ObjectId, Position, Result, SqlError, SqlState, Type};
 use plan::Window;
 use plan::logical::CteId;
@@ -252,6 +253,17 @@ pub(crate) struct WrittenKey {
 
 pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
     fields.iter().map(|field| field.column).collect()
+}
+
+/// A table's columns, as its constraints and RETURNING see them.
+pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
+    let fields =
+        table.columns.iter().zip(values).map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
+    Source {
+        name: vec![table.name.schema.clone(), table.name.name.clone()],
+        row: WholeRow::OfRelation(table.id),
+        ..Source::anonymous(fields.collect())
+    }
 }
 
 impl Level {

@@ -13,8 +13,8 @@ use plan::logical::{Logical, Query};
 use crate::binder::Binder;
 use crate::column_names::column_position;
 use crate::scalar::not;
+use crate::scope::row_of;
 use crate::syntax::Command;
-use crate::write::row_of;
 use crate::{Assertion, Parsed, Statement, Validation};
 
 impl Validation {

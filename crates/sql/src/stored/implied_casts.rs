@@ -16,10 +16,9 @@ use super::{exact_sql, pinned_routine};
 use crate::ast::{Access, Expr, ExprKind, Literal, QuantifiedSet, TypeName};
 use crate::binder::Binder;
 use crate::recorder::Recorder;
-use crate::scope::{Clause, Level};
+use crate::scope::{Clause, Level, row_of};
 use crate::syntax::parse_expr;
 use crate::type_name;
-use crate::write::row_of;
 
 impl Binder<'_> {
     /// What a check of `old` is for `new`, which has the same columns. It fails if the check has no meaning there.

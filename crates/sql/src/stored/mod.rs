@@ -25,9 +25,9 @@ use writer::Writer;
 
 use crate::binder::Binder;
 use crate::relation::have_types_of;
-use crate::scope::{Clause, Field, Level, RowReading, Source, WholeRow};
+use crate::scope::{Clause, Field, Level, RowReading, Source, WholeRow, row_of};
 use crate::syntax::{ast, parse_expr, parse_query};
-use crate::write::{assign, row_of};
+use crate::write::assign;
 
 /// The reader for whom a definition is printed in order to be bound. No search path is involved.
 struct Exact;

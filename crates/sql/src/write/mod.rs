@@ -20,12 +20,11 @@ use crate::earlier_writes::unread_upserts;
 use crate::partitions::holder_of;
 use crate::query::Rows;
 use crate::relation::{no_such_relation, without_partitions};
-use crate::scope::{Clause, Field, Level, columns_of};
+use crate::scope::{Clause, Field, Level, columns_of, row_of};
 use crate::syntax::ast;
 use crate::syntax::ast::MergeAction;
 use crate::{Statement, Target, Write, WriteVerb};
 pub(crate) use insert::NewRows;
-pub(crate) use store::row_of;
 pub(crate) use update::{Found, RowAddress, reads};
 pub(crate) use value::assign;
 

@@ -14,7 +14,7 @@ use plan::logical::{Check, Logical};
 use super::NewRows;
 use crate::binder::Binder;
 use crate::scalar::{is_null, not};
-use crate::scope::{Field, Source, WholeRow};
+use crate::scope::{Source, row_of};
 
 /// Whether a condition computes unconstrained numerics, from nothing but constants and these columns of numbers.
 fn is_arithmetic_on(condition: &Expr, columns: &[Column]) -> bool {
@@ -26,17 +26,6 @@ fn is_arithmetic_on(condition: &Expr, columns: &[Column]) -> bool {
         is_plain &= !matches!(part, Expr::Column(column) if !columns.contains(column));
     });
     computes && is_plain
-}
-
-/// A table's columns, as its constraints and RETURNING see them.
-pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
-    let fields =
-        table.columns.iter().zip(values).map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
-    Source {
-        name: vec![table.name.schema.clone(), table.name.name.clone()],
-        row: WholeRow::OfRelation(table.id),
-        ..Source::anonymous(fields.collect())
-    }
 }
 
 impl Binder<'_> {
