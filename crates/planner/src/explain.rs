@@ -202,19 +202,27 @@ impl Writer<'_> {
         }
     }
 
-    /// Which pairs of rows a join without keys tests.
+    /// Which pairs of rows a join tests, if it has a condition and no keys, or is expected to multiply its rows.
     fn pairs_tried(&self, node: &Node) -> Option<&'static str> {
-        let Operator::Join(Join { keys, residual: Some(residual), .. }) = &node.operator else { return None };
+        const MANY_TIMES: f64 = 100.0;
+        let Operator::Join(Join { keys, residual, .. }) = &node.operator else { return None };
+        let multiplies = node.inputs.iter().all(|input| node.estimated_rows > MANY_TIMES * input.estimated_rows);
         let build = node.inputs[1].column_ids();
         let sides = Sides(&|id| build.contains(&id));
         let may_use = |rule| !self.planned.disabled.contains(rule);
+        let Some(residual) = residual.as_ref().filter(|residual| sides.are_both_in(residual)) else {
+            let made =
+                if keys.is_empty() { "every pair of rows is made" } else { "every pair with equal keys is made" };
+            return multiplies.then_some(made);
+        };
         match () {
-            () if !keys.is_empty() || !sides.are_both_in(residual) => None,
+            () if !keys.is_empty() && !multiplies => None,
             () if may_use(Rule::DisjunctiveJoin) && sides.keys_of_arms(residual).is_some() => {
                 Some("looked up by each alternative")
             }
             () if may_use(Rule::BandJoin) && sides.band(residual).is_some() => Some("looked up by range"),
-            () => Some("every pair of rows is compared"),
+            () if keys.is_empty() => Some("every pair of rows is compared"),
+            () => Some("every pair with equal keys is compared"),
         }
     }
 

@@ -23,7 +23,7 @@ use std::sync::Arc;
 use arrow::array::{Array, BinaryBuilder};
 use arrow::buffer::BooleanBuffer;
 use expr::{ColumnId, Context, Evaluator, Expr};
-use model::{Batch, Result};
+use model::{Batch, Layout, Result};
 use plan::lookup::{self, Sides, Strictness};
 
 use super::keys::NONE;
@@ -51,6 +51,8 @@ pub struct End {
     tie_breaker: Option<(Evaluator, bool)>,
     unless: Option<Evaluator>,
     is_upper: bool,
+    /// The position in the payload of the column of strings that it is, if it is no more than that.
+    pub string_column: Option<usize>,
 }
 
 pub struct Limit {
@@ -95,9 +97,12 @@ impl Band {
     /// `None` if the residual limits no value of one side by a value of the other.
     pub fn of(residual: &Expr, probe: &[ColumnId], build: &[ColumnId], context: &Context) -> Result<Option<Band>> {
         let Some(band) = Sides(&|id| build.contains(&id)).band(residual) else { return Ok(None) };
-        let end = |lookup::End { value, tie_breaker, unless }, side, is_upper| -> Result<End> {
+        let end = |lookup::End { value, tie_breaker, unless }, side: &[ColumnId], is_upper| -> Result<End> {
             let compile = |expr: &Expr| Evaluator::new(expr, side, context);
+            let is_string = tie_breaker.is_none() && matches!(value.ty().layout(), Layout::Text | Layout::Bytes);
+            let column = value.as_column().filter(|_| is_string);
             Ok(End {
+                string_column: column.and_then(|column| side.iter().position(|id| *id == column.id)),
                 value: compile(&value)?,
                 tie_breaker: tie_breaker
                     .map(|it| compile(&it.value).map(|value| (value, it.descending)))

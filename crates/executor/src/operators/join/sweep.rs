@@ -132,13 +132,16 @@ impl<'a> Locator<'a> {
 
     pub async fn sort(&self, rows: &PartitionRows, memory: &Account, output: &Output) -> Result<SortedSide> {
         let width = self.side.layouts.len();
-        let has_strings = self.lower.is_some_and(|(_, is_ranked)| is_ranked);
-        let mut sorter = Sorter::ascending(width..width + 2 + usize::from(has_strings), memory);
+        let ranked = self.lower.filter(|(_, is_ranked)| *is_ranked);
+        // Strings that the rows hold already are not carried through the sort a second time.
+        let strings_at = ranked.map(|(end, _)| end.string_column.unwrap_or(width + 2));
+        let mut sorter = Sorter::ascending([width, width + 1].into_iter().chain(strings_at), memory);
         for batch in rows.batches() {
             let batch = batch?;
             let Positions { hashes, numbers, strings } = self.positions(&batch, self.lower, i64::MIN);
             let mut columns = batch.columns().to_vec();
             columns.extend([hashes, numbers].map(|it| Arc::new(Int64Array::from(it)) as ArrayRef));
+            let strings = strings.filter(|_| strings_at == Some(columns.len()));
             columns.extend(strings.map(|strings| Arc::new(strings) as ArrayRef));
             sorter.push(&Batch::new(columns, batch.rows()))?;
             output.still_working().await;
