@@ -255,3 +255,18 @@ fn a_running_total_of_a_tables_own_rows_is_one_window_beside_a_join_too() {
         assert!(plan.contains("is_inner"), "{plan}");
     }
 }
+
+#[test]
+fn a_join_that_multiplies_its_rows_says_which_pairs_it_tries() {
+    for (condition, pairs) in [
+        ("true", Some("every pair of rows is made")),
+        ("a.amount * b.amount > 7", Some("every pair of rows is compared")),
+        ("a.paid_date = b.paid_date", Some("every pair with equal keys is made")),
+        ("a.paid_date = b.paid_date AND a.amount * b.amount > 7", Some("every pair with equal keys is compared")),
+        ("a.invoice_id = b.invoice_id AND a.amount * b.amount > 7", None),
+    ] {
+        let plan =
+            freight().explain(&format!("SELECT a.amount, b.amount FROM payment a JOIN payment b ON {condition}"));
+        assert_eq!(plan.lines().find_map(|line| line.trim().strip_prefix("Pairs: ")), pairs, "{plan}");
+    }
+}

@@ -150,6 +150,7 @@ fn a_large_product_of_small_series_is_made_by_all_segments() {
                         ->  Project
                               ->  Project
                                     ->  Nested Loop Join
+                                          Pairs: every pair of rows is made
                                           ->  Series
                                                 Range: 1, 9000, 1
                                                 ->  Values (1 row)
