@@ -143,6 +143,9 @@ pub fn concat(parts: &[ArrayRef]) -> Result<ArrayRef> {
 }
 
 pub fn flat_bytes(array: &dyn Array) -> usize {
+    if let Some(width) = array.data_type().primitive_width() {
+        return width * array.len();
+    }
     let span = |offsets: &[i32]| (offsets[offsets.len() - 1] - offsets[0]) as usize;
     let variable = if let Some(dictionary) = TextDictionary::of(array) {
         dictionary.lengths().into_iter().map(|length| length as usize).sum()
@@ -151,7 +154,7 @@ pub fn flat_bytes(array: &dyn Array) -> usize {
     } else if let Some(bytes) = array.as_binary_opt::<i32>().or_else(|| numeric::column::strings(array)) {
         span(bytes.value_offsets())
     } else {
-        return array.data_type().primitive_width().map_or(array.len().div_ceil(8), |width| width * array.len());
+        return array.len().div_ceil(8);
     };
     variable + 4 * array.len()
 }

@@ -34,24 +34,27 @@ pub fn pack(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
 }
 
 fn pack_by<const N: usize>(numbers: &[u64], base: u64, width: usize, out: &mut Vec<u8>) {
-    let start = out.len();
     let length = packed_bytes(numbers.len(), width);
-    out.resize(start + length + 8, 0);
-    let mut at = start;
+    out.reserve(length + 8);
+    let mut place = out.spare_capacity_mut().as_mut_ptr();
     let mut pending = 0u64;
     let mut pending_bits = 0;
     let mut push = |group: &[u64]| {
         pending |= group.iter().rev().fold(0, |joined, number| joined << width | (number - base)) << pending_bits;
         pending_bits += group.len() * width;
-        out[at..at + 8].copy_from_slice(&pending.to_le_bytes());
-        at += pending_bits / 8;
+        // SAFETY: `place` has passed only whole bytes of the numbers so far, and there is room for eight more than all take.
+        unsafe {
+            place.cast::<[u8; 8]>().write(pending.to_le_bytes());
+            place = place.add(pending_bits / 8);
+        }
         pending = pending.unbounded_shr(pending_bits as u32 & !7);
         pending_bits %= 8;
     };
     let (groups, rest) = numbers.as_chunks::<N>();
     groups.iter().for_each(|group| push(group));
     push(rest);
-    out.truncate(start + length);
+    // SAFETY: each write began no later than the one before ended, and the last covers the last byte.
+    unsafe { out.set_len(out.len() + length) };
 }
 
 #[inline]

@@ -101,7 +101,13 @@ impl TextDictionary {
     pub fn lengths(&self) -> Vec<u32> {
         let offsets = self.values().as_string::<i32>().value_offsets();
         let length = |&key: &u32| (offsets[key as usize + 1] - offsets[key as usize]) as u32;
-        let mut lengths: Vec<u32> = self.keys().values().iter().map(length).collect();
+        let keys = self.keys().values();
+        let mut lengths: Vec<u32> = if offsets.len() < keys.len() {
+            let of_values: Vec<i32> = offsets.windows(2).map(|ends| ends[1] - ends[0]).collect();
+            crate::copying::look_up(&of_values, keys, |length| length as u32)
+        } else {
+            keys.iter().map(length).collect()
+        };
         fill_nulls(&mut lengths, self.nulls(), 0);
         lengths
     }

@@ -25,6 +25,23 @@ pub fn mask_of<T: Copy>(values: &[T], test: impl Fn(T) -> bool) -> BooleanBuffer
     BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
 }
 
+/// Marks the first value, and each that differs from the one before it. There must be one.
+pub fn run_starts<T: Copy + PartialEq>(values: &[T]) -> BooleanBuffer {
+    let (chunks, rest) = values[1..].as_chunks::<64>();
+    let mut words = Vec::with_capacity(chunks.len() + 1);
+    // The comparisons begin at the second value, so each word's top bit belongs to the next word.
+    let mut carry = 1;
+    for (chunk, before) in chunks.iter().zip(values.as_chunks::<64>().0) {
+        let changes = top_bits(&std::array::from_fn(|at| if chunk[at] == before[at] { 0 } else { 0xff }));
+        words.push(changes << 1 | carry);
+        carry = changes >> 63;
+    }
+    let pairs = rest.iter().zip(&values[64 * chunks.len()..]);
+    let changes = pairs.rev().fold(0, |word, (value, before)| word << 1 | u64::from(value != before));
+    words.push(changes << 1 | carry);
+    BooleanBuffer::new(Buffer::from_vec(words), 0, values.len())
+}
+
 #[cfg(target_feature = "avx2")]
 #[inline]
 fn top_bits(bytes: &[u8; 64]) -> u64 {

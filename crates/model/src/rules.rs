@@ -339,6 +339,8 @@ pub enum Rule {
     HashedWindowPartitions,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
+    /// Has other threads encode and write the blocks of a large INSERT or COPY, while its worker makes the next rows.
+    LoadAssistants,
     /// Lets a load, a large cluster's motion or one with many workers borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

@@ -1,6 +1,9 @@
 //! A bit for each row of a sequence, stored as it is or as a list of the rarer kind of bit.
 
+use arrow::buffer::{BooleanBuffer, Buffer};
 use model::bits::{put_varint, take_bytes, take_varint};
+use model::copying::{look_up, positions_of};
+use model::masks::{mask_of, run_starts};
 
 const WORDS: u8 = 0;
 const LIST_OF_ONES: u8 = 1;
@@ -27,20 +30,16 @@ impl Bitmap {
     }
 
     pub fn of_test(values: &[i64], test: impl Fn(i64) -> bool) -> Self {
-        let word =
-            |chunk: &[i64]| chunk.iter().zip(0..64u64).fold(0, |word, (&v, bit)| word | u64::from(test(v)) << bit);
-        Self { words: values.chunks(64).map(word).collect(), rows: values.len() }
+        Self::of_mask(&mask_of(values, test))
     }
 
     /// Of the first row, and of each that differs from the one before it.
     pub fn of_changes(values: &[i64]) -> Self {
-        let mut previous = !values[0];
-        let word = |chunk: &[i64]| {
-            let changes = chunk.iter().zip(&chunk[1..]).zip(1..64u64).map(|((a, b), bit)| u64::from(a != b) << bit);
-            let first = chunk[0] != std::mem::replace(&mut previous, chunk[chunk.len() - 1]);
-            changes.fold(u64::from(first), |word, change| word | change)
-        };
-        Self { words: values.chunks(64).map(word).collect(), rows: values.len() }
+        Self::of_mask(&run_starts(values))
+    }
+
+    pub fn of_mask(mask: &BooleanBuffer) -> Self {
+        Self::new(mask.bit_chunks().iter_padded().collect(), mask.len())
     }
 
     #[must_use]
@@ -72,16 +71,8 @@ impl Bitmap {
 
     /// The values of the rows whose bits are set.
     pub fn select(&self, values: &[i64]) -> Vec<i64> {
-        let mut selected = Vec::with_capacity(self.count());
-        for (chunk, &word) in values.chunks(64).zip(&self.words) {
-            let mut rest = word;
-            selected.extend((0..word.count_ones()).map(|_| {
-                let bit = rest.trailing_zeros();
-                rest &= rest - 1;
-                chunk[bit as usize]
-            }));
-        }
-        selected
+        let mask = BooleanBuffer::new(Buffer::from_vec(self.words.clone()), 0, self.rows);
+        look_up(values, &positions_of(&mask), |value| value)
     }
 
     /// Returns a function that counts the set bits up to a row and with it.

@@ -1,4 +1,4 @@
-//! Deals values out to the rows of a [`Bitmap`], with no branch that depends on its bits.
+//! Undoes the layers of a cascade: sums deltas, and deals values out to the rows of a [`Bitmap`] with no branch on its bits.
 //!
 //! With AVX2, the bits of one register's rows choose a permutation from a table. Those loads overshoot, so the values
 //! must be followed by [`PADDING`] more, which may be anything.
@@ -6,7 +6,7 @@
 use super::bitmaps::{Bitmap, set_bits};
 use super::packed::Integer;
 
-pub(super) const PADDING: usize = 64 + 8;
+pub(super) const PADDING: usize = 8;
 /// Runs that are this long on average are quicker to fill one at a time.
 const LONG_RUN_ROWS: usize = 32;
 
@@ -29,22 +29,33 @@ pub(super) fn repeat<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
     (0..starts.rows as u32).map(value).collect()
 }
 
-/// `values` has those of the rows whose bits are set, and then those of the others.
-pub(super) fn merge<T: Integer>(mask: &Bitmap, values: &[T]) -> Vec<T> {
-    assert!(values.len() >= mask.rows + PADDING, "each row has a value");
+/// Gives each row the next of `set` if its bit is, and otherwise the next of `unset`.
+pub(super) fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T> {
+    let ones = mask.count();
+    assert!(set.len() >= ones + PADDING && unset.len() >= mask.rows - ones + PADDING, "each row has a value");
     #[cfg(target_feature = "avx2")]
     if size_of::<T>() >= 4 {
-        return avx2::merge(mask, values);
+        return avx2::merge(mask, set, unset);
     }
-    let first_of_others = mask.count();
     let mut ones = 0;
     let value = |row: u32| {
         let is_set = mask.get(row);
-        let place = std::hint::select_unpredictable(is_set, ones, first_of_others + row as usize - ones);
+        let value = std::hint::select_unpredictable(is_set, set[ones], unset[row as usize - ones]);
         ones += usize::from(is_set);
-        values[place]
+        value
     };
     (0..mask.rows as u32).map(value).collect()
+}
+
+/// Adds to each value all those before it.
+pub(super) fn running_sums<T: Integer>(values: &mut [T]) {
+    #[cfg(target_feature = "avx2")]
+    let values = if size_of::<T>() >= 4 { avx2::running_sums(values) } else { values };
+    let mut sum = T::default();
+    for value in values {
+        sum = sum.plus(*value);
+        *value = sum;
+    }
 }
 
 fn repeat_long_runs<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
@@ -90,21 +101,51 @@ mod avx2 {
         unsafe { _mm256_loadu_si256(entry.as_ptr().cast()) }
     }
 
-    /// Makes the rows one register at a time, from that register's bits. It goes on to the end of the last word.
+    /// Makes the rows one register at a time, from that register's bits. Each register begins with one of the bitmap's rows.
     #[inline(always)]
     fn by_register<T: Integer>(bitmap: &Bitmap, mut register: impl FnMut(u64) -> __m256i) -> Vec<T> {
         let lanes = REGISTER_BYTES / size_of::<T>();
-        let mut out = Vec::<T>::with_capacity(64 * bitmap.words.len());
-        for (number, &word) in bitmap.words.iter().enumerate() {
-            for first in (0..64 / lanes).map(|step| step * lanes) {
+        let mut out = Vec::<T>::with_capacity(bitmap.rows.next_multiple_of(lanes));
+        let mut store = |number: usize, rows: usize| {
+            let word = bitmap.words[number];
+            for first in (0..rows.div_ceil(lanes)).map(|step| step * lanes) {
                 let rows = register(word >> first & ((1 << lanes) - 1));
-                // SAFETY: AVX2 is enabled, and there is room for 64 rows for each word.
+                // SAFETY: AVX2 is enabled, and there is room for the rows in whole registers.
                 unsafe { _mm256_storeu_si256(out.as_mut_ptr().add(64 * number + first).cast(), rows) };
             }
+        };
+        (0..bitmap.rows / 64).for_each(|number| store(number, 64));
+        if !bitmap.rows.is_multiple_of(64) {
+            store(bitmap.rows / 64, bitmap.rows % 64);
         }
         // SAFETY: that many rows have been stored, and any bits make an integer.
-        unsafe { out.set_len(bitmap.rows.min(64 * bitmap.words.len())) };
+        unsafe { out.set_len(bitmap.rows) };
         out
+    }
+
+    /// Does whole registers. Returns what is left, beginning with the last sum.
+    pub fn running_sums<T: Integer>(values: &mut [T]) -> &mut [T] {
+        let lanes = REGISTER_BYTES / size_of::<T>();
+        // SAFETY: AVX2 is enabled, and each load and store is of one chunk, which fills a register.
+        unsafe {
+            let add = |a, b| if lanes == 8 { _mm256_add_epi32(a, b) } else { _mm256_add_epi64(a, b) };
+            let mut total = _mm256_setzero_si256();
+            for chunk in values.chunks_exact_mut(lanes) {
+                // These shifts and shuffles stay within each half of a register.
+                let mut sums = _mm256_loadu_si256(chunk.as_ptr().cast());
+                if lanes == 8 {
+                    sums = add(sums, _mm256_slli_si256(sums, 4));
+                }
+                sums = add(sums, _mm256_slli_si256(sums, 8));
+                let halves =
+                    if lanes == 8 { _mm256_shuffle_epi32(sums, 0xff) } else { _mm256_shuffle_epi32(sums, 0xee) };
+                sums = add(sums, _mm256_permute2x128_si256(halves, halves, 0x08));
+                _mm256_storeu_si256(chunk.as_mut_ptr().cast(), add(sums, total));
+                total = add(total, add(halves, _mm256_permute2x128_si256(halves, halves, 0x01)));
+            }
+        }
+        let done = values.len() / lanes * lanes;
+        &mut values[done.saturating_sub(1)..]
     }
 
     pub fn repeat<T: Integer>(starts: &Bitmap, values: &[T]) -> Vec<T> {
@@ -121,20 +162,20 @@ mod avx2 {
         })
     }
 
-    pub fn merge<T: Integer>(mask: &Bitmap, values: &[T]) -> Vec<T> {
+    pub fn merge<T: Integer>(mask: &Bitmap, set: &[T], unset: &[T]) -> Vec<T> {
         let mut next_set = 0;
-        let mut next_unset = mask.count();
+        let mut next_unset = 0;
         by_register(mask, |bits| {
-            // SAFETY: AVX2 is enabled. Neither place passes the rows of whole words, and the caller has checked that
-            // the padding covers those and one more register.
+            // SAFETY: AVX2 is enabled. Each place counts earlier rows of its kind, and the caller has checked that a
+            // register's worth of padding follows the last of those.
             let rows = unsafe {
-                let deal = |first: usize, order| {
+                let deal = |values: &[T], first: usize, order| {
                     let window = _mm256_loadu_si256(values.as_ptr().add(first).cast());
                     _mm256_castsi256_ps(_mm256_permutevar8x32_epi32(window, order))
                 };
                 let order = permutation::<T>(bits);
-                let unset = deal(next_unset, permutation::<T>(!bits));
-                _mm256_castps_si256(_mm256_blendv_ps(unset, deal(next_set, order), _mm256_castsi256_ps(order)))
+                let unset = deal(unset, next_unset, permutation::<T>(!bits));
+                _mm256_castps_si256(_mm256_blendv_ps(unset, deal(set, next_set, order), _mm256_castsi256_ps(order)))
             };
             next_set += bits.count_ones() as usize;
             next_unset += REGISTER_BYTES / size_of::<T>() - bits.count_ones() as usize;

@@ -12,11 +12,11 @@
 //! Any rows can be read without decoding the rest, unless they lie under deltas.
 
 use model::bits::{put_varint, take_bytes, take_varint, width_of};
-use model::copying::look_up;
+use model::copying::{are_mostly_consecutive, look_up};
 
 use super::bitmaps::Bitmap;
 use super::expand::{self, PADDING};
-use super::packed::{self, Integer, unzigzag, zigzag};
+use super::packed::{self, Integer, Packing, unzigzag, zigzag};
 use crate::zone::bounds;
 
 const PACKED: u8 = 0;
@@ -78,12 +78,12 @@ pub(super) fn encode_within(values: &[i64], (min, max): (i64, i64), forms: Forms
     let starts = (max.abs_diff(min) >= 16).then(|| Bitmap::of_changes(values));
     let Some(starts) = starts.filter(|starts| starts.count() * 3 <= values.len()) else {
         out.push(PACKED);
-        packed::encode(values, min, out);
+        Packing::of(values, min).write(out);
         return;
     };
     out.push(PACKED_RUNS);
     out.extend(starts.words.iter().flat_map(|word| word.to_le_bytes()));
-    packed::encode(&starts.select(values), min, out);
+    Packing::of(&starts.select(values), min).write(out);
 }
 
 enum Layer {
@@ -101,26 +101,24 @@ fn encode_cascade(values: &[i64], (min, max): (i64, i64), forms: Forms, layers: 
         out.push(CONSTANT);
         return put_varint(zigzag(min), out);
     }
-    let start = out.len();
-    out.push(PACKED);
-    let step = packed::encode(values, min, out);
-    let packed_bytes = out.len() - start;
+    let packing = Packing::of(values, min);
+    let packed_bytes = 1 + packing.bytes();
     let least_saved = (packed_bytes / PARTS_PER_SAVED_PART).max(values.len() / 16);
     let most_bytes = if forms.is_forced { usize::MAX } else { packed_bytes.saturating_sub(least_saved) };
-    if layers == 0 || most_bytes < 2 * LAYER_BYTES {
-        return;
+    let start = out.len();
+    out.reserve(packed_bytes + LAYER_BYTES);
+    if layers > 0 && most_bytes >= 2 * LAYER_BYTES {
+        let (likely_bytes, layer) = likeliest_layer(values, packing.step(), packed_bytes, forms);
+        if likely_bytes + LAYER_BYTES <= most_bytes {
+            encode_layer(values, layer, forms, layers - 1, out);
+            if out.len() - start <= most_bytes {
+                return;
+            }
+            out.truncate(start);
+        }
     }
-    let (likely_bytes, layer) = likeliest_layer(values, step, packed_bytes, forms);
-    if likely_bytes + LAYER_BYTES > most_bytes {
-        return;
-    }
-    let end = out.len();
-    encode_layer(values, layer, forms, layers - 1, out);
-    if out.len() - end <= most_bytes {
-        out.drain(start..end);
-    } else {
-        out.truncate(end);
-    }
+    out.push(PACKED);
+    packing.write(out);
 }
 
 fn encode_layer(values: &[i64], layer: Layer, forms: Forms, layers: u32, out: &mut Vec<u8>) {
@@ -217,8 +215,16 @@ pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>
     if size_of::<T>() < 4 && !matches!(input.first(), Some(&(PACKED | CONSTANT))) {
         return Some(decode::<i32>(input, rows)?.into_iter().map(|value| T::truncate(value.into())).collect());
     }
+    // Both decoding every row and copying long ranges of them are vectorised, and picking rows out is not.
+    let ranges =
+        rows.positions.filter(|positions| 2 * positions.len() > rows.count && are_mostly_consecutive(positions));
+    let positions = rows.positions.filter(|_| ranges.is_none());
     let mut out = Vec::new();
-    decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
+    decode_into(input, Rows { positions, ..rows }, MAX_LAYERS, &mut out)?;
+    Some(match ranges {
+        Some(ranges) => look_up(&out, ranges, |value| value),
+        None => out,
+    })
 }
 
 /// Appends to `out`.
@@ -251,11 +257,7 @@ fn decode_into<T: Integer>(input: &mut &[u8], rows: Rows, layers: u32, out: &mut
             let mut values = Vec::with_capacity(rows.count);
             values.push(T::truncate(unzigzag(take_varint(input)?)));
             inner(input, Rows::all(rows.count.checked_sub(1)?), &mut values)?;
-            let mut sum = T::default();
-            for value in &mut values {
-                sum = sum.plus(*value);
-                *value = sum;
-            }
+            expand::running_sums(&mut values);
             values
         }
         _ => return None,
@@ -297,23 +299,27 @@ fn decode_split<T: Integer>(
     mut inner: impl FnMut(Rows, &mut Vec<T>) -> Option<()>,
 ) -> Option<Vec<T>> {
     let ones = mask.count();
-    let mut values = Vec::with_capacity(positions.map_or(mask.rows + PADDING, <[u32]>::len));
-    let mut part = |count, positions| match count {
+    let mut part = |count, positions, values: &mut Vec<T>| match count {
         0 => Some(()),
-        _ => inner(Rows { count, validity: None, positions }, &mut values),
+        _ => inner(Rows { count, validity: None, positions }, values),
     };
     let Some(positions) = positions else {
-        part(ones, None)?;
-        part(mask.rows - ones, None)?;
-        values.resize(mask.rows + PADDING, T::default());
-        return Some(expand::merge(mask, &values));
+        // Together with their padding, the parts of a whole block would be too large for the allocator to cache.
+        let mut padded = |count: usize| {
+            let mut values = Vec::with_capacity(count + PADDING);
+            part(count, None, &mut values)?;
+            values.resize(count + PADDING, T::default());
+            Some(values)
+        };
+        return Some(expand::merge(mask, &padded(ones)?, &padded(mask.rows - ones)?));
     };
+    let mut values = Vec::with_capacity(positions.len());
     let rank = mask.ranker();
     let (mut set, mut unset): (Vec<u32>, Vec<u32>) = positions.iter().partition(|&&row| mask.get(row));
     set.iter_mut().for_each(|row| *row = rank(*row) - 1);
     unset.iter_mut().for_each(|row| *row -= rank(*row));
-    part(ones, Some(&set))?;
-    part(mask.rows - ones, Some(&unset))?;
+    part(ones, Some(&set), &mut values)?;
+    part(mask.rows - ones, Some(&unset), &mut values)?;
     let mut next = [set.len(), 0];
     let value = |&row: &u32| {
         let next = &mut next[usize::from(mask.get(row))];

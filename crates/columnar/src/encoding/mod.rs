@@ -145,8 +145,7 @@ impl<'a> PlainBlock<'a> {
             return;
         }
         let Encodings { cascades, is_forced, .. } = encodings;
-        let bitmap = |nulls: &NullBuffer| Bitmap::new(nulls.inner().bit_chunks().iter_padded().collect(), nulls.len());
-        let validity = self.array.nulls().filter(|_| zone.nulls > 0).map(bitmap);
+        let validity = self.array.nulls().filter(|_| zone.nulls > 0).map(|nulls| Bitmap::of_mask(nulls.inner()));
         match &validity {
             Some(validity) if cascades => validity.encode(None, out),
             Some(validity) => validity.encode_words(out),

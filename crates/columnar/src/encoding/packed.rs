@@ -7,6 +7,8 @@
 use arrow::datatypes::ArrowNativeType;
 use model::bits::{self, put_varint, take_bytes, take_varint};
 
+use crate::zone::bounds;
+
 pub(super) const FRAME_ROWS: usize = 256;
 
 /// What a sequence can be decoded as.
@@ -42,41 +44,74 @@ pub(super) fn unzigzag(number: u64) -> i64 {
     (number >> 1) as i64 ^ -((number & 1) as i64)
 }
 
-/// Returns the step. No value may be below `min`.
-pub(super) fn encode(values: &[i64], min: i64, out: &mut Vec<u8>) -> u64 {
-    let mut numbers: Vec<u64> = values.iter().map(|value| value.wrapping_sub(min) as u64).collect();
-    let step = divide_by_common_factor(&mut numbers);
-    put_varint(zigzag(min), out);
-    put_varint(step, out);
-    for frame in numbers.chunks(FRAME_ROWS) {
-        let (base, top) = frame.iter().fold((u64::MAX, 0), |(base, top), &n| (base.min(n), top.max(n)));
-        let width = bits::width_of(top - base);
-        put_varint(base, out);
-        out.push(width as u8);
-        bits::pack(frame, base, width, out);
-    }
-    step
+/// How a sequence would be packed. Measuring that costs much less than doing it.
+pub(super) struct Packing<'a> {
+    values: &'a [i64],
+    min: i64,
+    step: ExactDivisor,
+    /// The base and the width of each frame.
+    frames: Vec<(u64, usize)>,
 }
 
-/// Returns the factor.
-fn divide_by_common_factor(numbers: &mut [u64]) -> u64 {
-    let mut divisor: Option<ExactDivisor> = None;
-    for &number in numbers.iter().filter(|&&number| number != 0) {
-        if divisor.is_none_or(|divisor| !divisor.divides(number)) {
-            let mut a = number;
-            let mut b = divisor.map_or(0, |divisor| divisor.value);
-            while b != 0 {
-                (a, b) = (b, a % b);
-            }
-            if a == 1 {
-                return 1;
-            }
-            divisor = Some(ExactDivisor::new(a));
-        }
+impl<'a> Packing<'a> {
+    /// No value may be below `min`.
+    pub fn of(values: &'a [i64], min: i64) -> Self {
+        let step = common_factor(values, min);
+        let number = |value: i64| step.divide(value.wrapping_sub(min) as u64);
+        let frame = |(least, greatest)| (number(least), bits::width_of(number(greatest) - number(least)));
+        Self { values, min, step, frames: values.chunks(FRAME_ROWS).map(bounds).map(frame).collect() }
     }
-    let Some(divisor) = divisor else { return 1 };
-    numbers.iter_mut().for_each(|number| *number = divisor.divide(*number));
-    divisor.value
+
+    pub fn step(&self) -> u64 {
+        self.step.value
+    }
+
+    /// What [`Self::write`] appends.
+    pub fn bytes(&self) -> usize {
+        let varint_bytes = |number: u64| number.max(1).ilog2() as usize / 7 + 1;
+        let frame_bytes = |(values, &(base, width)): (&[i64], &(u64, usize))| {
+            varint_bytes(base) + 1 + bits::packed_bytes(values.len(), width)
+        };
+        let frames: usize = self.values.chunks(FRAME_ROWS).zip(&self.frames).map(frame_bytes).sum();
+        varint_bytes(zigzag(self.min)) + varint_bytes(self.step()) + frames
+    }
+
+    pub fn write(&self, out: &mut Vec<u8>) {
+        let Self { min, step, .. } = *self;
+        let start = out.len();
+        put_varint(zigzag(min), out);
+        put_varint(step.value, out);
+        let mut numbers = Vec::with_capacity(FRAME_ROWS.min(self.values.len()));
+        for (values, &(base, width)) in self.values.chunks(FRAME_ROWS).zip(&self.frames) {
+            put_varint(base, out);
+            out.push(width as u8);
+            let distances = values.iter().map(|value| value.wrapping_sub(min) as u64);
+            numbers.clear();
+            match step.value {
+                1 => numbers.extend(distances),
+                _ => numbers.extend(distances.map(|distance| step.divide(distance))),
+            }
+            bits::pack(&numbers, base, width, out);
+        }
+        debug_assert_eq!(out.len() - start, self.bytes());
+    }
+}
+
+/// The greatest that divides the distance of each value from `min`.
+fn common_factor(values: &[i64], min: i64) -> ExactDivisor {
+    let distance = |value: &i64| value.wrapping_sub(min) as u64;
+    let mut distances = values.iter().map(distance);
+    let mut divisor = ExactDivisor::new(distances.find(|&distance| distance != 0).unwrap_or(1));
+    while divisor.value > 1
+        && let Some(mut a) = distances.find(|&distance| !divisor.divides(distance))
+    {
+        let mut b = divisor.value;
+        while b != 0 {
+            (a, b) = (b, a % b);
+        }
+        divisor = ExactDivisor::new(a);
+    }
+    divisor
 }
 
 /// Divides multiples of a number by multiplying with its inverse modulo 2^64, which is far cheaper than dividing.

@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
 use futures::TryStreamExt;
 use model::batch::BATCH_ROWS;
-use model::{Batch, Result};
+use model::{Batch, Result, Rule, Rules};
 use plan::physical::Node;
 use tokio::sync::{Mutex, Notify};
 
@@ -58,11 +58,25 @@ struct Signals {
     has_input_ended: AtomicBool,
 }
 
-/// Without a `spawner` there are no assistants.
+/// Starts the assistants of a change.
+#[derive(Clone)]
+pub(super) struct Assistance {
+    pub spawner: Spawner,
+    pub rules: Rules,
+    /// For tests: starts them with the first row.
+    pub is_forced: bool,
+}
+
+impl Assistance {
+    fn is_due(&self, rows_seen: usize) -> bool {
+        (self.is_forced || rows_seen > ROWS_BEFORE_ASSISTANTS) && self.rules.try_fire(Rule::LoadAssistants)
+    }
+}
+
 pub(super) fn run_change(
     node: &Node,
     change: impl Change,
-    spawner: Option<&Spawner>,
+    assistance: Option<Assistance>,
     input: Vec<Rows>,
 ) -> Result<Vec<Rows>> {
     let outputs = positions(&node.columns, &node.inputs[0].column_ids())?;
@@ -72,14 +86,14 @@ pub(super) fn run_change(
         let turns = turns.clone();
         let running = running.clone();
         let outputs = outputs.clone();
-        let spawner = spawner.cloned();
+        let assistance = assistance.clone();
         stream::generate(|output| async move {
             let signals = Arc::new(Signals::default());
             let mut assistants = Vec::new();
             let mut rows_seen = 0;
             while let Some(batch) = rows.try_next().await? {
                 rows_seen += batch.rows();
-                if let Some(spawner) = spawner.as_ref().filter(|_| rows_seen > ROWS_BEFORE_ASSISTANTS) {
+                if let Some(Assistance { spawner, .. }) = assistance.as_ref().filter(|it| it.is_due(rows_seen)) {
                     assistants.resize_with(MAX_ASSISTANTS, || spawner.spawn(assist(turns.clone(), signals.clone())));
                 }
                 while let Some(task) =

@@ -23,7 +23,7 @@ use roaring::RoaringBitmap;
 use crate::Tables;
 use crate::operator::Setup;
 use crate::operators::appender::Task;
-use crate::operators::change::{Change, run_change};
+use crate::operators::change::{Assistance, Change, run_change};
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
 use crate::operators::update::Update;
@@ -63,6 +63,11 @@ pub fn insert(
     let compile =
         |check: &Check| Ok((Evaluator::new(&check.violated, &available, &setup.context)?, check.error.clone()));
     let mut stored: Vec<_> = values.iter().map(|(_, column)| position(column.id, &available)).collect::<Result<_>>()?;
+    let assistance = spawner.filter(|_| replaces.is_none()).map(|spawner| Assistance {
+        spawner: spawner.clone(),
+        rules: setup.context.rules.clone(),
+        is_forced: target.options.encodings.is_forced,
+    });
     let sink: Box<dyn Change> = match replaces {
         Some(replaces) => {
             stored.push(position(replaces.row_id.id, &available)?);
@@ -80,7 +85,7 @@ pub fn insert(
     run_change(
         node,
         Insertion { checks: checks.iter().map(compile).collect::<Result<_>>()?, stored, sink },
-        spawner.filter(|_| replaces.is_none()),
+        assistance,
         input,
     )
 }

@@ -11,7 +11,7 @@
 
 use arrow::array::ArrayRef;
 use model::copying::{look_up, positions_of};
-use model::masks::mask_of;
+use model::masks::{mask_of, run_starts};
 use model::{Layout, Result, Rule, Rules};
 
 use super::coder::{Coder, Codes};
@@ -456,17 +456,26 @@ fn has_runs(words: &[u64]) -> bool {
 
 /// Leaves one word for each run of equal ones, and returns the run of each row.
 fn collapse_runs(words: &mut Vec<u64>) -> Vec<u32> {
-    let mut runs = vec![0; words.len()];
-    let mut last = words[0];
-    let mut run = 0;
-    let slice = &mut words[..];
-    for (row, own_run) in runs.iter_mut().enumerate() {
-        run += usize::from(slice[row] != last);
-        last = slice[row];
-        slice[run] = last;
-        *own_run = run as u32;
-    }
-    words.truncate(run + 1);
+    /// For each bit of each byte, how many are set up to it and with it.
+    static RANKS: [[u8; 8]; 256] = {
+        let mut table = [[0; 8]; 256];
+        let mut entry: usize = 0;
+        while entry < 8 * 256 {
+            table[entry / 8][entry % 8] = (entry / 8 % (2 << (entry % 8))).count_ones() as u8;
+            entry += 1;
+        }
+        table
+    };
+    let starts = run_starts(words);
+    let mut run = u32::MAX;
+    let runs_of = |&byte: &u8| {
+        let before = run;
+        run = run.wrapping_add(byte.count_ones());
+        RANKS[usize::from(byte)].map(|rank| before.wrapping_add(rank.into()))
+    };
+    let mut runs = Vec::from_iter(starts.values()[..words.len().div_ceil(8)].iter().map(runs_of)).into_flattened();
+    runs.truncate(words.len());
+    *words = look_up(words, &positions_of(&starts), |word| word);
     runs
 }
 

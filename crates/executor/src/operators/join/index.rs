@@ -168,8 +168,13 @@ impl Index {
     pub fn find_by_position(&self, codes: impl Iterator<Item = u64>, groups: &mut Vec<u32>) {
         match self {
             Index::Direct(direct) => {
+                // Clamping is vectorised if it has a pass of its own.
+                let last = direct.len().checked_sub(1).expect("there is a last entry");
+                let start = groups.len();
+                groups.extend(codes.map(move |code| code.min(last as u64) as u32));
                 let direct = &direct[..];
-                groups.extend(codes.map(move |code| *clamped(direct, code)));
+                // SAFETY: none is beyond the last entry.
+                groups[start..].iter_mut().for_each(|code| *code = unsafe { *direct.get_unchecked(*code as usize) });
             }
             Index::Ranked(blocks) => {
                 let blocks = &blocks[..];

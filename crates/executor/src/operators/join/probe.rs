@@ -16,6 +16,8 @@ use expr::Evaluator;
 use memory::Account;
 use model::batch::{BATCH_BYTES, BATCH_ROWS};
 use model::copying::take;
+use model::copying::{look_up, positions_of};
+use model::masks::mask_of;
 use model::{Batch, Result, Rule, SqlError, SqlState};
 use plan::physical::JoinKind;
 
@@ -383,20 +385,12 @@ impl<'a> Prober<'a> {
 }
 
 /// The rows that have a group, or `None` if all have, and those groups.
-fn found(mut groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
+fn found(groups: Vec<u32>) -> (Option<Vec<u32>>, Vec<u32>) {
     if !groups.contains(&NONE) {
         return (None, groups);
     }
-    let mut rows = vec![0; groups.len()];
-    let mut count = 0;
-    // Always writing, and advancing only on a hit, leaves no branch to mispredict.
-    for row in 0..groups.len() {
-        let group = groups[row];
-        (rows[count], groups[count]) = (row as u32, group);
-        count += usize::from(group != NONE);
-    }
-    rows.truncate(count);
-    groups.truncate(count);
+    let rows = positions_of(&mask_of(&groups, |group| group != NONE));
+    let groups = look_up(&groups, &rows, |group| group);
     (Some(rows), groups)
 }
 
