@@ -4,7 +4,6 @@
 //! of their rows in short strings and short runs, and then those calls cost more than the copying.
 
 use std::borrow::Cow;
-use std::mem::MaybeUninit;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -22,8 +21,6 @@ use crate::{Result, SqlError, SqlState};
 
 /// A string up to this long is copied without a call.
 const MAX_STRIDE: usize = 64;
-/// So many positions fill a vector register.
-const CHUNK_POSITIONS: usize = 8;
 
 pub type Run<'a> = (&'a ArrayRef, Range<usize>);
 
@@ -63,49 +60,9 @@ fn take_keys(text: &TextDictionary, positions: &UInt32Array) -> Result<TextDicti
 /// unrolled, which makes it up to three times as fast.
 #[inline]
 pub fn look_up<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
-    if are_mostly_consecutive(positions) {
-        return look_up_by_chunks(entries, positions, convert);
-    }
     check_bounds(positions, entries.len());
     // SAFETY: the positions have just been checked.
     positions.iter().map(|&position| convert(unsafe { *entries.get_unchecked(position as usize) })).collect()
-}
-
-/// Whether a sample shows long ranges of consecutive positions, as a filter on clustered rows leaves, or a sort of rows that
-/// were nearly in order.
-#[inline]
-pub fn are_mostly_consecutive(positions: &[u32]) -> bool {
-    const SAMPLES: usize = 8;
-    let (chunks, _) = positions.as_chunks();
-    let step = chunks.len() / SAMPLES;
-    let mut broken = (0..SAMPLES).filter(|sample| !is_consecutive(&chunks[sample * step]));
-    step > 0 && broken.nth(1).is_none()
-}
-
-#[inline(always)]
-fn is_consecutive(chunk: &[u32; CHUNK_POSITIONS]) -> bool {
-    *chunk == std::array::from_fn(|at| chunk[0].wrapping_add(at as u32))
-}
-
-/// Reads the entries for a chunk of consecutive positions with whole vector registers.
-#[inline(never)]
-fn look_up_by_chunks<T: Copy, U>(entries: &[T], positions: &[u32], convert: impl Fn(T) -> U) -> Vec<U> {
-    let (chunks, rest) = positions.as_chunks();
-    let mut found = Vec::with_capacity(positions.len());
-    for (room, chunk) in found.spare_capacity_mut().as_chunks_mut::<CHUNK_POSITIONS>().0.iter_mut().zip(chunks) {
-        if is_consecutive(chunk) {
-            let range: [T; CHUNK_POSITIONS] = *entries[chunk[0] as usize..].first_chunk().expect("they are in bounds");
-            *room = range.map(|entry| MaybeUninit::new(convert(entry)));
-        } else {
-            for (place, &position) in room.iter_mut().zip(chunk) {
-                place.write(convert(entries[position as usize]));
-            }
-        }
-    }
-    // SAFETY: every place of every chunk has been written.
-    unsafe { found.set_len(positions.len() - rest.len()) };
-    found.extend(rest.iter().map(|&position| convert(entries[position as usize])));
-    found
 }
 
 #[inline]
@@ -432,24 +389,6 @@ mod tests {
     fn strings(rows: usize) -> ArrayRef {
         let string = |row: usize| (row % 7 != 3).then(|| "é".repeat(row % 3) + &"x".repeat(row % 80));
         Arc::new(StringArray::from_iter((0..rows + 5).map(string)).slice(5, rows))
-    }
-
-    #[test]
-    fn ranges_of_consecutive_positions_are_looked_up_like_any_others() {
-        let entries: Vec<u16> = (0..3000).map(|entry| entry * 7).collect();
-        for gap in [2, 9, 500, 701, 4000] {
-            let mut positions: Vec<u32> = (1000..3000).chain(3..1000).filter(|position| position % gap > 0).collect();
-            positions.swap(81, 82);
-            assert_eq!(are_mostly_consecutive(&positions), gap >= 500);
-            let expected: Vec<i64> = positions.iter().map(|&position| i64::from(position) * 7).collect();
-            assert_eq!(look_up(&entries, &positions, i64::from), expected);
-        }
-    }
-
-    #[test]
-    #[should_panic(expected = "in bounds")]
-    fn consecutive_positions_may_not_run_past_the_end() {
-        look_up(&[0; 127], &Vec::from_iter(0..128), |entry| entry);
     }
 
     #[test]

@@ -12,7 +12,7 @@
 //! Any rows can be read without decoding the rest, unless they lie under deltas.
 
 use model::bits::{put_varint, take_bytes, take_varint, width_of};
-use model::copying::{are_mostly_consecutive, look_up};
+use model::copying::look_up;
 
 use super::bitmaps::Bitmap;
 use super::expand::{self, PADDING};
@@ -215,16 +215,8 @@ pub(super) fn decode<T: Integer>(input: &mut &[u8], rows: Rows) -> Option<Vec<T>
     if size_of::<T>() < 4 && !matches!(input.first(), Some(&(PACKED | CONSTANT))) {
         return Some(decode::<i32>(input, rows)?.into_iter().map(|value| T::truncate(value.into())).collect());
     }
-    // Both decoding every row and copying long ranges of them are vectorised, and picking rows out is not.
-    let ranges =
-        rows.positions.filter(|positions| 2 * positions.len() > rows.count && are_mostly_consecutive(positions));
-    let positions = rows.positions.filter(|_| ranges.is_none());
     let mut out = Vec::new();
-    decode_into(input, Rows { positions, ..rows }, MAX_LAYERS, &mut out)?;
-    Some(match ranges {
-        Some(ranges) => look_up(&out, ranges, |value| value),
-        None => out,
-    })
+    decode_into(input, rows, MAX_LAYERS, &mut out).map(|()| out)
 }
 
 /// Appends to `out`.

@@ -188,15 +188,10 @@ impl<F: Fold> States<F> {
         ) {
             let greatest = ids.as_flattened().iter().fold(0, |greatest, &id| greatest.max(id));
             assert!(ids.is_empty() || (greatest as usize) < states.count(), "every group has a state");
-            let stride = ids.len();
-            let ids = ids.as_flattened();
-            for step in 0..stride {
-                for lane in 0..8 {
-                    // Neighbours are often of one group, and then each would wait for the one before to store its state.
-                    let row =
-                        if F::IS_COMMUTATIVE { lane / 2 * 2 * stride + 2 * step + lane % 2 } else { 8 * step + lane };
-                    // SAFETY: the row is below eight strides, and no id is above the greatest.
-                    let state = unsafe { states.get_unchecked_mut(*ids.get_unchecked(row) as usize) };
+            for (ids, first) in ids.iter().zip((0..).step_by(8)) {
+                for (row, &id) in (first..).zip(ids) {
+                    // SAFETY: no id is above the greatest.
+                    let state = unsafe { states.get_unchecked_mut(id as usize) };
                     *heap -= F::heap_bytes(state);
                     fold.add(state, values, row);
                     *heap += F::heap_bytes(state);

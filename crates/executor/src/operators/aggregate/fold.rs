@@ -25,8 +25,6 @@ pub trait Fold: Send + 'static {
 
     /// Whether the result over no values is NULL.
     const NULL_IF_EMPTY: bool = true;
-    /// Whether the state is exactly the same in whichever order the values are added.
-    const IS_COMMUTATIVE: bool = false;
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values;
     fn empty(&self) -> Self::State;
@@ -183,7 +181,6 @@ impl Fold for Counter {
     type State = i64;
     type Values = ();
     const NULL_IF_EMPTY: bool = false;
-    const IS_COMMUTATIVE: bool = true;
 
     fn values(&self, _: Option<&ArrayRef>) {}
 

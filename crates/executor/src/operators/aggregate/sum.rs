@@ -53,7 +53,6 @@ impl<T> IntegerSum<T> {
 impl<T: ArrowPrimitiveType<Native: Into<i128>>> Fold for IntegerSum<T> {
     type State = i128;
     type Values = ScalarBuffer<T::Native>;
-    const IS_COMMUTATIVE: bool = true;
 
     fn values(&self, array: Option<&ArrayRef>) -> Self::Values {
         primitives::<T>(array)

@@ -13,9 +13,6 @@ const LARGE: usize = 2048;
 const MAX_DIGIT_BITS: u32 = 11;
 const COUNTERS: usize = 1 << MAX_DIGIT_BITS;
 
-/// Words are nearly sorted if no more than one in so many is less than an earlier one.
-const WORDS_PER_STRAY: usize = 8;
-
 /// The words must all be different.
 pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
     if let [first, second] = words {
@@ -28,7 +25,7 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
     if words.len() <= SMALL {
         return words.sort_unstable();
     }
-    if sort_if_nearly_sorted(words, scratch) {
+    if words.is_sorted() {
         return;
     }
     let (least, greatest) = words.iter().fold((u64::MAX, 0), |(low, high), &word| (low.min(word), high.max(word)));
@@ -63,37 +60,6 @@ pub fn sort(words: &mut [u64], scratch: &mut Vec<u64>) {
         done = before.len() + after.iter().take_while(is_same).count();
         sort(&mut words[start..done], scratch);
     }
-}
-
-/// Sets aside the words that are less than an earlier one, sorts those, and merges them back. If they prove too many, it returns
-/// false and leaves the words in some order.
-fn sort_if_nearly_sorted(words: &mut [u64], scratch: &mut Vec<u64>) -> bool {
-    let Some(descent) = words.windows(2).position(|pair| pair[0] > pair[1]) else { return true };
-    let mut greatest = words[descent];
-    let mut kept = descent + 1;
-    let mut strays = Vec::new();
-    for next in descent + 1..words.len() {
-        let word = words[next];
-        if word > greatest {
-            greatest = word;
-            words[kept] = word;
-            kept += 1;
-        } else if strays.len() < TINY + next / WORDS_PER_STRAY {
-            strays.push(word);
-        } else {
-            words[kept..next].copy_from_slice(&strays);
-            return false;
-        }
-    }
-    sort(&mut strays, scratch);
-    for (lesser_strays, &stray) in strays.iter().enumerate().rev() {
-        while kept > 0 && words[kept - 1] > stray {
-            words[kept + lesser_strays] = words[kept - 1];
-            kept -= 1;
-        }
-        words[kept + lesser_strays] = stray;
-    }
-    true
 }
 
 /// Puts each word at the place that the number of lesser words gives. All words are compared with one at a time, in
@@ -133,20 +99,5 @@ fn distribute(from: &[u64], to: &mut [u64], digit: Digit, counts: &mut [u32; COU
         let place = &mut counts[digit.of(word)];
         to[*place as usize] = word;
         *place += 1;
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn words_are_sorted_however_many_came_late() {
-        for (count, period) in [200, 5000].into_iter().flat_map(|count| [2, 7, 9, 100].map(|period| (count, period))) {
-            let mut words = Vec::from_iter(0..count);
-            words.sort_by_key(|word| if word % period == 0 { word + word * 7919 % 61 + 2 } else { *word });
-            sort(&mut words, &mut Vec::new());
-            assert_eq!(words, Vec::from_iter(0..count), "one in {period}");
-        }
     }
 }
