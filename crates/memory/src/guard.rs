@@ -268,20 +268,14 @@ impl ResidentLimits {
             self.has_given_back_code.store(true, Relaxed);
             over = measure();
         }
-        if self.has_grown_much() {
+        if freed >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above || self.has_grown_much() {
             self.purge(turn);
-        } else if freed >= WORTH_A_PURGE_BYTES || self.shed_above + over > self.wait_above {
-            self.purge_all_but(turn, freed.saturating_sub(over + WORTH_A_PURGE_BYTES));
         }
         over.saturating_sub(freed)
     }
 
-    fn purge(&self, turn: &MutexGuard<()>) {
-        self.purge_all_but(turn, 0);
-    }
-
-    fn purge_all_but(&self, _turn: &MutexGuard<()>, spared_bytes: usize) {
-        heap::purge_all_but(spared_bytes);
+    fn purge(&self, _turn: &MutexGuard<()>) {
+        heap::purge();
         self.heap_after_purge.store(heap::committed_bytes(), Relaxed);
     }
 

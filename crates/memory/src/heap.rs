@@ -12,7 +12,7 @@ use std::ptr::null_mut;
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicIsize, Ordering::Relaxed};
 
-use tikv_jemalloc_sys::{MALLOCX_TCACHE_NONE, dallocx, extent_hooks_t as Hooks, mallctl, mallocx};
+use tikv_jemalloc_sys::{extent_hooks_t as Hooks, mallctl};
 
 /// One arena, so that what one thread frees another can use; no huge pages, which round every block up to 2 MiB.
 #[unsafe(export_name = "malloc_conf")]
@@ -22,8 +22,6 @@ static OPTIONS: &[u8; 79] = b"narenas:1,thp:never,oversize_threshold:0,dirty_dec
 const BYTES_PER_CACHE_SLOT: usize = 256 << 10;
 /// jemalloc's own choice.
 const MAX_CACHE_SLOTS: usize = 20;
-const SPARED_BLOCK_BYTES: [usize; 4] = [4 << 20, 1 << 20, 256 << 10, 64 << 10];
-const MAX_SPARED_BLOCKS: usize = 256;
 
 static COMMITTED: AtomicIsize = AtomicIsize::new(0);
 static USUAL_HOOKS: OnceLock<Hooks> = OnceLock::new();
@@ -51,36 +49,6 @@ pub(crate) fn freed_bytes() -> usize {
 pub(crate) fn purge() {
     // SAFETY: the name ends in NUL, and this control neither reads nor writes a value.
     unsafe { mallctl(c"arena.0.purge".as_ptr(), null_mut(), null_mut(), null_mut(), 0) };
-}
-
-/// A [`purge`] that spares up to so many bytes of the freed pages, those in the longest ranges first.
-///
-/// jemalloc can only purge them all, so the ones to be spared are allocated for as long as it does.
-pub(crate) fn purge_all_but(mut bytes: usize) {
-    let mut spared = [null_mut(); MAX_SPARED_BLOCKS];
-    let mut count = 0;
-    let fresh_before = FRESH_BYTES.get();
-    // SAFETY: no size is zero, and each block is freed once and never used.
-    unsafe {
-        for block_bytes in SPARED_BLOCK_BYTES {
-            while block_bytes <= bytes && count < MAX_SPARED_BLOCKS {
-                let block = mallocx(block_bytes, MALLOCX_TCACHE_NONE);
-                if block.is_null() {
-                    break;
-                }
-                if FRESH_BYTES.replace(fresh_before) != fresh_before {
-                    // No range of freed pages is so long.
-                    dallocx(block, MALLOCX_TCACHE_NONE);
-                    break;
-                }
-                spared[count] = block;
-                count += 1;
-                bytes -= block_bytes;
-            }
-        }
-        purge();
-        spared[..count].iter().for_each(|&block| dallocx(block, MALLOCX_TCACHE_NONE));
-    }
 }
 
 /// Hands back the freed blocks that the calling thread keeps to itself. A thread that sleeps would keep them for ever.
