@@ -66,6 +66,11 @@ impl BlockMaker {
         self.sorter.has_room()
     }
 
+    /// How many batches wait for [`Self::pop`].
+    pub fn ready_batches(&self) -> usize {
+        self.sorter.ready_batches()
+    }
+
     pub fn push(&mut self, batch: &Batch) -> Result<()> {
         self.is_flushing = false;
         self.sorter.push(batch)

@@ -572,6 +572,11 @@ UPDATE keyed SET d = id % 7 WHERE id < 9 RETURNING *;
 UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
+CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
+-- fires: load_assistants
+INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
+-- does not fire: load_assistants
+INSERT INTO loaded SELECT * FROM long WHERE id <= 1000;
 -- fires: dependent_key_elimination
 SELECT tag, upper(tag), d, d + length(tag), count(*) FROM fact GROUP BY 1, 2, 3, 4;
 -- does not fire: dependent_key_elimination

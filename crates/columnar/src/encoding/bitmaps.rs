@@ -77,8 +77,11 @@ impl Bitmap {
 
     /// Returns a function that counts the set bits up to a row and with it.
     pub fn ranker(&self) -> impl Fn(u32) -> u32 {
-        let before =
-            self.words.iter().scan(0, |total, word| Some(std::mem::replace(total, *total + word.count_ones())));
+        let mut total = 0;
+        let before = self.words.iter().map(|word| {
+            total += word.count_ones();
+            total - word.count_ones()
+        });
         let before: Vec<u32> = before.collect();
         move |row| before[row as usize / 64] + (self.words[row as usize / 64] << (63 - row % 64)).count_ones()
     }

@@ -11,8 +11,9 @@ use arrow::array::{Array, ArrayRef, StringArray, UInt32Array};
 use arrow::buffer::OffsetBuffer;
 use arrow::datatypes::{BinaryType, Utf8Type};
 use hashbrown::HashTable;
-use model::copying::take;
+use model::copying::{look_up, positions_of, take};
 use model::dictionary::{DictionaryValues, TextDictionary};
+use model::masks::fill_nulls;
 use model::strings::{from_parts, offsets_of};
 use model::{Layout, Result};
 
@@ -35,6 +36,7 @@ const MAX_BLOCK_BYTES: usize = super::LARGE_BLOCK_BYTES + MAX_PAGED_BYTES;
 const MIN_REPEATS: usize = 4;
 /// A dictionary this small stays in the processor's cache.
 const CACHED_BYTES: usize = 16 << 10;
+const UUID_BYTES: usize = 16;
 
 #[derive(Clone, Copy)]
 pub(super) struct DictionaryLimits {
@@ -339,6 +341,11 @@ impl Values {
     fn finish(self, layout: Layout) -> Result<Entries> {
         let offsets = offsets_of(&self.lengths).ok_or_else(ill_formed)?;
         let entries = match layout {
+            Layout::Bytes
+                if !self.lengths.is_empty() && self.lengths.iter().all(|&length| length as usize == UUID_BYTES) =>
+            {
+                Some(Entries::Uuids(self.bytes))
+            }
             Layout::Text => from_parts::<Utf8Type>(offsets, self.bytes.into(), None)
                 .map(|strings| Entries::Text(DictionaryValues::new(&strings))),
             _ => from_parts::<BinaryType>(offsets, self.bytes.into(), None).map(|all| Entries::Bytes(Arc::new(all))),
@@ -351,12 +358,15 @@ impl Values {
 pub(crate) enum Entries {
     Text(DictionaryValues),
     Bytes(ArrayRef),
+    /// One or more entries of [`UUID_BYTES`] each, end to end.
+    Uuids(Vec<u8>),
 }
 
 impl Entries {
     fn look_up(&self, codes: &UInt32Array) -> Result<ArrayRef> {
         let values = match self {
             Entries::Text(values) => return as_dictionary(codes, values),
+            Entries::Uuids(bytes) => return look_up_uuids(bytes.as_chunks().0, codes).ok_or_else(ill_formed),
             Entries::Bytes(values) => values,
         };
         // Operators take only text as a dictionary, so bytes are spelled out here.
@@ -366,6 +376,17 @@ impl Entries {
         bytes.filter(|&bytes| bytes <= MAX_BLOCK_BYTES).ok_or_else(ill_formed)?;
         take(values, codes)
     }
+}
+
+/// `None` if a code has no entry.
+fn look_up_uuids(entries: &[[u8; UUID_BYTES]], codes: &UInt32Array) -> Option<ArrayRef> {
+    let without_nulls = codes.nulls().map(|nulls| look_up(codes.values(), &positions_of(nulls.inner()), |code| code));
+    let valid = without_nulls.as_deref().unwrap_or(codes.values());
+    entries.get(valid.iter().fold(0, |greatest, &code| greatest.max(code)) as usize)?;
+    let mut lengths = vec![UUID_BYTES as i32; codes.len()];
+    fill_nulls(&mut lengths, codes.nulls(), 0);
+    let bytes = look_up(entries, valid, |entry| entry).into_flattened();
+    Some(Arc::new(from_parts::<BinaryType>(offsets_of(&lengths)?, bytes.into(), codes.nulls().cloned())?))
 }
 
 fn as_dictionary(codes: &UInt32Array, values: &DictionaryValues) -> Result<ArrayRef> {

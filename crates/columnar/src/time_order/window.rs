@@ -123,6 +123,10 @@ impl TimeSorter {
         }
     }
 
+    pub fn ready_batches(&self) -> usize {
+        self.ready.len()
+    }
+
     fn held_bytes(&self) -> usize {
         self.waiting.held_bytes() + self.waiting.rows * SORT_ROW_BYTES
     }

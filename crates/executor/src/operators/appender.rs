@@ -1,7 +1,7 @@
 //! Adds rows to one storage, in as many files as they fill.
 //!
-//! A worker and its assistants take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, writing the
-//! next one, and finishing a full file, which waits for the disk. A caller need not take any,
+//! A worker and its assistants take turns at it. What needs no turn is handed out as a [`Task`]: preparing a block, writing
+//! those that are prepared, and finishing a full file, which waits for the disk. A caller need not take any,
 //! since the appender runs those that are left.
 //!
 //! Invariant: blocks are written, and files are finished, in the order in which they were begun.
@@ -21,11 +21,28 @@ use crate::operators::write::Target;
 
 /// So many blocks may be on their way to the file, if the memory for them can be borrowed.
 const MAX_BLOCKS: usize = 8;
+/// An assistant is woken only for so many blocks. Waking it costs a tenth of a block's work, and its caches are cold.
+const BLOCKS_PER_WAKEUP: usize = MAX_BLOCKS / 2;
+
+/// Which task is handed out when there is a choice.
+#[derive(Clone, Copy, PartialEq)]
+pub(super) enum Priority {
+    /// For a worker that has assistants, since the rows are still in its cache, and the file's dictionaries in theirs.
+    Prepare,
+    Write,
+}
 
 /// Work for a worker that has given up its turn. An error reaches the appender.
 pub(super) type Task = Box<dyn FnOnce() + Send>;
 
 type File = FileWriter<Box<dyn NewFile>>;
+type Blocks = VecDeque<Deferred<PreparedBlock>>;
+
+struct Writing {
+    blocks: usize,
+    /// Gives back the file, and the blocks that came after it was full.
+    work: Deferred<(File, Blocks)>,
+}
 
 pub struct Appender {
     target: Target,
@@ -34,11 +51,11 @@ pub struct Appender {
     memory: Account,
     maker: BlockMaker,
     /// In their order.
-    blocks: VecDeque<Deferred<PreparedBlock>>,
+    blocks: Blocks,
     for_blocks: Reservation,
     /// It is lent to `writing` for as long as that lasts.
     file: Option<File>,
-    writing: Option<Deferred<File>>,
+    writing: Option<Writing>,
     last_file: Option<Deferred<()>>,
     /// Finishes `last_file`.
     spare_task: Option<Task>,
@@ -83,24 +100,34 @@ impl Appender {
         self.maker.flush();
         self.run_tasks()?;
         while self.blocks_under_way() > 0 {
-            self.write_first_block()?;
+            self.write_first_blocks()?;
         }
         self.end_file()?;
         self.await_last_file()
     }
 
-    pub(super) fn next_task(&mut self) -> Result<Option<Task>> {
-        if self.writing.as_ref().is_some_and(Deferred::is_done) {
-            self.write_first_block()?;
+    /// Whether enough work waits to be worth waking an assistant.
+    pub(super) fn has_backlog(&self) -> bool {
+        let can_write = self.writing.as_ref().is_none_or(|writing| writing.work.is_done());
+        can_write && self.prepared_blocks() >= BLOCKS_PER_WAKEUP
+            || self.maker.ready_batches() >= BLOCKS_PER_WAKEUP
+            || self.spare_task.is_some()
+    }
+
+    pub(super) fn next_task(&mut self, priority: Priority) -> Result<Option<Task>> {
+        if self.writing.as_ref().is_some_and(|writing| writing.work.is_done()) {
+            self.write_first_blocks()?;
         }
         loop {
-            if self.writing.is_none() && self.blocks.front().is_some_and(Deferred::is_done) {
-                return self.begin_writing().map(Some);
-            }
-            if self.blocks_under_way() == 0 || self.has_room_for_a_block() {
+            let can_write = self.writing.is_none() && self.prepared_blocks() > 0;
+            let may_prepare = !can_write || priority == Priority::Prepare;
+            if may_prepare && (self.blocks_under_way() == 0 || self.has_room_for_a_block()) {
                 break;
             }
-            self.write_first_block()?;
+            if can_write {
+                return self.begin_writing().map(Some);
+            }
+            self.write_first_blocks()?;
         }
         self.for_blocks.require(self.for_blocks.size().min(self.blocks_under_way() * BATCH_BYTES))?;
         if self.last_file.as_ref().is_some_and(Deferred::is_done) {
@@ -116,7 +143,12 @@ impl Appender {
     }
 
     fn blocks_under_way(&self) -> usize {
-        self.blocks.len() + usize::from(self.writing.is_some())
+        self.blocks.len() + self.writing.as_ref().map_or(0, |writing| writing.blocks)
+    }
+
+    /// How many could be written now.
+    fn prepared_blocks(&self) -> usize {
+        self.blocks.iter().take_while(|block| block.is_done()).count()
     }
 
     fn has_room_for_a_block(&mut self) -> bool {
@@ -124,7 +156,7 @@ impl Appender {
     }
 
     fn run_tasks(&mut self) -> Result<()> {
-        while let Some(task) = self.next_task()? {
+        while let Some(task) = self.next_task(Priority::Write)? {
             task();
         }
         Ok(())
@@ -132,7 +164,8 @@ impl Appender {
 
     /// No other block may be being written.
     fn begin_writing(&mut self) -> Result<Task> {
-        let block = self.blocks.pop_front().expect("there is a block").outcome()?;
+        let count = self.prepared_blocks().clamp(1, BLOCKS_PER_WAKEUP);
+        let mut blocks: Blocks = self.blocks.drain(..count).collect();
         let mut file = match self.file.take() {
             Some(file) => file,
             None => {
@@ -141,17 +174,26 @@ impl Appender {
                     .full_at(self.target.file_rows)
             }
         };
-        let (writing, task) = Deferred::new(move || file.write_prepared(&block).map(|()| file));
-        assert!(self.writing.replace(writing).is_none(), "blocks are written one at a time");
+        let (work, task) = Deferred::new(move || {
+            while let Some(block) = blocks.pop_front() {
+                file.write_prepared(&block.outcome()?)?;
+                if file.is_full() {
+                    break;
+                }
+            }
+            Ok((file, blocks))
+        });
+        assert!(self.writing.replace(Writing { blocks: count, work }).is_none(), "one task writes at a time");
         Ok(task)
     }
 
-    /// Returns once the oldest block that is under way has been written, by whomever.
-    fn write_first_block(&mut self) -> Result<()> {
+    /// Returns once the oldest block that is under way has been written, by whomever, and perhaps some more.
+    fn write_first_blocks(&mut self) -> Result<()> {
         if self.writing.is_none() {
             drop(self.begin_writing()?);
         }
-        let file = self.writing.take().expect("it has begun").outcome()?;
+        let (file, unwritten) = self.writing.take().expect("it has begun").work.outcome()?;
+        unwritten.into_iter().rev().for_each(|block| self.blocks.push_front(block));
         if self.file.insert(file).is_full() { self.end_file() } else { Ok(()) }
     }
 

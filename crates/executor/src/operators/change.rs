@@ -2,7 +2,7 @@
 //!
 //! A pipeline that writes has one worker, so that rows are stored in the order in which they came. That worker would have to
 //! make the rows, sort them, encode them and wait for the disk. So once many rows have come it starts assistants, and it then runs
-//! a task itself only while the change has no room for more rows.
+//! a task itself only while the change has no room for more rows. An assistant sleeps until there is a backlog.
 //!
 //! Invariant: after any call of a change has failed, no other is made. Every assistant has ended before the change is finished.
 
@@ -15,7 +15,7 @@ use model::{Batch, Result, Rule, Rules};
 use plan::physical::Node;
 use tokio::sync::{Mutex, Notify};
 
-use crate::operators::appender::Task;
+use crate::operators::appender::{Priority, Task};
 use crate::rowset::columns::positions;
 use crate::stream::{self, Rows};
 use crate::worker::scheduler::Spawner;
@@ -29,8 +29,12 @@ pub(super) trait Change: Send + 'static {
     /// Returns the rows that were changed.
     fn apply(&mut self, batch: Batch) -> Result<Batch>;
     /// Work that earlier rows have left, and that may run beside any other call.
-    fn next_task(&mut self) -> Result<Option<Task>> {
+    fn next_task(&mut self, _priority: Priority) -> Result<Option<Task>> {
         Ok(None)
+    }
+    /// Whether so much of that waits that an assistant should be woken.
+    fn has_backlog(&self) -> bool {
+        false
     }
     /// Whether it can take a batch without running its tasks first.
     fn has_room(&self) -> bool {
@@ -43,11 +47,18 @@ pub(super) trait Change: Send + 'static {
 /// An async lock, so that whoever waits for a turn leaves the thread to other queries.
 struct Turns<C>(Mutex<Result<C>>);
 
-impl<C> Turns<C> {
-    async fn take<T>(&self, call: impl FnOnce(&mut C) -> Result<T>) -> Result<T> {
+impl<C: Change> Turns<C> {
+    /// Wakes an assistant if the call leaves a backlog.
+    async fn take<T>(&self, signals: &Signals, call: impl FnOnce(&mut C) -> Result<T>) -> Result<T> {
         let mut turn = self.0.lock().await;
         let change = turn.as_mut().map_err(|error| error.clone())?;
-        memory::refusable(|| call(change)).inspect_err(|error| *turn = Err(error.clone()))
+        let outcome = memory::refusable(|| call(change)).inspect_err(|error| *turn = Err(error.clone()));
+        let has_backlog = turn.as_ref().is_ok_and(C::has_backlog);
+        drop(turn);
+        if has_backlog {
+            signals.may_have_tasks.notify_one();
+        }
+        outcome
     }
 }
 
@@ -73,9 +84,9 @@ impl Assistance {
     }
 }
 
-pub(super) fn run_change(
+pub(super) fn run_change<C: Change>(
     node: &Node,
-    change: impl Change,
+    change: C,
     assistance: Option<Assistance>,
     input: Vec<Rows>,
 ) -> Result<Vec<Rows>> {
@@ -96,21 +107,20 @@ pub(super) fn run_change(
                 if let Some(Assistance { spawner, .. }) = assistance.as_ref().filter(|it| it.is_due(rows_seen)) {
                     assistants.resize_with(MAX_ASSISTANTS, || spawner.spawn(assist(turns.clone(), signals.clone())));
                 }
-                while let Some(task) =
-                    turns.take(|change| if change.has_room() { Ok(None) } else { change.next_task() }).await?
-                {
+                let priority = if assistants.is_empty() { Priority::Write } else { Priority::Prepare };
+                let make_room = |change: &mut C| if change.has_room() { Ok(None) } else { change.next_task(priority) };
+                while let Some(task) = turns.take(&signals, make_room).await? {
                     memory::refusable(task);
                     output.still_working().await;
                 }
-                let changed = turns.take(|change| change.apply(batch)).await?;
-                signals.may_have_tasks.notify_one();
+                let changed = turns.take(&signals, |change| change.apply(batch)).await?;
                 output.emit(changed.project(&outputs)).await;
             }
             signals.has_input_ended.store(true, SeqCst);
             signals.may_have_tasks.notify_one();
             futures::future::try_join_all(assistants).await?;
             let is_last = Arc::into_inner(running).is_some();
-            while is_last && !turns.take(Change::finish).await? {
+            while is_last && !turns.take(&signals, Change::finish).await? {
                 output.still_working().await;
             }
             Ok(())
@@ -122,8 +132,7 @@ pub(super) fn run_change(
 async fn assist(turns: Arc<Turns<impl Change>>, signals: Arc<Signals>) -> Result<()> {
     while !signals.has_input_ended.load(SeqCst) {
         signals.may_have_tasks.notified().await;
-        while let Some(task) = turns.take(Change::next_task).await? {
-            signals.may_have_tasks.notify_one();
+        while let Some(task) = turns.take(&signals, |change| change.next_task(Priority::Write)).await? {
             memory::refusable(task);
             tokio::task::yield_now().await;
         }

@@ -20,7 +20,7 @@ use plan::physical::TableRef;
 use roaring::RoaringBitmap;
 
 use crate::operator::Setup;
-use crate::operators::appender::{Appender, Task};
+use crate::operators::appender::{Appender, Priority, Task};
 use crate::operators::change::Change;
 use crate::operators::sort::{Sorted, Sorter};
 use crate::operators::write::Target;
@@ -197,8 +197,12 @@ impl Change for TableWriter {
         self.open.iter().all(|file| file.appender.has_room())
     }
 
-    fn next_task(&mut self) -> Result<Option<Task>> {
-        self.open.iter_mut().find_map(|file| file.appender.next_task().transpose()).transpose()
+    fn has_backlog(&self) -> bool {
+        self.open.iter().any(|file| file.appender.has_backlog())
+    }
+
+    fn next_task(&mut self, priority: Priority) -> Result<Option<Task>> {
+        self.open.iter_mut().find_map(|file| file.appender.next_task(priority).transpose()).transpose()
     }
 
     fn finish(&mut self) -> Result<bool> {

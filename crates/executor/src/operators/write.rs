@@ -22,7 +22,7 @@ use roaring::RoaringBitmap;
 
 use crate::Tables;
 use crate::operator::Setup;
-use crate::operators::appender::Task;
+use crate::operators::appender::{Priority, Task};
 use crate::operators::change::{Assistance, Change, run_change};
 use crate::operators::rowwise::keep;
 use crate::operators::table_writer::TableWriter;
@@ -111,8 +111,12 @@ impl Change for Insertion {
         self.sink.has_room()
     }
 
-    fn next_task(&mut self) -> Result<Option<Task>> {
-        self.sink.next_task()
+    fn has_backlog(&self) -> bool {
+        self.sink.has_backlog()
+    }
+
+    fn next_task(&mut self, priority: Priority) -> Result<Option<Task>> {
+        self.sink.next_task(priority)
     }
 
     fn finish(&mut self) -> Result<bool> {

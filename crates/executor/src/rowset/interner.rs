@@ -2,7 +2,7 @@
 //!
 //! Each string has a 128-bit *tag*. Up to fifteen bytes, the tag is the string itself with its length, so the codes
 //! and flags that most text keys are cost one load and one comparison. So do most of sixteen bytes, such as uuids: those
-//! whose last byte is neither a length nor the mark of a hash. Any other string's tag is its hash.
+//! that end like neither a shorter string's tag nor a hash. Any other string's tag is its hash.
 
 use std::hint::select_unpredictable;
 use std::ops::Range;
@@ -33,10 +33,16 @@ fn spread(tag: u128) -> usize {
     mix(tag as u64 ^ mix((tag >> 64) as u64)) as usize
 }
 
+/// Whether sixteen bytes differ from every other string's tag. That of a string of under fifteen bytes has a zero before its length.
+#[inline(always)]
+fn is_own_tag([.., before_last, last]: [u8; 16]) -> bool {
+    (u16::from_le_bytes([last, before_last]) > 15) & (last != 15) & (last != 0xff)
+}
+
 #[inline(always)]
 fn tag_of(data: &[u8], span: Range<usize>) -> u128 {
     match (span.len(), data[span.start..].first_chunk::<16>()) {
-        (16, Some(&word @ [.., 16..=0xfe])) => u128::from_le_bytes(word),
+        (16, Some(&word)) if is_own_tag(word) => u128::from_le_bytes(word),
         (16.., _) => u128::from(TextHasher::new(0).hash_one(data, span)) | LONG,
         (length, Some(&word)) => u128::from_le_bytes(word) & MASKS[length] | (length as u128) << 120,
         (length, None) => {

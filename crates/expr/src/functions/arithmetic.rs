@@ -11,7 +11,7 @@ use crate::errors::out_of_range;
 use crate::numeric::division_by_zero;
 use crate::vector::Datum;
 use crate::vector::cell::Cell;
-use crate::vector::loops::{map, values, zip};
+use crate::vector::loops::{Native, map, values, zip};
 
 /// Each operator, for each of the integer types.
 macro_rules! with_integer_operators {
@@ -203,10 +203,7 @@ fn multiply(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 
 fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
-        [divisor] if args[1].is_scalar() && divisor > 1 => {
-            let reciprocal = Reciprocal::of(divisor);
-            map(&args[0], |a: T| (reciprocal.divide(a) as T, false))
-        }
+        [divisor] if args[1].is_scalar() && divisor > 1 => by_constant(&args[0], divisor, |_, quotient| quotient as T),
         _ => zip(&args[0], &args[1], |a: T, b: T| a.checked_div(b).map_or((0, true), |quotient| (quotient, false))),
     })
 }
@@ -214,11 +211,22 @@ fn divide(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
 fn remainder(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     by_width!(call, T => match *values::<T>(&args[1]) {
         [divisor] if args[1].is_scalar() && divisor > 1 => {
-            let reciprocal = Reciprocal::of(divisor);
-            map(&args[0], |a: T| (a - reciprocal.divide(a) as T * divisor, false))
+            by_constant(&args[0], divisor, |a, quotient| a - quotient as T * divisor)
         }
         _ => zip(&args[0], &args[1], |a: T, b: T| a.checked_rem(b).map_or((0, true), |rest| (rest, false))),
     })
+}
+
+/// What `result` makes of each dividend and its quotient. The divisor is above 1.
+fn by_constant<T: Native + Into<i64>>(dividends: &Datum, divisor: T, result: impl Fn(T, i64) -> T) -> Option<ArrayRef> {
+    let reciprocal = Reciprocal::of(divisor);
+    let are_small =
+        |numbers: &[T]| numbers.iter().fold(divisor.into(), |bits, &number| bits | number.into()) >> 31 == 0;
+    if values::<T>(dividends).chunks(256).all(are_small) {
+        map(dividends, |a: T| (result(a, reciprocal.divide_small(a.into() as u32)), false))
+    } else {
+        map(dividends, |a: T| (result(a, reciprocal.divide(a)), false))
+    }
 }
 
 /// Divides by a constant above 1 with one multiplication, as compilers do (Granlund and Montgomery, 1994).
@@ -233,6 +241,13 @@ impl Reciprocal {
         let divisor = divisor.into() as u64;
         let shift = (divisor - 1).ilog2();
         Self { multiplier: (1_u128 << (64 + shift)).div_ceil(divisor.into()) as u64, shift }
+    }
+
+    /// For a dividend and a divisor of at most 31 bits, half of the multiplier is enough. That product is vectorised.
+    #[inline]
+    fn divide_small(self, dividend: u32) -> i64 {
+        let multiplier = self.multiplier.div_ceil(1 << 32) as u32;
+        (((u64::from(dividend) * u64::from(multiplier)) >> (32 + self.shift)) as u32).into()
     }
 
     #[inline]

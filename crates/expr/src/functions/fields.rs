@@ -272,8 +272,14 @@ fn extract_all(call: &Call, args: &[Datum]) -> Option<ArrayRef> {
     let dates = match (call.argument_types[1], unit) {
         (Date, _) => values.clone(),
         (Interval, Unit::Epoch) => {
-            return map(values, |interval: IntervalMonthDayNano| {
-                (interval_epoch(model::Interval::unpack(interval)), false)
+            // A difference of timestamps has no months, and needs no arithmetic in 128 bits.
+            let without_months = map(values, |interval: IntervalMonthDayNano| {
+                let model::Interval { months, days, micros } = model::Interval::unpack(interval);
+                let (of_days, is_too_long) = i64::from(days).overflowing_mul(DAY);
+                (i128::from(of_days) + i128::from(micros), is_too_long | (months != 0))
+            });
+            return without_months.or_else(|| {
+                map(values, |interval: IntervalMonthDayNano| (interval_epoch(model::Interval::unpack(interval)), false))
             });
         }
         (Interval, _) => return None,

@@ -12,11 +12,12 @@ use std::hint::select_unpredictable;
 use arrow::array::{Array, ArrayRef, BinaryArray, UInt32Array};
 use arrow::buffer::{NullBuffer, ScalarBuffer};
 use model::dictionary::TextDictionary;
+use model::strings::FlatStrings;
 use model::{Batch, Layout, Result};
 
 use crate::rowset::key::{as_bytes, hash_keys, key_words, nulls_of, numeric_keys};
 use crate::rowset::spool::compact;
-use crate::rowset::{prefetch, short_text};
+use crate::rowset::{CACHED_ROWS, prefetch, short_text};
 
 const LOOKAHEAD: usize = 16;
 /// It differs from the seeds by which rows were put into buckets.
@@ -87,11 +88,7 @@ impl KeyRows {
         let places: Vec<_> = known_rows.iter().map(|&row| self.places[ids[row as usize] as usize]).collect();
         let mut collisions = Vec::new();
         for (given, chunks) in given.iter().zip(&self.columns) {
-            for (&row, place) in known_rows.iter().zip(&places) {
-                if !given.equals(row as usize, &chunks[place.chunk as usize], place.row as usize) {
-                    collisions.push(row);
-                }
-            }
+            given.find_unequal(&known_rows, chunks, &places, &mut collisions);
         }
         collisions.sort_unstable();
         collisions.dedup();
@@ -244,6 +241,43 @@ impl Comparable {
         };
         let is_null = self.is_null(row);
         (is_null == other.is_null(other_row)) & (is_null | are_equal)
+    }
+
+    /// Appends those of `rows` whose values differ from the ones at their `places` in `chunks`. It may add some NULLs that do not.
+    fn find_unequal(&self, rows: &[u32], chunks: &[Self], places: &[Place], unequal: &mut Vec<u32>) {
+        let Some((own, others)) = self.as_flat().zip(chunks.iter().map(Self::as_flat).collect::<Option<Vec<_>>>())
+        else {
+            let differs = |(row, place): &(&u32, &Place)| {
+                !self.equals(**row as usize, &chunks[place.chunk as usize], place.row as usize)
+            };
+            return unequal.extend(rows.iter().zip(places).filter(differs).map(|(row, _)| row));
+        };
+        let mut spans = [const { 0..0 }; CACHED_ROWS];
+        for (rows, places) in rows.chunks(CACHED_ROWS).zip(places.chunks(CACHED_ROWS)) {
+            // Fetched in a pass of their own, so that the cache misses overlap.
+            for (span, place) in spans.iter_mut().zip(places) {
+                let chunk = &others[place.chunk as usize];
+                *span = chunk.span(place.row as usize);
+                prefetch(chunk.bytes(), span.start);
+                prefetch(chunk.bytes(), span.end);
+            }
+            for ((&row, place), span) in rows.iter().zip(places).zip(&spans) {
+                let other = others[place.chunk as usize].bytes();
+                if !short_text::are_equal(own.bytes(), own.span(row as usize), other, span.clone()) {
+                    unequal.push(row);
+                }
+            }
+        }
+        if self.nulls.is_some() || chunks.iter().any(|chunk| chunk.nulls.is_some()) {
+            let differs = |(row, place): &(&u32, &Place)| {
+                self.is_null(**row as usize) != chunks[place.chunk as usize].is_null(place.row as usize)
+            };
+            unequal.extend(rows.iter().zip(places).filter(differs).map(|(row, _)| row));
+        }
+    }
+
+    fn as_flat(&self) -> Option<FlatStrings<'_>> {
+        if let Values::Strings(strings, None) = &self.values { Some(FlatStrings::of(strings)) } else { None }
     }
 
     /// The most that it holds besides its array.

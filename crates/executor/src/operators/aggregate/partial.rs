@@ -65,7 +65,6 @@ pub struct Partial {
     input: VecDeque<Batch>,
     output: VecDeque<Batch>,
     rows_seen: usize,
-    rows_in_table: usize,
     rows_to_bypass: usize,
     bypass_factor: usize,
 }
@@ -86,7 +85,6 @@ impl Partial {
             input,
             output,
             rows_seen: 0,
-            rows_in_table: 0,
             rows_to_bypass: 0,
             bypass_factor: MIN_BYPASS_FACTOR,
         })
@@ -101,7 +99,6 @@ impl Partial {
         }
         let before = self.table.groups();
         self.table.update(batch)?;
-        self.rows_in_table += batch.rows();
         // Common keys are among the first groups, and clustered keys repeat among the last. Neither says how many there
         // are in all, or that a larger table would find more.
         let typical = before / 2..before - before / 8;
@@ -110,8 +107,8 @@ impl Partial {
             || has_strings && before >= MIN_JUDGED_GROUPS && self.table.held_bytes() >= CACHED_BYTES;
         let is_stale = has_left_cache
             && self.table.rows_in(typical.clone()) * self.groups_worth_holding() < batch.rows() * typical.len();
-        if is_stale || !self.table.may_keep(self.sharers)? {
-            let rows = std::mem::take(&mut self.rows_in_table);
+        if is_stale || !self.table.may_keep(self.sharers)? || self.table.would_rather_code() {
+            let rows = self.table.rows();
             // A table that left the cache costs about as much as moving a row does. One that did not is worth a smaller
             // saving, which is often all in a few frequent groups that would otherwise burden one segment.
             // Strings cost as much to group as to move in either case, so only those frequent groups count.
@@ -132,7 +129,7 @@ impl Partial {
     fn groups_worth_holding(&self) -> usize {
         // If the estimate has been passed, there may well be as many again.
         let rows_to_come = self.aggregation.expected_rows.saturating_sub(self.rows_seen).max(self.rows_seen);
-        let rows = self.rows_in_table + rows_to_come;
+        let rows = self.table.rows() + rows_to_come;
         let most = match self.destination {
             Destination::Downstream => MAX_GROUPS,
             Destination::Buckets => most_groups_before_buckets(rows),

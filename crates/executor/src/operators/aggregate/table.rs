@@ -30,6 +30,8 @@ const MAX_TABLE_BYTES: usize = 256 << 20;
 /// Keys are no longer coded after a table that had this many groups, and in some key a string for every few of them.
 const MIN_UNCODED_GROUPS: usize = 256;
 const MAX_GROUPS_PER_STRING: usize = 4;
+/// Coding costs more for each group and less for each row, so it pays where groups have more rows than this.
+const MAX_ROWS_PER_UNCODED_GROUP: usize = 6;
 
 /// An aggregate, and where its inputs are in a batch.
 #[derive(Clone, Copy)]
@@ -98,6 +100,8 @@ pub struct Table {
     original_keys: Vec<usize>,
     /// The group of each row of the last batch.
     ids: Vec<u32>,
+    /// How many have been added since the last drain.
+    rows: usize,
     memory: Account,
     reservation: Reservation,
     /// What it may hold even if it is lent nothing.
@@ -129,6 +133,7 @@ impl Table {
             key_rows: None,
             rules: setup.context.rules.clone(),
             ids: Vec::new(),
+            rows: 0,
             memory: setup.memory.clone(),
             reservation: setup.memory.reservation(),
             floor: MIN_TABLE_BYTES,
@@ -146,6 +151,20 @@ impl Table {
             Some(key_rows) => key_rows.count(),
             None => self.groups.count(),
         }
+    }
+
+    /// How many have been added since the last drain.
+    pub fn rows(&self) -> usize {
+        self.rows
+    }
+
+    /// Whether it has left its keys uncoded, and would code them after a drain.
+    pub fn would_rather_code(&self) -> bool {
+        self.key_rows.is_some() && self.has_large_groups()
+    }
+
+    fn has_large_groups(&self) -> bool {
+        self.rows > MAX_ROWS_PER_UNCODED_GROUP * self.groups()
     }
 
     /// The group of each row of the last batch, if there are keys.
@@ -176,6 +195,7 @@ impl Table {
     /// Adds one of the [`Table::pieces`].
     pub fn update(&mut self, batch: &Batch) -> Result<()> {
         let keys = &batch.columns()[..self.keys];
+        self.rows += batch.rows();
         match &mut self.key_rows {
             _ if keys.is_empty() => {}
             Some(key_rows) => key_rows.assign(&Batch::new(keys.to_vec(), batch.rows()), &mut self.ids)?,
@@ -227,6 +247,8 @@ impl Table {
     /// Takes the groups out, and leaves the table empty. They stay on its account until it is next accounted for.
     pub fn drain(&mut self) -> Result<VecDeque<Batch>> {
         let groups = self.groups();
+        let has_many_small_groups = groups >= MIN_UNCODED_GROUPS && !self.has_large_groups();
+        self.rows = 0;
         let mut results = self.accumulators.finish(groups)?;
         self.given.fill(Given::default());
         let originals = results.split_off(results.len() - self.original_keys.len());
@@ -241,7 +263,7 @@ impl Table {
         };
         let expected = if self.is_short_of_memory { groups / 2 } else { groups };
         let leaves_keys_uncoded =
-            has_distinct_strings && groups >= MIN_UNCODED_GROUPS && self.rules.try_fire(Rule::UncodedGroupKeys);
+            has_distinct_strings && has_many_small_groups && self.rules.try_fire(Rule::UncodedGroupKeys);
         self.groups.expected = expected;
         self.key_rows = leaves_keys_uncoded.then(|| KeyRows::expecting(expected));
 

@@ -38,18 +38,20 @@ impl Spans {
     fn partitions(tape: &Tape, rows: Range<usize>) -> Self {
         // Whole strides are written, and the excess overwritten, because a loop of varying length is mispredicted.
         const STRIDE: usize = 16;
-        let mut starts = vec![0; rows.len() + STRIDE];
-        let mut ends = vec![0; rows.len() + STRIDE];
+        let mut starts = vec![0; rows.len()];
+        let mut ends = vec![0; rows.len()];
+        let fill = |rest: &mut [usize], value| match rest.first_chunk_mut::<STRIDE>() {
+            Some(stride) => *stride = [value; STRIDE],
+            None => rest.fill(value),
+        };
         let mut filled = 0;
         for (_, partition, count) in tape.partitions_in(rows) {
             for at in (filled..filled + count).step_by(STRIDE) {
-                starts[at..][..STRIDE].fill(partition.start);
-                ends[at..][..STRIDE].fill(partition.end);
+                fill(&mut starts[at..], partition.start);
+                fill(&mut ends[at..], partition.end);
             }
             filled += count;
         }
-        starts.truncate(filled);
-        ends.truncate(filled);
         Self { starts, ends }
     }
 }
