@@ -174,6 +174,15 @@ mod tests {
     use super::*;
 
     #[test]
+    fn runs_are_found_across_the_ends_of_words() {
+        for rows in 1..200 {
+            let values: Vec<usize> = (0..rows).map(|row| row * row / 300).collect();
+            let expected = BooleanBuffer::collect_bool(rows, |row| row == 0 || values[row] != values[row - 1]);
+            assert_eq!(run_starts(&values), expected);
+        }
+    }
+
+    #[test]
     fn masks_of_any_length_and_offset_are_read_as_one_bit_at_a_time() {
         let all = BooleanBuffer::collect_bool(300, |row| row * row % 7 < 3);
         for (offset, rows) in [(0, 1), (3, 31), (5, 33), (8, 64), (13, 97), (70, 230)] {

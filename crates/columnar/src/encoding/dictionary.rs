@@ -411,3 +411,17 @@ impl Dictionary<'_> {
         }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_uuids_code_is_checked_unless_its_row_is_null() {
+        let entries = [[1; UUID_BYTES], [2; UUID_BYTES]];
+        let codes = UInt32Array::new(vec![1, 99, 0].into(), Some(vec![true, false, true].into()));
+        let expected = arrow::array::BinaryArray::from_iter([Some(entries[1]), None, Some(entries[0])]);
+        assert_eq!(*look_up_uuids(&entries, &codes).unwrap(), expected);
+        assert!(look_up_uuids(&entries, &UInt32Array::from(vec![0, 2])).is_none());
+    }
+}

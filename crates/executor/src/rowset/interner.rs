@@ -195,3 +195,17 @@ impl Interner {
         code
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sixteen_bytes_that_spell_another_strings_tag_get_a_code_of_their_own() {
+        let strings = (0..20).flat_map(|length| [vec![7; length], vec![0; length + 1]]);
+        let pairs = strings.map(|string| [tag_of(&string, 0..string.len()).to_le_bytes().to_vec(), string]);
+        for pair in pairs.filter(|[tag, string]| tag != string) {
+            assert_eq!(Interner::default().intern_all(&BinaryArray::from_iter_values(&pair)), [1, 2], "{pair:?}");
+        }
+    }
+}

@@ -258,3 +258,21 @@ impl Reciprocal {
         if dividend < 0 { -magnitude } else { magnitude }
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn half_a_reciprocal_divides_numbers_of_31_bits_exactly() {
+        const MAX: u32 = i32::MAX as u32;
+        let near_powers = (2..31).flat_map(|bits| [(1 << bits) - 1, 1 << bits, (1 << bits) + 1]);
+        for divisor in (2..2000).chain(near_powers).chain([MAX - 1, MAX]) {
+            // The error is greatest just below the last multiple.
+            let last = MAX / divisor * divisor;
+            for dividend in [0, divisor - 1, divisor, last - 1, last, MAX] {
+                assert_eq!(Reciprocal::of(divisor).divide_small(dividend), i64::from(dividend / divisor));
+            }
+        }
+    }
+}
