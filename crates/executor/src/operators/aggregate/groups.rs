@@ -48,15 +48,20 @@ impl Default for Stride {
 impl Stride {
     /// The greatest that divides the distance of each of the codes from `least`.
     fn common_to(codes: impl Iterator<Item = i64>, least: i64) -> Self {
-        let mut stride = 0;
-        for code in codes {
-            stride = num_integer::gcd(stride, code.abs_diff(least));
-            if stride == 1 {
-                break;
-            }
+        let mut distances = codes.map(|code| code.abs_diff(least));
+        let mut length = distances.find(|&distance| distance != 0).unwrap_or(1);
+        while length > 1 {
+            let stride = Self::of(length);
+            let max_quotient = u64::MAX / length;
+            let Some(other) = distances.find(|&distance| stride.divide(distance) > max_quotient) else { return stride };
+            length = num_integer::gcd(length, other);
         }
-        let twos = stride.max(1).trailing_zeros();
-        let odd = stride.max(1) >> twos;
+        Self::default()
+    }
+
+    fn of(length: u64) -> Self {
+        let twos = length.trailing_zeros();
+        let odd = length >> twos;
         // Each of Newton's steps doubles the number of right bits, of which an odd number itself has three.
         let inverse = (0..5).fold(odd, |guess, _| guess.wrapping_mul(2u64.wrapping_sub(odd.wrapping_mul(guess))));
         Self { twos, odd, inverse }
