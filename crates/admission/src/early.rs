@@ -110,8 +110,9 @@ impl<T> Queue<T> {
 
     fn reason_to_start_early(&self, demand: &Demand, tally: &Tally) -> Option<Reason> {
         match demand {
-            _ if demand.is_probe || demand.is_memory_retry || self.lane(demand) != Lane::Long => None,
+            _ if demand.is_probe || demand.is_memory_retry || demand.is_load => None,
             Demand { is_write: true, .. } => Some(Reason::Write),
+            _ if self.lane(demand) == Lane::Short => None,
             Demand { shape: None, .. } => None,
             Demand { work, .. } if *work < self.workload.short_work() => Some(Reason::Short),
             // Queries that have not ended have not been measured, but their ages say enough.

@@ -26,6 +26,7 @@ const CACHE_BYTES: usize = 16 << 20;
 const SMALL_FOOTER_BYTES: u32 = 16 << 10;
 /// Fewer entries take no less room when they are packed.
 const MIN_PACKED_BLOCKS: usize = 4;
+const SAMPLED_BLOCKS: usize = 8;
 
 pub(crate) struct Footer {
     /// The first row of each block, and then the number of rows.
@@ -69,6 +70,16 @@ pub(crate) struct ColumnIndex {
 impl ColumnIndex {
     pub fn paged_dictionary(&self, block: u32) -> Option<&PagedDictionary> {
         self.paged_dictionaries.iter().find(|dictionary| block < dictionary.end_block)
+    }
+
+    pub fn bytes_of(&self, blocks: impl IntoIterator<Item = u32>) -> u64 {
+        blocks.into_iter().map(|block| u64::from(self.blocks[block as usize].extent.length)).sum()
+    }
+
+    /// Estimated from a few blocks.
+    pub fn mean_block_bytes(&self) -> u64 {
+        let sample = (0..self.blocks.len() as u32).step_by(self.blocks.len().div_ceil(SAMPLED_BLOCKS).max(1));
+        self.bytes_of(sample.clone()) / sample.len().max(1) as u64
     }
 
     /// The extents of everything but the blocks.

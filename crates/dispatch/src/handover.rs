@@ -24,6 +24,9 @@ const RESTART_FACTOR: u32 = 2;
 const MIN_SAVING: Duration = Duration::from_secs(5);
 /// Over a shorter time, even hosts often seem to differ by twice.
 const MIN_OBSERVATION: Duration = Duration::from_secs(4);
+/// The same when tables do not fit in the page cache. For many seconds, a scan's speed then shows only what happened to be
+/// cached, and its place in the queue for the disk.
+const MIN_OBSERVATION_FROM_DISK: Duration = Duration::from_secs(60);
 
 /// The hosts of a segment's copies, and which of them is reading.
 #[derive(Clone, Copy, PartialEq)]
@@ -68,7 +71,7 @@ impl Handovers {
 
     /// Returns whether the attempt should be given up for one that reads [`Handovers::mirrors`].
     pub fn consider(&mut self, progress: &RoundProgress, mut copies: Vec<Copies>, is_cache_short: bool) -> bool {
-        if progress.observed < MIN_OBSERVATION {
+        if progress.observed < least_observation(is_cache_short) {
             return false;
         }
         // If the leader did not grant the last wish, it would not grant the same again.
@@ -127,6 +130,10 @@ impl Handovers {
     }
 }
 
+fn least_observation(is_cache_short: bool) -> Duration {
+    if is_cache_short { MIN_OBSERVATION_FROM_DISK } else { MIN_OBSERVATION }
+}
+
 fn mirrors_of(copies: &[Copies]) -> Vec<SegmentId> {
     (0..).map(SegmentId).zip(copies).filter(|(_, copies)| copies.is_on_mirror).map(|(segment, _)| segment).collect()
 }
@@ -154,10 +161,10 @@ mod tests {
         let progress = RoundProgress {
             scans: copies.iter().map(scan).collect(),
             preparation: Duration::from_secs(build_seconds),
-            observed: MIN_OBSERVATION,
+            observed: least_observation(is_cache_short),
         };
         let mut handovers = Handovers::default();
-        let glimpse = RoundProgress { observed: MIN_OBSERVATION / 2, ..progress.clone() };
+        let glimpse = RoundProgress { observed: progress.observed / 2, ..progress.clone() };
         assert!(!handovers.consider(&glimpse, copies.clone(), is_cache_short), "a moment's speeds move nothing");
         let is_worthwhile = handovers.consider(&progress, copies.clone(), is_cache_short);
         assert!(!handovers.consider(&progress, copies, is_cache_short), "a wish that was not granted is not repeated");

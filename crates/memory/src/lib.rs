@@ -82,7 +82,7 @@ pub use preemption::{
 };
 pub use read_queue::{PendingReads, REQUEST_BYTES, disk_backlog, is_ready_to_read};
 pub use refusal::{refusable, sharing_state};
-pub use request_cost::{is_disk_congested, request_cost_bytes};
+pub use request_cost::{USUAL_REQUEST_COST_BYTES, is_disk_congested, request_cost_bytes};
 pub use service::Service;
 pub use spill::{SpillBlocks, SpillFile, SpillPages, SpillQueue, SpillReader, SpillWriter};
 pub use spill_quota::KEPT_FOR_LOGS_BYTES;

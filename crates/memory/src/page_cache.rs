@@ -15,7 +15,9 @@ use nix::libc;
 use nix::sys::resource::{UsageWho, getrusage};
 
 use crate::disk_traffic::{self, SECTOR_BYTES};
-use crate::{DiskWork, Global, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched};
+use crate::{
+    DiskWork, Global, REQUEST_BYTES, is_ready_to_read, request_cost_bytes, time_waited_for_disk, wait_for_disk, watched,
+};
 
 /// The kernel cuts a hint short at the device's largest request, which is at least this.
 const SAFE_HINT_BYTES: u64 = 128 << 10;
@@ -39,13 +41,20 @@ pub(crate) static PAGE_BYTES: Global<u64> =
 pub struct FileRange {
     pub(crate) file: Arc<File>,
     pub(crate) bytes: Range<u64>,
-    /// Parts that are read only because that saves a request, and are not to stay cached.
+    /// Parts that are read only because that saves a request, and are not to stay cached. They ascend.
     gaps: Option<Arc<[Range<u64>]>>,
+    /// How many cached bytes are worth reading again to save a request.
+    request_cost: u32,
 }
 
 impl FileRange {
     pub fn new(file: Arc<File>, bytes: Range<u64>) -> Self {
-        Self { file, bytes, gaps: None }
+        Self { file, bytes, gaps: None, request_cost: request_cost_bytes() }
+    }
+
+    #[must_use]
+    pub fn with_request_cost(self, request_cost: u32) -> Self {
+        Self { request_cost, ..self }
     }
 
     #[must_use]
@@ -100,14 +109,45 @@ impl FileRange {
         }
     }
 
-    /// The whole pages of those of its gaps of which nothing is cached.
-    pub(crate) fn cold_gaps(&self) -> Vec<FileRange> {
-        let pages_of = |gap: &Range<u64>| {
-            let end = gap.end.min(self.bytes.end);
-            gap.start.max(self.bytes.start).next_multiple_of(*PAGE_BYTES)..end - end % *PAGE_BYTES
+    /// Returns the stretch from the first page that is needed and missing to the last, and the missing pages of the gaps in that.
+    pub(crate) fn missing_part(&self) -> Option<(FileRange, Vec<FileRange>)> {
+        let is_cached = match self.missing_pages() {
+            0 => return None,
+            missing if missing < self.pages() => self.resident_pages(),
+            _ => None,
         };
-        let gaps = self.gaps.iter().flat_map(|gaps| gaps.iter().map(pages_of)).filter(|gap| !gap.is_empty());
-        gaps.map(|gap| self.with_bytes(gap)).filter(|gap| gap.cached_bytes() == 0).collect()
+        let first = self.bytes.start / *PAGE_BYTES;
+        let is_missing = |page: &u64| is_cached.as_ref().is_none_or(|flags| !flags[(page - first) as usize]);
+        let missing: Vec<u64> = (first..first + self.pages()).filter(is_missing).collect();
+        let stretch = |pages: &[u64]| {
+            let end = (pages[pages.len() - 1] + 1) * *PAGE_BYTES;
+            self.with_bytes(self.bytes.start.max(pages[0] * *PAGE_BYTES)..self.bytes.end.min(end))
+        };
+        let is_needed = |page: &u64| !self.is_in_a_gap(&(page * *PAGE_BYTES..(page + 1) * *PAGE_BYTES));
+        let missing = &missing[missing.iter().position(is_needed)?..=missing.iter().rposition(is_needed)?];
+        let runs = missing.split(is_needed).flat_map(|pages| pages.chunk_by(|page, next| page + 1 == *next));
+        Some((stretch(missing), runs.map(stretch).collect()))
+    }
+
+    /// Whether it has any of the other's bytes, but for its gaps.
+    pub(crate) fn needs(&self, other: &FileRange) -> bool {
+        let common = self.bytes.start.max(other.bytes.start)..self.bytes.end.min(other.bytes.end);
+        self.overlaps(other) && !self.is_in_a_gap(&common)
+    }
+
+    fn is_in_a_gap(&self, bytes: &Range<u64>) -> bool {
+        let gaps = self.gaps.as_deref().unwrap_or_default();
+        gaps.get(gaps.partition_point(|gap| gap.end < bytes.end)).is_some_and(|gap| gap.start <= bytes.start)
+    }
+
+    /// What a request for it costs the disk, in bytes.
+    pub(crate) fn cost(&self) -> u64 {
+        self.length() + u64::from(self.request_cost)
+    }
+
+    /// The same, as a share of what the largest request costs.
+    pub(crate) fn relative_cost(&self) -> f64 {
+        self.cost() as f64 / (REQUEST_BYTES + u64::from(self.request_cost)) as f64
     }
 
     /// Drops the short runs of cached pages that lie between missing ones, since the kernel would end a request at each.
@@ -117,7 +157,7 @@ impl FileRange {
         let is_partly_cached = self.count_cached_pages().is_none_or(|cached| (1..self.pages()).contains(&cached));
         let Some(flags) = is_partly_cached.then(|| self.resident_pages()).flatten() else { return };
         let first = self.bytes.start / *PAGE_BYTES;
-        for pages in islands(&flags, (u64::from(request_cost_bytes()) / *PAGE_BYTES) as usize) {
+        for pages in islands(&flags, (u64::from(self.request_cost) / *PAGE_BYTES) as usize) {
             let offset = |page: usize| (first + page as u64) * *PAGE_BYTES;
             self.with_bytes(offset(pages.start)..offset(pages.end)).evict();
         }
@@ -266,6 +306,21 @@ pub(crate) mod tests {
         assert_eq!(whole.cached_bytes(), part.length());
         read_exact_at(&whole.file, &mut vec![0; 1 << 19], 1 << 20).unwrap();
         assert_eq!(whole.count_resident_pages(), Some(part.pages()));
+    }
+
+    #[test]
+    fn a_request_shrinks_to_what_is_still_needed_and_missing() {
+        let Some(whole) = cold_file(40 * *PAGE_BYTES) else { return };
+        let pages = |pages: Range<u64>| pages.start * *PAGE_BYTES..pages.end * *PAGE_BYTES;
+        let request = whole.with_gaps(&[5..10, 15..25, 30..35].map(pages));
+        let missing_after = |loaded: Range<u64>| {
+            request.with_bytes(pages(loaded)).load();
+            let (part, gaps) = request.missing_part()?;
+            Some((part.bytes, Vec::from_iter(gaps.into_iter().map(|gap| gap.bytes))))
+        };
+        assert_eq!(missing_after(35..40), Some((pages(0..30), vec![pages(5..10), pages(15..25)])));
+        assert_eq!(missing_after(0..18), Some((pages(25..30), Vec::new())));
+        assert_eq!(missing_after(25..30), None);
     }
 
     #[test]

@@ -33,9 +33,8 @@ use crate::{
 /// Many devices take 128 pieces of memory in one request, and cached pages are scattered. More would be split anyway.
 pub const REQUEST_BYTES: u64 = 512 << 10;
 const OLDEST_EVERY: u64 = 4;
-/// What a flow is charged for a request, and again for each [`BYTES_AS_DEAR_AS_A_REQUEST`] in it.
-const REQUEST_COST: Duration = Duration::from_millis(2);
-const BYTES_AS_DEAR_AS_A_REQUEST: f64 = (128 << 10) as f64;
+/// What a flow is charged for the largest request.
+const FULL_CHARGE: Duration = Duration::from_millis(10);
 const MIN_DEPTH: f64 = 2.0;
 const MAX_DEPTH: f64 = 32.0;
 /// An idle disk of any kind answers sooner, so a slower request has waited behind others.
@@ -94,9 +93,18 @@ impl Progress {
 impl Account {
     /// Asks for some ranges to be brought into the page cache, in this order.
     pub fn read_ahead(&self, ranges: &[FileRange]) -> PendingReads {
+        self.submit_reads(ranges, |cost| self.rank_with(cost))
+    }
+
+    /// The same for ranges that were evicted while it waited for others. They are urgent, or those would be evicted in turn.
+    pub fn read_again(&self, ranges: &[FileRange]) -> PendingReads {
+        self.submit_reads(ranges, |_| self.rank_with(0) / OVERTAKING_FACTOR)
+    }
+
+    fn submit_reads(&self, ranges: &[FileRange], rank_of_cost: impl FnOnce(u64) -> u64) -> PendingReads {
         charge_to_process(|| {
             let requests: VecDeque<_> = ranges.iter().flat_map(cut_into_requests).collect();
-            let rank = self.rank_with(ranges.iter().map(|range| range.length() - range.cached_bytes()).sum());
+            let rank = rank_of_cost(requests.iter().filter(|range| !range.is_cached()).map(FileRange::cost).sum());
             if requests.is_empty() {
                 return PendingReads { number: 0, progress: Arc::default() };
             }
@@ -198,12 +206,20 @@ impl Drop for PendingReads {
 }
 
 struct Batch {
-    /// By the bytes that its query had missed, with these.
+    /// By what its query's requests have cost, with these.
     rank: u64,
+    /// Whether its turn has come. Only a far shorter query then interrupts it, since its first pages would not wait.
+    has_begun: bool,
     flow: Flow,
     service: Arc<Service>,
     requests: VecDeque<FileRange>,
     progress: Arc<Progress>,
+}
+
+impl Batch {
+    fn key(&self, number: u64) -> (u64, u64) {
+        (if self.has_begun { self.rank / OVERTAKING_FACTOR } else { self.rank }, number)
+    }
 }
 
 struct Request {
@@ -212,6 +228,8 @@ struct Request {
     rank: u64,
     flow: Flow,
     service: Arc<Service>,
+    /// The requests of other batches that wait for it.
+    sharers: Vec<FileRange>,
     /// Of each batch that needs some of its bytes.
     waiting: Vec<Arc<Progress>>,
 }
@@ -225,8 +243,8 @@ struct Queue {
     batches_submitted: u64,
     under_way: Vec<Request>,
     requests_begun: u64,
-    /// How many have begun since the last one of the batch that was then the oldest.
-    since_the_oldest: u64,
+    /// The relative cost of those that have begun since the last one of the batch that was then the oldest.
+    since_the_oldest: f64,
     depth: Depth,
     threads: usize,
 }
@@ -237,17 +255,20 @@ impl Queue {
         let number = self.batches_submitted;
         let progress = Arc::<Progress>::default();
         progress.add(requests.len());
-        self.insert(number, Batch { rank, flow: service.flow(), service, requests, progress: progress.clone() });
+        self.insert(
+            number,
+            Batch { rank, has_begun: false, flow: service.flow(), service, requests, progress: progress.clone() },
+        );
         PendingReads { number, progress }
     }
 
     fn insert(&mut self, number: u64, batch: Batch) {
-        self.by_rank.push(batch.flow, (batch.rank, number), ());
+        self.by_rank.push(batch.flow, batch.key(number), ());
         self.batches.insert(number, batch);
     }
 
     fn withdraw(&mut self, number: u64) -> Option<Batch> {
-        self.batches.remove(&number).inspect(|batch| self.by_rank.remove(batch.flow, (batch.rank, number)))
+        self.batches.remove(&number).inspect(|batch| self.by_rank.remove(batch.flow, batch.key(number)))
     }
 
     fn has_room_at(&self, flow: Flow, rank: u64) -> bool {
@@ -256,21 +277,28 @@ impl Queue {
         requests.nth(self.depth.limit()).is_none()
     }
 
+    /// Whether another request may be under way, if the depth is so much greater. A small one takes only its share of a place.
+    fn has_place(&self, extra: usize) -> bool {
+        let taken: f64 = self.under_way.iter().map(|request| request.range.relative_cost()).sum();
+        (taken.round() as usize) < self.depth.limit() + extra && self.under_way.len() < MAX_DEPTH as usize + extra
+    }
+
     /// The batch whose next request may begin now.
     fn next_batch(&self) -> Option<u64> {
         let head = self.by_rank.head()?;
         let (rank, least) = head.key;
-        if self.under_way.len() < self.depth.limit() {
-            let is_for_the_oldest = self.since_the_oldest + 1 >= OLDEST_EVERY;
+        let since_the_oldest = self.since_the_oldest.round() as u64;
+        if self.has_place(0) {
+            let is_for_the_oldest = since_the_oldest + 1 >= OLDEST_EVERY;
             return if is_for_the_oldest { self.batches.keys().next().copied() } else { Some(least) };
         }
         // Without the first limit, a stream of short queries could keep the depth exceeded, and starve the rest.
-        let is_overtaking = self.since_the_oldest < OLDEST_EVERY * OLDEST_EVERY
+        let is_overtaking = since_the_oldest < OLDEST_EVERY * OLDEST_EVERY
             && self
                 .under_way
                 .iter()
                 .any(|request| request.rank / OVERTAKING_FACTOR >= rank || request.flow.class > head.flow.class);
-        (is_overtaking && self.under_way.len() < self.depth.limit() + OVERTAKING_REQUESTS).then_some(least)
+        (is_overtaking && self.has_place(OVERTAKING_REQUESTS)).then_some(least)
     }
 
     /// Returns the serial number and the range of a request that is now under way.
@@ -278,9 +306,11 @@ impl Queue {
         loop {
             let number = self.next_batch()?;
             let is_oldest = self.batches.keys().next() == Some(&number);
-            let batch = self.batches.get_mut(&number)?;
+            let is_first = self.by_rank.head().is_some_and(|head| head.key.1 == number);
+            let mut batch = self.withdraw(number)?;
+            batch.has_begun |= is_first;
             let range = batch.requests.pop_front()?;
-            let Batch { rank, flow, .. } = *batch;
+            let Batch { rank, flow, .. } = batch;
             let service = batch.service.clone();
             let progress = batch.progress.clone();
             let earlier = self.under_way.iter_mut().find(|request| request.range.overlaps(&range));
@@ -292,23 +322,25 @@ impl Queue {
                     batch.requests.push_front(range.with_bytes(part));
                     progress.add(1);
                 }
+                earlier.sharers.push(range.clone());
                 earlier.waiting.push(progress.clone());
             }
-            if batch.requests.is_empty() {
-                self.withdraw(number);
+            if !batch.requests.is_empty() {
+                self.insert(number, batch);
             }
             if !is_shared {
                 self.requests_begun += 1;
-                self.since_the_oldest = if is_oldest { 0 } else { self.since_the_oldest + 1 };
+                let cost = range.relative_cost();
+                self.since_the_oldest = if is_oldest { 0.0 } else { self.since_the_oldest + cost };
                 let serial = self.requests_begun;
-                self.by_rank
-                    .charge(flow, REQUEST_COST.mul_f64(1.0 + range.length() as f64 / BYTES_AS_DEAR_AS_A_REQUEST));
+                self.by_rank.charge(flow, FULL_CHARGE.mul_f64(cost));
                 self.under_way.push(Request {
                     serial,
                     range: range.clone(),
                     rank,
                     flow,
                     service,
+                    sharers: Vec::new(),
                     waiting: vec![progress],
                 });
                 return Some((serial, range));
@@ -316,14 +348,15 @@ impl Queue {
         }
     }
 
-    fn is_shared(&self, serial: u64) -> bool {
-        self.under_way.iter().any(|request| request.serial == serial && request.waiting.len() > 1)
+    /// Whether a batch waits for some of these bytes to come with another's request.
+    fn is_awaited(&self, bytes: &FileRange) -> bool {
+        self.under_way.iter().flat_map(|request| &request.sharers).any(|sharer| sharer.needs(bytes))
     }
 
     /// `took` is `None` if the bytes were cached already, which says nothing of the disk.
     fn end(&mut self, serial: u64, took: Option<Duration>) -> Request {
         if let Some(took) = took {
-            let is_full = self.under_way.len() >= self.depth.limit();
+            let is_full = !self.has_place(0);
             self.depth.note(took, serial, self.requests_begun, is_full);
         }
         let position = self.under_way.iter().position(|request| request.serial == serial);
@@ -400,20 +433,18 @@ fn serve() {
         BUSY_THREADS.fetch_add(1, Relaxed);
         rouse_a_thread(queue);
         let start = Instant::now();
-        let was_cached = range.is_cached();
-        let gaps = range.cold_gaps();
-        range.load();
-        if !was_cached {
+        let missing = range.missing_part();
+        if let Some((part, _)) = &missing {
+            part.load();
             disk_traffic::note_read();
         }
-        let took = (!was_cached).then(|| start.elapsed());
+        let took = missing.as_ref().map(|_| start.elapsed());
         if took >= Some(CONGESTED) {
             request_cost::note_congestion();
         }
         // While the request is under way, nobody takes its gaps to be cached.
-        if !gaps.is_empty() && !QUEUE.lock().is_shared(serial) {
-            gaps.iter().for_each(FileRange::evict);
-        }
+        let gaps = missing.iter().flat_map(|(_, gaps)| gaps);
+        gaps.filter(|gap| !QUEUE.lock().is_awaited(gap)).for_each(FileRange::evict);
         let request = QUEUE.lock().end(serial, took);
         BUSY_THREADS.fetch_sub(1, Relaxed);
         request.waiting.iter().for_each(|progress| progress.end_one());
@@ -429,7 +460,7 @@ mod tests {
 
     const MIB: u64 = 1 << 20;
 
-    /// A queue without threads. Each batch is in a mebibyte of the file that has its rank for a number.
+    /// A queue without threads, for a disk whose requests all cost the same. Each batch is in a mebibyte of the file that has its rank for a number.
     struct Rig {
         queue: Queue,
         file: FileRange,
@@ -438,7 +469,10 @@ mod tests {
     impl Rig {
         fn new() -> Rig {
             let queue = Queue { depth: Depth { requests: MIN_DEPTH, cut_at: 0 }, ..Queue::default() };
-            Rig { queue, file: FileRange::new(Arc::new(tempfile::tempfile().unwrap()), 0..0) }
+            Rig {
+                queue,
+                file: FileRange::new(Arc::new(tempfile::tempfile().unwrap()), 0..0).with_request_cost(u32::MAX),
+            }
         }
 
         /// The result is never dropped, since that would withdraw a batch from the process's queue.
@@ -491,6 +525,17 @@ mod tests {
         assert_eq!(rig.begin(), None);
         rig.submit(1, 10);
         assert_eq!(std::iter::from_fn(|| rig.begin()).collect::<Vec<_>>(), [1; OVERTAKING_REQUESTS]);
+    }
+
+    #[test]
+    fn many_small_requests_take_the_place_of_a_large_one_where_bandwidth_is_short() {
+        let under_way = |request_cost| {
+            let mut rig = Rig::new();
+            rig.file = rig.file.with_request_cost(request_cost);
+            rig.submit(1, 100);
+            std::iter::from_fn(|| rig.begin()).count()
+        };
+        assert_eq!([8 << 10, 64 << 10, 512 << 10].map(under_way), [MAX_DEPTH as usize, 14, 3]);
     }
 
     #[test]
@@ -548,14 +593,14 @@ mod tests {
     }
 
     #[test]
-    fn a_gap_stays_cached_only_if_some_of_it_was() {
+    fn only_what_was_cached_of_a_gap_stays_cached() {
         const PART: u64 = 64 << 10;
         let Some(whole) = cold_file(5 * PART) else { return };
         let parts = [0, 1, 2, 3, 4].map(|number| whole.with_bytes(number * PART..(number + 1) * PART));
         whole.with_bytes(3 * PART..3 * PART + 1).load();
         let request = whole.with_gaps(&[parts[1].bytes.clone(), parts[3].bytes.clone()]);
         Account::standalone(0).read_ahead(&[request]).wait().unwrap();
-        assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, PART, PART]);
+        assert_eq!(parts.map(|part| part.cached_bytes()), [PART, 0, PART, *PAGE_BYTES, PART]);
     }
 
     #[test]

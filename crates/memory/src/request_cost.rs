@@ -12,7 +12,7 @@ use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use crate::REQUEST_BYTES;
 
 /// Between a local flash drive's and a cloud volume's.
-const USUAL_BYTES: u32 = 64 << 10;
+pub const USUAL_REQUEST_COST_BYTES: u32 = 64 << 10;
 const MIN_BYTES: u32 = 8 << 10;
 /// At two looks a second, a limit that is not reached again halves in about a minute of queueing.
 const LIMIT_DECAY: f64 = 0.994;
@@ -23,7 +23,7 @@ const GAIN: f64 = 0.25;
 /// The disk counts as congested for so many looks after a request has queued.
 const LOOKS_REMEMBERED: u32 = 6;
 
-static COST_BYTES: AtomicU32 = AtomicU32::new(USUAL_BYTES);
+static COST_BYTES: AtomicU32 = AtomicU32::new(USUAL_REQUEST_COST_BYTES);
 static CONGESTED_LOOKS: AtomicU32 = AtomicU32::new(0);
 
 /// How many needless bytes are worth reading to save a request.
@@ -54,7 +54,7 @@ pub(crate) struct RequestCost {
 
 impl Default for RequestCost {
     fn default() -> Self {
-        Self { limits: ReadRate::default(), bytes: USUAL_BYTES.into() }
+        Self { limits: ReadRate::default(), bytes: USUAL_REQUEST_COST_BYTES.into() }
     }
 }
 

@@ -42,7 +42,7 @@ const IN_V4: RuleSet = RuleSet::of(&[
     HashedTableBroadcast, TableBroadcastFallback, ObservedHotKeys, PartitionedJoinRounds, StageMirroring,
     RecursionKeepsTable, DescriptionsLast, CommonKeyGroupSplit, ReadAhead, SharedScans, ScanEviction,
     DisjointBandLookup, UnreadJoinBypass, GroupKeyRuns, ConditionalAggregates, PackedIdentifiers, HostRouting,
-    WeightedRedistribution,
+    WeightedRedistribution, LearnedRequestCost,
 ]);
 
 impl Rule {

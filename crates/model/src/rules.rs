@@ -287,6 +287,8 @@ pub enum Rule {
     SharedScans,
     /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.
     ScanEviction,
+    /// Goes by what a request has been seen to cost the disk, instead of 64 KiB, in choosing what to read and what to keep cached.
+    LearnedRequestCost,
 
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.

@@ -693,6 +693,12 @@ SET ledgerline.force_cold_scans = on;
 SELECT sum(length(body)) FROM notes;
 -- does not fire: scan_eviction
 SELECT sum(b) FROM tiny;
+SET ledgerline.force_cold_scans = on;
+-- fires: learned_request_cost
+SELECT sum(id) FROM long WHERE g % 3 = 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: learned_request_cost
+SELECT sum(id) FROM long WHERE id < -5;
 
 -- Operators.
 

@@ -24,9 +24,9 @@ impl Frequencies {
         f32::from(self.count(hash)) / WHOLE_READ
     }
 
-    /// Counts a read of this share of a stripe.
-    pub fn add(&mut self, hash: u64, share: f32) {
-        let count = self.count(hash).saturating_add((share * WHOLE_READ).ceil() as u16);
+    /// Counts so many reads of a stripe.
+    pub fn add(&mut self, hash: u64, reads: f32) {
+        let count = self.count(hash).saturating_add((reads * WHOLE_READ).ceil() as u16);
         for counter in counters(hash) {
             self.counts[counter] = self.counts[counter].max(count);
         }

@@ -27,7 +27,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Instant;
 
-use foldhash::HashMap;
+use foldhash::{HashMap, HashSet};
 use memory::{FileRange, Global};
 use parking_lot::Mutex;
 
@@ -44,6 +44,11 @@ const HEAD_START: f32 = 1.5;
 const TIE_BREAK: f32 = 0.25;
 /// Counts are halved when scans have read so many times the bytes of all the stripes that they use.
 const READS_BETWEEN_HALVINGS: u64 = 16;
+/// No read counts for more than so many.
+const MAX_WEIGHT: f32 = 4.0;
+/// A stripe is filled only once reads of its parts have cost about as much as the rest of it will.
+const READS_TO_FILL: f32 = 0.5;
+const MAX_FILLING: usize = 4096;
 const REVIEWS_FOR_EACH_BUDGET: u64 = 8;
 const MIN_BYTES_BETWEEN_REVIEWS: u64 = 4 << 20;
 /// A smaller loss does not show that the cache is full.
@@ -109,7 +114,9 @@ pub(crate) struct Read {
     pub hash: u64,
     /// The whole stripe's.
     pub bytes: u64,
-    pub share: f32,
+    pub read_bytes: u64,
+    /// What it would cost the disk, if a long scan's read of the whole stripe costs 1.
+    pub weight: f32,
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -117,6 +124,8 @@ pub(crate) enum Fate {
     Leave,
     /// The kernel first evicts what has been read only once, so a stripe that is new to the cache is read again at once.
     Activate,
+    /// The same for one that was requested whole though only some was needed. The rest has not even been read once.
+    ActivateWhole,
     Evict,
 }
 
@@ -130,6 +139,8 @@ struct State<S> {
     frequencies: Frequencies,
     /// Each with its stripe's hash.
     single_blocks: SingleBlocks<(u64, S)>,
+    /// The hashes of the stripes that have been requested whole, and not judged since.
+    filling: HashSet<u64>,
     /// The stripes whose hashes begin with `sample_bits` zeros. Each stands for two to the power of that many.
     sample: HashMap<u64, Sampled<S>>,
     sample_bits: u32,
@@ -199,6 +210,7 @@ impl<S> Default for Retention<S> {
         let state = State {
             frequencies: Frequencies::new(),
             single_blocks: SingleBlocks::new(),
+            filling: HashSet::default(),
             sample: HashMap::default(),
             sample_bits: 0,
             sample_bytes: 0,
@@ -222,31 +234,30 @@ impl<S: Cacheable> Retention<S> {
     /// Counts a read, and says what to do with the bytes that it read.
     pub fn judge(&self, read: &Read, stripe: impl FnOnce() -> S) -> Fate {
         let state = &mut *self.state.lock();
-        state.frequencies.add(read.hash, read.share);
+        state.frequencies.add(read.hash, read.weight.min(MAX_WEIGHT));
         let priority = state.priority(read.hash);
         let was_kept = state.frequencies.is_kept(read.hash);
-        let is_kept = if was_kept {
-            priority > state.limits.to_stay
-        } else {
-            state.limits.admit(priority, share_of(read.bytes, read.share.into()))
-        };
+        let is_kept =
+            if was_kept { priority > state.limits.to_stay } else { state.limits.admit(priority, read.read_bytes) };
         state.frequencies.set_kept(read.hash, is_kept);
         if read.hash.leading_zeros() >= state.sample_bits {
             state.add_to_sample(read, is_kept, stripe);
         }
         match is_kept {
             false => Fate::Evict,
+            true if state.filling.remove(&read.hash) => Fate::ActivateWhole,
             true if was_kept || state.budget.is_none() => Fate::Leave,
             true => Fate::Activate,
         }
     }
 
     /// Notes a read of one block of a stripe. Returns the blocks, read a while ago, that are now to be evicted.
-    pub fn judge_block(&self, stripe_hash: u64, number: u32, block: impl FnOnce() -> S) -> Vec<S> {
-        let State { frequencies, single_blocks, .. } = &mut *self.state.lock();
+    pub fn judge_block(&self, stripe_hash: u64, number: u32, bytes: u64, block: impl FnOnce() -> S) -> Vec<S> {
+        let State { frequencies, single_blocks, budget, .. } = &mut *self.state.lock();
         let now = Instant::now();
-        single_blocks.note_read(scramble((stripe_hash ^ u64::from(number)) as i64), now, || (stripe_hash, block()));
-        let expired = std::iter::from_fn(|| single_blocks.next_expired(now));
+        let hash = scramble((stripe_hash ^ u64::from(number)) as i64);
+        single_blocks.note_read(hash, bytes, now, || (stripe_hash, block()));
+        let expired = std::iter::from_fn(|| single_blocks.next_expired(now, budget.unwrap_or(u64::MAX)));
         expired.filter(|(stripe_hash, _)| !frequencies.is_kept(*stripe_hash)).map(|(_, block)| block).collect()
     }
 
@@ -256,6 +267,26 @@ impl<S: Cacheable> Retention<S> {
         if is_kept && !is_cached() {
             self.state.lock().frequencies.set_kept(hash, false);
         }
+    }
+
+    /// Whether a stripe of which only a part is needed should be read whole. If so, it is now kept.
+    pub fn should_fill(&self, hash: u64, bytes: u64, is_part_cached: impl FnOnce() -> bool) -> bool {
+        let has_earned =
+            |state: &State<S>| state.frequencies.reads(hash) >= READS_TO_FILL.max(state.limits.to_enter - TIE_BREAK);
+        if !has_earned(&self.state.lock()) || is_part_cached() {
+            return false;
+        }
+        let state = &mut *self.state.lock();
+        let is_admitted = state.limits.admit(state.priority(hash), bytes);
+        if is_admitted {
+            state.frequencies.set_kept(hash, true);
+            // Those of a query that was cancelled are never judged.
+            if state.filling.len() >= MAX_FILLING {
+                state.filling.clear();
+            }
+            memory::charge_to_process(|| state.filling.insert(hash));
+        }
+        is_admitted
     }
 
     /// Takes the number of bytes that the process has ever read from the disk, and [`memory::pages_reclaimed`].
@@ -299,7 +330,7 @@ impl<S: Cacheable> State<S> {
         if !is_kept {
             sampled.cached_bytes = 0;
         }
-        self.read_since_halving += (read.bytes as f32 * read.share) as u64;
+        self.read_since_halving += (read.bytes as f32 * read.weight.min(MAX_WEIGHT)) as u64;
         if self.read_since_halving > READS_BETWEEN_HALVINGS * self.sample_bytes.max(MIN_BYTES_BETWEEN_REVIEWS) {
             self.read_since_halving = 0;
             self.frequencies.halve();

@@ -25,7 +25,6 @@ use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
 use crate::footer::PartialFooter;
-use crate::retention::RETENTION;
 
 /// What the read buffers of all columns may hold together, unless single blocks are larger.
 const READ_BYTES: usize = 192 << 10;
@@ -49,6 +48,8 @@ pub struct ScanCursor {
     /// The last block, if it has had to wait.
     unfinished: Option<Progress>,
     fetch_ahead: FetchAhead,
+    /// The file and the block of the last row that was fetched.
+    last_fetched: Option<(usize, u32)>,
     /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
     slices: Vec<ScalarBuffer<u32>>,
     columns: Vec<ColumnState>,
@@ -68,6 +69,7 @@ impl ScanCursor {
             awaited: None,
             unfinished: None,
             fetch_ahead: FetchAhead::default(),
+            last_fetched: None,
             slices: Vec::new(),
             columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
             filters: scan.filters.iter().enumerate().map(|(i, filter)| FilterState::new(i, filter)).collect(),
@@ -210,15 +212,16 @@ impl ScanCursor {
         };
         morsel.blocks.clear();
         morsel.blocks.extend(blocks_of(&morsel.footer, ids).take(MORSEL_BLOCKS));
+        let block = morsel.blocks[0];
+        let previous = self.last_fetched.replace((file, block));
         // A visit costs about as much as fetching one cached row does.
-        if RETENTION.short_budget().is_some() {
-            self.scan.add_to_recent_visit(&mut morsel, true);
+        if self.scan.evicts() && previous != self.last_fetched {
+            self.scan.add_to_own_visit(&mut morsel, previous == Some((file, block.wrapping_sub(1))));
         }
         let needed = self.bytes_needed(&morsel);
         if needed > self.reservation.size() {
             self.reservation.require(needed)?;
         }
-        let block = morsel.blocks[0];
         let ahead = Ahead { blocks: &morsel.blocks[1..], bytes: self.read_bytes() };
         let place = Place { scan: &self.scan, morsel: &morsel, stripe: None, block, ahead };
         let end = row_id(file, place.first_row() + place.rows());
@@ -229,6 +232,8 @@ impl ScanCursor {
         if memory::time_waited_for_disk() > waited_before {
             self.fetch_ahead.note_miss();
         }
+        // The query may go on for long, and has no more use for these pages.
+        morsel.visit.take_if(|_| count == ids.len());
         self.morsel = Some(morsel);
         rows.map(Some)
     }

@@ -11,12 +11,14 @@ use memory::PendingReads;
 use model::Result;
 
 use super::Scan;
-use super::requests::{Parts, is_dense, is_worth_requesting};
+use super::requests::{Parts, is_dense};
 use super::stripe::{stripe_around, stripe_length};
 use crate::footer::PartialFooter;
 
 const MAX_FILES_AHEAD: usize = 32;
 const MAX_BYTES_AHEAD: u64 = 8 << 20;
+/// So many fill the queue. With those of further files, the first pages could be evicted before the last had come.
+const ENOUGH_REQUESTS: usize = 32;
 
 pub(super) fn row_id(file: usize, row: u32) -> i64 {
     (file as i64) << 32 | i64::from(row)
@@ -59,10 +61,10 @@ impl FetchAhead {
             // A long batch's first pages may have been evicted before its last had come.
             let is_in_doubt = self.has_missed && self.checked.replace(ids[0]) != Some(ids[0]);
             let requests = if is_in_doubt { first_block(scan, ids)?.into_requests() } else { Vec::new() };
-            return Ok((!requests.is_empty()).then(|| Arc::new(scan.memory.read_ahead(&requests))));
+            return Ok((!requests.is_empty()).then(|| Arc::new(scan.memory.read_again(&requests))));
         }
         let files = |ids| by_file(scan, ids).take(MAX_FILES_AHEAD);
-        if !self.has_missed && first_block(scan, ids)?.are_cached() {
+        if !self.has_missed && !scan.evicts() && first_block(scan, ids)?.are_cached() {
             let file = file_of(ids[0]);
             self.covered.clear();
             self.covered.push(row_id(file, 0)..row_id(file + 1, 0));
@@ -82,7 +84,7 @@ impl FetchAhead {
             let parts = self.cover(scan, ids, room)?;
             room = room.saturating_sub(parts.bytes());
             requests.extend(parts.into_requests());
-            if room == 0 {
+            if room == 0 || requests.len() >= ENOUGH_REQUESTS {
                 break;
             }
         }
@@ -116,7 +118,7 @@ impl FetchAhead {
         {
             let passed = (last - earlier) as usize;
             let bytes_of_a_column = passed as u64 * bytes_of(last) / columns().count().max(1) as u64;
-            if is_dense(blocks.len(), passed, bytes_of_a_column) {
+            if is_dense(blocks.len(), passed, bytes_of_a_column, scan.request_cost()) {
                 let end = stripe_around(last, stripe_length(&footer, &stored)).end.min(footer.blocks() as u32);
                 blocks.extend(last + 1..end);
             }
@@ -126,13 +128,10 @@ impl FetchAhead {
         self.covered
             .extend(blocks.chunk_by(|a, b| a + 1 == *b).map(|run| start(run[0])..start(run[run.len() - 1] + 1)));
         let mut parts = Parts::of(scan, file);
-        for column in columns() {
+        for (number, column) in stored.iter().enumerate().filter_map(|(at, it)| Some((at, footer.column((*it)?)))) {
+            parts.add_blocks(column, &scan.expect_blocks(position, &footer, (number, column), &blocks));
             parts.add_blocks(column, &blocks);
-            column.vocabulary.into_iter().for_each(|extent| parts.add(extent));
-            let mut dictionaries: Vec<_> = blocks.iter().filter_map(|&block| column.paged_dictionary(block)).collect();
-            dictionaries.dedup_by_key(|dictionary| dictionary.end_block);
-            dictionaries.retain(|dictionary| is_worth_requesting(dictionary, ids.len()));
-            dictionaries.iter().flat_map(|dictionary| &dictionary.pages).for_each(|&page| parts.add(page));
+            parts.add_dictionaries(column, &blocks, ids.len());
         }
         Ok(parts)
     }
@@ -154,7 +153,12 @@ fn first_block<'a>(scan: &'a Scan, ids: &[i64]) -> Result<Parts<'a>> {
     match PartialFooter::cached(file, &stored) {
         Some(footer) => {
             let first: Vec<u32> = blocks_of(&footer, ids).take(1).collect();
-            stored.iter().flatten().for_each(|&column| parts.add_blocks(footer.column(column), &first));
+            for column in stored.iter().flatten().map(|&column| footer.column(column)) {
+                parts.add_blocks(column, &first);
+                if scan.evicts() {
+                    parts.add_dictionaries(column, &first, 1);
+                }
+            }
         }
         None => parts.add(file.summary.footer),
     }

@@ -12,6 +12,7 @@ mod cursor;
 mod dictionaries;
 mod fetch;
 mod filter;
+mod keeping;
 mod lookup;
 mod order;
 mod output;

@@ -168,7 +168,7 @@ impl KeyRange {
         let count = self.blocks.iter().take(MORSEL_BLOCKS).take_while(is_of_visit).count();
         let blocks = self.blocks.drain(..count).map(|address| address.block).collect();
         let mut morsel = Morsel { file, footer, stored, deleted: scan.deleted_in(file)?, blocks, visit: None };
-        scan.add_to_recent_visit(&mut morsel, false);
+        scan.add_to_recent_visit(&mut morsel);
         Ok(Some(morsel))
     }
 

@@ -34,7 +34,7 @@ const MAX_STRIPES: usize = 2 * MAX_STRIPES_AHEAD;
 
 pub(super) struct ReadAhead {
     has_missed: AtomicBool,
-    history: Arc<[ColumnHistory]>,
+    pub history: Arc<[ColumnHistory]>,
     state: Mutex<State>,
 }
 
@@ -163,7 +163,7 @@ impl Scan {
             };
             blocks.retain(|block| morsel.blocks.contains(block) || may_count(*block as usize));
         }
-        Stripe::new(*file, footer.clone(), stored.clone(), blocks, self.read_ahead.history.clone())
+        Stripe::new(self, *file, footer.clone(), stored.clone(), blocks)
     }
 
     /// Returns what must still come before a file's first morsel can be taken without waiting.
@@ -179,7 +179,8 @@ impl Scan {
                 if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
                     parts.add(file.summary.footer);
                 }
-            } else if let Some(lookup) = self.lookup.as_ref().filter(|_| self.read_ahead.has_missed.load(Relaxed))
+            } else if let Some(lookup) =
+                self.lookup.as_ref().filter(|_| self.read_ahead.has_missed.load(Relaxed) || self.evicts())
                 && !std::mem::replace(&mut next.has_filters, true)
             {
                 let stored = self.stored_positions(file)?;
@@ -244,8 +245,7 @@ impl Scan {
                 None if self.read_ahead.history.iter().any(ColumnHistory::is_dense)
                     && self.memory.should_read_further() =>
                 {
-                    let history = self.read_ahead.history.clone();
-                    state.open(self, Stripe::new(position, footer.clone(), stored.clone(), blocks.to_vec(), history))
+                    state.open(self, Stripe::new(self, position, footer.clone(), stored.clone(), blocks.to_vec()))
                 }
                 None => {
                     room.stripes = 0;

@@ -3,6 +3,7 @@
 //! A scan goes through a file in *visits* of some blocks, of which each column has a stripe. It publishes the visits that
 //! it has open, and the blocks that it will read soon. When a visit ends, a stripe that another scan will soon read stays
 //! cached for that one. The last to read it asks [`crate::retention`] whether it should stay any longer.
+//! A fetch, or a scan of few blocks, publishes nothing: whole stripes would be left for it, and it would not evict them.
 //!
 //! Before each visit, a scan whose order does not matter looks for another that is reading some of its columns from the
 //! disk. If that one is at blocks that it needs too, it [jumps](super::order) there. They then stay together, since the
@@ -21,17 +22,16 @@ use model::{ColumnNumber, Result, Rule, Rules};
 use parking_lot::Mutex;
 use plan::BlockAddress;
 
+use super::keeping::{SMALL_BYTES, StoredColumn, is_sparse};
 use super::{ColumnOrigin, MORSEL_BLOCKS, Morsel, Queue, QueuedFile, Scan};
 use crate::VisibleFile;
-use crate::footer::{ColumnIndex, PartialFooter};
-use crate::retention::{Cacheable, Fate, RETENTION, Read, Stripe};
+use crate::footer::PartialFooter;
+use crate::retention::RETENTION;
 use crate::scramble::scramble;
 
 /// A visit has about so many bytes of all of a file's columns, and at most a bit of a word for each block.
 const VISIT_BYTES: u64 = 8 << 20;
 const MAX_VISIT_BLOCKS: u32 = u64::BITS;
-/// To read less costs a request all the same, and to keep it costs little. So it is left to the kernel.
-const MIN_STRIPE_BYTES: u64 = 32 << 10;
 /// A scan will read a block *soon* if it reads less than this part of the cache's budget first.
 const SOON_SHARE: f64 = 0.125;
 const MAX_UPCOMING_FILES: usize = 64;
@@ -63,7 +63,9 @@ pub(super) struct Membership {
 pub(super) struct Visits {
     current: Option<Arc<Visit>>,
     begun: usize,
-    /// Those of a scan by key ranges or a fetch, whose cursors go back and forth. The last used is at the back.
+    /// The file's cache key and the end block of the last one that began.
+    last_end: Option<(u64, u32)>,
+    /// Those of a scan by key ranges, whose cursors go back and forth. The last used is at the back.
     recent: VecDeque<Arc<Visit>>,
 }
 
@@ -96,8 +98,8 @@ pub(super) struct Visit {
     taken: AtomicU64,
     rules: Rules,
     is_forced: bool,
-    /// A fetch is the last that a query does with a block. What a scan has found may still be fetched.
-    is_of_a_fetch: bool,
+    /// Whether the scan has come to it straight from the blocks before.
+    is_in_sequence: bool,
 }
 
 impl Default for Membership {
@@ -107,9 +109,22 @@ impl Default for Membership {
     }
 }
 
+impl Membership {
+    fn withdraw(&self) {
+        memory::charge_to_process(|| SCANS.lock().remove(&self.id));
+    }
+}
+
 impl Drop for Membership {
     fn drop(&mut self) {
-        memory::charge_to_process(|| SCANS.lock().remove(&self.id));
+        self.withdraw();
+    }
+}
+
+impl Visits {
+    /// Returns whether these blocks follow those of the last visit.
+    fn move_to(&mut self, place: &Blocks) -> bool {
+        self.last_end.replace((place.file, place.blocks.end)) == Some((place.file, place.blocks.start))
     }
 }
 
@@ -215,10 +230,18 @@ impl Scan {
         let Some(&first) = morsel.blocks.first() else { return };
         let place = self.place_around(morsel, first);
         let visit = queue.visits.current.take().filter(|visit| visit.place == place).unwrap_or_else(|| {
-            let visit = self.begin_visit(morsel, place, false);
+            let is_in_sequence = queue.visits.move_to(&place);
+            let visit = self.begin_visit(morsel, place, is_in_sequence);
             queue.visits.begun += 1;
             if let Some(budget) = RETENTION.short_budget() {
-                memory::charge_to_process(|| self.publish(&queue.files, &visit, budget));
+                let rest =
+                    queue.files.front().filter(|it| it.position == morsel.file).and_then(|it| it.blocks.as_ref());
+                let rest = rest.into_iter().flatten().take_while(|block| visit.place.blocks.contains(block));
+                if self.top_n.get().is_some() || is_sparse(morsel.blocks.len() + rest.count(), &visit.place.blocks) {
+                    self.membership.withdraw();
+                } else {
+                    memory::charge_to_process(|| self.publish(&queue.files, &visit, budget));
+                }
             }
             visit
         });
@@ -227,24 +250,35 @@ impl Scan {
         morsel.visit = Some(visit);
     }
 
-    /// The same for a morsel of a key range, or for the first block of a fetch's. No scan joins such a visit.
-    pub(super) fn add_to_recent_visit(&self, morsel: &mut Morsel, is_of_a_fetch: bool) {
+    /// The same for a morsel of a key range. No scan joins such a visit.
+    pub(super) fn add_to_recent_visit(&self, morsel: &mut Morsel) {
         let place = self.place_around(morsel, morsel.blocks[0]);
         let mut queue = self.queue.lock();
         let recent = &mut queue.visits.recent;
         let known = recent.iter().position(|visit| visit.place == place).and_then(|position| recent.remove(position));
         let visit = known.unwrap_or_else(|| {
-            let visit = self.begin_visit(morsel, place, is_of_a_fetch);
-            if let Some(budget) = RETENTION.short_budget() {
+            let is_in_sequence = queue.visits.move_to(&place);
+            let visit = self.begin_visit(morsel, place, is_in_sequence);
+            if let Some(budget) = RETENTION.short_budget().filter(|_| self.lookup.is_none()) {
                 memory::charge_to_process(|| self.publish(&VecDeque::new(), &visit, budget));
             }
             visit
         });
-        visit.take(if is_of_a_fetch { &morsel.blocks[..1] } else { &morsel.blocks });
+        visit.take(&morsel.blocks);
+        let recent = &mut queue.visits.recent;
         recent.push_back(visit.clone());
         // Ending a visit calls the kernel, so it outlives the lock.
         let _oldest = (recent.len() > MAX_RECENT_VISITS).then(|| recent.pop_front());
         drop(queue);
+        morsel.visit = Some(visit);
+    }
+
+    /// The same for the first block of a fetch's morsel, which alone holds the visit.
+    pub(super) fn add_to_own_visit(&self, morsel: &mut Morsel, is_in_sequence: bool) {
+        let place = self.place_around(morsel, morsel.blocks[0]);
+        let visit = morsel.visit.take().filter(|visit| visit.place == place);
+        let visit = visit.unwrap_or_else(|| self.begin_visit(morsel, place, is_in_sequence));
+        visit.take(&morsel.blocks[..1]);
         morsel.visit = Some(visit);
     }
 
@@ -253,7 +287,7 @@ impl Scan {
         Blocks { file: file.bytes.cache_key(), blocks: visit_around(file, &morsel.footer, block) }
     }
 
-    fn begin_visit(&self, morsel: &Morsel, place: Blocks, is_of_a_fetch: bool) -> Arc<Visit> {
+    fn begin_visit(&self, morsel: &Morsel, place: Blocks, is_in_sequence: bool) -> Arc<Visit> {
         let stored = |(column, number)| Some((number, morsel.stored.get(column).copied().flatten()?));
         Arc::new(Visit {
             scan: self.membership.id,
@@ -264,37 +298,14 @@ impl Scan {
             taken: AtomicU64::new(0),
             rules: self.rules.clone(),
             is_forced: self.sharing().is_forced,
-            is_of_a_fetch,
+            is_in_sequence,
         })
-    }
-
-    /// Must be called before some blocks of a column are requested from the disk, which would hide that they were missing.
-    pub(super) fn expect_blocks(
-        &self,
-        file: usize,
-        footer: &PartialFooter,
-        (column, index): (usize, &ColumnIndex),
-        blocks: &[u32],
-    ) {
-        let (ColumnOrigin::Stored(number, _), Some(_)) = (&self.columns[column].1, RETENTION.short_budget()) else {
-            return;
-        };
-        let file = &self.files[file];
-        let visit_of = |block: u32| visit_around(file, footer, block);
-        for blocks in blocks.chunk_by(|a, b| visit_of(*a) == visit_of(*b) && a < b) {
-            let span = blocks[0]..blocks[blocks.len() - 1] + 1;
-            let is_cached = || {
-                let stripe = Stripe { file: file.bytes.clone(), runs: runs_of(index, &span).into() };
-                stripe.cached_bytes().is_none_or(|cached| 2 * cached >= length_of(&stripe.runs))
-            };
-            RETENTION.expect(stripe_hash(file.bytes.cache_key(), *number, visit_of(span.start).start), is_cached);
-        }
     }
 
     fn publish(&self, queued_files: &VecDeque<QueuedFile>, visit: &Visit, budget: u64) {
         let blocks = &visit.place.blocks;
-        let sizes = visit.columns.iter().map(|&(number, position)| (number, length_of(&visit.runs(position, blocks))));
-        let sizes: Vec<_> = sizes.collect();
+        let size = |&(number, position): &(_, usize)| (number, visit.footer.column(position).bytes_of(blocks.clone()));
+        let sizes: Vec<_> = visit.columns.iter().map(size).collect();
         let bytes: u64 = sizes.iter().map(|(_, bytes)| bytes).sum();
         let starts = &visit.footer.block_starts;
         let rows = f64::from(starts[blocks.end as usize] - starts[blocks.start as usize]);
@@ -331,30 +342,9 @@ fn any_block(queue: &Queue) -> BlockAddress {
     BlockAddress { block: next.block + (dice >> 32) as u32 % (queued.rows / 2048 + 2) as u32, ..next }
 }
 
-/// Where some blocks of a column lie in the file.
-fn runs_of(index: &ColumnIndex, blocks: &Range<u32>) -> Vec<Range<u64>> {
-    let entries = &index.blocks[blocks.start as usize..blocks.end as usize];
-    let mut runs = Vec::<Range<u64>>::new();
-    for extent in entries.iter().map(|entry| entry.extent).filter(|extent| extent.length > 0) {
-        match runs.last_mut().filter(|run| run.end == u64::from(extent.offset)) {
-            Some(run) => run.end = extent.end().into(),
-            None => runs.push(extent.offset.into()..extent.end().into()),
-        }
-    }
-    runs
-}
-
-fn length_of(runs: &[Range<u64>]) -> u64 {
-    runs.iter().map(|run| run.end - run.start).sum()
-}
-
 impl Visit {
     fn take(&self, blocks: &[u32]) {
         self.taken.fetch_or(blocks.iter().map(|block| 1 << (block - self.place.blocks.start)).sum(), Relaxed);
-    }
-
-    fn runs(&self, position: usize, blocks: &Range<u32>) -> Vec<Range<u64>> {
-        runs_of(self.footer.column(position), blocks)
     }
 
     /// Returns the columns that no other scan will soon read here.
@@ -371,54 +361,6 @@ impl Visit {
             |(number, _): &(ColumnNumber, usize)| followers.iter().all(|(_, other)| !other.has_column(*number));
         self.columns.iter().copied().filter(is_last).collect()
     }
-
-    /// Has the few blocks that were read of a column evicted soon, unless they are in demand.
-    fn release_blocks(&self, number: ColumnNumber, position: usize) {
-        let start = self.place.blocks.start;
-        let hash = stripe_hash(self.place.file, number, start);
-        let taken = self.place.blocks.clone().filter(|block| self.taken.load(Relaxed) >> (block - start) & 1 == 1);
-        for block in taken {
-            let bytes =
-                || Stripe { file: self.file.bytes.clone(), runs: self.runs(position, &(block..block + 1)).into() };
-            RETENTION
-                .judge_block(hash, block, bytes)
-                .iter()
-                .flat_map(Stripe::on_disk)
-                .for_each(|range| range.evict_with_edges());
-        }
-    }
-
-    /// Evicts what was read of a column, unless it is worth keeping. Returns the bytes evicted.
-    fn release(&self, number: ColumnNumber, position: usize) -> u64 {
-        let taken = self.taken.load(Relaxed);
-        let Range { start, end } = self.place.blocks;
-        let runs = self.runs(position, &(start + taken.trailing_zeros()..start + taken.ilog2() + 1));
-        let share = taken.count_ones() as f32 / (end - start) as f32;
-        let whole = self.runs(position, &self.place.blocks);
-        let bytes = length_of(&whole);
-        if ((bytes as f32 * share) as u64) < MIN_STRIPE_BYTES && !self.is_forced {
-            if self.is_of_a_fetch && bytes >= MIN_STRIPE_BYTES {
-                self.release_blocks(number, position);
-            }
-            return 0;
-        }
-        let stripe = |runs: Vec<Range<u64>>| Stripe { file: self.file.bytes.clone(), runs: runs.into() };
-        let read = Read { hash: stripe_hash(self.place.file, number, start), bytes, share };
-        match if self.is_forced { Fate::Evict } else { RETENTION.judge(&read, || stripe(whole)) } {
-            Fate::Leave => {}
-            Fate::Activate => stripe(runs).activate(),
-            Fate::Evict => {
-                self.rules.record(Rule::ScanEviction);
-                stripe(runs).evict();
-                return bytes;
-            }
-        }
-        0
-    }
-}
-
-fn stripe_hash(file: u64, column: ColumnNumber, first_block: u32) -> u64 {
-    scramble((scramble(file as i64) ^ (u64::from(column.0) << 32 | u64::from(first_block))) as i64)
 }
 
 impl Drop for Visit {
@@ -428,14 +370,22 @@ impl Drop for Visit {
             if !self.rules.is_enabled(Rule::ScanEviction) || *self.taken.get_mut() == 0 {
                 return;
             }
-            let evicted: Vec<_> =
-                columns.iter().map(|&(number, position)| (number, self.release(number, position))).collect();
+            let Range { start, end } = self.place.blocks;
+            let taken = *self.taken.get_mut();
+            let blocks: Vec<u32> = (start..end).filter(|block| taken >> (block - start) & 1 == 1).collect();
+            let release = |&(number, position): &(ColumnNumber, usize)| {
+                let index = self.footer.column(position);
+                let column = StoredColumn { file: &self.file, footer: &self.footer, number, index };
+                let is_evicted = column.release(&blocks, self.is_in_sequence, self.is_forced, &self.rules);
+                (number, if is_evicted { index.bytes_of(start..end) } else { 0 })
+            };
+            let evicted: Vec<_> = columns.iter().map(release).collect();
             if let Some(own) = SCANS.lock().get_mut(&self.scan) {
                 for (number, bytes) in &mut own.columns {
                     *bytes = evicted.iter().find(|(other, _)| other == number).map_or(*bytes, |(_, bytes)| *bytes);
                 }
             }
-            if self.file.summary.bytes >= MIN_STRIPE_BYTES {
+            if self.file.summary.bytes >= SMALL_BYTES {
                 RETENTION.review_if_due(memory::bytes_read_from_disk(), memory::pages_reclaimed);
             }
         });

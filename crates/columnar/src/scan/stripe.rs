@@ -7,19 +7,25 @@
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use memory::{PendingReads, REQUEST_BYTES};
 use parking_lot::Mutex;
 
 use super::Scan;
-use super::requests::{Parts, is_dense, is_worth_requesting};
+use super::requests::{Parts, is_dense};
+use super::sharing::visit_around;
 use crate::footer::{ColumnIndex, PartialFooter};
 
 const MIN_BLOCKS: u64 = 64;
 const MAX_BLOCKS: u64 = 512;
 /// Over all columns. It overrules [`MIN_BLOCKS`].
 const MAX_BYTES: u64 = 8 << 20;
-const SAMPLED_BLOCKS: usize = 8;
+const MAX_COLUMNS_WITH_SEQUELS: usize = (MAX_BYTES / REQUEST_BYTES) as usize;
+/// While the cache is short, what was found in it is taken to be there for only so long ...
+const TRUSTED_FOR: Duration = Duration::from_millis(5);
+/// ... unless it has been lost so often. The cursor then reads for itself, so that it is sure to get on.
+const MAX_LOSSES: u8 = 4;
 
 pub(super) struct Stripe {
     pub file: usize,
@@ -30,6 +36,7 @@ pub(super) struct Stripe {
     /// One for each of the scan's columns.
     chunks: Vec<Chunk>,
     history: Arc<[ColumnHistory]>,
+    request_cost: u32,
 }
 
 /// What a scan has learned of one column from its earlier stripes.
@@ -64,11 +71,20 @@ struct Requests {
     is_checked: bool,
     /// Those before this one have probably been read.
     first_block: u32,
+    /// When its next blocks were last found cached, and how often they were not.
+    confirmed_at: Option<Instant>,
+    losses: u8,
     /// Each with its blocks, in ascending order.
     batches: Vec<(Vec<u32>, Arc<PendingReads>)>,
 }
 
 impl Requests {
+    /// Has all from this block on be requested again, so that what has been evicted comes in one piece.
+    fn forget_from(&mut self, block: u32) {
+        self.batches.retain(|(_, reads)| !reads.is_done());
+        self.first_block = block;
+    }
+
     fn batch_of(&self, block: u32) -> Option<&(Vec<u32>, Arc<PendingReads>)> {
         self.batches.iter().find(|(blocks, _)| blocks.binary_search(&block).is_ok())
     }
@@ -76,11 +92,7 @@ impl Requests {
 
 /// How many blocks a stripe of these columns spans.
 pub(super) fn stripe_length(footer: &PartialFooter, stored: &[Option<usize>]) -> u32 {
-    let sample = (0..footer.blocks()).step_by(footer.blocks().div_ceil(SAMPLED_BLOCKS).max(1));
-    let mean_length = |&position: &usize| {
-        let blocks = &footer.column(position).blocks;
-        sample.clone().map(|block| u64::from(blocks[block].extent.length)).sum::<u64>() / sample.len().max(1) as u64
-    };
+    let mean_length = |&position: &usize| footer.column(position).mean_block_bytes();
     let bytes_of_a_block = stored.iter().flatten().map(mean_length).sum::<u64>().max(1);
     let columns = stored.iter().flatten().count() as u64;
     let filling = (columns * REQUEST_BYTES / bytes_of_a_block).next_power_of_two().clamp(MIN_BLOCKS, MAX_BLOCKS);
@@ -94,15 +106,16 @@ pub(super) fn stripe_around(block: u32, length: u32) -> Range<u32> {
 
 impl Stripe {
     pub fn new(
+        scan: &Scan,
         file: usize,
         footer: Arc<PartialFooter>,
         stored: Vec<Option<usize>>,
         blocks: Vec<u32>,
-        history: Arc<[ColumnHistory]>,
     ) -> Self {
         debug_assert!(blocks.is_sorted_by(|a, b| a < b), "a stripe's blocks ascend");
         let chunks = stored.iter().map(|_| Chunk::default()).collect();
-        Self { file, footer, stored, blocks, chunks, history }
+        let history = scan.read_ahead.history.clone();
+        Self { file, footer, stored, blocks, chunks, history, request_cost: scan.request_cost() }
     }
 
     pub fn contains(&self, file: usize, block: u32) -> bool {
@@ -121,6 +134,29 @@ impl Stripe {
 
     /// Whether one block of a column can be read without waiting.
     pub fn has(&self, scan: &Scan, column: usize, block: u32) -> bool {
+        self.has_had(scan, column, block) && (!scan.evicts() || self.still_has(scan, column, block))
+    }
+
+    fn still_has(&self, scan: &Scan, column: usize, block: u32) -> bool {
+        let chunk = &self.chunks[column];
+        let requests = &mut *chunk.requests.lock();
+        let is_trusted =
+            requests.losses >= MAX_LOSSES || requests.confirmed_at.is_some_and(|at| at.elapsed() < TRUSTED_FOR);
+        let Some(index) = self.index(column).filter(|_| !is_trusted) else { return true };
+        let had = requests.batch_of(block).map_or(&self.blocks, |(blocks, _)| blocks);
+        let end = visit_around(&scan.files[self.file], &self.footer, block).end;
+        let next = &had[had.partition_point(|&other| other < block)..had.partition_point(|&other| other < end)];
+        let is_cached = self.parts(scan, index, next).are_cached();
+        requests.confirmed_at = is_cached.then(Instant::now);
+        if !is_cached {
+            requests.losses += 1;
+            requests.forget_from(block);
+            chunk.is_ready.store(false, Relaxed);
+        }
+        is_cached
+    }
+
+    fn has_had(&self, scan: &Scan, column: usize, block: u32) -> bool {
         let chunk = &self.chunks[column];
         if chunk.is_ready.load(Relaxed) {
             return true;
@@ -134,7 +170,8 @@ impl Stripe {
         {
             (true, true)
         } else {
-            (self.parts(scan, index, &[block]).are_cached(), false)
+            // A reader takes the next blocks too, so while pages come and go it may not begin on a column that has holes.
+            (!scan.evicts() && self.parts(scan, index, &[block]).are_cached(), false)
         };
         chunk.is_ready.store(has_block && has_all, Relaxed);
         has_block
@@ -161,11 +198,8 @@ impl Stripe {
         if chunk.is_speculative.load(Relaxed) {
             chunk.uses.fetch_add(1, Relaxed);
         }
-        // The rest has probably been evicted too, and should come in one piece.
         if has_waited {
-            let mut requests = chunk.requests.lock();
-            requests.batches.retain(|(_, reads)| !reads.is_done());
-            requests.first_block = block;
+            chunk.requests.lock().forget_from(block);
             chunk.is_ready.store(false, Relaxed);
         }
     }
@@ -191,13 +225,21 @@ impl Stripe {
 
     fn request(&self, scan: &Scan, columns: &[usize], blocks: &[u32], rows: usize) -> (Arc<PendingReads>, u64) {
         let mut parts = Parts::of(scan, &scan.files[self.file]);
+        let length = stripe_length(&self.footer, &self.stored);
+        let goes_on = self.stored.len() <= MAX_COLUMNS_WITH_SEQUELS
+            && scan.top_n.get().is_none()
+            && 2 * blocks.len() > length as usize
+            && blocks.last().is_some_and(|last| (last + 1).is_multiple_of(length));
         for (column, index) in columns.iter().filter_map(|&column| Some((column, self.index(column)?))) {
-            scan.expect_blocks(self.file, &self.footer, (column, index), blocks);
+            parts.add_blocks(index, &scan.expect_blocks(self.file, &self.footer, (column, index), blocks));
             parts.add_blocks(index, blocks);
+            if goes_on && self.history[column].is_dense() {
+                parts.add_sequel(index, blocks);
+            }
             index.vocabulary.into_iter().for_each(|extent| parts.add(extent));
             // A dictionary that has been loaded is not read again.
             let dictionaries = blocks.iter().filter_map(|&block| index.paged_dictionary(block));
-            for dictionary in dictionaries.filter(|dictionary| is_worth_requesting(dictionary, rows)) {
+            for dictionary in dictionaries.filter(|dictionary| scan.is_worth_requesting(dictionary, rows)) {
                 let id = (self.file as u64 + 1) << 32 | u64::from(dictionary.end_block);
                 if self.history[column].dictionary.swap(id, Relaxed) != id {
                     dictionary.pages.iter().for_each(|&page| parts.add(page));
@@ -214,8 +256,7 @@ impl Stripe {
 
     fn is_dense(&self, column: usize, needed: usize) -> bool {
         let Some(index) = self.index(column) else { return false };
-        let bytes = self.blocks.iter().map(|&block| u64::from(index.blocks[block as usize].extent.length)).sum();
-        is_dense(needed, self.blocks.len(), bytes)
+        is_dense(needed, self.blocks.len(), index.bytes_of(self.blocks.iter().copied()), self.request_cost)
     }
 }
 
