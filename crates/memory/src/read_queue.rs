@@ -5,9 +5,11 @@
 //!
 //! | Question | Answer |
 //! |---|---|
-//! | Who goes next? | The flow whose turn it is in a [`FairQueue`], and in that the query that has read least. |
+//! | Who goes next? | The flow whose turn it is in a [`FairQueue`], and in that the query whose requests have cost least. |
 //! | Can one starve? | Every [`OLDEST_EVERY`]th request is of the oldest batch. |
 //! | How many at once? | The [`Depth`] grows while the disk answers quickly, and shrinks when requests queue in it. |
+//!
+//! In all three, a request counts by its [cost](crate::request_cost). What it must read is settled only when its turn comes.
 //!
 //! The queue is kept here, and not in the device, because other processes share that. Whatever bypasses the queue, such
 //! as a commit's flush, a load's writes or the scrub, finds only a few requests of each process ahead of it.
@@ -436,7 +438,7 @@ fn serve() {
         let missing = range.missing_part();
         if let Some((part, _)) = &missing {
             part.load();
-            disk_traffic::note_read();
+            disk_traffic::note_scan_read();
         }
         let took = missing.as_ref().map(|_| start.elapsed());
         if took >= Some(CONGESTED) {
@@ -514,6 +516,17 @@ mod tests {
         }
         let order = [(); 100].map(|()| (rig.begin().unwrap(), rig.end_all(CONGESTED)).0);
         assert!((49..=51).contains(&order.iter().filter(|rank| **rank == 100).count()), "{order:?}");
+    }
+
+    #[test]
+    fn only_a_much_shorter_query_interrupts_a_batch_that_has_begun() {
+        let mut rig = Rig::new();
+        let mut next_after = |rank| {
+            rig.submit(rank, 10);
+            rig.end_all(CONGESTED);
+            rig.begin().unwrap()
+        };
+        assert_eq!([100, 50, 10].map(&mut next_after), [100, 100, 10]);
     }
 
     #[test]

@@ -1,7 +1,7 @@
 //! Decides which of the bytes that a scan has read stay in the page cache.
 //!
 //! The kernel keeps what was read last. A scan that is larger than the cache then evicts everything, its own start
-//! included, and the next one finds nothing. What saves the most reads is to keep the bytes that are read most *often*.
+//! included, and the next one finds nothing. What saves the most reads is to keep the bytes that are read most *often*, or at most cost.
 //! So each *stripe*, here some blocks of one column, has a priority from its [`frequency`]. A scan evicts a stripe that it has
 //! finished with unless that is among the highest, and then the kernel need not evict any other.
 //!
