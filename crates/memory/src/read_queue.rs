@@ -288,7 +288,8 @@ impl Queue {
     /// The batch whose next request may begin now.
     fn next_batch(&self) -> Option<u64> {
         let head = self.by_rank.head()?;
-        let (rank, least) = head.key;
+        let (_, least) = head.key;
+        let rank = self.batches[&least].rank;
         let since_the_oldest = self.since_the_oldest.round() as u64;
         if self.has_place(0) {
             let is_for_the_oldest = since_the_oldest + 1 >= OLDEST_EVERY;

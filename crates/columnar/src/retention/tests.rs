@@ -111,7 +111,7 @@ impl Segment {
             let read = Read { hash, bytes: STRIPE_BYTES, read_bytes: STRIPE_BYTES, weight: 1.0 };
             match self.retention.judge(&read, || stripe.clone()) {
                 Fate::Leave => {}
-                Fate::Activate => self.kernel.borrow_mut().read(number),
+                Fate::Activate | Fate::ActivateWhole => self.kernel.borrow_mut().read(number),
                 Fate::Evict => stripe.evict(),
             }
             self.retention.review_if_due(misses() * STRIPE_BYTES, || Some(self.kernel.borrow().reclaimed));

@@ -21,6 +21,7 @@ use super::place::{ColumnState, Place, Progress};
 use super::ranges::KeyRange;
 use super::read_ahead::Taken;
 use super::reader::Ahead;
+use super::sharing::Visit;
 use super::stripe::Stripe;
 use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::encoding::{LARGE_BLOCK_BYTES, TokenDecoder};
@@ -33,6 +34,7 @@ const MAX_COLUMN_READ_BYTES: usize = 48 << 10;
 const MAX_TEXT_BYTES: usize = 16 << 20;
 /// How many blocks or footers one call looks at, at most.
 const STEPS_PER_CALL: usize = 32;
+const MAX_BLOCKS_HELD_BY_A_WRITER: usize = 64;
 
 pub struct ScanCursor {
     scan: Arc<Scan>,
@@ -50,6 +52,9 @@ pub struct ScanCursor {
     fetch_ahead: FetchAhead,
     /// The file and the block of the last row that was fetched.
     last_fetched: Option<(usize, u32)>,
+    blocks_fetched: usize,
+    /// A statement that changes few rows reads them again at its end, to lock them. So its visits last until then.
+    writers_visits: Vec<Arc<Visit>>,
     /// The rows of the last block that passed the filters and are not yet output, with the next slice at the back.
     slices: Vec<ScalarBuffer<u32>>,
     columns: Vec<ColumnState>,
@@ -70,6 +75,8 @@ impl ScanCursor {
             unfinished: None,
             fetch_ahead: FetchAhead::default(),
             last_fetched: None,
+            blocks_fetched: 0,
+            writers_visits: Vec::new(),
             slices: Vec::new(),
             columns: scan.columns.iter().map(|_| ColumnState::default()).collect(),
             filters: scan.filters.iter().enumerate().map(|(i, filter)| FilterState::new(i, filter)).collect(),
@@ -216,7 +223,15 @@ impl ScanCursor {
         let previous = self.last_fetched.replace((file, block));
         // A visit costs about as much as fetching one cached row does.
         if self.scan.evicts() && previous != self.last_fetched {
-            self.scan.add_to_own_visit(&mut morsel, previous == Some((file, block.wrapping_sub(1))));
+            let is_in_sequence = previous == Some((file, block.wrapping_sub(1)));
+            self.scan.add_to_own_visit(&mut morsel, is_in_sequence);
+            if self.scan.memory.service().terms().is_write {
+                self.writers_visits.extend(morsel.visit.clone());
+            }
+            self.blocks_fetched += 1;
+            if self.blocks_fetched > MAX_BLOCKS_HELD_BY_A_WRITER {
+                self.writers_visits.clear();
+            }
         }
         let needed = self.bytes_needed(&morsel);
         if needed > self.reservation.size() {

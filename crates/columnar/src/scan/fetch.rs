@@ -16,9 +16,8 @@ use super::stripe::{stripe_around, stripe_length};
 use crate::footer::PartialFooter;
 
 const MAX_FILES_AHEAD: usize = 32;
+/// Requests count by their cost. In a longer batch, the first pages could be evicted before the last had come.
 const MAX_BYTES_AHEAD: u64 = 8 << 20;
-/// So many fill the queue. With those of further files, the first pages could be evicted before the last had come.
-const ENOUGH_REQUESTS: usize = 32;
 
 pub(super) fn row_id(file: usize, row: u32) -> i64 {
     (file as i64) << 32 | i64::from(row)
@@ -82,9 +81,11 @@ impl FetchAhead {
         let mut room = MAX_BYTES_AHEAD;
         for ids in files(ids) {
             let parts = self.cover(scan, ids, room)?;
-            room = room.saturating_sub(parts.bytes());
-            requests.extend(parts.into_requests());
-            if room == 0 || requests.len() >= ENOUGH_REQUESTS {
+            let bytes = parts.bytes();
+            let more = parts.into_requests();
+            room = room.saturating_sub(bytes + more.len() as u64 * u64::from(scan.request_cost()));
+            requests.extend(more);
+            if room == 0 {
                 break;
             }
         }

@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use super::ranges::KeyRange;
 use super::requests::Parts;
 use super::stripe::{ColumnHistory, Stripe, stripe_around, stripe_length};
-use super::{Morsel, Scan};
+use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::footer::PartialFooter;
 use crate::zone::Verdict;
 
@@ -195,6 +195,7 @@ impl Scan {
     }
 
     /// Stops at the first stripe that has come and is still waiting for a cursor, since the disk is then ahead of the scan.
+    /// A look-up goes on.
     fn look_ahead(&self, state: &mut State) -> Result<()> {
         // A top-N seldom gets to the end of its queue.
         if self.top_n.get().is_some() {
@@ -239,11 +240,13 @@ impl Scan {
         };
         let length = stripe_length(&footer, &stored);
         for blocks in blocks.chunk_by(|a, b| a / length == b / length && a < b) {
+            // Such a stripe takes little room, and to wait for each in turn would take long.
+            let is_slight = self.lookup.is_some() && blocks.len() <= MORSEL_BLOCKS;
             let open = match state.find(position, blocks[0]) {
                 Some(open) if open.blocks_handed_out > 0 => continue,
                 Some(open) => &*open,
                 None if self.read_ahead.history.iter().any(ColumnHistory::is_dense)
-                    && self.memory.should_read_further() =>
+                    && (is_slight || self.memory.should_read_further()) =>
                 {
                     state.open(self, Stripe::new(self, position, footer.clone(), stored.clone(), blocks.to_vec()))
                 }
@@ -253,7 +256,8 @@ impl Scan {
                 }
             };
             room.bytes = room.bytes.saturating_sub(open.requested_bytes);
-            room.stripes = if room.bytes > 0 && open.stripe.has_pending_reads() { room.stripes - 1 } else { 0 };
+            let goes_on = room.bytes > 0 && (is_slight || open.stripe.has_pending_reads());
+            room.stripes = if goes_on { room.stripes - 1 } else { 0 };
             if room.stripes == 0 {
                 break;
             }
