@@ -16,3 +16,17 @@ Yet a real segment needs 232 MB/s to be whole in half an hour, so no one `backfi
 | The receiver keeps a window, steered by pressure at both ends | It needs no knowledge of a byte's cost, and serves for disks and links too. | One more call, five times a second during a rebuild |
 
 Only the last was built. A close keeps every core full for hours, so to take only what is idle would leave a segment with one copy for as long. So the window has a floor, of one chunk for each eight cores.
+
+## On one machine
+
+`rebuild.py --mebibytes 1200 --clients 1 1 4 4 --cores-per-host 1 --tls`, with other programs keeping every core full:
+
+| Four runs each | A write before, ms | During the rebuild | Ratio | MiB/s for a copy |
+| --- | --- | --- | --- | --- |
+| No window | 51 to 60 | 131 to 189 | 2.3 to 3.2 | 51 to 126 |
+| The window, in a less optimised build | 62 to 83 | 96 to 134 | 1.5 to 1.6 | 16 to 31 |
+
+## A question for separate machines
+
+With the window and the default rate, are commits back within 15 s of the loss of each rack? One machine never showed that miss: it has neither 96 cores nor the tunnels that made a byte so dear.
+So it takes the same 48 machines of two cores, and one for the clients. The earlier build runs on the same machines afterwards, since their speeds vary.
