@@ -51,6 +51,7 @@ pub mod packing;
 mod page_cache;
 mod paging;
 mod preemption;
+mod priority;
 mod read_queue;
 mod refusal;
 mod request_cost;
@@ -81,6 +82,7 @@ pub use paging::{PageFile, Pageable};
 pub use preemption::{
     Interest, ThreadPool, Wanted, is_watched, keep_waiting, pause, preemption_point, processor_time, watching,
 };
+pub use priority::lower_thread_priority;
 pub use read_queue::{PendingReads, REQUEST_BYTES, disk_backlog, is_ready_to_read};
 pub use refusal::{refusable, sharing_state};
 pub use request_cost::{is_disk_congested, request_cost_bytes};

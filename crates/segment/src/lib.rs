@@ -180,6 +180,9 @@ pub async fn run(settings: Settings) -> Result<Infallible> {
 
 /// Where a machine plays several hosts, a copy's share of the cores changes as they come and go. One that kept fewer threads
 /// than the others would hold up every query.
+///
+/// On a host with more primaries than cores, a coordinator would queue behind their workers at each of a commit's dozens of
+/// steps. So there the workers give way.
 async fn follow_share_of_cores(
     executor: Arc<Executor>,
     directory: &Directory,
@@ -188,7 +191,11 @@ async fn follow_share_of_cores(
 ) -> Infallible {
     loop {
         tokio::time::sleep(RESIZE_INTERVAL).await;
-        if let Err(error) = executor.set_threads(directory.current().worker_threads(host, cores)) {
+        let config = directory.current();
+        if usize::from(config.segments_per_host) > cores && config.coordinators_on(host).next().is_some() {
+            executor.lower_priority();
+        }
+        if let Err(error) = executor.set_threads(config.worker_threads(host, cores)) {
             tracing::warn!("cannot start another worker thread: {error}");
         }
     }

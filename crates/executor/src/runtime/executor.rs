@@ -50,6 +50,10 @@ impl Executor {
         Arc::new(Executor { scheduler: Scheduler::new(threads), broker, network, jobs: Jobs::default(), stage_copies })
     }
 
+    pub fn lower_priority(&self) {
+        self.scheduler.lower_priority();
+    }
+
     pub fn set_threads(&self, threads: usize) -> std::io::Result<()> {
         self.scheduler.resize(threads)
     }

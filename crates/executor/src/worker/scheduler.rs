@@ -14,7 +14,7 @@
 use std::cell::{Cell, RefCell};
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use async_task::{ScheduleInfo, WithInfo};
@@ -107,6 +107,7 @@ pub struct Scheduler {
 struct Pool {
     /// It changes only under the queue's lock.
     threads: AtomicUsize,
+    has_low_priority: AtomicBool,
     queue: Mutex<Queue>,
     work: Condvar,
     /// The threads that have left it, and are still at their tasks.
@@ -136,6 +137,7 @@ impl Scheduler {
     pub fn new(threads: usize) -> Self {
         let pool = Arc::new(Pool {
             threads: AtomicUsize::new(0),
+            has_low_priority: AtomicBool::new(false),
             queue: Mutex::default(),
             work: Condvar::new(),
             absent: AtomicUsize::new(0),
@@ -163,6 +165,11 @@ impl Scheduler {
             pool.work.notify_all();
         }
         Ok(())
+    }
+
+    /// From their next slices on, and for good, its threads give way to the machine's others.
+    pub fn lower_priority(&self) {
+        self.pool.has_low_priority.store(true, Relaxed);
     }
 
     pub fn threads(&self) -> usize {
@@ -243,7 +250,12 @@ impl Pool {
         drop(self.queue.lock());
         memory::share_thread_caches(self.threads());
         let mut worked_before = memory::processor_time();
+        let mut has_low_priority = false;
         while let Some((flow, task, ready_since)) = self.next() {
+            if !has_low_priority && self.has_low_priority.load(Relaxed) {
+                memory::lower_thread_priority();
+                has_low_priority = true;
+            }
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
@@ -407,6 +419,19 @@ mod tests {
         let error = scheduler.admit(Account::standalone(0)).spawn::<()>(async { panic!("planted") }).await.unwrap_err();
         assert_eq!((error.state, error.message.as_str()), (SqlState::INTERNAL_ERROR, "the executor failed: planted"));
         assert_eq!(scheduler.admit(Account::standalone(0)).spawn(async { Ok(7) }).await, Ok(7));
+    }
+
+    #[tokio::test]
+    async fn only_the_workers_have_their_priority_lowered() {
+        let niceness = || {
+            let stat = std::fs::read_to_string("/proc/thread-self/stat").unwrap();
+            stat.rsplit_once(") ").unwrap().1.split(' ').nth(16).unwrap().parse::<i32>().unwrap()
+        };
+        let before = niceness();
+        let scheduler = Scheduler::new(1);
+        scheduler.lower_priority();
+        let workers = scheduler.admit(Account::standalone(0)).spawn(async move { Ok(niceness()) }).await;
+        assert_eq!((workers, niceness()), (Ok(before.max(10)), before));
     }
 
     #[tokio::test]
