@@ -133,7 +133,8 @@ class Features(Recording):
     def __enter__(self):
         with psycopg.connect(self.dsn, autocommit=True) as connection:
             connection.execute(work.SCHEMA)
-        self.file, self.numbers = open(self.path, "w"), itertools.count()
+        # A transaction stores its number, and an amount of zero marks a row that should have been undone.
+        self.file, self.numbers = open(self.path, "w"), itertools.count(1)
         self.start("first reader", self.addresses, read_once)
         self.threads[-1].join()
         for number, address in enumerate(self.addresses):
