@@ -108,10 +108,10 @@ impl Segment {
             self.retention.expect(hash, || self.kernel.borrow().has(number));
             self.kernel.borrow_mut().read(number);
             let stripe = Modelled(self.kernel.clone(), number);
-            let read = Read { hash, bytes: STRIPE_BYTES, share: 1.0 };
+            let read = Read { hash, bytes: STRIPE_BYTES, read_bytes: STRIPE_BYTES, weight: 1.0 };
             match self.retention.judge(&read, || stripe.clone()) {
                 Fate::Leave => {}
-                Fate::Activate => self.kernel.borrow_mut().read(number),
+                Fate::Activate | Fate::ActivateWhole => self.kernel.borrow_mut().read(number),
                 Fate::Evict => stripe.evict(),
             }
             self.retention.review_if_due(misses() * STRIPE_BYTES, || Some(self.kernel.borrow().reclaimed));
@@ -166,6 +166,22 @@ fn a_long_scan_leaves_what_short_ones_often_read() {
     }
     let cached = segment.scan(0..50);
     assert!(cached > 0.9, "{cached}");
+}
+
+#[test]
+fn a_stripe_is_filled_once_reads_of_its_blocks_have_cost_more_than_scans_of_others() {
+    let segment = Segment::with_cache_of(200);
+    segment.repeat(8, 0..1000);
+    let fetch = |number: u64, weight| {
+        let read = Read { hash: scramble(number as i64), bytes: STRIPE_BYTES, read_bytes: 1, weight };
+        segment.retention.expect(read.hash, || false);
+        let is_filled = segment.retention.should_fill(read.hash, read.bytes, || false);
+        let fate = segment.retention.judge(&read, || Modelled(segment.kernel.clone(), number));
+        assert_eq!(is_filled, fate == Fate::ActivateWhole);
+        is_filled
+    };
+    assert!(!(0..20).any(|_| fetch(5000, 0.02)), "requests are cheap");
+    assert!(!fetch(5001, 1.0) && (0..20).any(|_| fetch(5001, 1.0)), "requests are dear");
 }
 
 #[test]

@@ -203,6 +203,19 @@ fn cursors_give_each_row_once_while_they_wait_jump_evict_and_stop_for_rounds() {
 }
 
 #[test]
+fn a_fetch_that_evicts_does_so_as_soon_as_it_has_its_rows() {
+    let Some(table) = Table::cold(1) else { return };
+    let has_evicted = |query: Query| {
+        let scan = query.scan(&table.files);
+        scan.share(Sharing { is_any_order_allowed: false, is_forced: true });
+        let mut cursor = scan.cursor();
+        assert_eq!(rows_of(&[cursor.fetch(&[200_000]).unwrap()]), table.rows[200_000..][..1]);
+        query.rules.fired().contains(Rule::ScanEviction)
+    };
+    assert_eq!([all_columns(), Query::of(&TYPES)].map(has_evicted), [false, true]);
+}
+
+#[test]
 fn without_the_rule_a_scan_requests_nothing_and_gives_the_same_rows() {
     let Some(table) = Table::cold(2) else { return };
     let rules = Rules::without([Rule::ReadAhead, Rule::ScanEviction].into_iter().collect());
