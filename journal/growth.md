@@ -133,6 +133,17 @@ The share is now rounded up. The last row has other changes too, which sped up b
 Both aims are still missed. The newer copies now have three threads against four, which probably explains the end, but no run has had equal numbers. That needs a pool that follows the layout, and matters only where hosts share a machine.
 A move at the default throttle of 50% adds about a third to a query's processor time, which leaves 76% before any fault. A lower throttle was not measured.
 
+Then each copy's pool was made to follow the layout, without counting retired hosts. These are single runs of df6a4050, with `--seconds 30 --faults`:
+
+| Throttle | Growing | Its seconds | On 6 hosts | Shrinking | At the end, of the loaded cluster's rate | Cores at work then |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| 50 | 65% | 38 | 94% | 81% | 87% | 29 |
+| 33 | 73% | 57 | 100% | 79% | 97% | 30 |
+
+The default is now 33, which buys eight points for half as long again. Equal threads raised the rate on 6 hosts from 90%, but **they are not shown to have mended the end**.
+The throttle should not bear on that, so 87% and 97% are two samples of one thing. In the first run the VM waited 22 processor seconds for its host, against 4.
+A query costs the grown cluster no more processor time, so files and statistics are not the cause. The loaded one keeps all 32 cores at work, and why the grown one does not is unknown.
+
 ## What is left
 
 - A narrow table that is joined to a wider one is redistributed too, though moving only the other side would do.

@@ -30,3 +30,28 @@ Only the last was built. A close keeps every core full for hours, so to take onl
 
 With the window and the default rate, are commits back within 15 s of the loss of each rack? One machine never showed that miss: it has neither 96 cores nor the tunnels that made a byte so dear.
 So it takes the same 48 machines of two cores, and one for the clients. The earlier build runs on the same machines afterwards, since their speeds vary.
+
+## The window alone failed
+
+| cf3c79f2, less optimised | r5 | r0 | r1 | r2 | r3 | r4 |
+| --- | ---: | ---: | ---: | ---: | ---: | ---: |
+| Seconds without a commit | 8.3 | 11.4 | 7.6 | **47.6** | 5.7 | 7.9 |
+| until two whole copies | 49 | 47 | 40 | 53 | 38 | 42 |
+
+The 2,100 answers were right, and no commit was lost. There was no time for the earlier build's run.
+In r2's loss, the leader's machine sent half as much as before, but was still full, and for twice as long. A write took over the 3 s that the impatient clients allow, and all four patient ones waited 40 s for the coordinator that was cut off.
+
+**So it was wrong to blame the rebuild alone.** With that machine leading and holding the close's sessions, a write took 1.2 to 4.4 s with no rack lost. Its host also took a fifth of its processor time.
+The link was not full: a connection took 3 ms. But a commit has dozens of steps, and each queued behind the query threads of five primaries.
+During another loss of r2, those threads' `nice` on that one machine was changed every ten seconds:
+
+| `nice` | 0 | 19 | 0 | 19 |
+| --- | --- | --- | --- | --- |
+| A write, s | 5.1, 6.2 | 2.6, 2.3 | 5.9, 2.8 | 1.5, 2.3 |
+| A short read, s | 1.2, 2.1 | 0.35, 0.16 | 1.3, 0.65 | 0.19, 0.08 |
+
+Each figure is the median of five seconds. The same had gained nothing among 192 machines, where the coordinators had eight cores.
+So query threads now take a `nice` of 10 on a coordinator's host that has more primaries than cores. Elsewhere they do not, since any other program would then take most of their time.
+With three such hosts on two cores of one busy machine, a write took 233 ms in place of 349, and 116 reads ended in place of 126.
+
+The question for the 48 machines is then the same again, with both changes.

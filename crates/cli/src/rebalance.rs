@@ -23,7 +23,7 @@ pub struct Options {
     /// First tell the cluster that a host is in this rack; may be repeated
     #[arg(long = "rack", value_name = "HOST=RACK", value_parser = parse_rack)]
     racks: Vec<(String, String)>,
-    /// Move rows for this share of the time, from now on [at first: 50]
+    /// Move rows for this share of the time, from now on [at first: 33]
     #[arg(long, value_name = "PERCENT", value_parser = clap::value_parser!(u8).range(1..=100))]
     throttle: Option<u8>,
     /// Stop moving rows and beginning to move copies, and return at once

@@ -165,7 +165,10 @@ fn moving_copies(cluster: &ClusterStatus, availability: &Availability) -> Vec<St
     let homes = segments.iter().flat_map(|segment| layout.homes(*segment)).map(|home| home.host);
     let needed: BTreeSet<_> = homes.chain(layout.planned_moves().iter().map(|planned| planned.to)).collect();
     let absent = needed.difference(&availability.hosts).map(|host| &layout.host(*host).name).join(", ");
-    if !absent.is_empty() {
+    // A retiring host gives its copies to stand-ins by itself, once their moves have begun.
+    let can_retire = layout.retiring().is_some_and(|host| availability.hosts.contains(&host))
+        && layout.planned_moves().iter().all(|planned| availability.hosts.contains(&planned.to));
+    if !absent.is_empty() && !can_retire {
         // Only one host retires at a time. A drain empties it onto stand-ins, without waiting for the copies' new homes.
         let alternative = match layout.retiring().filter(|host| availability.hosts.contains(host)) {
             Some(host) => format!(", or {} to be drained", layout.host(host).name),

@@ -13,7 +13,8 @@ use model::{HostId, Result, SegmentId};
 use super::{ClusterLayout, require};
 use crate::Place;
 
-const DEFAULT_PERCENT: u8 = 50;
+/// At 50, the close kept only 65% of its rate while a cluster grew. See journal/growth.md.
+const DEFAULT_PERCENT: u8 = 33;
 
 /// How fast rows move to new segments.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
