@@ -110,7 +110,11 @@ impl<T> Queue<T> {
 
     fn reason_to_start_early(&self, demand: &Demand, tally: &Tally) -> Option<Reason> {
         match demand {
-            _ if demand.is_probe || demand.is_memory_retry || self.lane(demand) != Lane::Long => None,
+            _ if demand.is_probe || demand.is_memory_retry || demand.is_load => None,
+            // Beside one writer, the short lane still has room for its largest query.
+            _ if self.lane(demand) == Lane::Short => {
+                (demand.is_write && !tally.has_early_writer).then_some(Reason::Write)
+            }
             Demand { is_write: true, .. } => Some(Reason::Write),
             Demand { shape: None, .. } => None,
             Demand { work, .. } if *work < self.workload.short_work() => Some(Reason::Short),
@@ -155,6 +159,15 @@ mod tests {
         queue.join(of_shape(1, 20), "short");
         queue.join(Demand { is_write: true, ..of_shape(0, 10) }, "update");
         assert_eq!(started(&mut queue, now), ["short", "update", "short"]);
+    }
+
+    #[test]
+    fn one_update_at_a_time_passes_a_full_short_lane() {
+        let mut queue = queue_of(&[(demand(5, 1), "look-up"); 8]);
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now).len(), 5);
+        (0..2).for_each(|_| _ = queue.join(Demand { is_write: true, ..demand(5, 1) }, "update"));
+        assert_eq!(started(&mut queue, now), ["update"]);
     }
 
     #[test]

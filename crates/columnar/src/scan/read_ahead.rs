@@ -22,7 +22,7 @@ use parking_lot::Mutex;
 use super::ranges::KeyRange;
 use super::requests::Parts;
 use super::stripe::{ColumnHistory, Stripe, stripe_around, stripe_length};
-use super::{Morsel, Scan};
+use super::{MORSEL_BLOCKS, Morsel, Scan};
 use crate::footer::PartialFooter;
 use crate::zone::Verdict;
 
@@ -34,7 +34,7 @@ const MAX_STRIPES: usize = 2 * MAX_STRIPES_AHEAD;
 
 pub(super) struct ReadAhead {
     has_missed: AtomicBool,
-    history: Arc<[ColumnHistory]>,
+    pub history: Arc<[ColumnHistory]>,
     state: Mutex<State>,
 }
 
@@ -163,7 +163,7 @@ impl Scan {
             };
             blocks.retain(|block| morsel.blocks.contains(block) || may_count(*block as usize));
         }
-        Stripe::new(*file, footer.clone(), stored.clone(), blocks, self.read_ahead.history.clone())
+        Stripe::new(self, *file, footer.clone(), stored.clone(), blocks)
     }
 
     /// Returns what must still come before a file's first morsel can be taken without waiting.
@@ -179,7 +179,8 @@ impl Scan {
                 if PartialFooter::cached(file, &self.stored_positions(file)?).is_none() {
                     parts.add(file.summary.footer);
                 }
-            } else if let Some(lookup) = self.lookup.as_ref().filter(|_| self.read_ahead.has_missed.load(Relaxed))
+            } else if let Some(lookup) =
+                self.lookup.as_ref().filter(|_| self.read_ahead.has_missed.load(Relaxed) || self.evicts())
                 && !std::mem::replace(&mut next.has_filters, true)
             {
                 let stored = self.stored_positions(file)?;
@@ -194,6 +195,7 @@ impl Scan {
     }
 
     /// Stops at the first stripe that has come and is still waiting for a cursor, since the disk is then ahead of the scan.
+    /// A look-up goes on.
     fn look_ahead(&self, state: &mut State) -> Result<()> {
         // A top-N seldom gets to the end of its queue.
         if self.top_n.get().is_some() {
@@ -238,14 +240,15 @@ impl Scan {
         };
         let length = stripe_length(&footer, &stored);
         for blocks in blocks.chunk_by(|a, b| a / length == b / length && a < b) {
+            // Such a stripe takes little room, and to wait for each in turn would take long.
+            let is_slight = self.lookup.is_some() && blocks.len() <= MORSEL_BLOCKS;
             let open = match state.find(position, blocks[0]) {
                 Some(open) if open.blocks_handed_out > 0 => continue,
                 Some(open) => &*open,
                 None if self.read_ahead.history.iter().any(ColumnHistory::is_dense)
-                    && self.memory.should_read_further() =>
+                    && (is_slight || self.memory.should_read_further()) =>
                 {
-                    let history = self.read_ahead.history.clone();
-                    state.open(self, Stripe::new(position, footer.clone(), stored.clone(), blocks.to_vec(), history))
+                    state.open(self, Stripe::new(self, position, footer.clone(), stored.clone(), blocks.to_vec()))
                 }
                 None => {
                     room.stripes = 0;
@@ -253,7 +256,8 @@ impl Scan {
                 }
             };
             room.bytes = room.bytes.saturating_sub(open.requested_bytes);
-            room.stripes = if room.bytes > 0 && open.stripe.has_pending_reads() { room.stripes - 1 } else { 0 };
+            let goes_on = room.bytes > 0 && (is_slight || open.stripe.has_pending_reads());
+            room.stripes = if goes_on { room.stripes - 1 } else { 0 };
             if room.stripes == 0 {
                 break;
             }
