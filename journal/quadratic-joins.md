@@ -66,7 +66,7 @@ Sorting by numbers made that 3.7 s, which is still 45 times its cost at one size
 Spilled bytes were linear and time was not: with no memory to borrow, the stripes ran out after an eighth of the rows, and the last took all the rest.
 Their number is now settled first. The other spilling figures on this page are from before that.
 After it, on two segments with a lightly optimised build, 20,000 and 200,000 rows a side took 0.05 and 0.42 s for a float tolerance, 0.17 and 1.74 s for open numeric ranges,
-and 0.13 and 1.52 s for prefixes. Ranges of texts that share their first 100 bytes took 0.78 s, and then did not end in 5 s, since a stripe's extent keeps only 96.
+and 0.13 and 1.52 s for prefixes. Ranges of texts that share their first 100 bytes took 0.78 s, and then did not end in 5 s, since a stripe's extent kept only 96.
 
 A recursion over 20 million rows did not fit, and each round read a whole partition: 6.4 s for 1,000 rounds. Partitions are now divided into 64 pages when a small round first needs them, which made it 3.4 s.
 
@@ -83,9 +83,33 @@ Two cases took 15 to 19 times as long for ten times the rows. `nested-prefixes` 
 | The searches of a batch take a step each in turn | 3.0 to 3.6 | 1.25 |
 | A probe side that is nearly in order is not sorted | | 1.13 |
 
+## Two costs that still grew
+
+With 64 pages a partition, a recursion's round read a 4,096th of its table: 0.33 ms at 20 million rows, and more with every row. Building the join took 1.8 s, which is the floor here.
+A page now has 256 rows, or up to a batch in a large table, and the spool that fed the join is freed once the join is built. Those two were measured only together.
+
+| `recursion-over-a-table` | 2 million rows | 20 million | Times |
+| --- | ---: | ---: | ---: |
+| Before, in two runs | 0.23, 0.14 | 3.3, 2.6 | 14.4, 18.2 |
+| After, in two runs of an incremental build | 0.21, 0.23 | 2.2, 2.7 | 10.5, 11.7 |
+
+The machine's noise is as large as that gain, and the smaller size, which did not change, moves the ratio most.
+
+For long texts, dropping one shared prefix would not serve paths in several folders, and whole strings in memory would leave room for few stripes.
+So a stripe's whole ends go to a file, and are read when 96 bytes tie. Stripes that are behind the sweep are forgotten, so a chunk reads few.
+
+| `long-text-range-join`, spilling | 20,000 rows | 200,000 |
+| --- | ---: | ---: |
+| Before | 0.22 | 7.1 |
+| Whole ends | 0.18 | 3.7 |
+| The sort compares a column in place, and carries no copy of it | 0.12 | 2.6 to 2.8 |
+
 ## What is left
 
-- In one run of all 46 cases after those changes, only `recursion-over-a-table` missed the target, at 15.6 times; other runs gave 11 and 19. Its table begins to spill between the two sizes, and its profile is flat.
+- In one run of all 47 cases, only `long-text-range-join` missed the target, at 22 times when spilling. The smaller size needs no sort. With 768 KiB to merge in, the larger writes its rows four times.
+  For 50,000, 100,000, 200,000 and 300,000 rows it took 0.56, 1.3, 2.6 and 4.7 s.
+- Pages are found by a hash of the keys. So a recursion that joins on an OR or a range alone reads a spilled table in each round: 0.04 s for 200,000 rows, and over 30 s for ten times the rows and rounds.
+  It would have to keep each arm's partitions, or the sorted side, from round to round.
 - A band join without a key, or on a hot one, copies one side to every segment. Routing both sides by ranges would mend that.
 - A `Single` join on a disjunction still reads its probe side once for each chunk.
 - The nearest row in either direction, `ORDER BY abs(a - b) LIMIT 1`, still makes every pair.
