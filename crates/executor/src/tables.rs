@@ -27,6 +27,11 @@ pub trait Tables: Send + Sync {
         false
     }
 
+    /// Called on the worker that has just ended the plan, if that succeeded. It may read the disk.
+    fn end_plan(&self) -> Result<()> {
+        Ok(())
+    }
+
     /// The files that a scan or a fetch reads.
     fn files_to_read(&self, table: &TableRef) -> Result<Arc<[VisibleFile]>> {
         let storages: Vec<_> = table.partitioning.storages().collect();

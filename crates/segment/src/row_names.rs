@@ -6,15 +6,47 @@ use std::sync::Arc;
 
 use executor::{MAX_NAMED_ROWS, RowNaming};
 use memory::Broker;
+use model::catalog::ServiceTerms;
 use model::{ObjectId, Result};
+use parking_lot::Mutex;
 use storage::Statement;
 
+/// Names the rows of one job.
+pub struct RowNamer {
+    naming: Arc<RowNaming>,
+    broker: Arc<Broker>,
+    terms: Option<ServiceTerms>,
+    names: Mutex<Option<Vec<(ObjectId, u64)>>>,
+}
+
+impl RowNamer {
+    pub fn new(naming: Arc<RowNaming>, broker: Arc<Broker>, terms: Option<ServiceTerms>) -> RowNamer {
+        RowNamer { naming, broker, terms, names: Mutex::default() }
+    }
+
+    /// Call once the statement has made all of its changes.
+    pub fn name_rows_of(&self, statement: &Statement) -> Result<()> {
+        if statement.storages_written().is_empty() {
+            return Ok(());
+        }
+        if self.naming.only_names && !self.naming.is_tentative {
+            statement.check_deleted_rows_are_live()?;
+        }
+        *self.names.lock() = row_names(statement, &self.naming, &self.broker, self.terms)?;
+        Ok(())
+    }
+
+    pub fn take_names(&self) -> Option<Vec<(ObjectId, u64)>> {
+        self.names.lock().take()
+    }
+}
+
 /// `None` if the statement has changed too many rows, or has made a patch. It reads the disk.
-pub fn row_names(
+fn row_names(
     statement: &Statement,
     naming: &RowNaming,
     broker: &Arc<Broker>,
-    terms: Option<model::catalog::ServiceTerms>,
+    terms: Option<ServiceTerms>,
 ) -> Result<Option<Vec<(ObjectId, u64)>>> {
     let written = statement.storages_written();
     let memory = broker.account(0, false);

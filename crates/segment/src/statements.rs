@@ -18,7 +18,7 @@ use segment_api::{Describe, Description, Measure, SliceSize};
 use storage::{FileBuilder, Statement};
 use tokio::runtime::Handle;
 
-use crate::row_names::row_names;
+use crate::row_names::RowNamer;
 use crate::server::Server;
 use crate::{blocking, compaction, mirroring};
 
@@ -55,10 +55,10 @@ async fn run_share(
     job: Job,
     stamp: SegmentStamp,
 ) -> Result<JobReport> {
-    let naming = job.row_naming.clone();
-    let terms = job.terms;
-    let is_tentative = naming.as_ref().is_some_and(|naming| naming.is_tentative);
-    let tables = Arc::new(SegmentTables { is_tentative, ..SegmentTables::at(server, stamp.clone()).await? });
+    let is_tentative = job.row_naming.as_ref().is_some_and(|naming| naming.is_tentative);
+    let only_names = job.row_naming.as_ref().is_some_and(|naming| naming.only_names);
+    let namer = job.row_naming.clone().map(|naming| RowNamer::new(naming, broker.clone(), job.terms));
+    let tables = Arc::new(SegmentTables { is_tentative, namer, ..SegmentTables::at(server, stamp.clone()).await? });
     let role = Role::Segment { id: server.segment, tables: tables.clone(), load_folder: server.load_folder.clone() };
     let mut report = executor.run(job, role).await?;
     if stamp.mirror.is_some() {
@@ -66,20 +66,9 @@ async fn run_share(
     }
     report.storages = tables.statement.storages_written();
     report.storages_written = report.storages.len() as u32;
-    if let Some(naming) = naming.filter(|_| report.storages_written > 0) {
-        let statement = tables.statement.clone();
-        let broker = broker.clone();
-        let only_names = naming.only_names;
-        report.row_names = blocking(move || {
-            if only_names && !is_tentative {
-                statement.check_deleted_rows_are_live()?;
-            }
-            row_names(&statement, &naming, &broker, terms)
-        })
-        .await?;
-        if only_names {
-            return Ok(JobReport { wrote: false, ..report });
-        }
+    report.row_names = tables.namer.as_ref().and_then(RowNamer::take_names);
+    if only_names && report.storages_written > 0 {
+        return Ok(JobReport { wrote: false, ..report });
     }
     let wrote = if is_tentative { tables.statement.finish_tentatively() } else { tables.statement.finish() }?;
     if wrote {
@@ -126,6 +115,7 @@ pub async fn measure(server: Arc<Server>, call: Measure) -> Result<Vec<SliceSize
 pub struct SegmentTables {
     pub statement: Arc<Statement>,
     is_tentative: bool,
+    namer: Option<RowNamer>,
     server: Arc<Server>,
     runtime: Handle,
 }
@@ -149,7 +139,13 @@ impl SegmentTables {
             Some(txn) => server.unless_ended(txn, || Statement::begin(store, stamp))?,
             None => Statement::begin(store, stamp)?,
         };
-        Ok(SegmentTables { statement, is_tentative: false, server: server.clone(), runtime: Handle::current() })
+        Ok(SegmentTables {
+            statement,
+            is_tentative: false,
+            namer: None,
+            server: server.clone(),
+            runtime: Handle::current(),
+        })
     }
 }
 
@@ -169,6 +165,10 @@ impl Tables for SegmentTables {
 
     fn is_tentative(&self) -> bool {
         self.is_tentative
+    }
+
+    fn end_plan(&self) -> Result<()> {
+        self.namer.as_ref().map_or(Ok(()), |namer| charge_to_process(|| namer.name_rows_of(&self.statement)))
     }
 
     fn create_file(&self, storage: StorageId) -> Result<Box<dyn NewFile>> {

@@ -185,7 +185,12 @@ impl Executor {
         let run =
             Arc::new(Run::new(local, plan.cost, most_workers, results.clone(), client_data, checkpoints, mirrorer));
         let mut listed = self.jobs.add(query, run.clone(), plan.clone());
-        let work = run.local.tasks.spawn(run.clone().run_plan(plan.clone()));
+        let whole_plan = run.clone().run_plan(plan.clone());
+        let tables = run.local.tables.clone();
+        let work = run.local.tasks.spawn(async move {
+            whole_plan.await?;
+            tables.map_or(Ok(()), |tables| tables.end_plan())
+        });
         let unwanted = async {
             match results {
                 Some(results) => results.closed().await,
