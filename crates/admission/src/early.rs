@@ -74,16 +74,8 @@ impl<T> Queue<T> {
         let demand_at = |place| &self.waiting[&place].0;
         let would_delay =
             blocked.is_some_and(|place| self.fits_beside(tally.long - tally.early, demand_at(place), tally));
-        let is_blocked_by_overflow = blocked.is_some_and(|place| self.fits_beside(tally.long, demand_at(place), tally));
-        let may_overflow = |demand: &Demand| {
-            if !executor::trial(1) {
-                return !would_delay && demand.is_measured() && self.has_spare_memory(demand, tally);
-            }
-            // Those that only look short could be misjudged, so together they never hold more than their lane has.
-            let is_trusted =
-                demand.is_measured() || tally.unmeasured_short + demand.memory.minimum <= self.pool - self.main_pool();
-            is_trusted && !is_blocked_by_overflow && self.has_spare_memory(demand, tally)
-        };
+        let may_overflow =
+            |demand: &Demand| !would_delay && demand.is_measured() && self.has_spare_memory(demand, tally);
         // Far smaller ones cannot keep the first from its memory for long.
         let smaller_than = |first| {
             let most = demand_at(first).memory.minimum / CLASS_RATIO as usize;
@@ -105,13 +97,7 @@ impl<T> Queue<T> {
             let is_only_writer = reason == Reason::Write && !tally.has_early_writer;
             // Those that only look short could be misjudged, and would come to hold everything.
             let is_trusted = demand.is_measured() && tally.early < self.main_pool() / 2;
-            let gives_way = executor::trial(2)
-                && reason == Reason::Short
-                && short.is_some_and(|place| {
-                    demand_at(place).is_measured() && demand_at(place).tenant().role == demand.tenant().role
-                });
-            (is_only_writer
-                || has_turn && !gives_way && !would_delay && (is_trusted || self.leaves_some_memory(demand, tally)))
+            (is_only_writer || has_turn && !would_delay && (is_trusted || self.leaves_some_memory(demand, tally)))
                 && self.is_within_concurrency(demand)
                 && self.has_spare_memory(demand, tally)
         };

@@ -35,22 +35,3 @@ pub use runtime::progress::{JobProgress, ListJobs, SLOW_QUERY};
 pub use runtime::sequences::UseSequence;
 pub use stage_copies::{CopyStageRows, HoldStage, StageCopied, StageMirroring, StageShare, is_stage_lost};
 pub use tables::{NewFile, Tables};
-
-/// A trial's switch. All are bits of the number in the file that `LEDGERLINE_TRIAL` names, so that one run can alternate them.
-pub fn trial(bit: u32) -> bool {
-    use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
-    static BITS: AtomicU32 = AtomicU32::new(3);
-    static BEGUN: std::sync::Once = std::sync::Once::new();
-    BEGUN.call_once(|| {
-        let Ok(path) = std::env::var("LEDGERLINE_TRIAL") else { return };
-        std::thread::spawn(move || {
-            loop {
-                if let Some(bits) = std::fs::read_to_string(&path).ok().and_then(|it| it.trim().parse().ok()) {
-                    BITS.store(bits, Relaxed);
-                }
-                std::thread::sleep(std::time::Duration::from_millis(100));
-            }
-        });
-    });
-    BITS.load(Relaxed) & bit != 0
-}

@@ -46,7 +46,6 @@ const IDLE_AFTER: Duration = Duration::from_secs(2);
 
 thread_local! {
     static SLICE: RefCell<Option<Slice>> = const { RefCell::new(None) };
-    static IS_EXPRESS: Cell<bool> = const { Cell::new(false) };
     static HAS_LEFT: Cell<bool> = const { Cell::new(false) };
 }
 
@@ -63,11 +62,8 @@ struct Slice {
 impl Slice {
     fn is_over(&self, now: Instant) -> bool {
         let elapsed = now - self.start;
-        crate::trial(8) && elapsed >= MIN_SLICE / 8 && self.should_give_way()
-            || elapsed >= MIN_SLICE
-                && (elapsed >= self.handicap.min(MAX_HANDICAP) / HANDICAP_PER_SLICE
-                    || HAS_LEFT.get()
-                    || self.should_give_way())
+        elapsed >= MIN_SLICE
+            && (elapsed >= self.handicap / HANDICAP_PER_SLICE || HAS_LEFT.get() || self.should_give_way())
     }
 
     fn should_give_way(&self) -> bool {
@@ -99,13 +95,7 @@ pub struct Usage {
 
 impl Usage {
     fn handicap(&self) -> Duration {
-        (Duration::from_nanos(self.nanos.load(Relaxed)) * HANDICAP_FACTOR).min(
-            if crate::trial(32) && self.service.flow().class == memory::ServiceClass::Short {
-                5 * MAX_HANDICAP
-            } else {
-                MAX_HANDICAP
-            },
-        )
+        (Duration::from_nanos(self.nanos.load(Relaxed)) * HANDICAP_FACTOR).min(MAX_HANDICAP)
     }
 }
 
@@ -118,7 +108,6 @@ struct Pool {
     threads: usize,
     queue: Mutex<Queue>,
     work: Condvar,
-    express: Condvar,
     /// The threads that have left it, and are still at their tasks.
     absent: AtomicUsize,
     /// The time that tasks have spent ready or running.
@@ -134,7 +123,7 @@ struct Queue {
     /// By due time, then by arrival. Each task has the time at which it became ready.
     ready: FairQueue<(Instant, u64), (Runnable, Instant)>,
     /// The flow of each task that has a thread.
-    running: Vec<(Flow, Duration)>,
+    running: Vec<Flow>,
     arrivals: u64,
     sleeping: usize,
     closed: bool,
@@ -146,14 +135,13 @@ impl Scheduler {
             threads: threads.max(1),
             queue: Mutex::default(),
             work: Condvar::new(),
-            express: Condvar::new(),
             absent: AtomicUsize::new(0),
             task_nanos: AtomicU64::new(0),
             next_handicap_nanos: AtomicU64::new(u64::MAX),
             owed_flow: AtomicU64::new(NO_FLOW),
         });
-        for number in 0..pool.threads + 2 {
-            pool.start_thread(number >= pool.threads).expect("a starting process can start threads");
+        for _ in 0..pool.threads {
+            pool.start_thread().expect("a starting process can start threads");
         }
         memory::allow_turns(pool.threads);
         Self { pool }
@@ -217,28 +205,21 @@ impl ThreadPool for Workers {
 
 impl Pool {
     fn replace_this_thread(self: &Arc<Self>) {
-        if !HAS_LEFT.get() && self.start_thread(IS_EXPRESS.get()).is_ok() {
+        if !HAS_LEFT.get() && self.start_thread().is_ok() {
             HAS_LEFT.set(true);
             self.absent.fetch_add(1, Relaxed);
         }
     }
 
-    fn start_thread(self: &Arc<Self>, is_express: bool) -> std::io::Result<()> {
+    fn start_thread(self: &Arc<Self>) -> std::io::Result<()> {
         let pool = self.clone();
-        std::thread::Builder::new()
-            .name(if is_express { "express" } else { "worker" }.to_owned())
-            .stack_size(STACK_BYTES)
-            .spawn(move || {
-                IS_EXPRESS.set(is_express);
-                pool.serve()
-            })
-            .map(drop)
+        std::thread::Builder::new().name("worker".to_owned()).stack_size(STACK_BYTES).spawn(|| pool.serve()).map(drop)
     }
 
     fn serve(self: Arc<Self>) {
         memory::share_thread_caches(self.threads);
         let mut worked_before = memory::processor_time();
-        while let Some((flow, task, ready_since, handicap)) = self.next() {
+        while let Some((flow, task, ready_since)) = self.next() {
             let usage = task.metadata().clone();
             let _runtime = usage.runtime.enter();
             let start = Instant::now();
@@ -248,7 +229,7 @@ impl Pool {
             let worked = memory::processor_time();
             usage.nanos.fetch_add((worked - worked_before).as_nanos() as u64, Relaxed);
             usage.service.add_processor_time(worked - worked_before);
-            self.end_slice(flow, handicap, worked - worked_before);
+            self.end_slice(flow, worked - worked_before);
             worked_before = worked;
             self.task_nanos.fetch_add((end - ready_since).as_nanos() as u64, Relaxed);
             if HAS_LEFT.get() {
@@ -260,41 +241,24 @@ impl Pool {
         }
     }
 
-    fn end_slice(&self, flow: Flow, handicap: Duration, worked: Duration) {
+    fn end_slice(&self, flow: Flow, worked: Duration) {
         let mut queue = self.queue.lock();
-        let position = queue.running.iter().position(|running| *running == (flow, handicap));
+        let position = queue.running.iter().position(|running| *running == flow);
         queue.running.swap_remove(position.expect("a slice ends once"));
         queue.ready.charge(flow, worked / self.threads as u32);
     }
 
-    fn next(&self) -> Option<(Flow, Runnable, Instant, Duration)> {
+    fn next(&self) -> Option<(Flow, Runnable, Instant)> {
         let mut queue = self.queue.lock();
         loop {
-            if let Some((flow, key)) = queue
-                .ready
-                .head()
-                .filter(|head| {
-                    !IS_EXPRESS.get()
-                        || crate::trial(16)
-                            && head.flow.class == memory::ServiceClass::Short
-                            && head.key.0 - head.item.1 < MAX_HANDICAP / 3
-                })
-                .map(|head| (head.flow, head.key))
-            {
+            if let Some((flow, key)) = queue.ready.head().map(|head| (head.flow, head.key)) {
                 let (task, ready_since) = queue.ready.remove(flow, key);
-                queue.running.push((flow, key.0 - ready_since));
+                queue.running.push(flow);
                 self.announce_next(&queue);
-                return Some((flow, task, ready_since, key.0 - ready_since));
+                return Some((flow, task, ready_since));
             }
             if queue.closed {
                 return None;
-            }
-            if IS_EXPRESS.get() {
-                if !queue.ready.is_empty() {
-                    self.work.notify_one();
-                }
-                self.express.wait(&mut queue);
-                continue;
             }
             queue.sleeping += 1;
             let is_idle = self.work.wait_for(&mut queue, IDLE_AFTER).timed_out();
@@ -331,8 +295,6 @@ impl Pool {
         drop(queue);
         if needs_thread {
             self.work.notify_one();
-        } else if crate::trial(16) && !info.woken_while_running && due - now < MAX_HANDICAP / 3 {
-            self.express.notify_one();
         }
     }
 }
@@ -396,17 +358,7 @@ impl Spawner {
         let queue = self.pool.queue.lock();
         let contenders = self.pool.threads - queue.sleeping + queue.ready.len() + self.pool.absent.load(Relaxed);
         let flow = self.usage.service.flow();
-        let mut peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| running.0 == flow).count();
-        if crate::trial(4) && flow.class == memory::ServiceClass::Short {
-            let handicap = self.usage.handicap();
-            let own_due = Instant::now() + handicap;
-            peers = queue.ready.keys(flow).take_while(|(due, _)| *due <= own_due).count()
-                + queue
-                    .running
-                    .iter()
-                    .filter(|running| running.0 == flow && running.1 / HEAVIER_FACTOR <= handicap)
-                    .count();
-        }
+        let peers = queue.ready.keys(flow).len() + queue.running.iter().filter(|running| **running == flow).count();
         let due = self.pool.threads as f64 * queue.ready.fraction_of(flow) / peers.max(1) as f64;
         self.pool.threads.div_ceil(contenders.max(1)).max(due.ceil() as usize)
     }
