@@ -7,7 +7,8 @@
 use std::collections::{BTreeSet, HashMap};
 
 use expr::{Aggregate, Column, ColumnId, Expr};
-use model::{ObjectId, Result, SqlError, SqlState, Type};
+use model::catalog::Table;
+use model::{ObjectId, Position, Result, SqlError, SqlState, Type};
 use plan::Window;
 use plan::logical::CteId;
 
@@ -152,6 +153,8 @@ pub(crate) struct Level {
     /// The volatile conditions that a LATERAL item has on earlier items alone, with the column for their verdict.
     pub lateral_tests: Vec<(Column, Vec<Expr>)>,
     pub written_keys: Vec<WrittenKey>,
+    /// Where columns of FROM are named outside any aggregate or key, in the clauses that come after a grouping.
+    pub ungrouped_uses: Vec<(ColumnId, Position)>,
     pub mentions: MentionLog,
     pub volatile_window_keys: Vec<(ast::Expr, Expr)>,
     /// The value of each column that its USING clauses make by a cast, or from both sides of a full join.
@@ -250,6 +253,17 @@ pub(crate) struct WrittenKey {
 
 pub(crate) fn columns_of(fields: &[Field]) -> Vec<Column> {
     fields.iter().map(|field| field.column).collect()
+}
+
+/// A table's columns, as its constraints and RETURNING see them.
+pub(crate) fn row_of(table: &Table, values: &[Column]) -> Source {
+    let fields =
+        table.columns.iter().zip(values).map(|(stored, column)| Field { name: stored.name.clone(), column: *column });
+    Source {
+        name: vec![table.name.schema.clone(), table.name.name.clone()],
+        row: WholeRow::OfRelation(table.id),
+        ..Source::anonymous(fields.collect())
+    }
 }
 
 impl Level {
