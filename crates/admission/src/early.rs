@@ -22,7 +22,7 @@ pub(crate) enum Reason {
     Short,
     /// It is the first of its shape, so only its estimate says that it is long.
     Trial,
-    /// It has been measured, and belongs in the short lane, which is full.
+    /// It belongs in the short lane, which is full.
     Overflow,
 }
 
@@ -74,8 +74,12 @@ impl<T> Queue<T> {
         let demand_at = |place| &self.waiting[&place].0;
         let would_delay =
             blocked.is_some_and(|place| self.fits_beside(tally.long - tally.early, demand_at(place), tally));
-        let may_overflow =
-            |demand: &Demand| !would_delay && demand.is_measured() && self.has_spare_memory(demand, tally);
+        let is_blocked_by_overflow = blocked.is_some_and(|place| self.fits_beside(tally.long, demand_at(place), tally));
+        let may_overflow = |demand: &Demand| {
+            // Those that only look short could be misjudged, so together they never hold more than their lane has.
+            let fits_lane = tally.unmeasured_short + demand.memory.minimum <= self.pool - self.main_pool();
+            (demand.is_measured() || fits_lane) && !is_blocked_by_overflow && self.has_spare_memory(demand, tally)
+        };
         // Far smaller ones cannot keep the first from its memory for long.
         let smaller_than = |first| {
             let most = demand_at(first).memory.minimum / CLASS_RATIO as usize;
@@ -90,7 +94,12 @@ impl<T> Queue<T> {
         if let Some(place) = shorts.find(|place| may_overflow(demand_at(*place))) {
             return Some((place, Reason::Overflow));
         }
+        let waiting_role = short.map(demand_at).filter(|first| first.is_measured()).map(|first| first.tenant().role);
         let may_start = |demand: &Demand, reason| {
+            // It would take the memory for which a far shorter query of its role is waiting.
+            if reason == Reason::Short && waiting_role == Some(demand.tenant().role) {
+                return false;
+            }
             let own = tally.role(demand).early;
             let leaves_room = self.has_memory(Lane::Long, demand.memory.minimum + self.largest_short(), tally);
             let has_turn = own.would_be_first(reason, demand.work) || own.allows_another(reason) && leaves_room;
@@ -194,6 +203,38 @@ mod tests {
             started(&mut queue, now).contains(&"look-up")
         };
         assert!((0..4).any(|_| has_started()));
+    }
+
+    #[test]
+    fn a_look_up_does_not_hold_up_the_overflow_but_those_that_only_look_short_keep_to_their_lanes_size() {
+        let measured = Demand { shape: Some(0), ..demand(10, 1) };
+        let mut queue = queue_of(&[]);
+        queue.learn(0, measured.work, measured.work);
+        (0..3).for_each(|_| _ = queue.join(measured, "measured"));
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now).len(), 3);
+        queue.join(demand(10, 1), "look-up");
+        queue.join(measured, "measured");
+        (0..5).for_each(|_| _ = queue.join(demand(10, 1), "look-up"));
+        assert_eq!(started(&mut queue, now), ["look-up", "measured", "look-up"]);
+    }
+
+    #[test]
+    fn endless_overflow_cannot_starve_a_large_query() {
+        let measured = Demand { shape: Some(0), ..demand(10, 1) };
+        let mut queue = queue_of(&[]);
+        queue.learn(0, measured.work, measured.work);
+        (0..20).for_each(|_| _ = queue.join(measured, "measured"));
+        let now = Instant::now();
+        assert_eq!(started(&mut queue, now).len(), 10);
+        queue.join(demand(75, 60_000), "large");
+        let has_started = |turn: usize| {
+            queue.join([measured, demand(10, 1)][turn % 2], "short");
+            let oldest = *queue.running.keys().next().unwrap();
+            queue.leave(oldest);
+            started(&mut queue, now).contains(&"large")
+        };
+        assert!((0..10).any(has_started));
     }
 
     #[test]

@@ -191,6 +191,8 @@ struct Tally {
     /// The part of `long` that is held by queries in places, and the part by those that started early.
     in_places: usize,
     early: usize,
+    /// The part of `short` that is held by queries that only look short.
+    unmeasured_short: usize,
     has_early_writer: bool,
     roles: BTreeMap<RoleId, RoleTally>,
     roles_with_places: usize,
@@ -363,6 +365,9 @@ impl<T> Queue<T> {
                 Lane::Short => tally.short += minimum,
                 Lane::Load => tally.loads += minimum,
                 Lane::Long => tally.long += minimum,
+            }
+            if running.lane == Lane::Short && !running.demand.is_measured() {
+                tally.unmeasured_short += minimum;
             }
             tally.has_memory_retry |= running.demand.is_memory_retry;
             let tenant = running.demand.tenant();
