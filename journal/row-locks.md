@@ -22,7 +22,7 @@ A row's name is its key's hash, and not its position, which changes with every c
 - **Compaction may not wait for writers of rows.** If it queued for the table behind one long transaction, every writer would queue behind it. It now excludes only commits in flight, and deletes follow their rows as they did under REPEATABLE READ.
 - **Escalation must not cost a lone writer a second run.** So a large statement runs to its end, patches and all, and is kept if the table's lock is free and nobody changed a row meanwhile.
 - **Two escalations would deadlock on different rows**, which neither PostgreSQL nor table locks do. One goes on unlocked and commits alone.
-- **A statement locks in the order of hashes**, and a transaction in its own. So a waiting statement gives up its own rows if that ends a deadlock.
+- **A statement locks in the order of hashes**, and a transaction in its own. So a waiting statement gave up its own rows if that ended a deadlock. That could starve it, so it now [gets them together](row-sets.md).
 
 ## The results
 

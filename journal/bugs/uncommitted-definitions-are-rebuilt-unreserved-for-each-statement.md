@@ -7,3 +7,5 @@ Sharing columns among partitions hid this for wide tables, but each partition st
 
 Test: `bugs/memory/many-uncommitted-partitions-are-rebuilt-for-each-statement.py`.
 Cost: such statements get 53200 once clients hold three quarters of the pool, which is before the cap. The rebuild takes as long as it did.
+
+The test's 30 transactions once left room for only 2 more. A smaller `NamedPartition`, which a view now shares instead of copying, and lists without spare capacity leave room for 11.
