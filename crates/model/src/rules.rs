@@ -287,6 +287,8 @@ pub enum Rule {
     SharedScans,
     /// Evicts what a scan has read from a page cache that is too small, unless it is among what is read most often.
     ScanEviction,
+    /// Goes by what a request has been seen to cost the disk, instead of 64 KiB, in choosing what to read and what to keep cached.
+    LearnedRequestCost,
 
     // Operators, in `executor`.
     /// Finds the matches of a range condition in sorted build rows, instead of trying every pair.
@@ -339,6 +341,8 @@ pub enum Rule {
     HashedWindowPartitions,
     /// Stores an UPDATE of many rows of a file as new versions of only the changed columns, beside the old file.
     ColumnPatches,
+    /// Has other threads encode and write the blocks of a large INSERT or COPY, while its worker makes the next rows.
+    LoadAssistants,
     /// Lets a load, a large cluster's motion or one with many workers borrow memory for larger messages, and has fewer segments parse a COPY.
     ElasticMotionBuffers,
     /// Buffers a redistribution's integers in as few bytes as they need, so that each message holds more rows.

@@ -572,6 +572,11 @@ UPDATE keyed SET d = id % 7 WHERE id < 9 RETURNING *;
 UPDATE revised SET d = id % 7 WHERE id % 10 = 0;
 -- does not fire: column_patches
 UPDATE revised SET d = id % 7 WHERE id = 11;
+CREATE TABLE loaded (id int, g int) DISTRIBUTED BY (id);
+-- fires: load_assistants
+INSERT INTO loaded SELECT * FROM long WHERE id <= 100000;
+-- does not fire: load_assistants
+INSERT INTO loaded SELECT * FROM long WHERE id <= 1000;
 -- fires: dependent_key_elimination
 SELECT tag, upper(tag), d, d + length(tag), count(*) FROM fact GROUP BY 1, 2, 3, 4;
 -- does not fire: dependent_key_elimination
@@ -693,6 +698,12 @@ SET ledgerline.force_cold_scans = on;
 SELECT sum(length(body)) FROM notes;
 -- does not fire: scan_eviction
 SELECT sum(b) FROM tiny;
+SET ledgerline.force_cold_scans = on;
+-- fires: learned_request_cost
+SELECT sum(id) FROM long WHERE g % 3 = 1;
+SET ledgerline.force_cold_scans = on;
+-- does not fire: learned_request_cost
+SELECT sum(id) FROM long WHERE id < -5;
 
 -- Operators.
 
