@@ -50,3 +50,9 @@ Reading the keys back on another thread is the likely cost, and hashing them as 
 - ON CONFLICT locked only the rows that it changed. PostgreSQL's isolation specs then differed in 8 permutations: DO UPDATE ... WHERE went by a version that was being replaced. The session now hashes the proposed keys, and none of them differs.
 - 64 keyed inserters were only 2.4 times as fast as one, on an unoptimised build, and nine in ten were "planning". Statistics that include uncommitted rows are not cached, and the key's check was the table's only reader.
   So each check gathered them under the table's mutex. After a small write they are now gathered without it, and cached.
+
+## Where a lone writer's loss is
+
+Three clusters took turns at single UPDATEs on one busy machine, 600 each. The statement's median was 5.12 ms on 7e1e6aaf, 5.59 on da112d48, and 5.64 there with `ledgerline.row_locks = off`. COMMIT took 10.3 to 10.4 on all.
+So **the guess that row locks cause the loss was wrong**. A profile shows it spread thinly over parsing, planning, admission, decoding and the scan, with no function above 0.6%.
+Rows are now named on the worker that changed them, which saves two wake-ups. That gain was not measured.
