@@ -74,4 +74,5 @@ A file of 295 MB loaded in 2.8 s at best alone, and in 4.1 and 5.3 s beside the 
 - `wide_aside` gained a sixth, where `wide` gained almost half. It writes 10 MB a query, and `wide` 1. We did not look further.
 - A wide row takes about 45 requests, so a page of 25 is no short query for the disk. With forty clients such queries wait tens of seconds.
 - On the second disk the writer needs few bytes, but about 40 round trips one after another, each of 100 ms or more. Longer batches and looking ahead in look-ups did not bring its p95 down.
-  In the last trace, from before those, pages of dictionaries were read one at a time, and the rows were read again to name their locks.
+  In the last trace, most are single blocking reads in its fetch, probably of dictionaries' pages. Each makes the fetch request again what has been evicted since.
+  Reading all the rows' codes first would let those pages come in one batch.
