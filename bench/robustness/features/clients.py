@@ -100,22 +100,25 @@ def read_exports(client, writer):
 
 
 def share_snapshots(client):
-    """The import is recorded as an operation of its own, on any coordinator."""
+    """The import, on any coordinator, comes between two of the exporter's operations, so that its wait is not timed as theirs."""
     importers = [Client(client.recording, f"{client.name} to {host}", [(host, port)]) for host, port in client.recording.addresses]
     for _ in client.turns(3):
         with client.operation("read") as line:
             client.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
             [[line["exported"]]] = client.rows("SELECT pg_export_snapshot()")
             line["rows"] = everything(client)
-            time.sleep(client.random.uniform(0, 2))
-            importer = client.random.choice(importers)
-            if importer.connect():
-                with importer.operation("import", snapshot=line["exported"], exported_rows=line["rows"]) as imported:
-                    importer.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
-                    importer.connection.execute(f"SET TRANSACTION SNAPSHOT '{line['exported']}'")
-                    imported["imported_rows"] = everything(importer)
-                if importer.connection:
-                    importer.disconnect()
+        if "error" in line or not client.connection:
+            continue
+        time.sleep(client.random.uniform(0, 2))
+        importer = client.random.choice(importers)
+        if importer.connect():
+            with importer.operation("import", snapshot=line["exported"], exported_rows=line["rows"]) as imported:
+                importer.connection.execute("BEGIN ISOLATION LEVEL REPEATABLE READ")
+                importer.connection.execute(f"SET TRANSACTION SNAPSHOT '{line['exported']}'")
+                imported["imported_rows"] = everything(importer)
+            if importer.connection:
+                importer.disconnect()
+        with client.operation("read", exported=line["exported"], at="COMMIT"):
             client.connection.execute("COMMIT")
 
 
